@@ -1,0 +1,1 @@
+//! Checks a recorded client history against the guarantees.

@@ -1,0 +1,135 @@
+//! Operator requests and their reports. They travel as JSON.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "request", rename_all = "snake_case")]
+pub enum AdminRequest {
+    /// Returns `Status`. The digest costs a scan of every key, unless the state is unchanged since the last scan.
+    GetStatus { include_digest: bool },
+    /// Returns `Explanation`.
+    Explain { key: String },
+    /// Returns `Writer`.
+    CreateWriter,
+    /// Returns `Schema`.
+    GetSchema,
+    /// Adds the keyspaces, triggers and groups of the TOML text `schema` that do not exist yet. Returns `Done`.
+    ApplySchema { schema: String, backfill: Option<bool> },
+    /// Irreversibly frees a keyspace. Returns `Done`.
+    RetireKeyspace { keyspace: String },
+    /// Adds replicas, and any region that they name for the first time. Returns `Done`.
+    AddReplicas { replicas: Vec<MemberDefinition> },
+    /// Removes a replica that has stopped. Returns `Done`.
+    RemoveReplica { name: String },
+    /// Declares that the disks of these replicas will never return. Returns `Done`.
+    DeclareDestroyed { names: Vec<String> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AdminResponse {
+    Status(Box<Status>),
+    Explanation(Explanation),
+    Writer {
+        writer_id: String,
+        region: String,
+    },
+    /// The current schema as TOML.
+    Schema(String),
+    /// One line for each change that took effect.
+    Done(Vec<String>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberDefinition {
+    pub name: String,
+    pub region: String,
+    pub failure_group: String,
+    /// The `host:port` that other replicas connect to.
+    pub peer_address: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub cluster_id: String,
+    pub name: String,
+    pub region: String,
+    pub failure_group: String,
+    /// Whether the replica has caught up since it started, and answers queries.
+    pub is_serving: bool,
+    /// Whether the replica serves, and accepts updates to every keyspace, sealable ones included.
+    pub is_ready: bool,
+    /// Why updates are refused, if they are.
+    pub refusal_reason: Option<String>,
+    /// Why stopping this replica now could stall writes or seals, if it could.
+    pub restart_blocker: Option<String>,
+    /// A hash of all keys and values, if it was requested.
+    pub digest: Option<String>,
+    pub key_count: u64,
+    pub memory_bytes: u64,
+    pub log_bytes: u64,
+    pub catalog_version: u32,
+    /// Keys that are closed and not yet final.
+    pub closed_key_count: u64,
+    pub waiting_request_count: u64,
+    pub writer_count: u64,
+    pub frontier_stream_count: u64,
+    pub is_repairing: bool,
+    /// The streams that hold the finality watermark back.
+    pub seal_blockers: Vec<SealBlocker>,
+    pub members: Vec<MemberStatus>,
+    pub alarms: Vec<String>,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub name: String,
+    pub region: String,
+    pub failure_group: String,
+    /// `None` for a replica in another region that this replica does not probe.
+    pub is_reachable: Option<bool>,
+    /// How far the last applied batch of the member is behind the newest applied update.
+    pub lag_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SealBlocker {
+    /// The origin of the stream.
+    pub replica: String,
+    /// The replicas that can close the stream.
+    pub holders: Vec<String>,
+    pub lag_ms: u64,
+}
+
+/// Totals since the process started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    pub acknowledged_updates: u64,
+    pub refused_updates: u64,
+    pub unknown_updates: u64,
+    pub applied_updates: u64,
+    pub queries: u64,
+    pub peer_bytes_sent: u64,
+    pub peer_bytes_received: u64,
+    pub cross_region_bytes_received: u64,
+    pub log_bytes_written: u64,
+    pub checkpoints: u64,
+    pub closed_streams: u64,
+    pub fetched_batches: u64,
+    pub state_deltas: u64,
+    pub state_delta_bytes: u64,
+    pub digest_mismatches: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Explanation {
+    pub key: String,
+    /// `not_sealable`, `open`, `closed` or `final`.
+    pub state: String,
+    pub slot_count: Option<u32>,
+    pub missing_slots: Vec<u32>,
+    /// For a closed key, the streams whose watermarks have not reached its close timestamp.
+    pub waiting_for: Vec<SealBlocker>,
+}

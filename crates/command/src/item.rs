@@ -1,0 +1,80 @@
+//! Updates and queries, borrowed from the buffer of their request.
+
+use crate::Dot;
+
+/// The `AT` segments that descend into a map or record, in packed form.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Path<'a>(&'a [u8]);
+
+impl<'a> Path<'a> {
+    pub const ROOT: Path<'static> = Path(&[]);
+
+    /// Packs `segments` into `buffer`, replacing its content.
+    pub fn pack<S: AsRef<[u8]>>(segments: impl IntoIterator<Item = S>, buffer: &'a mut Vec<u8>) -> Path<'a> {
+        let _ = (segments.into_iter(), buffer);
+        todo!()
+    }
+
+    pub fn is_root(self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = &'a [u8]> + Clone {
+        std::iter::from_fn(|| todo!())
+    }
+}
+
+/// One update to `key`, which has the form `keyspace:name`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Update<'a> {
+    pub key: &'a [u8],
+    pub path: Path<'a>,
+    pub operation: Operation<'a>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Operation<'a> {
+    Tally { event_id: &'a [u8], amount: u64 },
+    Increment { amount: u64, dot: Dot },
+    Max(i64),
+    Min(i64),
+    Add { member: &'a [u8] },
+    Score { member: &'a [u8], score: i64 },
+    Fill { index: u32, value: &'a [u8] },
+    Seal,
+    FeedAck { trigger: &'a str, group: &'a str },
+}
+
+/// A monotone predicate: once it holds, it holds for every larger value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Threshold<'a> {
+    AtLeast(i64),
+    AtMost(i64),
+    Contains(&'a [u8]),
+}
+
+/// A threshold, or a monotone combination of thresholds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Condition<'a> {
+    Threshold { key: &'a [u8], path: Path<'a>, threshold: Threshold<'a> },
+    AllOf(Vec<Condition<'a>>),
+    AnyOf(Vec<Condition<'a>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Query<'a> {
+    /// Answers `Yes`, `Pending` or the error `NEVER`.
+    Condition(Condition<'a>),
+    /// Answers `Progress`.
+    Progress { key: &'a [u8], path: Path<'a> },
+    /// Answers `Filled`.
+    Filled { key: &'a [u8] },
+    /// Answers `Final`, `Pending` or the error `CONFLICT`. Without a `cursor`, a value that fits one page is not paged.
+    Final { key: &'a [u8], path: Path<'a>, cursor: Option<u64>, count: Option<u32> },
+    /// Answers `Rank` once the `top(k)` or `map(T)` of numbers at `path` is final, else `Pending`.
+    Rank { key: &'a [u8], path: Path<'a>, member: &'a [u8] },
+    /// Answers `Conflicts` or `Pending`.
+    Conflicts { key: &'a [u8] },
+    /// Answers `Feed`. An empty `cursor` starts at the first unacknowledged event.
+    Feed { trigger: &'a str, group: &'a str, shard_index: u32, shard_count: u32, cursor: &'a [u8], count: u32 },
+}

@@ -1,0 +1,91 @@
+//! What a replica receives from a client interface, and what it returns.
+
+use std::sync::Arc;
+
+use crate::{CommandError, PackedQueries, PackedUpdates, SessionToken};
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    Updates(PackedUpdates),
+    Queries {
+        queries: PackedQueries,
+        /// The replica answers only from a state that covers this token. `None` is a new session.
+        after: Option<Arc<SessionToken>>,
+        /// How long to wait for every query to be decided. With 0, pending answers return at once.
+        wait_ms: u32,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct Response {
+    pub body: ResponseBody,
+    /// Covers everything that `body` acknowledges or reveals. With `Failed`, it need not cover the request's token.
+    pub token: Arc<SessionToken>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ResponseBody {
+    /// Lists the updates that are not acknowledged, in order of item index. All others are acknowledged.
+    Updates { failures: Vec<(u32, CommandError)> },
+    /// One result per query.
+    Queries(Vec<Result<Answer, CommandError>>),
+    /// The error applies to every item.
+    Failed(CommandError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// Not yet known. It never means no.
+    Pending,
+    Yes,
+    Progress(i64),
+    Filled(Vec<u32>),
+    Final(FinalValue),
+    /// A page of a final collection. `next_cursor` is 0 after the last page.
+    FinalPage {
+        next_cursor: u64,
+        page: FinalValue,
+    },
+    /// The 1-based rank and the score of a member. An absent member gets the error `NEVER`.
+    Rank {
+        rank: u64,
+        score: i64,
+    },
+    /// Each disputed slot's index and its candidates in byte order.
+    Conflicts(Vec<(u32, Vec<Vec<u8>>)>),
+    Feed {
+        cursor: Vec<u8>,
+        events: Vec<FeedEvent>,
+    },
+}
+
+impl Answer {
+    /// Whether a query with `WAIT` keeps waiting after this answer.
+    pub fn is_undecided(&self) -> bool {
+        match self {
+            Answer::Pending => true,
+            Answer::Feed { events, .. } => events.is_empty(),
+            _ => false,
+        }
+    }
+}
+
+/// The exact value of a final key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FinalValue {
+    /// A `max` or `min` that was never written.
+    Empty,
+    /// A `tally`, `counter`, `max` or `min`.
+    Integer(i64),
+    /// The values of `slots(n)` in index order, or the members of a `set` in byte order.
+    List(Vec<Vec<u8>>),
+    /// A `top(k)` or a map of numbers in rank order, any other map in byte order, or a record in field order.
+    Entries(Vec<(Vec<u8>, FinalValue)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FeedEvent {
+    pub key: Vec<u8>,
+    /// The same on every replica, for use as an idempotency key.
+    pub event_id: String,
+}

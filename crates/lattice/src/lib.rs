@@ -1,0 +1,1 @@
+//! Composable join-semilattices with monotone queries.

@@ -1,0 +1,1 @@
+//! RESP framing and command syntax.

@@ -1,0 +1,1 @@
+//! Streams, watermarks and repair as a state machine without I/O.

@@ -1,0 +1,1 @@
+//! Sockets, threads and disks around a replica.
