@@ -1,0 +1,120 @@
+//! The configuration file of one replica.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use latchdb_replica::Settings;
+use serde::{Deserialize, Serialize};
+
+use crate::{ServerError, files};
+
+/// The name of the configuration file in a replica directory.
+pub const CONFIG_FILE_NAME: &str = "latchdb.toml";
+
+/// Relative paths are relative to the configuration file. It holds no secret.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub name: String,
+    pub data_directory: PathBuf,
+    pub genesis_file: PathBuf,
+    /// The catalog at the time when this replica was added. An initial member has none.
+    pub join_catalog_file: Option<PathBuf>,
+    /// The hashes and rights of the access tokens. Without it, every client has every right.
+    pub tokens_file: Option<PathBuf>,
+    pub listen: ListenConfig,
+    pub peer_tls: Option<PeerTlsConfig>,
+    pub client_tls: Option<ClientTlsConfig>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub limits: Limits,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub settings: Settings,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ListenConfig {
+    pub resp: SocketAddr,
+    pub http: SocketAddr,
+    /// It differs from the member's `peer_address` behind a proxy or address translation.
+    pub peer: SocketAddr,
+}
+
+/// Mutual TLS between replicas.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerTlsConfig {
+    pub ca_file: PathBuf,
+    pub certificate_file: PathBuf,
+    pub private_key_file: PathBuf,
+}
+
+/// TLS on the RESP and HTTP listeners.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientTlsConfig {
+    pub certificate_file: PathBuf,
+    pub private_key_file: PathBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// The maximum number of open connections on each of the RESP and HTTP listeners.
+    pub max_client_connections: NonZeroUsize,
+    /// The number of socket threads. The default is one less than the available cores, from 1 to 4.
+    pub network_threads: Option<NonZeroUsize>,
+    /// How long a replica tries to hand over its streams after SIGTERM.
+    pub shutdown_timeout_ms: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        let max_client_connections = const { NonZeroUsize::new(16_384).unwrap() };
+        Limits { max_client_connections, network_threads: None, shutdown_timeout_ms: 10_000 }
+    }
+}
+
+impl Config {
+    /// Reads the configuration file `path`, or the `latchdb.toml` in the directory `path`, and resolves its paths.
+    pub fn load(path: &Path) -> Result<Config, ServerError> {
+        let path = if path.is_dir() { path.join(CONFIG_FILE_NAME) } else { path.to_owned() };
+        let mut config: Config = files::read_toml(&path)?;
+        let base_directory = path.parent().unwrap_or(Path::new(""));
+        let mut paths = vec![&mut config.data_directory, &mut config.genesis_file];
+        paths.extend(&mut config.join_catalog_file);
+        paths.extend(&mut config.tokens_file);
+        if let Some(tls) = &mut config.peer_tls {
+            paths.extend([&mut tls.ca_file, &mut tls.certificate_file, &mut tls.private_key_file]);
+        }
+        if let Some(tls) = &mut config.client_tls {
+            paths.extend([&mut tls.certificate_file, &mut tls.private_key_file]);
+        }
+        for path in paths {
+            *path = base_directory.join(&*path);
+        }
+        Ok(config)
+    }
+
+    /// Fails if a listener beyond loopback lacks TLS or authentication.
+    pub(crate) fn check_listener_security(&self) -> Result<(), ServerError> {
+        let requirements = [
+            ("peer", self.listen.peer, "peer_tls", self.peer_tls.is_some()),
+            ("resp", self.listen.resp, "client_tls", self.client_tls.is_some()),
+            ("resp", self.listen.resp, "tokens_file", self.tokens_file.is_some()),
+            ("http", self.listen.http, "client_tls", self.client_tls.is_some()),
+            ("http", self.listen.http, "tokens_file", self.tokens_file.is_some()),
+        ];
+        for (listener, address, missing, is_configured) in requirements {
+            if !is_configured && !address.ip().to_canonical().is_loopback() {
+                return Err(ServerError::InsecureListener { listener, address, missing });
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}

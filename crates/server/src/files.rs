@@ -1,0 +1,70 @@
+//! Reading and writing configuration files, with the path in every error.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+use latchdb_replica::Genesis;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::ServerError;
+
+/// The mode of a file that holds no secret.
+pub(crate) const PUBLIC_MODE: u32 = 0o644;
+/// The mode of a private key or an access token.
+pub(crate) const SECRET_MODE: u32 = 0o600;
+
+pub(crate) fn read_bytes(path: &Path) -> Result<Vec<u8>, ServerError> {
+    fs::read(path).map_err(|error| ServerError::from_file(path, error))
+}
+
+pub(crate) fn read_text(path: &Path) -> Result<String, ServerError> {
+    fs::read_to_string(path).map_err(|error| ServerError::from_file(path, error))
+}
+
+pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ServerError> {
+    toml::from_str(&read_text(path)?).map_err(|error| ServerError::from_file(path, error))
+}
+
+/// Reads a `genesis.json` that `initialize_cluster` wrote.
+pub fn read_genesis(path: &Path) -> Result<Genesis, ServerError> {
+    serde_json::from_str(&read_text(path)?).map_err(|error| ServerError::from_file(path, error))
+}
+
+/// Creates and syncs a file. It never overwrites one.
+pub(crate) fn create_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> Result<(), ServerError> {
+    let create = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(content.as_ref())?;
+        file.sync_all()
+    };
+    create().map_err(|error| ServerError::from_file(path, error))
+}
+
+pub(crate) fn create_toml_file(path: &Path, value: &impl Serialize) -> Result<(), ServerError> {
+    create_file(path, toml::to_string(value).map_err(|error| ServerError::from_file(path, error))?, PUBLIC_MODE)
+}
+
+pub(crate) fn create_genesis_file(path: &Path, genesis: &Genesis) -> Result<(), ServerError> {
+    let text = serde_json::to_string_pretty(genesis).map_err(|error| ServerError::from_file(path, error))?;
+    create_file(path, text + "\n", PUBLIC_MODE)
+}
+
+/// Creates a directory that only its owner can read, or accepts an existing empty one.
+pub(crate) fn create_empty_directory(path: &Path) -> Result<(), ServerError> {
+    let create = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        Ok::<_, std::io::Error>(fs::read_dir(path)?.next().is_none())
+    };
+    match create() {
+        Ok(true) => Ok(()),
+        Ok(false) => Err(ServerError::from_file(path, "the directory is not empty")),
+        Err(error) => Err(ServerError::from_file(path, error)),
+    }
+}
+
+pub(crate) fn sync_directory(path: &Path) -> Result<(), ServerError> {
+    File::open(path).and_then(|directory| directory.sync_all()).map_err(|error| ServerError::from_file(path, error))
+}

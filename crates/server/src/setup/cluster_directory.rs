@@ -1,0 +1,203 @@
+//! The output directory of `latchdb init`.
+//!
+//! ```text
+//! genesis.json  ca.pem  tokens.toml
+//! secrets/{ca.key, admin.token, application.token, monitor.token}
+//! replicas/NAME/{latchdb.toml, genesis.json, ca.pem, tokens.toml, replica.pem, replica.key, data/}
+//! ```
+//!
+//! A replica needs only its own directory, which refers to nothing outside itself.
+
+use std::path::{Path, PathBuf};
+
+use latchdb_command::ClusterId;
+use latchdb_replica::{Genesis, Settings, initialize_data_directory, validate_genesis};
+
+use super::{Topology, TopologyReplica, authority};
+use crate::data_directory::DataDirectory;
+use crate::files::{self, PUBLIC_MODE, SECRET_MODE};
+use crate::security::{ALL_KEYSPACES, Right, TokenEntry, TokensFile};
+use crate::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, PeerTlsConfig, ServerError};
+
+const GENESIS_FILE: &str = "genesis.json";
+const JOIN_CATALOG_FILE: &str = "join-catalog.bin";
+const CA_FILE: &str = "ca.pem";
+const TOKENS_FILE: &str = "tokens.toml";
+const CERTIFICATE_FILE: &str = "replica.pem";
+const PRIVATE_KEY_FILE: &str = "replica.key";
+const DATA_DIRECTORY: &str = "data";
+const REPLICAS_DIRECTORY: &str = "replicas";
+const SECRETS_DIRECTORY: &str = "secrets";
+const CA_KEY_FILE: &str = "secrets/ca.key";
+
+const INITIAL_TOKENS: [(&str, &[Right]); 3] = [
+    ("admin", &[Right::Read, Right::Write, Right::Seal, Right::Admin]),
+    ("application", &[Right::Read, Right::Write, Right::Seal]),
+    ("monitor", &[]),
+];
+
+#[derive(Clone, Debug, Default)]
+pub struct InitOptions {
+    pub topology: Topology,
+    /// The initial schema as TOML.
+    pub schema: String,
+    /// Whether to generate a certificate authority, certificates and access tokens.
+    pub is_secure: bool,
+    /// The event seed of the cluster that is being restored. `None` draws a new one.
+    pub event_seed: Option<u64>,
+}
+
+/// What the directory of a replica that is added to a running cluster needs besides its addresses.
+#[derive(Clone, Debug, Default)]
+pub struct JoinOptions {
+    /// See `StartOptions::join_catalog`.
+    pub join_catalog: Vec<u8>,
+    /// Whether the replica's region is created together with it. See `initialize_data_directory`.
+    pub is_region_founder: bool,
+    pub limits: Limits,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClusterDirectory {
+    path: PathBuf,
+    genesis: Genesis,
+}
+
+/// Creates a cluster with a random identity in `output_directory`, which must be empty or absent.
+pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Result<ClusterDirectory, ServerError> {
+    let InitOptions { topology, schema, is_secure, event_seed } = options;
+    topology.validate()?;
+    let genesis = Genesis {
+        cluster_id: ClusterId(rand::random_range(1..=u64::MAX)),
+        event_seed: event_seed.unwrap_or_else(rand::random),
+        members: topology.replicas.iter().map(TopologyReplica::to_member).collect(),
+        schema,
+    };
+    validate_genesis(&genesis)?;
+
+    files::create_empty_directory(output_directory)?;
+    files::create_genesis_file(&output_directory.join(GENESIS_FILE), &genesis)?;
+    let directory = ClusterDirectory { path: output_directory.to_owned(), genesis };
+    if is_secure {
+        directory.create_secrets()?;
+    }
+    let Topology { replicas, limits, settings } = topology;
+    let join_options = JoinOptions { join_catalog: Vec::new(), is_region_founder: true, limits, settings };
+    for replica in &replicas {
+        directory.create_replica_directory(replica, &join_options)?;
+    }
+    files::sync_directory(output_directory)?;
+    Ok(directory)
+}
+
+impl ClusterDirectory {
+    /// Opens a directory that `initialize_cluster` wrote.
+    pub fn open(path: &Path) -> Result<ClusterDirectory, ServerError> {
+        Ok(ClusterDirectory { path: path.to_owned(), genesis: files::read_genesis(&path.join(GENESIS_FILE))? })
+    }
+
+    pub fn get_genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    pub fn get_replica_directory(&self, name: &str) -> PathBuf {
+        self.path.join(REPLICAS_DIRECTORY).join(name)
+    }
+
+    pub fn get_config_path(&self, name: &str) -> PathBuf {
+        self.get_replica_directory(name).join(CONFIG_FILE_NAME)
+    }
+
+    pub fn get_data_directory(&self, name: &str) -> PathBuf {
+        self.get_replica_directory(name).join(DATA_DIRECTORY)
+    }
+
+    /// Returns the certificate that clients must trust, or `None` for a cluster without TLS.
+    pub fn get_ca_path(&self) -> Option<PathBuf> {
+        Some(self.path.join(CA_FILE)).filter(|path| path.exists())
+    }
+
+    /// Returns the file with the secret of the initial token `admin`, `application` or `monitor`.
+    pub fn get_token_path(&self, token_name: &str) -> PathBuf {
+        self.path.join(SECRETS_DIRECTORY).join(format!("{token_name}.token"))
+    }
+
+    /// Writes the directory of `replica`, with a new certificate if the cluster has TLS, and returns its path.
+    pub fn create_replica_directory(
+        &self,
+        replica: &TopologyReplica,
+        options: &JoinOptions,
+    ) -> Result<PathBuf, ServerError> {
+        replica.validate()?;
+        let path = self.get_replica_directory(&replica.name);
+        let is_secure = self.get_ca_path().is_some();
+        let has_join_catalog = !options.join_catalog.is_empty();
+        let config = Config {
+            name: replica.name.clone(),
+            data_directory: DATA_DIRECTORY.into(),
+            genesis_file: GENESIS_FILE.into(),
+            join_catalog_file: has_join_catalog.then(|| JOIN_CATALOG_FILE.into()),
+            tokens_file: is_secure.then(|| TOKENS_FILE.into()),
+            listen: replica.get_listen_config()?,
+            peer_tls: is_secure.then(|| PeerTlsConfig {
+                ca_file: CA_FILE.into(),
+                certificate_file: CERTIFICATE_FILE.into(),
+                private_key_file: PRIVATE_KEY_FILE.into(),
+            }),
+            client_tls: is_secure.then(|| ClientTlsConfig {
+                certificate_file: CERTIFICATE_FILE.into(),
+                private_key_file: PRIVATE_KEY_FILE.into(),
+            }),
+            limits: options.limits.clone(),
+            settings: options.settings.clone(),
+        };
+
+        files::create_empty_directory(&path)?;
+        if is_secure {
+            self.create_credentials(replica, &path)?;
+        }
+        files::create_genesis_file(&path.join(GENESIS_FILE), &self.genesis)?;
+        if has_join_catalog {
+            files::create_file(&path.join(JOIN_CATALOG_FILE), &options.join_catalog, PUBLIC_MODE)?;
+        }
+        let data_directory = DataDirectory::lock(&path.join(DATA_DIRECTORY))?;
+        if options.is_region_founder {
+            initialize_data_directory(data_directory.get_file_system(), self.genesis.cluster_id, &replica.name)?;
+        }
+        // The configuration is last, so that an incomplete directory cannot be served.
+        files::create_toml_file(&path.join(CONFIG_FILE_NAME), &config)?;
+        files::sync_directory(&path)?;
+        files::sync_directory(&self.path.join(REPLICAS_DIRECTORY))?;
+        Ok(path)
+    }
+
+    fn create_secrets(&self) -> Result<(), ServerError> {
+        let authority = authority::create_authority(self.genesis.cluster_id)
+            .map_err(ServerError::wrap_system("create the certificate authority"))?;
+        files::create_empty_directory(&self.path.join(SECRETS_DIRECTORY))?;
+        files::create_file(&self.path.join(CA_KEY_FILE), authority.private_key, SECRET_MODE)?;
+        files::create_file(&self.path.join(CA_FILE), authority.certificate, PUBLIC_MODE)?;
+        let mut tokens = Vec::new();
+        for (name, rights) in INITIAL_TOKENS {
+            let (entry, secret) = TokenEntry::generate(name, [(ALL_KEYSPACES.to_owned(), rights.to_vec())].into());
+            files::create_file(&self.get_token_path(name), format!("{}\n", secret.expose_secret()), SECRET_MODE)?;
+            tokens.push(entry);
+        }
+        files::sync_directory(&self.path.join(SECRETS_DIRECTORY))?;
+        files::create_toml_file(&self.path.join(TOKENS_FILE), &TokensFile { tokens })
+    }
+
+    fn create_credentials(&self, replica: &TopologyReplica, replica_directory: &Path) -> Result<(), ServerError> {
+        let key_path = self.path.join(CA_KEY_FILE);
+        let (authority_key, hosts) = (files::read_text(&key_path)?, replica.list_client_hosts()?);
+        let identity = authority::issue_certificate(self.genesis.cluster_id, &authority_key, &replica.name, &hosts)
+            .map_err(|error| ServerError::from_file(&key_path, format!("cannot issue a certificate: {error}")))?;
+        files::create_file(&replica_directory.join(CERTIFICATE_FILE), identity.certificate, PUBLIC_MODE)?;
+        files::create_file(&replica_directory.join(PRIVATE_KEY_FILE), identity.private_key, SECRET_MODE)?;
+        for name in [CA_FILE, TOKENS_FILE] {
+            files::create_file(&replica_directory.join(name), files::read_bytes(&self.path.join(name))?, PUBLIC_MODE)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! The topology file: the replicas of a new cluster and their addresses.
+
+use std::collections::HashSet;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::Path;
+
+use latchdb_command::admin::MemberDefinition;
+use latchdb_replica::Settings;
+use rustls::pki_types::ServerName;
+use serde::{Deserialize, Serialize};
+
+use crate::config::is_default;
+use crate::{Limits, ListenConfig, ServerError, files};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Topology {
+    pub replicas: Vec<TopologyReplica>,
+    /// Copied to every replica's configuration.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub limits: Limits,
+    /// Copied to every replica's configuration.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub settings: Settings,
+}
+
+/// Each address is the `host:port` that others connect to.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TopologyReplica {
+    pub name: String,
+    pub region: String,
+    pub failure_group: String,
+    pub peer_address: String,
+    pub resp_address: String,
+    pub http_address: String,
+    /// By default a replica binds each address that has an IP literal or `localhost`, and `0.0.0.0` for any other host.
+    pub listen: Option<ListenConfig>,
+}
+
+impl Topology {
+    pub fn load(path: &Path) -> Result<Topology, ServerError> {
+        files::read_toml(path)
+    }
+
+    pub(super) fn validate(&self) -> Result<(), ServerError> {
+        let mut addresses = HashSet::new();
+        for replica in &self.replicas {
+            replica.validate()?;
+            for (parameter, address) in replica.list_addresses() {
+                if !addresses.insert(address) {
+                    return Err(replica.build_error(format!("{parameter} {address:?} is used twice")));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl TopologyReplica {
+    pub fn to_member(&self) -> MemberDefinition {
+        MemberDefinition {
+            name: self.name.clone(),
+            region: self.region.clone(),
+            failure_group: self.failure_group.clone(),
+            peer_address: self.peer_address.clone(),
+        }
+    }
+
+    /// Checks the addresses, and that `name` is usable as a directory name and as a DNS label in a certificate.
+    pub fn validate(&self) -> Result<(), ServerError> {
+        let is_valid_byte = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
+        let name = &self.name;
+        if !(1..=63).contains(&name.len())
+            || !name.bytes().all(is_valid_byte)
+            || name.starts_with('-')
+            || name.ends_with('-')
+        {
+            let expected =
+                "name must have 1 to 63 characters from a-z, 0-9, '_' and '-', and not start or end with '-'";
+            return Err(self.build_error(expected.to_owned()));
+        }
+        self.parse_addresses().map(drop)
+    }
+
+    pub(super) fn get_listen_config(&self) -> Result<ListenConfig, ServerError> {
+        let [peer, resp, http] = self.parse_addresses()?.map(|(host, port)| {
+            let default_ip = if host == "localhost" { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+            SocketAddr::new(host.parse().unwrap_or(IpAddr::V4(default_ip)), port)
+        });
+        Ok(self.listen.clone().unwrap_or(ListenConfig { resp, http, peer }))
+    }
+
+    /// Returns the host names and IP addresses under which clients reach this replica.
+    pub(super) fn list_client_hosts(&self) -> Result<[&str; 2], ServerError> {
+        let [_, (resp_host, _), (http_host, _)] = self.parse_addresses()?;
+        Ok([resp_host, http_host])
+    }
+
+    fn list_addresses(&self) -> [(&'static str, &str); 3] {
+        [
+            ("peer_address", &self.peer_address),
+            ("resp_address", &self.resp_address),
+            ("http_address", &self.http_address),
+        ]
+    }
+
+    fn parse_addresses(&self) -> Result<[(&str, u16); 3], ServerError> {
+        let [peer, resp, http] = self.list_addresses().map(|(parameter, address)| {
+            split_address(address).ok_or_else(|| {
+                self.build_error(format!("{parameter} {address:?} is not a host:port that others can connect to"))
+            })
+        });
+        Ok([peer?, resp?, http?])
+    }
+
+    fn build_error(&self, reason: String) -> ServerError {
+        ServerError::InvalidConfiguration(format!("replica {:?}: {reason}", self.name))
+    }
+}
+
+fn split_address(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    let port = port.parse().ok().filter(|&port| port != 0)?;
+    match address.parse::<SocketAddr>() {
+        Ok(socket_address) if socket_address.ip().is_unspecified() => None,
+        Ok(_) => Some((host.trim_matches(['[', ']']), port)),
+        Err(_) => matches!(ServerName::try_from(host), Ok(ServerName::DnsName(_))).then_some((host, port)),
+    }
+}
