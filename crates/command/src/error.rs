@@ -25,6 +25,27 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
+    /// Every code, indexed by its number in a `BATCH` reply.
+    pub const ALL: [ErrorCode; 14] = {
+        use ErrorCode::*;
+        [
+            Refused,
+            Unknown,
+            Lagging,
+            NoSession,
+            Never,
+            Sealed,
+            Conflict,
+            Retired,
+            WrongType,
+            WrongRegion,
+            Overloaded,
+            NoAuth,
+            NoPerm,
+            Malformed,
+        ]
+    };
+
     pub fn as_str(self) -> &'static str {
         match self {
             ErrorCode::Refused => "REFUSED",
@@ -56,4 +77,25 @@ impl CommandError {
     pub fn new(code: ErrorCode, message: impl Into<Cow<'static, str>>) -> CommandError {
         CommandError { code, message: message.into() }
     }
+
+    #[cold]
+    pub fn new_malformed(message: impl Into<Cow<'static, str>>) -> CommandError {
+        CommandError::new(ErrorCode::Malformed, message)
+    }
+
+    /// The inverse of `Display`. Text that starts with no known code is `Malformed`.
+    pub fn parse_text(text: &str) -> CommandError {
+        let (word, message) = text.split_once(' ').unwrap_or((text, ""));
+        match ErrorCode::ALL.into_iter().find(|code| code.as_str() == word) {
+            Some(code) => CommandError::new(code, message.to_owned()),
+            None => CommandError::new_malformed(text.to_owned()),
+        }
+    }
+}
+
+/// Quotes a client's bytes for an error message: escaped to printable ASCII, and truncated to 64 bytes.
+pub fn quote_bytes(bytes: &[u8]) -> String {
+    const MAX_QUOTED_BYTES: usize = 64;
+    let suffix = if bytes.len() > MAX_QUOTED_BYTES { "..." } else { "" };
+    format!("\"{}{suffix}\"", bytes[..bytes.len().min(MAX_QUOTED_BYTES)].escape_ascii())
 }

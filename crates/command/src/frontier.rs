@@ -23,8 +23,22 @@ impl Frontier {
         self.0.is_empty()
     }
 
+    /// Whether every position is at least that of `other`.
+    pub fn dominates(&self, other: &Frontier) -> bool {
+        let mut positions = self.0.iter();
+        other.0.iter().all(|&(stream, sequence)| {
+            positions.find(|own| own.0 >= stream).is_some_and(|own| own.0 == stream && own.1 >= sequence)
+        })
+    }
+
     /// Raises each position to at least that of `other`.
     pub fn join(&mut self, other: &Frontier) {
+        let has_same_streams =
+            self.0.len() == other.0.len() && self.0.iter().zip(&other.0).all(|(own, other)| own.0 == other.0);
+        if has_same_streams {
+            self.0.iter_mut().zip(&other.0).for_each(|(own, other)| own.1 = own.1.max(other.1));
+            return;
+        }
         *self = self.0.iter().chain(&other.0).copied().collect();
     }
 

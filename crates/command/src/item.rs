@@ -1,26 +1,33 @@
 //! Updates and queries, borrowed from the buffer of their request.
 
 use crate::Dot;
+use crate::encoding::{Reader, put_bytes};
 
 /// The `AT` segments that descend into a map or record, in packed form.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Path<'a>(&'a [u8]);
+pub struct Path<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Path<'a> {
     pub const ROOT: Path<'static> = Path(&[]);
 
     /// Packs `segments` into `buffer`, replacing its content.
     pub fn pack<S: AsRef<[u8]>>(segments: impl IntoIterator<Item = S>, buffer: &'a mut Vec<u8>) -> Path<'a> {
-        let _ = (segments.into_iter(), buffer);
-        todo!()
+        buffer.clear();
+        for segment in segments {
+            put_bytes(buffer, segment.as_ref());
+        }
+        Path(buffer)
     }
 
+    #[inline]
     pub fn is_root(self) -> bool {
         self.0.is_empty()
     }
 
+    #[inline]
     pub fn iter(self) -> impl Iterator<Item = &'a [u8]> + Clone {
-        std::iter::from_fn(|| todo!())
+        let mut reader = Reader::new(self.0);
+        std::iter::from_fn(move || reader.read_bytes())
     }
 }
 
@@ -30,6 +37,12 @@ pub struct Update<'a> {
     pub key: &'a [u8],
     pub path: Path<'a>,
     pub operation: Operation<'a>,
+}
+
+/// Returns the part of `key` before its first colon, or all of a key that has none.
+#[inline]
+pub fn get_keyspace(key: &[u8]) -> &[u8] {
+    key.iter().position(|&byte| byte == b':').map_or(key, |index| &key[..index])
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

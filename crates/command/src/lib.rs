@@ -3,18 +3,22 @@
 //! RESP, HTTP and the client libraries all translate to a [`Request`], whose items are in one packed encoding.
 
 pub mod admin;
+pub mod encoding;
 mod error;
 mod frontier;
 mod ids;
 mod item;
+pub mod limits;
 mod packed;
+mod query_codec;
 mod request;
 mod token;
+mod update_codec;
 
-pub use error::{CommandError, ErrorCode};
+pub use error::{CommandError, ErrorCode, quote_bytes};
 pub use frontier::Frontier;
 pub use ids::{ClusterId, Dot, RegionId, RegionSet, ReplicaId, StreamId, Timestamp, WriterId};
-pub use item::{Condition, Operation, Path, Query, Threshold, Update};
+pub use item::{Condition, Operation, Path, Query, Threshold, Update, get_keyspace};
 pub use packed::{PackedQueries, PackedUpdates, QueryPacker, UpdatePacker};
 pub use request::{Answer, FeedEvent, FinalValue, Request, Response, ResponseBody};
 pub use token::SessionToken;

@@ -1,8 +1,14 @@
-//! The packed encoding of request items.
+//! Sequences of packed request items, and the packers that build them. `docs/batch-format.md` defines the bytes.
 
 use bytes::Bytes;
 
-use crate::{CommandError, Query, Update};
+use crate::encoding::Reader;
+use crate::limits::{
+    MAX_ITEM_BYTES, MAX_REQUEST_BYTES, MAX_REQUEST_ITEMS, validate_query, validate_range, validate_update,
+};
+use crate::query_codec::{put_query, read_query};
+use crate::update_codec::{put_update, read_update};
+use crate::{CommandError, Dot, Query, Update};
 
 /// A validated sequence of updates.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -13,8 +19,11 @@ pub struct PackedUpdates {
 
 impl PackedUpdates {
     /// Validates the syntax and limits of every item in `bytes`.
-    pub fn parse(_bytes: Bytes) -> Result<PackedUpdates, CommandError> {
-        todo!()
+    pub fn parse(bytes: Bytes) -> Result<PackedUpdates, CommandError> {
+        let mut previous_dot = None;
+        let count =
+            validate_items(&bytes, |reader| read_update(reader, &mut previous_dot).map(|item| validate_update(&item)))?;
+        Ok(PackedUpdates { bytes, count })
     }
 
     pub fn as_bytes(&self) -> &Bytes {
@@ -25,23 +34,63 @@ impl PackedUpdates {
         self.count
     }
 
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Update<'_>> {
-        std::iter::from_fn(|| todo!())
+        UpdateIterator { reader: Reader::new(&self.bytes), previous_dot: None }
     }
 }
 
-#[derive(Debug, Default)]
-pub struct UpdatePacker {}
+/// A named type, because the decoder must be inlined into the caller's loop and a closure cannot require that.
+struct UpdateIterator<'a> {
+    reader: Reader<'a>,
+    previous_dot: Option<Dot>,
+}
+
+impl<'a> Iterator for UpdateIterator<'a> {
+    type Item = Update<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Update<'a>> {
+        read_update(&mut self.reader, &mut self.previous_dot)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct UpdatePacker {
+    buffer: ItemBuffer,
+    previous_dot: Option<Dot>,
+}
 
 impl UpdatePacker {
     /// Appends `update`, or leaves the packer unchanged if `update` exceeds a limit.
-    pub fn push(&mut self, _update: &Update<'_>) -> Result<(), CommandError> {
-        todo!()
+    #[inline(always)]
+    pub fn push(&mut self, update: &Update<'_>) -> Result<(), CommandError> {
+        validate_update(update)?;
+        let (start_offset, mut previous_dot) = (self.buffer.bytes.len(), self.previous_dot);
+        put_update(&mut self.buffer.bytes, update, &mut previous_dot);
+        self.buffer.commit_item(start_offset)?;
+        self.previous_dot = previous_dot;
+        Ok(())
+    }
+
+    pub fn get_count(&self) -> u32 {
+        self.buffer.count
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.buffer.bytes.len()
+    }
+
+    /// Until this returns `true`, the next item cannot exceed a limit of the request as a whole.
+    pub fn is_full(&self) -> bool {
+        self.buffer.is_full()
     }
 
     /// Returns the packed items and resets the packer.
     pub fn finish(&mut self) -> PackedUpdates {
-        todo!()
+        self.previous_dot = None;
+        let (bytes, count) = self.buffer.take_items();
+        PackedUpdates { bytes, count }
     }
 }
 
@@ -54,8 +103,9 @@ pub struct PackedQueries {
 
 impl PackedQueries {
     /// Validates the syntax and limits of every item in `bytes`.
-    pub fn parse(_bytes: Bytes) -> Result<PackedQueries, CommandError> {
-        todo!()
+    pub fn parse(bytes: Bytes) -> Result<PackedQueries, CommandError> {
+        let count = validate_items(&bytes, |reader| read_query(reader).map(|item| validate_query(&item)))?;
+        Ok(PackedQueries { bytes, count })
     }
 
     pub fn as_bytes(&self) -> &Bytes {
@@ -66,22 +116,106 @@ impl PackedQueries {
         self.count
     }
 
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Query<'_>> {
-        std::iter::from_fn(|| todo!())
+        let mut reader = Reader::new(&self.bytes);
+        std::iter::from_fn(move || read_query(&mut reader))
     }
 }
 
-#[derive(Debug, Default)]
-pub struct QueryPacker {}
+#[derive(Clone, Debug, Default)]
+pub struct QueryPacker {
+    buffer: ItemBuffer,
+}
 
 impl QueryPacker {
     /// Appends `query`, or leaves the packer unchanged if `query` exceeds a limit.
-    pub fn push(&mut self, _query: &Query<'_>) -> Result<(), CommandError> {
-        todo!()
+    #[inline]
+    pub fn push(&mut self, query: &Query<'_>) -> Result<(), CommandError> {
+        validate_query(query)?;
+        let start_offset = self.buffer.bytes.len();
+        put_query(&mut self.buffer.bytes, query);
+        self.buffer.commit_item(start_offset)
+    }
+
+    pub fn get_count(&self) -> u32 {
+        self.buffer.count
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.buffer.bytes.len()
+    }
+
+    /// Until this returns `true`, the next item cannot exceed a limit of the request as a whole.
+    pub fn is_full(&self) -> bool {
+        self.buffer.is_full()
     }
 
     /// Returns the packed items and resets the packer.
     pub fn finish(&mut self) -> PackedQueries {
-        todo!()
+        let (bytes, count) = self.buffer.take_items();
+        PackedQueries { bytes, count }
     }
+}
+
+#[derive(Clone, Debug, Default)]
+struct ItemBuffer {
+    bytes: Vec<u8>,
+    count: u32,
+}
+
+impl ItemBuffer {
+    /// A buffer up to this capacity is kept for the next request, and its content is copied out.
+    const MAX_RETAINED_BYTES: usize = 64 << 10;
+
+    /// Counts the item that starts at `start_offset`, or removes it if the request is now too large.
+    #[inline]
+    fn commit_item(&mut self, start_offset: usize) -> Result<(), CommandError> {
+        validate_request_size(self.count + 1, self.bytes.len()).inspect_err(|_| self.bytes.truncate(start_offset))?;
+        self.count += 1;
+        Ok(())
+    }
+
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.count == MAX_REQUEST_ITEMS || self.bytes.len() > MAX_REQUEST_BYTES - MAX_ITEM_BYTES
+    }
+
+    fn take_items(&mut self) -> (Bytes, u32) {
+        let bytes = if self.bytes.capacity() > Self::MAX_RETAINED_BYTES {
+            std::mem::take(&mut self.bytes).into()
+        } else {
+            Bytes::copy_from_slice(&self.bytes)
+        };
+        self.bytes.clear();
+        (bytes, std::mem::take(&mut self.count))
+    }
+}
+
+#[inline]
+fn validate_request_size(item_count: u32, byte_count: usize) -> Result<(), CommandError> {
+    validate_range("request item count", item_count.into(), 0..=MAX_REQUEST_ITEMS.into())?;
+    validate_range("request byte count", byte_count as u64, 0..=MAX_REQUEST_BYTES as u64)
+}
+
+/// Returns the item count. `validate_item` returns `None` for a syntax error, and an error for an exceeded limit.
+fn validate_items<'a>(
+    bytes: &'a [u8],
+    mut validate_item: impl FnMut(&mut Reader<'a>) -> Option<Result<(), CommandError>>,
+) -> Result<u32, CommandError> {
+    let mut reader = Reader::new(bytes);
+    let mut count = 0;
+    while !reader.is_empty() {
+        validate_request_size(count + 1, bytes.len())?;
+        let reason = match validate_item(&mut reader) {
+            Some(Ok(())) => {
+                count += 1;
+                continue;
+            }
+            Some(Err(error)) => error.message,
+            None => "truncated, nested too deeply, or has an invalid tag or field".into(),
+        };
+        return Err(CommandError::new_malformed(format!("packed item {count}: {reason}")));
+    }
+    Ok(count)
 }

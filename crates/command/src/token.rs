@@ -1,8 +1,14 @@
 //! Session tokens.
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Frontier};
+use crate::encoding::{Reader, put_fixed, put_varint};
+use crate::limits::{MAX_TOKEN_STREAMS, MAX_TOKEN_TEXT_BYTES};
+use crate::{ClusterId, CommandError, Frontier, StreamId, quote_bytes};
+
+const TEXT_VERSION: u8 = 1;
 
 /// A lower bound on the state that may answer a session's next query.
 ///
@@ -25,5 +31,77 @@ impl SessionToken {
         }
         self.catalog_version = self.catalog_version.max(other.catalog_version);
         self.frontier.join(&other.frontier);
+    }
+
+    /// Adds `reply`, which answered a query that was sent with `sent`, an earlier value of this token.
+    ///
+    /// Unlike `join`, it drops the positions that `reply` implies, so that retired streams leave the session.
+    pub fn advance(&mut self, sent: &SessionToken, reply: &SessionToken) {
+        if !reply.frontier.dominates(&self.frontier) {
+            self.frontier.retain(|stream, sequence| sequence > sent.frontier.get_sequence(stream));
+        }
+        if reply.covers(self) {
+            self.clone_from(reply);
+        } else {
+            self.join(reply);
+        }
+    }
+
+    /// Whether this token is at least `other` in every component.
+    pub fn covers(&self, other: &SessionToken) -> bool {
+        self.catalog_version >= other.catalog_version && self.frontier.dominates(&other.frontier)
+    }
+
+    /// Appends the binary form, which has no version and no checksum.
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        put_fixed(output, self.cluster_id.0);
+        put_fixed(output, self.issuer);
+        put_varint(output, self.catalog_version.into());
+        put_varint(output, self.frontier.get_positions().len() as u64);
+        for &(stream, sequence) in self.frontier.get_positions() {
+            put_fixed(output, stream.0);
+            put_varint(output, sequence);
+        }
+    }
+
+    /// Reads the binary form. Returns `None` if it is truncated, unsorted or over `MAX_TOKEN_STREAMS`.
+    pub fn decode(reader: &mut Reader<'_>) -> Option<SessionToken> {
+        let (cluster_id, issuer) = (ClusterId(reader.read_fixed()?), reader.read_fixed()?);
+        let catalog_version = reader.read_u32()?;
+        let stream_count = reader.read_count().filter(|&count| count <= MAX_TOKEN_STREAMS)?;
+        let mut positions = Vec::with_capacity(stream_count);
+        for _ in 0..stream_count {
+            positions.push((StreamId(reader.read_fixed()?), reader.read_varint().filter(|&sequence| sequence > 0)?));
+        }
+        let is_sorted = positions.is_sorted_by(|left, right| left.0 < right.0);
+        is_sorted.then(|| SessionToken { cluster_id, issuer, catalog_version, frontier: positions.into() })
+    }
+
+    /// Returns the URL-safe text form: unpadded base64url of a version byte, the binary form, and a CRC-32 of both.
+    pub fn format_text(&self) -> String {
+        let mut bytes = vec![TEXT_VERSION];
+        self.encode(&mut bytes);
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        URL_SAFE_NO_PAD.encode(bytes)
+    }
+
+    /// Parses the output of `format_text`.
+    pub fn parse_text(text: impl AsRef<[u8]>) -> Result<SessionToken, CommandError> {
+        let text = text.as_ref();
+        let build_error =
+            |reason: &str| CommandError::new_malformed(format!("session token {} {reason}", quote_bytes(text)));
+        if text.len() > MAX_TOKEN_TEXT_BYTES {
+            return Err(build_error(&format!("exceeds the limit of {MAX_TOKEN_TEXT_BYTES} bytes")));
+        }
+        let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| build_error("is not unpadded base64url"))?;
+        let (content, _) = bytes
+            .split_last_chunk::<4>()
+            .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum)
+            .ok_or_else(|| build_error("is truncated or altered: checksum mismatch"))?;
+        let mut reader = Reader::new(content);
+        if reader.read_byte() != Some(TEXT_VERSION) {
+            return Err(build_error(&format!("has an unsupported version: expected {TEXT_VERSION}")));
+        }
+        SessionToken::decode(&mut reader).filter(|_| reader.is_empty()).ok_or_else(|| build_error("is malformed"))
     }
 }

@@ -1,0 +1,140 @@
+//! The byte format of one query: a tag, the key and path if the query has them, then its other fields.
+
+use crate::encoding::{Reader, put_bytes, put_signed, put_varint};
+use crate::limits::{MAX_CONDITION_DEPTH, MAX_CONDITION_THRESHOLDS};
+use crate::update_codec::{PATH_FLAG, put_target, read_target};
+use crate::{Condition, Path, Query, Threshold};
+
+const AT_LEAST: u8 = 0;
+const AT_MOST: u8 = 1;
+const CONTAINS: u8 = 2;
+const ALL_OF: u8 = 3;
+const ANY_OF: u8 = 4;
+const PROGRESS: u8 = 5;
+const FILLED: u8 = 6;
+const FINAL: u8 = 7;
+const RANK: u8 = 8;
+const CONFLICTS: u8 = 9;
+const FEED: u8 = 10;
+
+const CURSOR_FLAG: u8 = 0x20;
+const COUNT_FLAG: u8 = 0x40;
+
+#[inline]
+pub(crate) fn put_query(output: &mut Vec<u8>, query: &Query<'_>) {
+    match *query {
+        Query::Condition(ref condition) => put_condition(output, condition),
+        Query::Progress { key, path } => put_target(output, PROGRESS, key, path),
+        Query::Filled { key } => put_target(output, FILLED, key, Path::ROOT),
+        Query::Final { key, path, cursor, count } => {
+            put_target(output, FINAL | cursor.map_or(0, |_| CURSOR_FLAG) | count.map_or(0, |_| COUNT_FLAG), key, path);
+            cursor.into_iter().chain(count.map(u64::from)).for_each(|value| put_varint(output, value));
+        }
+        Query::Rank { key, path, member } => {
+            put_target(output, RANK, key, path);
+            put_bytes(output, member);
+        }
+        Query::Conflicts { key } => put_target(output, CONFLICTS, key, Path::ROOT),
+        Query::Feed { trigger, group, shard_index, shard_count, cursor, count } => {
+            output.push(FEED);
+            put_bytes(output, trigger.as_bytes());
+            put_bytes(output, group.as_bytes());
+            put_varint(output, shard_index.into());
+            put_varint(output, shard_count.into());
+            put_bytes(output, cursor);
+            put_varint(output, count.into());
+        }
+    }
+}
+
+fn put_condition(output: &mut Vec<u8>, condition: &Condition<'_>) {
+    match condition {
+        &Condition::Threshold { key, path, threshold } => match threshold {
+            Threshold::AtLeast(bound) | Threshold::AtMost(bound) => {
+                put_target(
+                    output,
+                    if matches!(threshold, Threshold::AtLeast(_)) { AT_LEAST } else { AT_MOST },
+                    key,
+                    path,
+                );
+                put_signed(output, bound);
+            }
+            Threshold::Contains(member) => {
+                put_target(output, CONTAINS, key, path);
+                put_bytes(output, member);
+            }
+        },
+        Condition::AllOf(operands) | Condition::AnyOf(operands) => {
+            output.push(if matches!(condition, Condition::AllOf(_)) { ALL_OF } else { ANY_OF });
+            put_varint(output, operands.len() as u64);
+            operands.iter().for_each(|operand| put_condition(output, operand));
+        }
+    }
+}
+
+/// Checks syntax, and bounds recursion and allocation. Other limits are checked by `validate_query`.
+#[inline(always)]
+pub(crate) fn read_query<'a>(reader: &mut Reader<'a>) -> Option<Query<'a>> {
+    let tag = reader.read_byte()?;
+    Some(match tag {
+        ALL_OF | ANY_OF => Query::Condition(read_combination(reader, tag, 0, &mut 0)?),
+        FILLED => Query::Filled { key: reader.read_bytes()? },
+        CONFLICTS => Query::Conflicts { key: reader.read_bytes()? },
+        FEED => Query::Feed {
+            trigger: reader.read_text()?,
+            group: reader.read_text()?,
+            shard_index: reader.read_u32()?,
+            shard_count: reader.read_u32()?,
+            cursor: reader.read_bytes()?,
+            count: reader.read_u32()?,
+        },
+        _ if tag & !PATH_FLAG == PROGRESS => {
+            read_target(reader, tag).map(|(key, path)| Query::Progress { key, path })?
+        }
+        _ if tag & !PATH_FLAG == RANK => {
+            let (key, path) = read_target(reader, tag)?;
+            Query::Rank { key, path, member: reader.read_bytes()? }
+        }
+        _ if tag & !(PATH_FLAG | CURSOR_FLAG | COUNT_FLAG) == FINAL => {
+            let (key, path) = read_target(reader, tag)?;
+            let cursor = if tag & CURSOR_FLAG == 0 { None } else { Some(reader.read_varint()?) };
+            let count = if tag & COUNT_FLAG == 0 { None } else { Some(reader.read_u32()?) };
+            Query::Final { key, path, cursor, count }
+        }
+        _ => Query::Condition(read_threshold(reader, tag)?),
+    })
+}
+
+#[inline(always)]
+fn read_threshold<'a>(reader: &mut Reader<'a>, tag: u8) -> Option<Condition<'a>> {
+    let (key, path) = read_target(reader, tag)?;
+    let threshold = match tag & !PATH_FLAG {
+        AT_LEAST => Threshold::AtLeast(reader.read_signed()?),
+        AT_MOST => Threshold::AtMost(reader.read_signed()?),
+        CONTAINS => Threshold::Contains(reader.read_bytes()?),
+        _ => return None,
+    };
+    Some(Condition::Threshold { key, path, threshold })
+}
+
+fn read_combination<'a>(
+    reader: &mut Reader<'a>,
+    tag: u8,
+    depth: usize,
+    node_count: &mut usize,
+) -> Option<Condition<'a>> {
+    if depth == MAX_CONDITION_DEPTH {
+        return None;
+    }
+    let operands = reader.read_list(|reader| {
+        *node_count += 1;
+        if *node_count > MAX_CONDITION_THRESHOLDS * MAX_CONDITION_DEPTH {
+            return None;
+        }
+        match reader.read_byte()? {
+            tag @ (ALL_OF | ANY_OF) => read_combination(reader, tag, depth + 1, node_count),
+            tag => read_threshold(reader, tag),
+        }
+    })?;
+    Some(if tag == ALL_OF { Condition::AllOf(operands) } else { Condition::AnyOf(operands) })
+}
