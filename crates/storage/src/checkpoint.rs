@@ -1,0 +1,165 @@
+//! The checkpoint file: compressed chunks and an end marker, replaced atomically.
+
+use std::io;
+use std::sync::Arc;
+
+use crate::file_system::{WRITEBACK_BYTES, install_file};
+use crate::header::{HEADER_BYTES, Magic, compute_checksum, decode_header, encode_header, read_u32};
+use crate::{File, FileSystem};
+
+const MAGIC: &Magic = b"LTCHCKPT";
+const NAME: &str = "checkpoint";
+const PARTIAL_NAME: &str = "checkpoint.partial";
+
+/// The maximum uncompressed size of a chunk.
+pub const MAX_CHUNK_BYTES: usize = 1 << 30;
+
+/// The checksum, the compressed length and the uncompressed length.
+const CHUNK_HEADER_BYTES: usize = 12;
+
+/// The uncompressed length of the end marker.
+const END_MARKER_LENGTH: u32 = u32::MAX;
+
+const MAX_COMPRESSION_RATIO: usize = 255;
+
+/// Writes a checkpoint, which replaces the previous one atomically in `finish`. Dropping it removes the partial file.
+///
+/// A directory has at most one writer at a time.
+pub struct CheckpointWriter {
+    file_system: Arc<dyn FileSystem>,
+    file: Box<dyn File>,
+    salt: u64,
+    length: u64,
+    buffer: Vec<u8>,
+    /// After a failed sync, a later one can succeed although data was lost.
+    has_failed: bool,
+}
+
+impl CheckpointWriter {
+    pub fn create(file_system: Arc<dyn FileSystem>) -> io::Result<CheckpointWriter> {
+        let file = file_system.create_file(PARTIAL_NAME)?;
+        let salt = file_system.generate_salt();
+        let buffer = encode_header(MAGIC, salt);
+        Ok(CheckpointWriter { file_system, file, salt, length: 0, buffer, has_failed: false })
+    }
+
+    /// Compresses, checksums and writes one chunk.
+    pub fn write_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
+        self.check_not_failed()?;
+        self.has_failed = true;
+        if chunk.len() > MAX_CHUNK_BYTES {
+            let message = format!("checkpoint chunk of {} bytes exceeds the limit of {MAX_CHUNK_BYTES}", chunk.len());
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        self.encode_chunk(&lz4_flex::block::compress(chunk), chunk.len() as u32);
+        if self.buffer.len() as u64 >= WRITEBACK_BYTES {
+            for part in self.buffer.chunks(2 * WRITEBACK_BYTES as usize) {
+                self.file.write_all_at(part, self.length)?;
+                self.file.sync_data()?;
+                self.length += part.len() as u64;
+            }
+            self.buffer.clear();
+            self.file.evict_cache()?;
+        }
+        self.has_failed = false;
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        self.check_not_failed()?;
+        self.encode_chunk(&[], END_MARKER_LENGTH);
+        self.file.write_all_at(&self.buffer, self.length)?;
+        install_file(&*self.file_system, &*self.file, PARTIAL_NAME, NAME)
+    }
+
+    fn check_not_failed(&self) -> io::Result<()> {
+        if self.has_failed { Err(io::Error::other("an earlier write to this checkpoint failed")) } else { Ok(()) }
+    }
+
+    fn encode_chunk(&mut self, compressed: &[u8], uncompressed_length: u32) {
+        let lengths = [(compressed.len() as u32).to_le_bytes(), uncompressed_length.to_le_bytes()];
+        let offset = self.length + self.buffer.len() as u64;
+        self.buffer.extend(compute_checksum(self.salt, offset, &[lengths.as_flattened(), compressed]).to_le_bytes());
+        self.buffer.extend_from_slice(lengths.as_flattened());
+        self.buffer.extend_from_slice(compressed);
+    }
+}
+
+impl Drop for CheckpointWriter {
+    fn drop(&mut self) {
+        // A partial file that remains is replaced by the next writer.
+        let _ = self.file_system.remove_file(PARTIAL_NAME);
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CheckpointError {
+    /// The replica discards the checkpoint and repairs itself from its peers.
+    #[error("{0}")]
+    Corrupt(String),
+    /// The replica must not start: an I/O error, or a format version from a later release.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+fn describe_corruption(offset: u64, reason: &str) -> CheckpointError {
+    CheckpointError::Corrupt(format!("the checkpoint is corrupt at offset {offset}: {reason}"))
+}
+
+pub struct CheckpointReader {
+    file: Box<dyn File>,
+    size: u64,
+    salt: u64,
+    offset: u64,
+}
+
+impl CheckpointReader {
+    /// Returns `None` if there is no checkpoint.
+    pub fn open(file_system: Arc<dyn FileSystem>) -> Result<Option<CheckpointReader>, CheckpointError> {
+        let Some(file) = file_system.open_file(NAME)? else { return Ok(None) };
+        // The previous process may have crashed after the rename, and the caller deletes log segments on this evidence.
+        file_system.sync_directory()?;
+        let mut reader = CheckpointReader { size: file.get_size()?, file, salt: 0, offset: HEADER_BYTES as u64 };
+        let header = reader.read_range(0, HEADER_BYTES)?;
+        reader.salt = decode_header(MAGIC, NAME, &header)?.ok_or_else(|| describe_corruption(0, "invalid header"))?;
+        Ok(Some(reader))
+    }
+
+    /// Returns the chunks in the order of writing, and `None` only after a valid end marker.
+    pub fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, CheckpointError> {
+        let offset = self.offset;
+        let header = self.read_range(offset, CHUNK_HEADER_BYTES)?;
+        let compressed = self.read_range(offset + CHUNK_HEADER_BYTES as u64, read_u32(&header, 4) as usize)?;
+        if compute_checksum(self.salt, offset, &[&header[4..], &compressed]) != read_u32(&header, 0) {
+            return Err(describe_corruption(offset, "checksum mismatch"));
+        }
+        let length = match read_u32(&header, 8) {
+            END_MARKER_LENGTH => return Ok(None),
+            length => length as usize,
+        };
+        if length > MAX_CHUNK_BYTES.min(compressed.len() * MAX_COMPRESSION_RATIO) {
+            return Err(describe_corruption(offset, &format!("chunk length {length} is out of range")));
+        }
+        let mut chunk = vec![0; length];
+        if lz4_flex::block::decompress_into(&compressed, &mut chunk).ok() != Some(length) {
+            return Err(describe_corruption(offset, "invalid compressed data"));
+        }
+        self.offset += (CHUNK_HEADER_BYTES + compressed.len()) as u64;
+        Ok(Some(chunk))
+    }
+
+    fn read_range(&self, offset: u64, length: usize) -> Result<Vec<u8>, CheckpointError> {
+        if offset + length as u64 > self.size {
+            return Err(describe_corruption(offset, &format!("{length} bytes extend past the end of the file")));
+        }
+        let mut bytes = vec![0; length];
+        self.file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+}
+
+/// Durably removes the checkpoint, if there is one.
+pub fn discard_checkpoint(file_system: &dyn FileSystem) -> io::Result<()> {
+    file_system.remove_file(NAME)?;
+    file_system.sync_directory()
+}

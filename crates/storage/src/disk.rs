@@ -1,0 +1,139 @@
+//! A data directory on a real disk.
+
+use std::fs::{self, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use crate::{File, FileSystem};
+
+/// A process that was just killed holds its lock until the kernel has released its memory.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A directory that this value locks exclusively until it is dropped.
+pub struct DiskFileSystem {
+    path: PathBuf,
+    directory: fs::File,
+}
+
+impl DiskFileSystem {
+    /// Creates the directory if it does not exist. Fails if another `DiskFileSystem`, in any process, has it open.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<DiskFileSystem> {
+        let path = std::path::absolute(path)?;
+        let directory = create_durable_directory(&path)
+            .and_then(|()| fs::File::open(&path))
+            .map_err(|error| add_context(error, "open directory", &path))?;
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            match directory.try_lock() {
+                Ok(()) => return Ok(DiskFileSystem { path, directory }),
+                Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+                Err(TryLockError::WouldBlock) => {
+                    let message = format!("data directory {path:?} is locked by another process");
+                    return Err(io::Error::new(ErrorKind::ResourceBusy, message));
+                }
+                Err(TryLockError::Error(error)) => return Err(add_context(error, "lock", &path)),
+            }
+        }
+    }
+
+    fn open_with_options(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<Box<dyn File>> {
+        let path = self.path.join(name);
+        let file = options.read(true).write(true).open(&path).map_err(|error| add_context(error, "open", &path))?;
+        Ok(Box::new(DiskFile { file, path }))
+    }
+}
+
+/// Creates `path` and its missing ancestors, and syncs each new directory entry.
+fn create_durable_directory(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durable_directory(parent)?;
+    fs::create_dir_all(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+fn add_context(error: io::Error, operation: &str, path: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot {operation} {path:?}: {error}"))
+}
+
+impl FileSystem for DiskFileSystem {
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.remove_file(name)?;
+        self.open_with_options(name, fs::OpenOptions::new().create_new(true))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
+        match self.open_with_options(name, &mut fs::OpenOptions::new()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(&self.path)
+            .and_then(|entries| entries.collect::<io::Result<Vec<_>>>())
+            .map_err(|error| add_context(error, "list", &self.path))?;
+        let mut names: Vec<_> = entries.iter().filter_map(|entry| entry.file_name().into_string().ok()).collect();
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        let source = self.path.join(source);
+        fs::rename(&source, self.path.join(destination)).map_err(|error| add_context(error, "rename", &source))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        let path = self.path.join(name);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(add_context(error, "remove", &path)),
+            _ => Ok(()),
+        }
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all().map_err(|error| add_context(error, "sync", &self.path))
+    }
+
+    fn generate_salt(&self) -> u64 {
+        rand::random()
+    }
+
+    fn is_deterministic(&self) -> bool {
+        false
+    }
+}
+
+struct DiskFile {
+    file: fs::File,
+    /// The path at the time of opening, for error messages.
+    path: PathBuf,
+}
+
+impl File for DiskFile {
+    fn get_size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(|error| add_context(error, "stat", &self.path))?.len())
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset).map_err(|error| add_context(error, "read", &self.path))
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset).map_err(|error| add_context(error, "write", &self.path))
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        self.file.sync_data().map_err(|error| add_context(error, "sync", &self.path))
+    }
+
+    fn evict_cache(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)
+            .map_err(|error| add_context(error.into(), "evict the cache of", &self.path))?;
+        Ok(())
+    }
+}
