@@ -23,6 +23,10 @@ impl Frontier {
         self.0.is_empty()
     }
 
+    pub fn has_same_streams(&self, other: &Frontier) -> bool {
+        self.0.len() == other.0.len() && self.0.iter().zip(&other.0).all(|(own, other)| own.0 == other.0)
+    }
+
     /// Whether every position is at least that of `other`.
     pub fn dominates(&self, other: &Frontier) -> bool {
         let mut positions = self.0.iter();
@@ -33,9 +37,7 @@ impl Frontier {
 
     /// Raises each position to at least that of `other`.
     pub fn join(&mut self, other: &Frontier) {
-        let has_same_streams =
-            self.0.len() == other.0.len() && self.0.iter().zip(&other.0).all(|(own, other)| own.0 == other.0);
-        if has_same_streams {
+        if self.has_same_streams(other) {
             self.0.iter_mut().zip(&other.0).for_each(|(own, other)| own.1 = own.1.max(other.1));
             return;
         }
@@ -51,6 +53,9 @@ impl Frontier {
 impl From<Vec<(StreamId, u64)>> for Frontier {
     fn from(mut positions: Vec<(StreamId, u64)>) -> Frontier {
         positions.retain(|position| position.1 > 0);
+        if positions.is_sorted_by(|left, right| left.0 < right.0) {
+            return Frontier(positions);
+        }
         positions.sort_by_key(|&(stream, sequence)| (stream, std::cmp::Reverse(sequence)));
         positions.dedup_by_key(|position| position.0);
         Frontier(positions)

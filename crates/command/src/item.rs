@@ -12,11 +12,9 @@ impl<'a> Path<'a> {
 
     /// Packs `segments` into `buffer`, replacing its content.
     pub fn pack<S: AsRef<[u8]>>(segments: impl IntoIterator<Item = S>, buffer: &'a mut Vec<u8>) -> Path<'a> {
-        buffer.clear();
-        for segment in segments {
-            put_bytes(buffer, segment.as_ref());
-        }
-        Path(buffer)
+        let mut packer = PathPacker::new(buffer);
+        segments.into_iter().for_each(|segment| packer.push(segment.as_ref()));
+        packer.finish()
     }
 
     #[inline]
@@ -28,6 +26,29 @@ impl<'a> Path<'a> {
     pub fn iter(self) -> impl Iterator<Item = &'a [u8]> + Clone {
         let mut reader = Reader::new(self.0);
         std::iter::from_fn(move || reader.read_bytes())
+    }
+}
+
+/// Builds a `Path` one segment at a time.
+#[derive(Debug)]
+pub struct PathPacker<'a>(&'a mut Vec<u8>);
+
+impl<'a> PathPacker<'a> {
+    /// Clears `buffer`.
+    #[inline]
+    pub fn new(buffer: &'a mut Vec<u8>) -> PathPacker<'a> {
+        buffer.clear();
+        PathPacker(buffer)
+    }
+
+    #[inline]
+    pub fn push(&mut self, segment: &[u8]) {
+        put_bytes(self.0, segment);
+    }
+
+    #[inline]
+    pub fn finish(self) -> Path<'a> {
+        Path(self.0)
     }
 }
 

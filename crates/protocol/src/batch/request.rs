@@ -1,0 +1,108 @@
+//! `BATCH` requests.
+
+use bytes::Bytes;
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::encoding::{Reader, put_varint};
+use latchdb_command::limits::validate_wait_ms;
+use latchdb_command::{CommandError, PackedQueries, PackedUpdates};
+
+use super::token::{NEW_SESSION, NO_TOKEN, TokenCodec};
+use crate::command::parse_admin_request;
+use crate::frame::put_bulk;
+use crate::{FrameError, SessionStart};
+
+const FORMAT_VERSION: u8 = 1;
+
+const UPDATES: u8 = 0;
+const QUERIES: u8 = 1;
+const ADMIN: u8 = 2;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BatchRequest {
+    Updates(PackedUpdates),
+    Queries {
+        queries: PackedQueries,
+        wait_ms: u32,
+        /// `None` selects the session that `SESSION` started on the connection.
+        session: Option<SessionStart>,
+    },
+    Admin(AdminRequest),
+}
+
+#[derive(Debug, Default)]
+pub struct BatchRequestEncoder {
+    tokens: TokenCodec,
+    header: Vec<u8>,
+}
+
+impl BatchRequestEncoder {
+    /// Appends a whole `BATCH` command to `output`. The reply carries `request_id`.
+    pub fn write_request(&mut self, output: &mut Vec<u8>, request_id: u64, request: &BatchRequest) {
+        let header = &mut self.header;
+        header.clear();
+        header.push(FORMAT_VERSION);
+        put_varint(header, request_id);
+        let items: &[u8] = match request {
+            BatchRequest::Updates(updates) => {
+                header.push(UPDATES);
+                updates.as_bytes()
+            }
+            BatchRequest::Queries { queries, wait_ms, session } => {
+                header.push(QUERIES);
+                put_varint(header, (*wait_ms).into());
+                match session {
+                    None => header.push(NO_TOKEN),
+                    Some(SessionStart::New) => header.push(NEW_SESSION),
+                    Some(SessionStart::After(token)) => self.tokens.put_token(header, token),
+                }
+                queries.as_bytes()
+            }
+            BatchRequest::Admin(request) => {
+                header.push(ADMIN);
+                serde_json::to_writer(&mut *header, request).expect("AdminRequest has no map with non-string keys");
+                &[]
+            }
+        };
+        output.extend_from_slice(b"*2\r\n$5\r\nBATCH\r\n");
+        put_bulk(output, &[header, items]);
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct BatchRequestDecoder {
+    tokens: TokenCodec,
+}
+
+impl BatchRequestDecoder {
+    /// Returns the request ID, and the request or the error to reply with. The items share the memory of `payload`.
+    pub fn decode_request(&mut self, payload: Bytes) -> Result<(u64, Result<BatchRequest, CommandError>), FrameError> {
+        let build_error = |field| FrameError::InvalidBatch { field };
+        let mut reader = Reader::new(&payload);
+        if reader.read_byte() != Some(FORMAT_VERSION) {
+            return Err(build_error("format version: expected 1"));
+        }
+        let request_id = reader.read_varint().ok_or(build_error("request ID"))?;
+        let request = match reader.read_byte() {
+            Some(UPDATES) => PackedUpdates::parse(payload.slice_ref(reader.get_remainder())).map(BatchRequest::Updates),
+            Some(QUERIES) => {
+                let wait_ms = reader.read_varint().ok_or(build_error("wait_ms"))?;
+                let session = self.read_session(&mut reader).ok_or(build_error("session token"))?;
+                validate_wait_ms(wait_ms).and_then(|wait_ms| {
+                    let queries = PackedQueries::parse(payload.slice_ref(reader.get_remainder()))?;
+                    Ok(BatchRequest::Queries { queries, wait_ms, session })
+                })
+            }
+            Some(ADMIN) => parse_admin_request(reader.get_remainder()).map(BatchRequest::Admin),
+            _ => return Err(build_error("request kind")),
+        };
+        Ok((request_id, request))
+    }
+
+    fn read_session(&mut self, reader: &mut Reader<'_>) -> Option<Option<SessionStart>> {
+        Some(match reader.read_byte()? {
+            NO_TOKEN => None,
+            NEW_SESSION => Some(SessionStart::New),
+            tag => Some(SessionStart::After(self.tokens.read_token(tag, reader)?)),
+        })
+    }
+}

@@ -1,0 +1,273 @@
+//! The syntax of updates and queries.
+
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::limits::{MAX_CONDITION_THRESHOLDS, validate_condition_depth, validate_update, validate_wait_ms};
+use latchdb_command::{CommandError, Condition, Dot, Operation, Path, PathPacker, Query, Threshold, Update, WriterId};
+
+use crate::arguments::{UpperCaseName, build_value_error};
+use crate::command::parse_admin_request;
+use crate::command_table::{append_usage, build_unsupported_error};
+use crate::connection_command::parse_connection_command;
+use crate::{Arguments, Command, DEFAULT_FEED_COUNT, SessionStart, parse_feed_cursor};
+
+/// Parses requests into commands that borrow from them. A command on one key allocates nothing, unless it has a token.
+#[derive(Debug, Default)]
+pub struct CommandParser {
+    /// Backs the path of a command, or the cursor of a `FEED`.
+    buffer: Vec<u8>,
+    /// Backs the paths of the thresholds of an `ALLOF` or `ANYOF`, one for each.
+    threshold_buffers: Vec<Vec<u8>>,
+}
+
+impl CommandParser {
+    #[inline]
+    pub fn parse<'a>(&'a mut self, mut arguments: Arguments<'a>) -> Result<Command<'a>, CommandError> {
+        let original_name = arguments.take_bytes("command name")?;
+        let name = UpperCaseName::new(original_name);
+        self.parse_named(name.as_bytes(), original_name, &mut arguments)
+            .map_err(|error| append_usage(name.as_bytes(), error))
+    }
+
+    #[inline(always)]
+    fn parse_named<'a>(
+        &'a mut self,
+        name: &[u8],
+        original_name: &[u8],
+        arguments: &mut Arguments<'a>,
+    ) -> Result<Command<'a>, CommandError> {
+        let command = match name {
+            b"TALLY" | b"INCRBY" | b"MAX" | b"MIN" | b"SADD" | b"SCORE" | b"FILL" | b"SEAL" => {
+                return parse_update(name, arguments, &mut self.buffer);
+            }
+            b"ATLEAST" | b"ATMOST" | b"CONTAINS" | b"PROGRESS" | b"FILLED" | b"FINAL" | b"RANK" | b"CONFLICTS" => {
+                return parse_key_query(name, arguments, &mut self.buffer);
+            }
+            b"ALLOF" | b"ANYOF" => {
+                let condition = parse_compound_condition(name, arguments, &mut self.threshold_buffers)?;
+                let options = Options::parse(arguments, WAIT, &mut self.buffer)?;
+                options.build_query(Query::Condition(condition))
+            }
+            b"FEED" => parse_feed(arguments, &mut self.buffer)?,
+            b"FEEDACK" => parse_feed_ack(arguments)?,
+            b"BATCH" => Command::Batch(arguments.take_bytes("payload")?),
+            b"SESSION" => Command::Session(arguments.next().map(SessionStart::parse_text).transpose()?),
+            b"WRITER" => Command::Writer,
+            b"ADMIN" => Command::Admin(parse_admin_request(arguments.take_bytes("json")?)?),
+            b"EXPLAIN" => Command::Admin(AdminRequest::Explain { key: arguments.take_text("key")?.to_owned() }),
+            _ => Command::Connection(
+                parse_connection_command(name, arguments)?
+                    .ok_or_else(|| build_unsupported_error(name, original_name))?,
+            ),
+        };
+        arguments.expect_end().map(|()| command)
+    }
+}
+
+// The options that a command accepts besides `AFTER`.
+const AT: u8 = 1;
+const WAIT: u8 = 2;
+const DOT: u8 = 4;
+const CURSOR: u8 = 8;
+const COUNT: u8 = 16;
+const SHARD: u8 = 32;
+
+/// The keyword options after a command's positional arguments. They may come in any order.
+#[derive(Default)]
+struct Options<'a> {
+    path: Path<'a>,
+    after: Option<SessionStart>,
+    wait_ms: Option<u32>,
+    dot: Option<Dot>,
+    /// Positioned at the value, whose type depends on the command.
+    cursor: Option<Arguments<'a>>,
+    count: Option<u32>,
+    shard: Option<(u32, u32)>,
+}
+
+impl<'a> Options<'a> {
+    /// Consumes all remaining arguments.
+    #[inline(always)]
+    fn parse<'b: 'a>(
+        arguments: &mut Arguments<'b>,
+        accepted: u8,
+        path_buffer: &'a mut Vec<u8>,
+    ) -> Result<Options<'a>, CommandError> {
+        let mut options = Options::default();
+        let mut path = PathPacker::new(path_buffer);
+        while !arguments.is_empty() {
+            if accepted & DOT != 0 && options.dot.is_none() && arguments.take_keyword("DOT") {
+                let writer_id = WriterId(arguments.take_u64("writer_id")?);
+                options.dot = Some(Dot { writer_id, sequence: arguments.take_u64("sequence")? });
+            } else if accepted & AT != 0 && arguments.take_keyword("AT") {
+                path.push(arguments.take_bytes("segment")?);
+            } else if accepted & WAIT != 0 && options.wait_ms.is_none() && arguments.take_keyword("WAIT") {
+                options.wait_ms = Some(validate_wait_ms(arguments.take_u64("wait_ms")?)?);
+            } else if options.after.is_none() && arguments.take_keyword("AFTER") {
+                options.after = Some(SessionStart::parse_text(arguments.take_bytes("token")?)?);
+            } else if accepted & CURSOR != 0 && options.cursor.is_none() && arguments.take_keyword("CURSOR") {
+                options.cursor = Some(arguments.clone());
+                arguments.take_bytes("cursor")?;
+            } else if accepted & COUNT != 0 && options.count.is_none() && arguments.take_keyword("COUNT") {
+                options.count = Some(arguments.take_u32("count")?);
+            } else if accepted & SHARD != 0 && options.shard.is_none() && arguments.take_keyword("SHARD") {
+                options.shard = Some((arguments.take_u32("shard_index")?, arguments.take_u32("shard_count")?));
+            } else {
+                arguments.expect_end()?;
+            }
+        }
+        options.path = path.finish();
+        Ok(options)
+    }
+
+    #[inline(always)]
+    fn build_query<'b>(self, query: Query<'b>) -> Command<'b> {
+        Command::Query { query, wait_ms: self.wait_ms.unwrap_or(0), after: self.after }
+    }
+}
+
+#[inline(always)]
+fn parse_update<'a>(
+    name: &[u8],
+    arguments: &mut Arguments<'a>,
+    path_buffer: &'a mut Vec<u8>,
+) -> Result<Command<'a>, CommandError> {
+    let key = arguments.take_bytes("key")?;
+    let operation = match name {
+        b"INCRBY" => {
+            let amount = arguments.take_u64("amount")?;
+            let Options { path, dot, after, .. } = Options::parse(arguments, AT | DOT, path_buffer)?;
+            let operation = Operation::Increment { amount, dot: dot.ok_or_else(build_missing_dot_error)? };
+            return Ok(Command::Update { update: Update { key, path, operation }, after });
+        }
+        b"TALLY" => {
+            let event_id = arguments.take_bytes("event_id")?;
+            let has_amount =
+                !arguments.is_empty() && !["AT", "AFTER"].iter().any(|word| arguments.clone().take_keyword(word));
+            Operation::Tally { event_id, amount: if has_amount { arguments.take_u64("amount")? } else { 1 } }
+        }
+        b"MAX" => Operation::Max(arguments.take_i64("value")?),
+        b"MIN" => Operation::Min(arguments.take_i64("value")?),
+        b"SADD" => Operation::Add { member: arguments.take_bytes("member")? },
+        b"SCORE" => Operation::Score { member: arguments.take_bytes("member")?, score: arguments.take_i64("score")? },
+        b"FILL" => Operation::Fill { index: arguments.take_u32("index")?, value: arguments.take_bytes("value")? },
+        _ => Operation::Seal,
+    };
+    let accepted = if matches!(operation, Operation::Seal) { 0 } else { AT };
+    let Options { path, after, .. } = Options::parse(arguments, accepted, path_buffer)?;
+    Ok(Command::Update { update: Update { key, path, operation }, after })
+}
+
+#[cold]
+fn build_missing_dot_error() -> CommandError {
+    CommandError::new_malformed(
+        "missing DOT: a resent increment would count twice. Get a writer_id from WRITER, or use TALLY key event_id",
+    )
+}
+
+fn parse_feed_ack<'a>(arguments: &mut Arguments<'a>) -> Result<Command<'a>, CommandError> {
+    let operation =
+        Operation::FeedAck { trigger: arguments.take_text("trigger")?, group: arguments.take_text("group")? };
+    let mut updates = Vec::new();
+    // A key contains a colon, so it cannot be mistaken for `AFTER`.
+    while updates.is_empty() || !(arguments.is_empty() || arguments.clone().take_keyword("AFTER")) {
+        let update = Update { key: arguments.take_bytes("key")?, path: Path::ROOT, operation };
+        validate_update(&update)?;
+        updates.push(update);
+    }
+    Ok(Command::FeedAck { updates, after: Options::parse(arguments, 0, &mut Vec::new())?.after })
+}
+
+#[inline(always)]
+fn parse_threshold<'a>(name: &[u8], arguments: &mut Arguments<'a>) -> Result<Option<Threshold<'a>>, CommandError> {
+    Ok(match name {
+        b"ATLEAST" => Some(Threshold::AtLeast(arguments.take_i64("n")?)),
+        b"ATMOST" => Some(Threshold::AtMost(arguments.take_i64("n")?)),
+        b"CONTAINS" => Some(Threshold::Contains(arguments.take_bytes("member")?)),
+        _ => None,
+    })
+}
+
+#[inline(always)]
+fn parse_key_query<'a>(
+    name: &[u8],
+    arguments: &mut Arguments<'a>,
+    path_buffer: &'a mut Vec<u8>,
+) -> Result<Command<'a>, CommandError> {
+    let key = arguments.take_bytes("key")?;
+    if let Some(threshold) = parse_threshold(name, arguments)? {
+        let options = Options::parse(arguments, AT | WAIT, path_buffer)?;
+        let path = options.path;
+        return Ok(options.build_query(Query::Condition(Condition::Threshold { key, path, threshold })));
+    }
+    let member = if name == b"RANK" { arguments.take_bytes("member")? } else { &[] };
+    let accepted = match name {
+        b"PROGRESS" => AT,
+        b"FILLED" => 0,
+        b"FINAL" => AT | WAIT | CURSOR | COUNT,
+        b"RANK" => AT | WAIT,
+        _ => WAIT,
+    };
+    let mut options = Options::parse(arguments, accepted, path_buffer)?;
+    let path = options.path;
+    let query = match name {
+        b"PROGRESS" => Query::Progress { key, path },
+        b"FILLED" => Query::Filled { key },
+        b"FINAL" => {
+            let cursor = options.cursor.take().map(|mut value| value.take_u64("cursor")).transpose()?;
+            Query::Final { key, path, cursor, count: options.count }
+        }
+        b"RANK" => Query::Rank { key, path, member },
+        _ => Query::Conflicts { key },
+    };
+    Ok(options.build_query(query))
+}
+
+fn parse_feed<'a>(arguments: &mut Arguments<'a>, cursor_buffer: &'a mut Vec<u8>) -> Result<Command<'a>, CommandError> {
+    let (trigger, group) = (arguments.take_text("trigger")?, arguments.take_text("group")?);
+    let mut path_buffer = Vec::new();
+    let mut options = Options::parse(arguments, SHARD | CURSOR | COUNT | WAIT, &mut path_buffer)?;
+    *cursor_buffer = parse_feed_cursor(options.cursor.take().and_then(|mut value| value.next()).unwrap_or_default())?;
+    let (shard_index, shard_count) = options.shard.unwrap_or((0, 1));
+    let count = options.count.unwrap_or(DEFAULT_FEED_COUNT);
+    Ok(options.build_query(Query::Feed { trigger, group, shard_index, shard_count, cursor: cursor_buffer, count }))
+}
+
+fn parse_compound_condition<'a>(
+    name: &[u8],
+    arguments: &mut Arguments<'a>,
+    path_buffers: &'a mut Vec<Vec<u8>>,
+) -> Result<Condition<'a>, CommandError> {
+    path_buffers.clear();
+    path_buffers.resize(MAX_CONDITION_THRESHOLDS, Vec::new());
+    parse_condition(name, arguments, &mut path_buffers.iter_mut(), 0)
+}
+
+/// Parses the arguments of the condition called `name`, which has `depth` combinations around it.
+fn parse_condition<'a>(
+    name: &[u8],
+    arguments: &mut Arguments<'a>,
+    path_buffers: &mut std::slice::IterMut<'a, Vec<u8>>,
+    depth: usize,
+) -> Result<Condition<'a>, CommandError> {
+    if let b"ALLOF" | b"ANYOF" = name {
+        validate_condition_depth(depth)?;
+        let operands = (0..arguments.take_u32("operand_count")?)
+            .map(|_| {
+                let operand_name = UpperCaseName::new(arguments.take_bytes("condition")?);
+                parse_condition(operand_name.as_bytes(), arguments, path_buffers, depth + 1)
+            })
+            .collect::<Result<_, _>>()?;
+        return Ok(if name == b"ALLOF" { Condition::AllOf(operands) } else { Condition::AnyOf(operands) });
+    }
+    let key = arguments.take_bytes("key")?;
+    let threshold = parse_threshold(name, arguments)?.ok_or_else(|| {
+        build_value_error("condition", name, "a monotone condition: ATLEAST, ATMOST, CONTAINS, ALLOF or ANYOF")
+    })?;
+    let mut path = PathPacker::new(path_buffers.next().ok_or_else(|| {
+        CommandError::new_malformed(format!("threshold count exceeds the limit of {MAX_CONDITION_THRESHOLDS}"))
+    })?);
+    while arguments.take_keyword("AT") {
+        path.push(arguments.take_bytes("segment")?);
+    }
+    Ok(Condition::Threshold { key, path: path.finish(), threshold })
+}
