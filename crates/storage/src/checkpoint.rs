@@ -22,6 +22,8 @@ const END_MARKER_LENGTH: u32 = u32::MAX;
 
 const MAX_COMPRESSION_RATIO: usize = 255;
 
+const RELEASE_STEP_BYTES: u64 = 16 << 20;
+
 /// Writes a checkpoint, which replaces the previous one atomically in `finish`. Dropping it removes the partial file.
 ///
 /// A directory has at most one writer at a time.
@@ -69,7 +71,11 @@ impl CheckpointWriter {
         self.check_not_failed()?;
         self.encode_chunk(&[], END_MARKER_LENGTH);
         self.file.write_all_at(&self.buffer, self.length)?;
-        install_file(&*self.file_system, &*self.file, PARTIAL_NAME, NAME)
+        let previous = self.file_system.open_file(NAME)?;
+        install_file(&*self.file_system, &*self.file, PARTIAL_NAME, NAME)?;
+        // After an error, closing the file releases the remaining blocks at once.
+        let _ = previous.as_deref().map(release_blocks);
+        Ok(())
     }
 
     fn check_not_failed(&self) -> io::Result<()> {
@@ -83,6 +89,15 @@ impl CheckpointWriter {
         self.buffer.extend_from_slice(lengths.as_flattened());
         self.buffer.extend_from_slice(compressed);
     }
+}
+
+/// Shrinks a replaced checkpoint in steps. Releasing a gigabyte at once stalls log syncs for tens of milliseconds.
+fn release_blocks(file: &dyn File) -> io::Result<()> {
+    for step_index in (1..file.get_size()?.div_ceil(RELEASE_STEP_BYTES)).rev() {
+        file.truncate_unlinked(step_index * RELEASE_STEP_BYTES)?;
+        file.sync_data()?;
+    }
+    Ok(())
 }
 
 impl Drop for CheckpointWriter {

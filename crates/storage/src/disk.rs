@@ -2,7 +2,7 @@
 
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -124,6 +124,13 @@ impl File for DiskFile {
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(bytes, offset).map_err(|error| add_context(error, "write", &self.path))
+    }
+
+    fn truncate_unlinked(&self, size: u64) -> io::Result<()> {
+        // A file that an operator has hard-linked, as a backup for example, must keep its contents.
+        let result = (self.file.metadata())
+            .and_then(|metadata| if metadata.nlink() == 0 { self.file.set_len(size) } else { Ok(()) });
+        result.map_err(|error| add_context(error, "truncate", &self.path))
     }
 
     fn sync_data(&self) -> io::Result<()> {

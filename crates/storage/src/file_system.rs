@@ -38,6 +38,9 @@ pub trait File: Send {
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
 
+    /// Shortens a file that has no name any more, to release its blocks.
+    fn truncate_unlinked(&self, size: u64) -> io::Result<()>;
+
     /// After an error, the unsynced writes may stay readable and yet never reach the disk, even if a later sync succeeds.
     fn sync_data(&self) -> io::Result<()>;
 

@@ -332,6 +332,10 @@ impl File for MemoryFile {
         Ok(())
     }
 
+    fn truncate_unlinked(&self, _size: u64) -> io::Result<()> {
+        Ok(())
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         let state = &mut *self.lock_valid_state()?;
         state.begin_mutation()?;
