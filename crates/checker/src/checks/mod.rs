@@ -1,0 +1,117 @@
+//! Runs every check on a history.
+//!
+//! Almost every event concerns one key, and keys are checked independently, so a large history is checked in
+//! partitions. The few *shared* events (compound queries, feed pages, markers) contribute claims to several keys, and
+//! their own checks run last, on what the keys' checks found.
+
+mod compound;
+mod convergence;
+mod feeds;
+mod key;
+mod lower_bound;
+mod retirement;
+mod sweep;
+mod upper_bound;
+
+pub use convergence::CONVERGENCE_LIMIT_US;
+
+use crate::claim::{ClaimCollector, KeyClaim, get_single_key};
+use crate::history::Event;
+use crate::record::{Record, Source};
+use crate::{CheckError, Report, Schema};
+use compound::CompoundQueries;
+use feeds::{Feeds, Firing};
+use retirement::Retirements;
+
+/// Checks `events`, which may be in any order and whose times come from one clock.
+pub fn check_events(schema: &Schema, events: &[Event]) -> Result<Report, CheckError> {
+    let source = Source { location_prefix: "event ".to_owned(), clock_uncertainty_us: 0 };
+    let records = (0..).zip(events).map(|(position, event)| Record { event, source: &source, position });
+    records.clone().try_for_each(|record| record.validate())?;
+    let (keyed_records, shared_records): (Vec<_>, Vec<_>) =
+        records.partition(|record| get_single_key(record.event).is_some());
+
+    let mut report = Report::default();
+    let checker = Checker::new(schema, &shared_records);
+    let claims = checker.collect_shared_claims(&mut report);
+    let findings = checker.check_partition(keyed_records, claims);
+    Ok(checker.finish_report(report, vec![findings]))
+}
+
+/// The result of checking some keys.
+#[derive(Default)]
+pub(crate) struct Findings {
+    report: Report,
+    firings: Vec<Firing>,
+    /// The intervals of the updates that can postpone a convergence deadline.
+    update_intervals: Vec<(u64, u64)>,
+}
+
+/// Call `collect_shared_claims`, then `check_partition` for each partition, and then `finish_report`.
+pub(crate) struct Checker<'a> {
+    schema: &'a Schema,
+    shared_records: &'a [Record<'a>],
+    compound_queries: CompoundQueries<'a>,
+    feeds: Feeds<'a>,
+    retirements: Retirements<'a>,
+}
+
+impl<'a> Checker<'a> {
+    pub fn new(schema: &'a Schema, shared_records: &'a [Record<'a>]) -> Checker<'a> {
+        Checker {
+            schema,
+            shared_records,
+            compound_queries: CompoundQueries::new(shared_records),
+            feeds: Feeds::new(shared_records),
+            retirements: Retirements::new(schema, shared_records),
+        }
+    }
+
+    pub fn collect_shared_claims(&self, report: &mut Report) -> Vec<KeyClaim<'_>> {
+        let mut collector = ClaimCollector { schema: self.schema, claims: Vec::new(), report };
+        self.compound_queries.collect_claims(&mut collector);
+        self.feeds.collect_claims(&mut collector);
+        collector.claims
+    }
+
+    /// `records` and `shared_claims` must hold everything that concerns their keys.
+    pub fn check_partition<'p>(&'p self, records: Vec<Record<'p>>, shared_claims: Vec<KeyClaim<'p>>) -> Findings {
+        let mut findings = Findings::default();
+        findings.report.event_count = records.len() as u64;
+        findings.update_intervals = convergence::merge_update_intervals(&records);
+        let mut collector = ClaimCollector { schema: self.schema, claims: shared_claims, report: &mut findings.report };
+        for record in records {
+            collector.add_record(record);
+            self.retirements.check_record(record, collector.report);
+        }
+
+        let mut claims = collector.claims;
+        claims.sort_by_key(|claim| (claim.key, claim.record.get_start_us()));
+        for key_claims in claims.chunk_by_mut(|left, right| left.key == right.key) {
+            if let Some(keyspace) = self.schema.find_keyspace_of(key_claims[0].key) {
+                let needs_firings = self.feeds.has_finished_scan() && !self.retirements.may_be_retired(keyspace);
+                let firings = key::check_key(keyspace, key_claims, &mut findings.report);
+                findings.firings.extend(firings.into_iter().filter(|_| needs_firings));
+            }
+        }
+        findings
+    }
+
+    pub fn finish_report(&self, mut report: Report, partitions: Vec<Findings>) -> Report {
+        let (mut firings, mut update_intervals) = (Vec::new(), Vec::new());
+        for findings in partitions {
+            report.merge(findings.report);
+            firings.extend(findings.firings);
+            update_intervals.extend(findings.update_intervals);
+        }
+        report.event_count += self.shared_records.len() as u64;
+        for &record in self.shared_records {
+            self.retirements.check_record(record, &mut report);
+        }
+        self.compound_queries.check_answers(&mut report);
+        self.feeds.check_event_ids(&mut report);
+        self.feeds.check_completeness(&firings, &mut report);
+        convergence::check_convergence(self.shared_records, update_intervals, &mut report);
+        report
+    }
+}

@@ -1,0 +1,80 @@
+//! Checks that keyspaces answer `RETIRED` after their retirement, and only then.
+
+use crate::claim::get_single_key;
+use crate::history::{Answer, Condition, Event, Outcome, Query, Request, Retirement, Update};
+use crate::record::Record;
+use crate::schema::Keyspace;
+use crate::{Check, Report, Schema};
+
+pub(super) struct Retirements<'a> {
+    schema: &'a Schema,
+    /// The retirements that were not refused.
+    attempts: Vec<(Record<'a>, &'a Retirement)>,
+}
+
+impl<'a> Retirements<'a> {
+    pub fn new(schema: &'a Schema, shared_records: &[Record<'a>]) -> Retirements<'a> {
+        let attempts = shared_records.iter().filter_map(|&record| match record.event {
+            Event::Retirement(Retirement { outcome: Outcome::Refused(_), .. }) => None,
+            Event::Retirement(retirement) => Some((record, retirement)),
+            _ => None,
+        });
+        Retirements { schema, attempts: attempts.collect() }
+    }
+
+    pub fn may_be_retired(&self, keyspace: &Keyspace) -> bool {
+        self.attempts.iter().any(|(_, retirement)| retirement.keyspace == keyspace.name)
+    }
+
+    pub fn check_record(&self, record: Record, report: &mut Report) {
+        let error_code = match record.event {
+            Event::Update(Update { outcome: Outcome::Refused(code) | Outcome::Unknown(code), .. })
+            | Event::Query(Query { answer: Answer::Error(code), .. }) => Some(code.as_str()),
+            _ => None,
+        };
+        let is_retired_reply = error_code == Some("RETIRED");
+        if !is_retired_reply && (error_code.is_some() || !record.is_final_read()) {
+            return;
+        }
+        let mut attempts =
+            self.attempts.iter().filter(|(_, retirement)| self.concerns_keyspace(record.event, &retirement.keyspace));
+        if is_retired_reply {
+            report.count_observation(Check::RetirementIsJustified);
+            report.count_observation_if(Check::RetirementPersists, record.is_final_read());
+            if !attempts.any(|(attempt, _)| attempt.get_start_us() <= record.get_end_us()) {
+                let message = "no retirement of the keyspace was sent before the reply".to_owned();
+                report.add_violation(Check::RetirementIsJustified, message, vec![record.to_evidence("reply")]);
+            }
+        } else if let Some((attempt, retirement)) = attempts.find(|(attempt, retirement)| {
+            retirement.outcome == Outcome::Acknowledged && attempt.get_end_us() < record.get_start_us()
+        }) {
+            report.count_observation(Check::RetirementPersists);
+            let message = format!("keyspace {:?} answered a final read after its retirement", retirement.keyspace);
+            let evidence = vec![record.to_evidence("answer"), attempt.to_evidence("retirement")];
+            report.add_violation(Check::RetirementPersists, message, evidence);
+        }
+    }
+
+    fn concerns_keyspace(&self, event: &Event, name: &str) -> bool {
+        match event {
+            Event::Query(Query { request: Request::Feed { trigger, .. }, .. }) => {
+                self.schema.find_trigger(trigger).is_some_and(|(keyspace, _)| keyspace.name == name)
+            }
+            Event::Query(Query { request: Request::Condition(condition), .. }) => has_key_in(condition, name),
+            _ => get_single_key(event).is_some_and(|key| is_key_in(key, name)),
+        }
+    }
+}
+
+fn is_key_in(key: &str, keyspace_name: &str) -> bool {
+    key.split_once(':').is_some_and(|(name, _)| name == keyspace_name)
+}
+
+fn has_key_in(condition: &Condition, keyspace_name: &str) -> bool {
+    match condition {
+        Condition::Threshold { key, .. } => is_key_in(key, keyspace_name),
+        Condition::AllOf(children) | Condition::AnyOf(children) => {
+            children.iter().any(|child| has_key_in(child, keyspace_name))
+        }
+    }
+}

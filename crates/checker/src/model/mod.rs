@@ -1,0 +1,11 @@
+//! The checker's own model of the lattice types.
+//!
+//! The model never holds "the" value of a key, which no client can know. It holds bounds on that value.
+
+mod bound;
+mod final_value;
+mod key_bound;
+
+pub(crate) use bound::Contribution;
+pub(crate) use final_value::is_well_formed;
+pub(crate) use key_bound::KeyBound;
