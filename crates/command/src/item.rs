@@ -17,6 +17,16 @@ impl<'a> Path<'a> {
         packer.finish()
     }
 
+    /// Returns the path whose packed form is `bytes`, or `None` if it is malformed or exceeds a limit.
+    pub fn parse(bytes: &'a [u8]) -> Option<Path<'a>> {
+        Some(Path(bytes)).filter(|&path| crate::limits::validate_path(path).is_ok())
+    }
+
+    #[inline]
+    pub fn as_bytes(self) -> &'a [u8] {
+        self.0
+    }
+
     #[inline]
     pub fn is_root(self) -> bool {
         self.0.is_empty()

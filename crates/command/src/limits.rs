@@ -122,7 +122,7 @@ fn validate_target(key: &[u8], path: Path<'_>) -> Result<(), CommandError> {
     if path.is_root() { Ok(()) } else { validate_path(path) }
 }
 
-fn validate_path(path: Path<'_>) -> Result<(), CommandError> {
+pub(crate) fn validate_path(path: Path<'_>) -> Result<(), CommandError> {
     let mut reader = Reader::new(path.0);
     let mut depth = 0;
     while !reader.is_empty() {
