@@ -1,0 +1,89 @@
+//! The primitives of the binary encoding: LEB128 varints, zigzag integers, byte strings and lists.
+
+/// The input is not the encoding of a value of the expected type.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("encoded value is truncated")]
+    Truncated,
+    #[error("encoded varint exceeds 64 bits")]
+    VarintOverflow,
+    #[error("encoded {name} is {value}: expected less than {limit}")]
+    OutOfRange { name: &'static str, value: u64, limit: u64 },
+}
+
+#[inline]
+pub fn get_varint_size(value: u64) -> usize {
+    (value | 1).ilog2() as usize / 7 + 1
+}
+
+/// Yields the `get_varint_size(value)` bytes of `value`.
+#[inline]
+pub fn iter_varint_bytes(value: u64) -> impl Iterator<Item = u8> {
+    let size = get_varint_size(value);
+    (0..size).map(move |index| (value >> (7 * index)) as u8 & 0x7f | u8::from(index + 1 < size) << 7)
+}
+
+#[inline]
+pub fn write_varint(output: &mut Vec<u8>, value: u64) {
+    output.extend(iter_varint_bytes(value));
+}
+
+pub fn write_signed(output: &mut Vec<u8>, value: i64) {
+    write_varint(output, (value << 1 ^ value >> 63) as u64);
+}
+
+pub fn write_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
+    write_varint(output, bytes.len() as u64);
+    output.extend_from_slice(bytes);
+}
+
+#[inline]
+pub fn read_varint(input: &mut &[u8]) -> Result<u64, DecodeError> {
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *input.split_off_first().ok_or(DecodeError::Truncated)?;
+        if shift == 63 && byte > 1 {
+            break;
+        }
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(value);
+        }
+    }
+    Err(DecodeError::VarintOverflow)
+}
+
+/// Reads a varint that must be less than `limit`.
+pub fn read_bounded(input: &mut &[u8], name: &'static str, limit: u64) -> Result<u64, DecodeError> {
+    match read_varint(input)? {
+        value if value < limit => Ok(value),
+        value => Err(DecodeError::OutOfRange { name, value, limit }),
+    }
+}
+
+pub fn read_signed(input: &mut &[u8]) -> Result<i64, DecodeError> {
+    read_varint(input).map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+}
+
+pub fn read_slice<'a>(input: &mut &'a [u8], length: u64) -> Result<&'a [u8], DecodeError> {
+    usize::try_from(length).ok().and_then(|length| input.split_off(..length)).ok_or(DecodeError::Truncated)
+}
+
+pub fn read_bytes<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
+    let length = read_varint(input)?;
+    read_slice(input, length)
+}
+
+pub fn read_u64(input: &mut &[u8]) -> Result<u64, DecodeError> {
+    let (bytes, rest) = input.split_first_chunk().ok_or(DecodeError::Truncated)?;
+    *input = rest;
+    Ok(u64::from_le_bytes(*bytes))
+}
+
+/// Reads an item count and then each item. `read_item` must consume input, so that the input's length bounds the work.
+pub fn read_list<'a>(
+    input: &mut &'a [u8],
+    mut read_item: impl FnMut(&mut &'a [u8]) -> Result<(), DecodeError>,
+) -> Result<(), DecodeError> {
+    (0..read_varint(input)?).try_for_each(|_| read_item(input))
+}

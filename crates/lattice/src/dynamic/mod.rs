@@ -1,0 +1,12 @@
+//! Lattices whose type is chosen at run time.
+
+pub mod check;
+pub mod digest;
+mod encoding;
+pub mod freeze;
+pub mod lattice_type;
+pub mod parse;
+mod query;
+pub mod ranking;
+pub mod record;
+pub mod value;

@@ -1,0 +1,33 @@
+//! The trait that every lattice implements.
+
+/// The value at which counters and tallies saturate: 2^63 - 1.
+pub const MAX_TOTAL: u64 = i64::MAX as u64;
+
+/// A join-semilattice whose `Default` value is bottom.
+pub trait Lattice: Clone + Default + Eq {
+    /// What selects one lattice of a family, such as a tally's cap. It is passed in, so that values need not store it.
+    /// Every operation on a value must use the same parameters.
+    type Parameters;
+
+    /// Joins `other` into `self`; returns `true` exactly when `self` changed.
+    fn join_with(&mut self, other: &Self, parameters: &Self::Parameters) -> bool;
+
+    /// Calls [`join_with`](Lattice::join_with) on a lattice without parameters.
+    fn join(&mut self, other: &Self) -> bool
+    where
+        Self: Lattice<Parameters = ()>,
+    {
+        self.join_with(other, &())
+    }
+
+    /// Returns whether `self` equals `Self::default()`.
+    fn is_bottom(&self) -> bool;
+
+    /// Returns the bytes allocated for this value, in time independent of its size. Clones share them until changed.
+    fn get_heap_size(&self) -> usize;
+}
+
+/// Returns the size of the allocation behind an `Arc<T>`, including its two reference counts.
+pub(crate) const fn get_arc_size<T>() -> usize {
+    2 * size_of::<usize>() + size_of::<T>()
+}

@@ -1,0 +1,270 @@
+//! A copy-on-write hash trie with sorted leaves, which stores every unbounded collection in this crate.
+//!
+//! Entries are ordered by hash and then by key, whatever the order of insertion. That order makes encodings canonical
+//! and lets a walk resume from a hash. A small trie is one `Vec`. See `journal/large-values.md` for the alternatives.
+
+use std::fmt;
+use std::sync::Arc;
+
+use crate::lattice::get_arc_size;
+use crate::pieces::{PieceWriter, Position};
+
+const BRANCH_BITS: u32 = 4;
+const BRANCH_WIDTH: usize = 1 << BRANCH_BITS;
+
+pub trait Entry: Clone {
+    /// A leaf with more entries is split. It bounds the cost of an insertion and of a copy on write.
+    const LEAF_CAPACITY: usize;
+
+    fn get_hash(&self) -> u64;
+
+    /// Returns what distinguishes entries with equal hashes.
+    fn get_key(&self) -> &[u8] {
+        &[]
+    }
+
+    fn get_heap_size(&self) -> usize {
+        0
+    }
+}
+
+#[derive(Clone)]
+pub struct Trie<E> {
+    root: Node<E>,
+    entry_count: usize,
+    heap_size: usize,
+}
+
+#[derive(Clone)]
+enum Node<E> {
+    Leaf(Vec<E>),
+    Branch(Arc<Children<E>>),
+}
+
+type Children<E> = [Node<E>; BRANCH_WIDTH];
+
+/// `depth_bits` is the number of leading hash bits that the branches above have consumed.
+#[inline]
+fn get_child_index(hash: u64, depth_bits: u32) -> usize {
+    (hash << depth_bits >> (u64::BITS - BRANCH_BITS)) as usize
+}
+
+/// Returns the index of the entry, or the index at which to insert it.
+#[inline]
+fn search_leaf<E: Entry>(entries: &[E], depth_bits: u32, hash: u64, key: &[u8]) -> Result<usize, usize> {
+    if depth_bits == u64::BITS {
+        return entries.binary_search_by(|entry| entry.get_key().cmp(key));
+    }
+    // Hashes are uniform, so interpolation starts within a few entries of the result and touches adjacent cache lines.
+    let mut index = ((u128::from(hash << depth_bits) * entries.len() as u128) >> u64::BITS) as usize;
+    while index > 0 && entries[index - 1].get_hash() >= hash {
+        index -= 1;
+    }
+    while entries.get(index).is_some_and(|entry| entry.get_hash() < hash) {
+        index += 1;
+    }
+    while let Some(entry) = entries.get(index).filter(|entry| entry.get_hash() == hash) {
+        match entry.get_key().cmp(key) {
+            std::cmp::Ordering::Less => index += 1,
+            std::cmp::Ordering::Equal => return Ok(index),
+            std::cmp::Ordering::Greater => break,
+        }
+    }
+    Err(index)
+}
+
+impl<E: Entry> Node<E> {
+    /// Returns the leaf for `hash` and its `depth_bits`, copying the shared branches on the path to it.
+    #[inline]
+    fn find_leaf_mut(&mut self, hash: u64) -> (&mut Node<E>, u32) {
+        let (mut node, mut depth_bits) = (self, 0);
+        while let Node::Branch(children) = node {
+            node = &mut Arc::make_mut(children)[get_child_index(hash, depth_bits)];
+            depth_bits += BRANCH_BITS;
+        }
+        (node, depth_bits)
+    }
+
+    fn get_entries_mut(&mut self) -> &mut Vec<E> {
+        match self {
+            Node::Leaf(entries) => entries,
+            Node::Branch(_) => unreachable!("find_leaf_mut returns a leaf"),
+        }
+    }
+
+    #[cold]
+    fn split_leaf(&mut self, depth_bits: u32) {
+        let mut entries = std::mem::take(self.get_entries_mut()).into_iter();
+        *self = Node::Branch(Arc::new(std::array::from_fn(|child_index| {
+            let is_in_child = |entry: &E| get_child_index(entry.get_hash(), depth_bits) == child_index;
+            let entry_count = entries.as_slice().partition_point(is_in_child);
+            let mut child_entries = Vec::with_capacity(entry_count);
+            child_entries.extend(entries.by_ref().take(entry_count));
+            Node::Leaf(child_entries)
+        })));
+    }
+}
+
+impl<E: Entry> Trie<E> {
+    pub fn len(&self) -> usize {
+        self.entry_count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entry_count == 0
+    }
+
+    /// Returns the size of the branches and entries. It leaves out a leaf's spare capacity, at most an eighth.
+    pub fn get_heap_size(&self) -> usize {
+        self.heap_size
+    }
+
+    #[inline]
+    pub fn get(&self, hash: u64, key: &[u8]) -> Option<&E> {
+        let (mut node, mut depth_bits) = (&self.root, 0);
+        loop {
+            match node {
+                Node::Branch(children) => node = &children[get_child_index(hash, depth_bits)],
+                Node::Leaf(entries) => {
+                    return search_leaf(entries, depth_bits, hash, key).ok().map(|index| &entries[index]);
+                }
+            }
+            depth_bits += BRANCH_BITS;
+        }
+    }
+
+    /// Calls `update_entry` with the entry, if present. If absent, the entry that `update_entry` returns is inserted.
+    /// Returns whether an entry was inserted.
+    #[inline]
+    pub fn upsert(&mut self, hash: u64, key: &[u8], update_entry: impl FnOnce(Option<&mut E>) -> Option<E>) -> bool {
+        let (leaf, depth_bits) = self.root.find_leaf_mut(hash);
+        let entries = leaf.get_entries_mut();
+        let index = match search_leaf(entries, depth_bits, hash, key) {
+            Ok(index) => {
+                let entry = &mut entries[index];
+                self.heap_size -= entry.get_heap_size();
+                update_entry(Some(entry));
+                self.heap_size += entry.get_heap_size();
+                return false;
+            }
+            Err(index) => index,
+        };
+        let Some(entry) = update_entry(None) else { return false };
+        self.entry_count += 1;
+        self.heap_size += size_of::<E>() + entry.get_heap_size();
+        if entries.len() == entries.capacity() {
+            entries.reserve_exact(entries.len() / 8 + 1);
+        }
+        entries.insert(index, entry);
+        if entries.len() > E::LEAF_CAPACITY && depth_bits < u64::BITS {
+            leaf.split_leaf(depth_bits);
+            self.heap_size += get_arc_size::<Children<E>>();
+        }
+        true
+    }
+
+    /// Inserts the entry from `create_entry` unless one is present. Returns whether it did.
+    #[inline]
+    pub fn insert_with(&mut self, hash: u64, key: &[u8], create_entry: impl FnOnce() -> E) -> bool {
+        self.upsert(hash, key, |entry| entry.is_none().then(create_entry))
+    }
+
+    pub fn remove(&mut self, hash: u64, key: &[u8]) -> Option<E> {
+        let (leaf, depth_bits) = self.root.find_leaf_mut(hash);
+        let entries = leaf.get_entries_mut();
+        let entry = entries.remove(search_leaf(entries, depth_bits, hash, key).ok()?);
+        if entries.len() + entries.len() / 8 + 1 < entries.capacity() {
+            entries.shrink_to_fit();
+        }
+        self.entry_count -= 1;
+        self.heap_size -= size_of::<E>() + entry.get_heap_size();
+        Some(entry)
+    }
+
+    pub fn iter(&self) -> Iter<'_, E> {
+        self.iter_from_hash(0)
+    }
+
+    /// Yields the entries whose hash is `hash` or greater.
+    pub fn iter_from_hash(&self, hash: u64) -> Iter<'_, E> {
+        let (mut node, mut depth_bits, mut siblings) = (&self.root, 0, Vec::new());
+        loop {
+            match node {
+                Node::Branch(children) => {
+                    let index = get_child_index(hash, depth_bits);
+                    siblings.push(children[index + 1..].iter());
+                    node = &children[index];
+                    depth_bits += BRANCH_BITS;
+                }
+                Node::Leaf(entries) => {
+                    let start = entries.partition_point(|entry| entry.get_hash() < hash);
+                    return Iter { entries: entries[start..].iter(), siblings };
+                }
+            }
+        }
+    }
+
+    /// Yields the entries from `start` on, each with the position that resumes at it.
+    pub fn iter_from(&self, start: Position) -> impl Iterator<Item = (Position, &E)> {
+        let mut next = Position { hash: start.hash, index: 0 };
+        let mut locate_entry = move |entry: &E| {
+            let hash = entry.get_hash();
+            let index = if hash == next.hash { next.index } else { 0 };
+            next = Position { hash, index: index + 1 };
+            Position { hash, index }
+        };
+        self.iter_from_hash(start.hash).map(move |entry| (locate_entry(entry), entry)).skip(start.index)
+    }
+
+    /// Calls [`PieceWriter::write_list`] for the entries.
+    pub fn write_entries<'a>(
+        &self,
+        writer: &mut PieceWriter<'a>,
+        write_entry: impl FnMut(&mut PieceWriter<'a>, &E) -> bool,
+    ) -> bool {
+        writer.write_list(|start| self.iter_from(start), write_entry)
+    }
+}
+
+pub struct Iter<'a, E> {
+    entries: std::slice::Iter<'a, E>,
+    /// The unvisited children of each branch above the current leaf.
+    siblings: Vec<std::slice::Iter<'a, Node<E>>>,
+}
+
+impl<'a, E> Iterator for Iter<'a, E> {
+    type Item = &'a E;
+
+    fn next(&mut self) -> Option<&'a E> {
+        loop {
+            if let Some(entry) = self.entries.next() {
+                return Some(entry);
+            }
+            match self.siblings.last_mut()?.next() {
+                Some(Node::Leaf(entries)) => self.entries = entries.iter(),
+                Some(Node::Branch(children)) => self.siblings.push(children.iter()),
+                None => _ = self.siblings.pop(),
+            }
+        }
+    }
+}
+
+impl<E> Default for Trie<E> {
+    fn default() -> Self {
+        Trie { root: Node::Leaf(Vec::new()), entry_count: 0, heap_size: 0 }
+    }
+}
+
+impl<E: Entry + Eq> PartialEq for Trie<E> {
+    fn eq(&self, other: &Self) -> bool {
+        self.entry_count == other.entry_count && self.iter().eq(other.iter())
+    }
+}
+
+impl<E: Entry + Eq> Eq for Trie<E> {}
+
+impl<E: Entry + fmt::Debug> fmt::Debug for Trie<E> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.iter()).finish()
+    }
+}

@@ -1,0 +1,79 @@
+//! A [`Counter`] in a fixed-size buffer, updated without allocating.
+//!
+//! The buffer holds one varint per column, in column order, and is padded with zeros. A buffer of zeros is bottom.
+//! Eight bytes hold, for example, five columns of which one is below 2^28 and the others are below 2^7.
+//!
+//! ```
+//! use latchdb_lattice::inline_counter;
+//!
+//! let mut buffer = [0; 4];
+//! assert_eq!(inline_counter::add(&mut buffer, 1, 300), Some(true));
+//! assert_eq!(inline_counter::add(&mut buffer, 0, 1 << 20), None);
+//! assert_eq!(inline_counter::decode(&buffer).get_columns(), [0, 300]);
+//! ```
+
+use super::counter::{Counter, add_amount};
+use crate::MAX_TOTAL;
+use crate::codec::{get_varint_size, iter_varint_bytes, read_varint};
+
+#[inline]
+fn iter_columns(mut buffer: &[u8]) -> impl Iterator<Item = u64> {
+    std::iter::from_fn(move || read_varint(&mut buffer).ok())
+}
+
+#[inline]
+fn store_varint(buffer: &mut [u8], value: u64) {
+    buffer.iter_mut().zip(iter_varint_bytes(value)).for_each(|(target, byte)| *target = byte);
+}
+
+/// Does what [`Counter::add`] does. Returns `None`, and leaves `buffer` unchanged, if the result does not fit.
+#[inline]
+pub fn add(buffer: &mut [u8], column: u8, amount: u64) -> Option<bool> {
+    if amount == 0 {
+        return Some(false);
+    }
+    if column >= Counter::COLUMN_LIMIT {
+        return None;
+    }
+    let mut start = 0;
+    let mut skipped_count = 0;
+    while skipped_count < column {
+        skipped_count += u8::from(*buffer.get(start)? < 0x80);
+        start += 1;
+    }
+    let tail = &mut buffer[start..];
+    let old_value = read_varint(&mut &*tail).ok()?;
+    let new_value = add_amount(old_value, amount);
+    let (old_size, new_size) = (get_varint_size(old_value), get_varint_size(new_value));
+    if new_size > old_size {
+        // Only a zero column contains a zero byte, so trailing zeros can be shifted out.
+        let kept_end = tail.len().checked_sub(new_size)? + old_size;
+        if tail[kept_end..].iter().any(|&byte| byte != 0) {
+            return None;
+        }
+        tail.copy_within(old_size..kept_end, new_size);
+    }
+    store_varint(tail, new_value);
+    Some(new_value != old_value)
+}
+
+#[inline]
+pub fn get_total(buffer: &[u8]) -> u64 {
+    iter_columns(buffer).fold(0, add_amount)
+}
+
+pub fn decode(buffer: &[u8]) -> Counter {
+    let mut columns = [0; Counter::COLUMN_LIMIT as usize];
+    columns.iter_mut().zip(iter_columns(buffer)).for_each(|(target, value)| *target = value.min(MAX_TOTAL));
+    Counter::from_columns(&columns)
+}
+
+/// Overwrites `buffer` with `counter`. Returns `false`, and leaves `buffer` unchanged, if `counter` does not fit.
+pub fn encode(counter: &Counter, buffer: &mut [u8]) -> bool {
+    if counter.get_columns().iter().copied().map(get_varint_size).sum::<usize>() > buffer.len() {
+        return false;
+    }
+    let mut bytes = counter.get_columns().iter().copied().flat_map(iter_varint_bytes);
+    buffer.fill_with(|| bytes.next().unwrap_or(0));
+    true
+}

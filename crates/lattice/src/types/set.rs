@@ -1,0 +1,91 @@
+//! A grow-only set of byte strings.
+
+use crate::codec::{DecodeError, read_bytes, read_list};
+use crate::pieces::{PieceWriter, Position, Split};
+use crate::{Lattice, Map, Member};
+
+/// A set of byte strings, joined by union.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Set(Map<Presence>);
+
+/// The lattice `false < true`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Presence(bool);
+
+impl Lattice for Presence {
+    type Parameters = ();
+
+    fn join_with(&mut self, other: &Presence, _: &()) -> bool {
+        other.0 && !std::mem::replace(&mut self.0, true)
+    }
+
+    fn is_bottom(&self) -> bool {
+        !self.0
+    }
+
+    fn get_heap_size(&self) -> usize {
+        0
+    }
+}
+
+impl Split for Presence {
+    fn write_piece(&self, _: &mut PieceWriter<'_>) -> bool {
+        true
+    }
+}
+
+impl Set {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns whether `member` was absent.
+    pub fn insert(&mut self, member: &[u8]) -> bool {
+        self.0.update(member, |presence| presence.join(&Presence(true)))
+    }
+
+    pub fn contains(&self, member: &[u8]) -> bool {
+        self.0.get(member).is_some()
+    }
+
+    /// Yields the members in canonical order, which is that of their hashes.
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.iter().map(|(member, _)| member)
+    }
+
+    pub(crate) fn iter_from(&self, start: Position) -> impl Iterator<Item = (Position, &Member)> {
+        self.0.iter_from(start).map(|(position, member, _)| (position, member))
+    }
+
+    pub(crate) fn decode(input: &mut &[u8]) -> Result<Set, DecodeError> {
+        let mut set = Set::default();
+        read_list(input, |input| read_bytes(input).map(|member| _ = set.insert(member)))?;
+        Ok(set)
+    }
+}
+
+impl Split for Set {
+    fn write_piece(&self, writer: &mut PieceWriter<'_>) -> bool {
+        self.0.write_piece(writer)
+    }
+}
+
+impl Lattice for Set {
+    type Parameters = ();
+
+    fn join_with(&mut self, other: &Set, _: &()) -> bool {
+        self.0.join(&other.0)
+    }
+
+    fn is_bottom(&self) -> bool {
+        self.is_empty()
+    }
+
+    fn get_heap_size(&self) -> usize {
+        self.0.get_heap_size()
+    }
+}

@@ -1,0 +1,285 @@
+//! A sum that counts each event once.
+
+use std::sync::Arc;
+
+use super::counter::add_amount;
+use crate::codec::{DecodeError, read_bounded, read_list, read_slice, read_u64, read_varint, write_varint};
+use crate::lattice::get_arc_size;
+use crate::pieces::{PieceWriter, Position, Split};
+use crate::trie::{Entry, Trie};
+use crate::{Lattice, MAX_TOTAL};
+
+/// The greatest number of events in `State::Small`.
+const SMALL_CAPACITY: usize = 128;
+
+const UNIT_EVENTS_TAG: u8 = 0;
+const WEIGHTED_EVENTS_TAG: u8 = 1;
+const CAPPED_TAG: u8 = 2;
+const FROZEN_TAG: u8 = 3;
+
+/// A map from event hashes to amounts, in which the larger amount of an event wins.
+///
+/// The parameter is the cap, in `1..=MAX_TOTAL`. When the total reaches it, the tally drops its events and absorbs
+/// all further ones. An event with amount 1 takes about 8 bytes, and any other 16.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tally(State);
+
+/// Each element has one representation, because the conditions for `Small` never become true again once false.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum State {
+    /// At most `SMALL_CAPACITY` ascending hashes, all with amount 1.
+    Small(Box<[u64]>),
+    Large(Arc<Events>),
+    Capped(u64),
+    /// Above every other state. With `Capped` above it instead, join would not be associative.
+    Frozen(u64),
+}
+
+/// An event is in at most one of the two tries.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Events {
+    total: u64,
+    unit: Trie<UnitEvent>,
+    weighted: Trie<WeightedEvent>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct UnitEvent(u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct WeightedEvent {
+    hash: u64,
+    amount: u64,
+}
+
+impl Entry for UnitEvent {
+    const LEAF_CAPACITY: usize = 256;
+
+    fn get_hash(&self) -> u64 {
+        self.0
+    }
+}
+
+impl Entry for WeightedEvent {
+    const LEAF_CAPACITY: usize = 128;
+
+    fn get_hash(&self) -> u64 {
+        self.hash
+    }
+}
+
+impl Events {
+    fn get_amount(&self, hash: u64) -> u64 {
+        match self.weighted.get(hash, &[]) {
+            Some(event) => event.amount,
+            None => self.unit.get(hash, &[]).is_some().into(),
+        }
+    }
+
+    /// `amount` is greater than `old_amount`.
+    fn raise_amount(&mut self, hash: u64, old_amount: u64, amount: u64) {
+        self.total += amount - old_amount;
+        if amount == 1 {
+            self.unit.insert_with(hash, &[], || UnitEvent(hash));
+            return;
+        }
+        if old_amount == 1 {
+            self.unit.remove(hash, &[]);
+        }
+        self.weighted.upsert(hash, &[], |event| match event {
+            Some(event) => {
+                event.amount = amount;
+                None
+            }
+            None => Some(WeightedEvent { hash, amount }),
+        });
+    }
+
+    /// Yields the events whose hash is `start` or greater, as `(hash, amount)` in hash order.
+    fn iter_from_hash(&self, start: u64) -> impl Iterator<Item = (u64, u64)> {
+        let mut unit = self.unit.iter_from_hash(start).peekable();
+        let mut weighted = self.weighted.iter_from_hash(start).peekable();
+        std::iter::from_fn(move || {
+            match unit.next_if(|event| weighted.peek().is_none_or(|other| event.0 < other.hash)) {
+                Some(event) => Some((event.0, 1)),
+                None => weighted.next().map(|event| (event.hash, event.amount)),
+            }
+        })
+    }
+}
+
+impl Tally {
+    /// Returns the sum of the amounts, which is at most the cap.
+    #[inline]
+    pub fn get_total(&self) -> u64 {
+        match &self.0 {
+            State::Small(hashes) => hashes.len() as u64,
+            State::Large(events) => events.total,
+            State::Capped(total) | State::Frozen(total) => *total,
+        }
+    }
+
+    /// Counts the event with `amount`, unless it already has that much. Returns whether `self` changed.
+    pub fn add(&mut self, event_hash: u64, amount: u64, cap: u64) -> bool {
+        let Some(old_amount) = self.get_amount(event_hash).filter(|&old_amount| old_amount < amount) else {
+            return false;
+        };
+        if add_amount(self.get_total(), amount - old_amount) >= cap.min(MAX_TOTAL) {
+            self.0 = State::Capped(cap.min(MAX_TOTAL));
+            return true;
+        }
+        match &mut self.0 {
+            State::Small(hashes) if amount == 1 && hashes.len() < SMALL_CAPACITY => {
+                let mut grown = std::mem::take(hashes).into_vec();
+                grown.reserve_exact(1);
+                grown.insert(grown.partition_point(|&hash| hash < event_hash), event_hash);
+                *hashes = grown.into_boxed_slice();
+            }
+            State::Small(hashes) => {
+                let mut events = Events::default();
+                hashes.iter().for_each(|&hash| events.raise_amount(hash, 0, 1));
+                events.raise_amount(event_hash, old_amount, amount);
+                self.0 = State::Large(Arc::new(events));
+            }
+            State::Large(events) => Arc::make_mut(events).raise_amount(event_hash, old_amount, amount),
+            State::Capped(_) | State::Frozen(_) => unreachable!("get_amount returned an amount"),
+        }
+        true
+    }
+
+    /// Returns the event's amount, 0 if it is absent, or `None` if the events have been dropped.
+    #[inline]
+    fn get_amount(&self, event_hash: u64) -> Option<u64> {
+        match &self.0 {
+            State::Small(hashes) => Some(hashes.binary_search(&event_hash).is_ok().into()),
+            State::Large(events) => Some(events.get_amount(event_hash)),
+            State::Capped(_) | State::Frozen(_) => None,
+        }
+    }
+
+    /// Returns whether the total is known to account for the event. A tally at its cap accounts for every event. A
+    /// frozen tally ignores events, but cannot tell which ones it counted, so it returns `false`.
+    #[inline]
+    pub fn contains(&self, event_hash: u64, amount: u64) -> bool {
+        matches!(self.0, State::Capped(_)) || self.get_amount(event_hash).unwrap_or(0) >= amount
+    }
+
+    /// Drops the events and fixes the total; returns whether `self` changed. A tally without events is left as it is.
+    ///
+    /// A frozen tally is above every unfrozen one, so freeze only a value that contains every event at any replica.
+    pub fn freeze(&mut self) -> bool {
+        let has_events = self.has_events();
+        if has_events {
+            self.0 = State::Frozen(self.get_total());
+        }
+        has_events
+    }
+
+    fn has_events(&self) -> bool {
+        matches!(self.0, State::Small(_) | State::Large(_)) && !self.is_bottom()
+    }
+
+    pub(crate) fn decode(input: &mut &[u8], cap: u64) -> Result<Tally, DecodeError> {
+        let mut tally = Tally::default();
+        match read_bounded(input, "tally tag", u64::from(FROZEN_TAG) + 1)? as u8 {
+            UNIT_EVENTS_TAG => {
+                let event_count = read_varint(input)?;
+                let (chunks, _) = read_slice(input, event_count.saturating_mul(8))?.as_chunks();
+                let hashes = chunks.iter().copied().map(u64::from_le_bytes);
+                let is_small = chunks.len() <= SMALL_CAPACITY && event_count < cap;
+                if is_small && hashes.clone().is_sorted_by(|left, right| left < right) {
+                    return Ok(Tally(State::Small(hashes.collect())));
+                }
+                hashes.for_each(|hash| _ = tally.add(hash, 1, cap));
+            }
+            WEIGHTED_EVENTS_TAG => read_list(input, |input| {
+                tally.add(read_u64(input)?, read_varint(input)?, cap);
+                Ok(())
+            })?,
+            CAPPED_TAG => tally.0 = State::Capped(cap),
+            _ => tally.0 = State::Frozen(read_bounded(input, "frozen total", cap)?),
+        }
+        Ok(tally)
+    }
+}
+
+impl Split for Tally {
+    fn write_piece(&self, writer: &mut PieceWriter<'_>) -> bool {
+        let is_written_frozen = writer.omissions.event_hashes && self.has_events();
+        match &self.0 {
+            State::Small(hashes) if !is_written_frozen => {
+                writer.output.push(UNIT_EVENTS_TAG);
+                writer.write_slice(hashes, |writer, _, hash| {
+                    writer.output.extend_from_slice(&hash.to_le_bytes());
+                    true
+                })
+            }
+            State::Large(events) if !is_written_frozen => {
+                let has_amounts = !events.weighted.is_empty();
+                writer.output.push(if has_amounts { WEIGHTED_EVENTS_TAG } else { UNIT_EVENTS_TAG });
+                writer.write_list(
+                    |start| {
+                        events.iter_from_hash(start.hash).map(|event| (Position { hash: event.0, index: 0 }, event))
+                    },
+                    |writer, (hash, amount)| {
+                        writer.output.extend_from_slice(&hash.to_le_bytes());
+                        if has_amounts {
+                            write_varint(writer.output, amount);
+                        }
+                        true
+                    },
+                )
+            }
+            State::Capped(_) => {
+                writer.output.push(CAPPED_TAG);
+                true
+            }
+            _ => {
+                writer.output.push(FROZEN_TAG);
+                write_varint(writer.output, self.get_total());
+                true
+            }
+        }
+    }
+}
+
+impl Default for Tally {
+    fn default() -> Tally {
+        Tally(State::Small(Box::default()))
+    }
+}
+
+impl Lattice for Tally {
+    type Parameters = u64;
+
+    fn join_with(&mut self, other: &Tally, &cap: &u64) -> bool {
+        match (&self.0, &other.0) {
+            (State::Frozen(total), State::Frozen(other_total)) if total >= other_total => false,
+            (State::Frozen(_) | State::Capped(_), State::Small(_) | State::Large(_) | State::Capped(_)) => false,
+            (_, State::Small(hashes)) if !self.is_bottom() => {
+                hashes.iter().fold(false, |is_changed, &hash| self.add(hash, 1, cap) | is_changed)
+            }
+            (_, State::Large(events)) if !self.is_bottom() => events
+                .iter_from_hash(0)
+                .fold(false, |is_changed, (hash, amount)| self.add(hash, amount, cap) | is_changed),
+            _ => {
+                self.clone_from(other);
+                !other.is_bottom()
+            }
+        }
+    }
+
+    fn is_bottom(&self) -> bool {
+        matches!(&self.0, State::Small(hashes) if hashes.is_empty())
+    }
+
+    fn get_heap_size(&self) -> usize {
+        match &self.0 {
+            State::Small(hashes) => size_of_val(&**hashes),
+            State::Large(events) => {
+                get_arc_size::<Events>() + events.unit.get_heap_size() + events.weighted.get_heap_size()
+            }
+            State::Capped(_) | State::Frozen(_) => 0,
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The serializable steps of schema evolution.
+
+use latchdb_lattice::Threshold;
+use serde::{Deserialize, Serialize};
+
+/// One step of schema evolution. Every replica applies the same changes in the same order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SchemaChange {
+    AddKeyspace {
+        keyspace: String,
+        definition: KeyspaceDefinition,
+    },
+    AddTrigger {
+        keyspace: String,
+        trigger: String,
+        definition: TriggerDefinition,
+    },
+    AddGroup {
+        trigger: String,
+        group: String,
+        is_active: bool,
+    },
+    /// Makes a group that was added as inactive readable through `FEED`.
+    ActivateGroup {
+        trigger: String,
+        group: String,
+    },
+    RetireKeyspace {
+        keyspace: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyspaceDefinition {
+    /// A type expression, such as `map(max)`.
+    pub lattice_type: String,
+    pub is_sealable: bool,
+    pub home_region: Option<String>,
+    pub progress_cap: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TriggerDefinition {
+    pub path: Vec<String>,
+    pub condition: TriggerCondition,
+}
+
+/// When a trigger fires for a key. Once a condition holds, it holds forever.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TriggerCondition {
+    AtLeast(i64),
+    AtMost(i64),
+    Contains(String),
+    /// The key is final, and no slot holds two values.
+    Sealed,
+    /// The key is final, and a slot holds two values.
+    Conflict,
+}
+
+impl TriggerCondition {
+    /// Returns `None` for an outcome.
+    #[inline]
+    pub fn as_threshold(&self) -> Option<Threshold<'_>> {
+        match self {
+            TriggerCondition::AtLeast(bound) => Some(Threshold::AtLeast(*bound)),
+            TriggerCondition::AtMost(bound) => Some(Threshold::AtMost(*bound)),
+            TriggerCondition::Contains(member) => Some(Threshold::Contains(member.as_bytes())),
+            TriggerCondition::Sealed | TriggerCondition::Conflict => None,
+        }
+    }
+}

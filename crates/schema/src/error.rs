@@ -1,0 +1,30 @@
+//! Why a schema file or a change is rejected.
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SchemaError {
+    #[error("invalid schema file: {0}")]
+    InvalidFile(String),
+    #[error("invalid {kind} name {name:?}: {reason}")]
+    InvalidName { kind: &'static str, name: String, reason: String },
+    #[error("keyspace {keyspace:?}: {reason}")]
+    InvalidKeyspace { keyspace: String, reason: String },
+    #[error("trigger {trigger:?}: {reason}")]
+    InvalidTrigger { trigger: String, reason: String },
+    #[error("{kind} {name:?} already exists")]
+    Duplicate { kind: &'static str, name: String },
+    #[error("trigger {trigger:?} already belongs to keyspace {keyspace:?}: trigger names are unique in a cluster")]
+    TriggerNameInUse { trigger: String, keyspace: String },
+    #[error("{kind} {name:?} does not exist")]
+    NotFound { kind: &'static str, name: String },
+    #[error("keyspace {keyspace:?} is retired, and its name cannot be used again")]
+    Retired { keyspace: String },
+    #[error("{kind} {name:?} has {current}, which cannot change to {requested}: define a {kind} with another name")]
+    Redefined { kind: &'static str, name: String, current: String, requested: String },
+    #[error(
+        "group {group:?} of trigger {trigger:?} is added to the existing keyspace {keyspace:?}: choose with the \
+         backfill option whether it receives events for the keys that already meet the condition"
+    )]
+    BackfillRequired { keyspace: String, trigger: String, group: String },
+    #[error("cannot add {kind} {name:?}: a cluster has at most {limit} {kind}s, including retired ones")]
+    LimitReached { kind: &'static str, name: String, limit: usize },
+}

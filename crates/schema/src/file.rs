@@ -1,0 +1,157 @@
+//! Reading and writing the TOML form of a schema.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Deserialize;
+
+use crate::{Keyspace, Schema, SchemaError, Trigger, TriggerCondition, TriggerDefinition};
+
+/// The greatest size of a schema file, in bytes.
+const FILE_LIMIT: usize = 1 << 20;
+
+/// Tables are sorted by name, so the indexes that a file produces do not depend on its layout.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SchemaFile {
+    #[serde(default)]
+    pub keyspaces: BTreeMap<String, KeyspaceTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a keyspace table with a `type`")]
+pub struct KeyspaceTable {
+    #[serde(rename = "type")]
+    pub lattice_type: String,
+    pub sealable: Option<bool>,
+    pub home_region: Option<String>,
+    pub progress_cap: Option<u64>,
+    #[serde(default)]
+    pub triggers: BTreeMap<String, TriggerTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a trigger table with a condition and `groups`")]
+pub struct TriggerTable {
+    at_least: Option<i64>,
+    at_most: Option<i64>,
+    contains: Option<String>,
+    outcome: Option<Outcome>,
+    #[serde(default)]
+    at: Vec<String>,
+    #[serde(default)]
+    pub groups: Vec<String>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Outcome {
+    Sealed,
+    Conflict,
+}
+
+impl SchemaFile {
+    pub fn parse(text: &str) -> Result<SchemaFile, SchemaError> {
+        if text.len() > FILE_LIMIT {
+            return Err(SchemaError::InvalidFile(format!(
+                "it has {} bytes: expected at most {FILE_LIMIT}",
+                text.len()
+            )));
+        }
+        toml::from_str(text).map_err(|error| SchemaError::InvalidFile(error.to_string().trim_end().to_owned()))
+    }
+}
+
+impl TriggerTable {
+    pub fn build_definition(&self, name: &str) -> Result<TriggerDefinition, SchemaError> {
+        let reject = |reason| Err(SchemaError::InvalidTrigger { trigger: name.to_owned(), reason });
+        let conditions = [
+            self.at_least.map(TriggerCondition::AtLeast),
+            self.at_most.map(TriggerCondition::AtMost),
+            self.contains.clone().map(TriggerCondition::Contains),
+            self.outcome.map(|outcome| match outcome {
+                Outcome::Sealed => TriggerCondition::Sealed,
+                Outcome::Conflict => TriggerCondition::Conflict,
+            }),
+        ];
+        let mut conditions: Vec<_> = conditions.into_iter().flatten().collect();
+        if conditions.len() != 1 {
+            let count = conditions.len();
+            return reject(format!(
+                "it has {count} conditions: expected one of at_least, at_most, contains or outcome"
+            ));
+        }
+        let mut groups: Vec<_> = self.groups.iter().collect();
+        groups.sort_unstable();
+        if let Some(pair) = groups.windows(2).find(|pair| pair[0] == pair[1]) {
+            return reject(format!("group {:?} is listed twice", pair[0]));
+        }
+        Ok(TriggerDefinition { path: self.at.clone(), condition: conditions.remove(0) })
+    }
+}
+
+fn quote_string(text: &str) -> toml::Value {
+    text.into()
+}
+
+fn quote_key(name: &str) -> String {
+    if name.contains('.') { quote_string(name).to_string() } else { name.to_owned() }
+}
+
+/// Formats the condition as a TOML key and value.
+impl fmt::Display for TriggerCondition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            TriggerCondition::AtLeast(bound) => write!(formatter, "at_least = {bound}"),
+            TriggerCondition::AtMost(bound) => write!(formatter, "at_most = {bound}"),
+            TriggerCondition::Contains(member) => write!(formatter, "contains = {}", quote_string(member)),
+            TriggerCondition::Sealed => formatter.write_str("outcome = \"sealed\""),
+            TriggerCondition::Conflict => formatter.write_str("outcome = \"conflict\""),
+        }
+    }
+}
+
+/// Formats a trigger's condition and path as the content of an inline table.
+pub fn format_condition(condition: &TriggerCondition, path: &[String]) -> String {
+    match path {
+        [] => condition.to_string(),
+        _ => format!("{condition}, at = {}", toml::Value::from(path.to_vec())),
+    }
+}
+
+impl Keyspace {
+    /// Returns the key of each setting, and its TOML value unless it has the default.
+    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 4] {
+        let is_slots = matches!(self.lattice_type, latchdb_lattice::LatticeType::Slots { .. });
+        [
+            ("type", Some(quote_string(&self.lattice_type.to_string()).to_string())),
+            ("sealable", (self.is_sealable && !is_slots).then(|| true.to_string())),
+            ("home_region", self.home_region.as_deref().map(|region| quote_string(region).to_string())),
+            ("progress_cap", self.progress_cap.map(|cap| cap.to_string())),
+        ]
+    }
+}
+
+impl Schema {
+    /// Returns a schema file with every definition. A retired keyspace appears only as a comment.
+    pub fn format_toml(&self) -> String {
+        self.get_keyspaces().iter().map(|keyspace| self.format_keyspace(keyspace)).collect::<Vec<_>>().join("\n")
+    }
+
+    fn format_keyspace(&self, keyspace: &Keyspace) -> String {
+        if keyspace.is_retired {
+            return format!("# retired: {}\n", keyspace.name);
+        }
+        let header = format!("[keyspaces.{}]\n", quote_key(&keyspace.name));
+        let settings =
+            keyspace.list_settings().into_iter().filter_map(|(key, value)| Some(format!("{key} = {}\n", value?)));
+        let triggers = self.iter_triggers(keyspace).map(|trigger| self.format_trigger(trigger));
+        std::iter::once(header).chain(settings).chain(triggers).collect()
+    }
+
+    fn format_trigger(&self, trigger: &Trigger) -> String {
+        let groups = toml::Value::from(self.iter_groups(trigger).map(|group| group.name.as_str()).collect::<Vec<_>>());
+        let condition = format_condition(&trigger.condition, &trigger.path);
+        format!("triggers.{} = {{ {condition}, groups = {groups} }}\n", quote_key(&trigger.name))
+    }
+}

@@ -1,0 +1,130 @@
+//! The changes that add a schema file to a schema.
+
+use latchdb_lattice::LatticeType;
+
+use crate::file::{KeyspaceTable, SchemaFile, TriggerTable, format_condition};
+use crate::validate::{check_name, resolve_keyspace};
+use crate::{KeyspaceDefinition, Schema, SchemaChange, SchemaError};
+
+impl Schema {
+    /// Returns the schema that the TOML `text` defines. `regions` lists the valid values of `home_region`.
+    pub fn parse(text: &str, regions: &[String]) -> Result<Schema, SchemaError> {
+        Schema::default().build_plan(text, regions, None).map(|planner| planner.planned)
+    }
+
+    /// Returns the changes that add the definitions in the TOML `text` to this schema. A definition that the schema
+    /// already has needs no change, and one that `text` omits is kept.
+    ///
+    /// A group that is added to an existing keyspace requires `backfill`. With `Some(false)` it is added as inactive:
+    /// the caller acknowledges the events that have already fired, and then applies `ActivateGroup`.
+    pub fn plan_changes(
+        &self,
+        text: &str,
+        regions: &[String],
+        backfill: Option<bool>,
+    ) -> Result<Vec<SchemaChange>, SchemaError> {
+        self.build_plan(text, regions, backfill).map(|planner| planner.changes)
+    }
+
+    fn build_plan(&self, text: &str, regions: &[String], backfill: Option<bool>) -> Result<Planner, SchemaError> {
+        let mut planner = Planner { planned: self.clone(), changes: Vec::new() };
+        for (name, table) in &SchemaFile::parse(text)?.keyspaces {
+            let is_new = self.find_keyspace(name.as_bytes()).is_none();
+            planner.plan_keyspace(name, table, regions)?;
+            for (trigger, trigger_table) in &table.triggers {
+                planner.plan_trigger(name, trigger, trigger_table)?;
+                // A new keyspace has no past events, so its groups start active whatever the choice.
+                planner.plan_groups(
+                    name,
+                    trigger,
+                    &trigger_table.groups,
+                    if is_new { Some(true) } else { backfill },
+                )?;
+            }
+        }
+        Ok(planner)
+    }
+}
+
+/// Validates each change by applying it to a copy of the schema.
+struct Planner {
+    planned: Schema,
+    changes: Vec<SchemaChange>,
+}
+
+impl Planner {
+    fn add_change(&mut self, change: SchemaChange) -> Result<(), SchemaError> {
+        self.planned.apply_change(&change)?;
+        self.changes.push(change);
+        Ok(())
+    }
+
+    fn plan_keyspace(&mut self, name: &str, table: &KeyspaceTable, regions: &[String]) -> Result<(), SchemaError> {
+        check_name("keyspace", name)?;
+        let reject = |reason| Err(SchemaError::InvalidKeyspace { keyspace: name.to_owned(), reason });
+        let definition = KeyspaceDefinition {
+            lattice_type: table.lattice_type.clone(),
+            is_sealable: table.sealable == Some(true),
+            home_region: table.home_region.clone(),
+            progress_cap: table.progress_cap,
+        };
+        let requested = resolve_keyspace(0, name, &definition)?;
+        if table.sealable == Some(false) && matches!(requested.lattice_type, LatticeType::Slots { .. }) {
+            return reject("sealable = false does not apply to slots, which always seal when full".to_owned());
+        }
+        if let Some(region) = table.home_region.as_ref().filter(|region| !regions.contains(region)) {
+            return reject(format!("home_region {region:?} is not a region: expected one of {regions:?}"));
+        }
+        let Some(existing) = self.planned.find_keyspace(name.as_bytes()) else {
+            return self.add_change(SchemaChange::AddKeyspace { keyspace: name.to_owned(), definition });
+        };
+        existing.check_not_retired()?;
+        let mut settings = existing.list_settings().into_iter().zip(requested.list_settings());
+        let Some((current, requested)) = settings.find(|(current, requested)| current != requested) else {
+            return Ok(());
+        };
+        let [current, requested] = [current, requested]
+            .map(|(key, value)| value.map_or_else(|| format!("no {key} setting"), |value| format!("{key} = {value}")));
+        Err(SchemaError::Redefined { kind: "keyspace", name: name.to_owned(), current, requested })
+    }
+
+    fn plan_trigger(&mut self, keyspace: &str, name: &str, table: &TriggerTable) -> Result<(), SchemaError> {
+        let definition = table.build_definition(name)?;
+        let keyspaces = self.planned.get_keyspaces();
+        match self.planned.find_trigger(name).filter(|found| keyspaces[found.keyspace_index as usize].name == keyspace)
+        {
+            Some(existing) if existing.condition == definition.condition && existing.path == definition.path => Ok(()),
+            Some(existing) => Err(SchemaError::Redefined {
+                kind: "trigger",
+                name: name.to_owned(),
+                current: format_condition(&existing.condition, &existing.path),
+                requested: format_condition(&definition.condition, &definition.path),
+            }),
+            None => self.add_change(SchemaChange::AddTrigger {
+                keyspace: keyspace.into(),
+                trigger: name.into(),
+                definition,
+            }),
+        }
+    }
+
+    fn plan_groups(
+        &mut self,
+        keyspace: &str,
+        trigger: &str,
+        groups: &[String],
+        backfill: Option<bool>,
+    ) -> Result<(), SchemaError> {
+        for group in groups {
+            if self.planned.find_group(trigger, group).is_some() {
+                continue;
+            }
+            let (trigger, group) = (trigger.to_owned(), group.clone());
+            let Some(is_active) = backfill else {
+                return Err(SchemaError::BackfillRequired { keyspace: keyspace.to_owned(), trigger, group });
+            };
+            self.add_change(SchemaChange::AddGroup { trigger, group, is_active })?;
+        }
+        Ok(())
+    }
+}

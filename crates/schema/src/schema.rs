@@ -1,0 +1,185 @@
+//! The keyspaces, triggers and groups of a cluster.
+
+use std::collections::BTreeMap;
+
+use latchdb_lattice::LatticeType;
+
+use crate::validate::{check_name, check_trigger, resolve_keyspace};
+use crate::{KeyspaceDefinition, SchemaChange, SchemaError, TriggerCondition, TriggerDefinition};
+
+/// The keyspaces of a cluster, in order of creation. Retired keyspaces keep their names and indexes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Schema {
+    keyspaces: Vec<Keyspace>,
+    triggers: Vec<Trigger>,
+    groups: Vec<Group>,
+    keyspace_indexes: BTreeMap<Box<[u8]>, u32>,
+    trigger_indexes: BTreeMap<String, u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Keyspace {
+    /// The index in [`Schema::get_keyspaces`].
+    pub index: u32,
+    pub name: String,
+    pub lattice_type: LatticeType,
+    /// Whether a key can become final: by filling if its type is `slots(n)`, and otherwise by `SEAL`.
+    pub is_sealable: bool,
+    pub home_region: Option<String>,
+    pub progress_cap: Option<u64>,
+    pub is_retired: bool,
+    pub trigger_indexes: Vec<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trigger {
+    /// The index in [`Schema::get_triggers`].
+    pub index: u32,
+    pub name: String,
+    pub keyspace_index: u32,
+    pub path: Vec<String>,
+    pub condition: TriggerCondition,
+    pub group_indexes: Vec<u32>,
+}
+
+/// A set of consumers that share the acknowledgements of one trigger's events.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Group {
+    /// The index in [`Schema::get_groups`].
+    pub index: u32,
+    pub name: String,
+    pub trigger_index: u32,
+    pub is_active: bool,
+}
+
+impl Trigger {
+    pub fn iter_path(&self) -> impl Iterator<Item = &[u8]> + Clone {
+        self.path.iter().map(String::as_bytes)
+    }
+}
+
+/// Returns the index for a new definition after `count` others.
+fn allocate_index(kind: &'static str, name: &str, count: usize) -> Result<u32, SchemaError> {
+    check_name(kind, name)?;
+    if count >= Schema::DEFINITION_LIMIT {
+        return Err(SchemaError::LimitReached { kind, name: name.to_owned(), limit: Schema::DEFINITION_LIMIT });
+    }
+    Ok(count as u32)
+}
+
+impl Schema {
+    /// The greatest number of keyspaces, of triggers and of groups.
+    pub const DEFINITION_LIMIT: usize = 4096;
+
+    pub fn get_keyspaces(&self) -> &[Keyspace] {
+        &self.keyspaces
+    }
+
+    pub fn get_triggers(&self) -> &[Trigger] {
+        &self.triggers
+    }
+
+    pub fn get_groups(&self) -> &[Group] {
+        &self.groups
+    }
+
+    /// Also finds a retired keyspace.
+    pub fn find_keyspace(&self, name: &[u8]) -> Option<&Keyspace> {
+        self.keyspace_indexes.get(name).map(|&index| &self.keyspaces[index as usize])
+    }
+
+    pub fn find_trigger(&self, name: &str) -> Option<&Trigger> {
+        self.trigger_indexes.get(name).map(|&index| &self.triggers[index as usize])
+    }
+
+    pub fn find_group(&self, trigger: &str, group: &str) -> Option<&Group> {
+        self.iter_groups(self.find_trigger(trigger)?).find(|candidate| candidate.name == group)
+    }
+
+    pub fn iter_triggers(&self, keyspace: &Keyspace) -> impl Iterator<Item = &Trigger> {
+        keyspace.trigger_indexes.iter().map(|&index| &self.triggers[index as usize])
+    }
+
+    pub fn iter_groups(&self, trigger: &Trigger) -> impl Iterator<Item = &Group> {
+        trigger.group_indexes.iter().map(|&index| &self.groups[index as usize])
+    }
+
+    /// Returns the trigger and group names of every inactive group, except in retired keyspaces.
+    pub fn list_inactive_groups(&self) -> Vec<(String, String)> {
+        let inactive_groups = self.groups.iter().filter(|group| !group.is_active);
+        inactive_groups
+            .map(|group| (&self.triggers[group.trigger_index as usize], group))
+            .filter(|(trigger, _)| !self.keyspaces[trigger.keyspace_index as usize].is_retired)
+            .map(|(trigger, group)| (trigger.name.clone(), group.name.clone()))
+            .collect()
+    }
+
+    /// Applies `change`, or leaves the schema unchanged if `change` is not valid for it.
+    ///
+    /// Activating an active group and retiring a retired keyspace succeed without an effect.
+    pub fn apply_change(&mut self, change: &SchemaChange) -> Result<(), SchemaError> {
+        match change {
+            SchemaChange::AddKeyspace { keyspace, definition } => self.add_keyspace(keyspace, definition),
+            SchemaChange::AddTrigger { keyspace, trigger, definition } => {
+                self.add_trigger(keyspace, trigger, definition)
+            }
+            SchemaChange::AddGroup { trigger, group, is_active } => self.add_group(trigger, group, *is_active),
+            SchemaChange::ActivateGroup { trigger, group } => {
+                let not_found = || SchemaError::NotFound { kind: "group", name: format!("{trigger}/{group}") };
+                let index = self.find_group(trigger, group).ok_or_else(not_found)?.index;
+                self.groups[index as usize].is_active = true;
+                Ok(())
+            }
+            SchemaChange::RetireKeyspace { keyspace } => {
+                let index = self.require_keyspace(keyspace)?.index;
+                self.keyspaces[index as usize].is_retired = true;
+                Ok(())
+            }
+        }
+    }
+
+    fn require_keyspace(&self, name: &str) -> Result<&Keyspace, SchemaError> {
+        self.find_keyspace(name.as_bytes()).ok_or_else(|| SchemaError::NotFound { kind: "keyspace", name: name.into() })
+    }
+
+    fn add_keyspace(&mut self, name: &str, definition: &KeyspaceDefinition) -> Result<(), SchemaError> {
+        if let Some(existing) = self.find_keyspace(name.as_bytes()) {
+            existing.check_not_retired()?;
+            return Err(SchemaError::Duplicate { kind: "keyspace", name: name.to_owned() });
+        }
+        let index = allocate_index("keyspace", name, self.keyspaces.len())?;
+        self.keyspaces.push(resolve_keyspace(index, name, definition)?);
+        self.keyspace_indexes.insert(name.as_bytes().into(), index);
+        Ok(())
+    }
+
+    fn add_trigger(&mut self, keyspace: &str, name: &str, definition: &TriggerDefinition) -> Result<(), SchemaError> {
+        let keyspace = self.require_keyspace(keyspace)?;
+        keyspace.check_not_retired()?;
+        if let Some(existing) = self.find_trigger(name) {
+            let keyspace = self.keyspaces[existing.keyspace_index as usize].name.clone();
+            return Err(SchemaError::TriggerNameInUse { trigger: name.to_owned(), keyspace });
+        }
+        let index = allocate_index("trigger", name, self.triggers.len())?;
+        let (keyspace_index, TriggerDefinition { path, condition }) = (keyspace.index, definition.clone());
+        let trigger = Trigger { index, name: name.into(), keyspace_index, path, condition, group_indexes: Vec::new() };
+        check_trigger(keyspace, &trigger)?;
+        self.triggers.push(trigger);
+        self.trigger_indexes.insert(name.to_owned(), index);
+        self.keyspaces[keyspace_index as usize].trigger_indexes.push(index);
+        Ok(())
+    }
+
+    fn add_group(&mut self, trigger_name: &str, name: &str, is_active: bool) -> Result<(), SchemaError> {
+        let not_found = || SchemaError::NotFound { kind: "trigger", name: trigger_name.to_owned() };
+        let trigger = self.find_trigger(trigger_name).ok_or_else(not_found)?;
+        self.keyspaces[trigger.keyspace_index as usize].check_not_retired()?;
+        if self.find_group(trigger_name, name).is_some() {
+            return Err(SchemaError::Duplicate { kind: "group", name: format!("{trigger_name}/{name}") });
+        }
+        let (index, trigger_index) = (allocate_index("group", name, self.groups.len())?, trigger.index);
+        self.groups.push(Group { index, name: name.to_owned(), trigger_index, is_active });
+        self.triggers[trigger_index as usize].group_indexes.push(index);
+        Ok(())
+    }
+}

@@ -1,0 +1,120 @@
+//! The rules for one name or one definition.
+
+use latchdb_lattice::{LatticeType, MAX_TOTAL, Threshold, TypeError};
+
+use crate::{Keyspace, KeyspaceDefinition, SchemaError, Trigger, TriggerCondition};
+
+const NAME_LIMIT: usize = 64;
+/// The greatest length of a path segment or a `contains` member, in bytes.
+const MEMBER_LIMIT: usize = 1024;
+
+pub fn check_name(kind: &'static str, name: &str) -> Result<(), SchemaError> {
+    let is_allowed = |character: &char| character.is_ascii_alphanumeric() || matches!(character, '_' | '-' | '.');
+    let reason = if name.starts_with('$') {
+        "the prefix \"$\" is reserved for built-in names".to_owned()
+    } else if let Some(character) = name.chars().find(|character| !is_allowed(character)) {
+        format!("it contains {character:?}; expected ASCII letters, digits, \"_\", \"-\" and \".\"")
+    } else if !(1..=NAME_LIMIT).contains(&name.len()) {
+        format!("it has {} characters; expected 1 to {NAME_LIMIT}", name.len())
+    } else {
+        return Ok(());
+    };
+    Err(SchemaError::InvalidName { kind, name: name.chars().take(2 * NAME_LIMIT).collect(), reason })
+}
+
+/// Validates `definition` and returns its keyspace, without triggers.
+pub fn resolve_keyspace(index: u32, name: &str, definition: &KeyspaceDefinition) -> Result<Keyspace, SchemaError> {
+    let reject = |reason| SchemaError::InvalidKeyspace { keyspace: name.to_owned(), reason };
+    let KeyspaceDefinition { lattice_type: text, is_sealable, home_region, progress_cap } = definition.clone();
+    let lattice_type: LatticeType = text
+        .parse()
+        .map_err(|error| reject(format!("invalid type {:?}: {error}", &text[..text.floor_char_boundary(256)])))?;
+    if let Some(cap) = progress_cap {
+        check_progress_cap(&lattice_type, cap).map_err(reject)?;
+    }
+    Ok(Keyspace {
+        index,
+        name: name.to_owned(),
+        is_sealable: is_sealable || matches!(lattice_type, LatticeType::Slots { .. }),
+        lattice_type,
+        home_region,
+        progress_cap,
+        is_retired: false,
+        trigger_indexes: Vec::new(),
+    })
+}
+
+fn check_progress_cap(lattice_type: &LatticeType, progress_cap: u64) -> Result<(), String> {
+    match lattice_type {
+        _ if !(1..=MAX_TOTAL).contains(&progress_cap) => {
+            Err(format!("progress_cap is {progress_cap}: expected 1 to {MAX_TOTAL}"))
+        }
+        LatticeType::Tally { cap: Some(cap) } if progress_cap > *cap => {
+            Err(format!("progress_cap {progress_cap} is above the cap of {lattice_type}"))
+        }
+        _ if !has_progress(lattice_type) => Err(format!(
+            "progress_cap does not apply to type {lattice_type}: expected a counter, tally, max, set or map"
+        )),
+        _ => Ok(()),
+    }
+}
+
+fn has_progress(lattice_type: &LatticeType) -> bool {
+    match lattice_type {
+        LatticeType::Record(fields) => fields.iter().any(|field| has_progress(&field.lattice_type)),
+        _ => lattice_type.check_threshold(&Threshold::AtLeast(0)).is_ok(),
+    }
+}
+
+pub fn check_trigger(keyspace: &Keyspace, trigger: &Trigger) -> Result<(), SchemaError> {
+    match trigger.condition.as_threshold() {
+        Some(threshold) => check_threshold(keyspace, trigger, &threshold),
+        None => check_outcome(keyspace, trigger),
+    }
+    .map_err(|reason| SchemaError::InvalidTrigger { trigger: trigger.name.clone(), reason })
+}
+
+fn check_threshold(keyspace: &Keyspace, trigger: &Trigger, threshold: &Threshold<'_>) -> Result<(), String> {
+    let member = if let Threshold::Contains(member) = threshold { Some(*member) } else { None };
+    if let Some(length) = trigger.iter_path().chain(member).map(<[u8]>::len).find(|&length| length > MEMBER_LIMIT) {
+        return Err(format!("a member in `at` or `contains` has {length} bytes: expected at most {MEMBER_LIMIT}"));
+    }
+    let target = keyspace.lattice_type.resolve_path(trigger.iter_path()).map_err(|error| error.to_string())?;
+    target.check_threshold(threshold).map_err(|error| match error {
+        TypeError::WrongOperation { .. } => {
+            let alternative = match target {
+                LatticeType::Max | LatticeType::Counter | LatticeType::Tally { .. } => "use at_least",
+                LatticeType::Min => "use at_most",
+                LatticeType::Set | LatticeType::Map(_) => "use at_least or contains",
+                LatticeType::Slots { .. } | LatticeType::Top { .. } => "use outcome",
+                LatticeType::Record(_) => "select a field with `at`",
+            };
+            format!("{} does not apply to type {target}: {alternative}", trigger.condition)
+        }
+        other => other.to_string(),
+    })?;
+    // A feed lists keys that have been written, so it cannot deliver a condition that holds for all others too.
+    if latchdb_lattice::Value::Bottom.meets_threshold(target, threshold) {
+        return Err(format!("{} holds for every key before its first update: expected 1 or more", trigger.condition));
+    }
+    Ok(())
+}
+
+fn check_outcome(keyspace: &Keyspace, trigger: &Trigger) -> Result<(), String> {
+    let is_slots = matches!(keyspace.lattice_type, LatticeType::Slots { .. });
+    if !trigger.path.is_empty() {
+        Err("`at` does not apply to an outcome, because a key is sealed as a whole".to_owned())
+    } else if trigger.condition == TriggerCondition::Conflict && !is_slots {
+        Err(format!("{} requires type slots(n), but the type is {}", trigger.condition, keyspace.lattice_type))
+    } else if !keyspace.is_sealable {
+        Err(format!("{} requires sealable = true on keyspace {:?}", trigger.condition, keyspace.name))
+    } else {
+        Ok(())
+    }
+}
+
+impl Keyspace {
+    pub(crate) fn check_not_retired(&self) -> Result<(), SchemaError> {
+        if self.is_retired { Err(SchemaError::Retired { keyspace: self.name.clone() }) } else { Ok(()) }
+    }
+}
