@@ -46,6 +46,12 @@ impl ErrorCode {
         ]
     };
 
+    /// Whether the same request may succeed later or at another replica.
+    pub fn is_transient(self) -> bool {
+        use ErrorCode::*;
+        matches!(self, Refused | Unknown | Lagging | WrongRegion | Overloaded)
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             ErrorCode::Refused => "REFUSED",

@@ -12,9 +12,9 @@ impl<'a> Path<'a> {
 
     /// Packs `segments` into `buffer`, replacing its content.
     pub fn pack<S: AsRef<[u8]>>(segments: impl IntoIterator<Item = S>, buffer: &'a mut Vec<u8>) -> Path<'a> {
-        let mut packer = PathPacker::new(buffer);
-        segments.into_iter().for_each(|segment| packer.push(segment.as_ref()));
-        packer.finish()
+        buffer.clear();
+        segments.into_iter().for_each(|segment| put_bytes(buffer, segment.as_ref()));
+        Path(buffer)
     }
 
     /// Returns the path whose packed form is `bytes`, or `None` if it is malformed or exceeds a limit.
@@ -39,26 +39,24 @@ impl<'a> Path<'a> {
     }
 }
 
-/// Builds a `Path` one segment at a time.
-#[derive(Debug)]
-pub struct PathPacker<'a>(&'a mut Vec<u8>);
+/// An owned `Path`, built one segment at a time.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PathBuffer(Vec<u8>);
 
-impl<'a> PathPacker<'a> {
-    /// Clears `buffer`.
+impl PathBuffer {
     #[inline]
-    pub fn new(buffer: &'a mut Vec<u8>) -> PathPacker<'a> {
-        buffer.clear();
-        PathPacker(buffer)
+    pub fn clear(&mut self) {
+        self.0.clear();
     }
 
     #[inline]
     pub fn push(&mut self, segment: &[u8]) {
-        put_bytes(self.0, segment);
+        put_bytes(&mut self.0, segment);
     }
 
     #[inline]
-    pub fn finish(self) -> Path<'a> {
-        Path(self.0)
+    pub fn as_path(&self) -> Path<'_> {
+        Path(&self.0)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::limits::{MAX_CONDITION_THRESHOLDS, validate_condition_depth, validate_update, validate_wait_ms};
-use latchdb_command::{CommandError, Condition, Dot, Operation, Path, PathPacker, Query, Threshold, Update, WriterId};
+use latchdb_command::{CommandError, Condition, Dot, Operation, Path, PathBuffer, Query, Threshold, Update, WriterId};
 
 use crate::arguments::{UpperCaseName, build_value_error};
 use crate::command::parse_admin_request;
@@ -13,10 +13,10 @@ use crate::{Arguments, Command, DEFAULT_FEED_COUNT, SessionStart, parse_feed_cur
 /// Parses requests into commands that borrow from them. A command on one key allocates nothing, unless it has a token.
 #[derive(Debug, Default)]
 pub struct CommandParser {
-    /// Backs the path of a command, or the cursor of a `FEED`.
-    buffer: Vec<u8>,
+    path_buffer: PathBuffer,
+    cursor_buffer: Vec<u8>,
     /// Backs the paths of the thresholds of an `ALLOF` or `ANYOF`, one for each.
-    threshold_buffers: Vec<Vec<u8>>,
+    threshold_buffers: Vec<PathBuffer>,
 }
 
 impl CommandParser {
@@ -37,17 +37,17 @@ impl CommandParser {
     ) -> Result<Command<'a>, CommandError> {
         let command = match name {
             b"TALLY" | b"INCRBY" | b"MAX" | b"MIN" | b"SADD" | b"SCORE" | b"FILL" | b"SEAL" => {
-                return parse_update(name, arguments, &mut self.buffer);
+                return parse_update(name, arguments, &mut self.path_buffer);
             }
             b"ATLEAST" | b"ATMOST" | b"CONTAINS" | b"PROGRESS" | b"FILLED" | b"FINAL" | b"RANK" | b"CONFLICTS" => {
-                return parse_key_query(name, arguments, &mut self.buffer);
+                return parse_key_query(name, arguments, &mut self.path_buffer);
             }
             b"ALLOF" | b"ANYOF" => {
                 let condition = parse_compound_condition(name, arguments, &mut self.threshold_buffers)?;
-                let options = Options::parse(arguments, WAIT, &mut self.buffer)?;
+                let options = Options::parse(arguments, WAIT, &mut self.path_buffer)?;
                 options.build_query(Query::Condition(condition))
             }
-            b"FEED" => parse_feed(arguments, &mut self.buffer)?,
+            b"FEED" => parse_feed(arguments, &mut self.cursor_buffer)?,
             b"FEEDACK" => parse_feed_ack(arguments)?,
             b"BATCH" => Command::Batch(arguments.take_bytes("payload")?),
             b"SESSION" => Command::Session(arguments.next().map(SessionStart::parse_text).transpose()?),
@@ -90,16 +90,16 @@ impl<'a> Options<'a> {
     fn parse<'b: 'a>(
         arguments: &mut Arguments<'b>,
         accepted: u8,
-        path_buffer: &'a mut Vec<u8>,
+        path_buffer: &'a mut PathBuffer,
     ) -> Result<Options<'a>, CommandError> {
         let mut options = Options::default();
-        let mut path = PathPacker::new(path_buffer);
+        path_buffer.clear();
         while !arguments.is_empty() {
             if accepted & DOT != 0 && options.dot.is_none() && arguments.take_keyword("DOT") {
                 let writer_id = WriterId(arguments.take_u64("writer_id")?);
                 options.dot = Some(Dot { writer_id, sequence: arguments.take_u64("sequence")? });
             } else if accepted & AT != 0 && arguments.take_keyword("AT") {
-                path.push(arguments.take_bytes("segment")?);
+                path_buffer.push(arguments.take_bytes("segment")?);
             } else if accepted & WAIT != 0 && options.wait_ms.is_none() && arguments.take_keyword("WAIT") {
                 options.wait_ms = Some(validate_wait_ms(arguments.take_u64("wait_ms")?)?);
             } else if options.after.is_none() && arguments.take_keyword("AFTER") {
@@ -115,7 +115,7 @@ impl<'a> Options<'a> {
                 arguments.expect_end()?;
             }
         }
-        options.path = path.finish();
+        options.path = path_buffer.as_path();
         Ok(options)
     }
 
@@ -129,7 +129,7 @@ impl<'a> Options<'a> {
 fn parse_update<'a>(
     name: &[u8],
     arguments: &mut Arguments<'a>,
-    path_buffer: &'a mut Vec<u8>,
+    path_buffer: &'a mut PathBuffer,
 ) -> Result<Command<'a>, CommandError> {
     let key = arguments.take_bytes("key")?;
     let operation = match name {
@@ -174,7 +174,7 @@ fn parse_feed_ack<'a>(arguments: &mut Arguments<'a>) -> Result<Command<'a>, Comm
         validate_update(&update)?;
         updates.push(update);
     }
-    Ok(Command::FeedAck { updates, after: Options::parse(arguments, 0, &mut Vec::new())?.after })
+    Ok(Command::FeedAck { updates, after: Options::parse(arguments, 0, &mut PathBuffer::default())?.after })
 }
 
 #[inline(always)]
@@ -191,7 +191,7 @@ fn parse_threshold<'a>(name: &[u8], arguments: &mut Arguments<'a>) -> Result<Opt
 fn parse_key_query<'a>(
     name: &[u8],
     arguments: &mut Arguments<'a>,
-    path_buffer: &'a mut Vec<u8>,
+    path_buffer: &'a mut PathBuffer,
 ) -> Result<Command<'a>, CommandError> {
     let key = arguments.take_bytes("key")?;
     if let Some(threshold) = parse_threshold(name, arguments)? {
@@ -224,7 +224,7 @@ fn parse_key_query<'a>(
 
 fn parse_feed<'a>(arguments: &mut Arguments<'a>, cursor_buffer: &'a mut Vec<u8>) -> Result<Command<'a>, CommandError> {
     let (trigger, group) = (arguments.take_text("trigger")?, arguments.take_text("group")?);
-    let mut path_buffer = Vec::new();
+    let mut path_buffer = PathBuffer::default();
     let mut options = Options::parse(arguments, SHARD | CURSOR | COUNT | WAIT, &mut path_buffer)?;
     *cursor_buffer = parse_feed_cursor(options.cursor.take().and_then(|mut value| value.next()).unwrap_or_default())?;
     let (shard_index, shard_count) = options.shard.unwrap_or((0, 1));
@@ -235,10 +235,10 @@ fn parse_feed<'a>(arguments: &mut Arguments<'a>, cursor_buffer: &'a mut Vec<u8>)
 fn parse_compound_condition<'a>(
     name: &[u8],
     arguments: &mut Arguments<'a>,
-    path_buffers: &'a mut Vec<Vec<u8>>,
+    path_buffers: &'a mut Vec<PathBuffer>,
 ) -> Result<Condition<'a>, CommandError> {
     path_buffers.clear();
-    path_buffers.resize(MAX_CONDITION_THRESHOLDS, Vec::new());
+    path_buffers.resize(MAX_CONDITION_THRESHOLDS, PathBuffer::default());
     parse_condition(name, arguments, &mut path_buffers.iter_mut(), 0)
 }
 
@@ -246,7 +246,7 @@ fn parse_compound_condition<'a>(
 fn parse_condition<'a>(
     name: &[u8],
     arguments: &mut Arguments<'a>,
-    path_buffers: &mut std::slice::IterMut<'a, Vec<u8>>,
+    path_buffers: &mut std::slice::IterMut<'a, PathBuffer>,
     depth: usize,
 ) -> Result<Condition<'a>, CommandError> {
     if let b"ALLOF" | b"ANYOF" = name {
@@ -263,11 +263,11 @@ fn parse_condition<'a>(
     let threshold = parse_threshold(name, arguments)?.ok_or_else(|| {
         build_value_error("condition", name, "a monotone condition: ATLEAST, ATMOST, CONTAINS, ALLOF or ANYOF")
     })?;
-    let mut path = PathPacker::new(path_buffers.next().ok_or_else(|| {
+    let path_buffer = path_buffers.next().ok_or_else(|| {
         CommandError::new_malformed(format!("threshold count exceeds the limit of {MAX_CONDITION_THRESHOLDS}"))
-    })?);
+    })?;
     while arguments.take_keyword("AT") {
-        path.push(arguments.take_bytes("segment")?);
+        path_buffer.push(arguments.take_bytes("segment")?);
     }
-    Ok(Condition::Threshold { key, path: path.finish(), threshold })
+    Ok(Condition::Threshold { key, path: path_buffer.as_path(), threshold })
 }

@@ -1,0 +1,69 @@
+//! Operator requests.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::{CommandError, ErrorCode, Response, ResponseBody};
+use latchdb_protocol::{BatchReply, BatchRequest};
+use tokio::time::Instant;
+
+use crate::Client;
+use crate::transport::{AttemptResult, LatencyClass, Pool, RetrySchedule, Route};
+
+impl Client {
+    /// Sends `request` to the preferred replica, and to others if that fails. To ask one replica, use a pinned client.
+    ///
+    /// A request that changes the cluster is not repeated after the error `UNKNOWN`.
+    pub async fn send_admin_request(&self, request: AdminRequest) -> Result<AdminResponse, CommandError> {
+        use AdminRequest::{CreateWriter, Explain, GetSchema, GetStatus};
+        let is_repeatable = matches!(request, GetStatus { .. } | Explain { .. } | GetSchema | CreateWriter);
+        let pool = &self.shared.pool;
+        let mut schedule = RetrySchedule::new(pool, Duration::ZERO);
+        loop {
+            let result = match pool.select_route(&mut schedule, |_| true).await {
+                Ok(route) => exchange_admin_request(pool, route, request.clone(), None, schedule.deadline).await,
+                Err(error) => Err(error),
+            };
+            let is_retryable = |code: ErrorCode| code.is_transient() && (is_repeatable || code != ErrorCode::Unknown);
+            if !result.as_ref().is_err_and(|error| is_retryable(error.code)) || !schedule.wait_for_retry().await {
+                return result;
+            }
+        }
+    }
+}
+
+/// Runs one exchange, and returns its first success or its last error.
+pub(crate) async fn exchange_admin_request(
+    pool: &Pool,
+    route: Route,
+    request: AdminRequest,
+    class: Option<LatencyClass>,
+    deadline: Instant,
+) -> Result<AdminResponse, CommandError> {
+    let mut last_result = Err(build_unexpected_reply_error());
+    pool.run_exchange(route, &BatchRequest::Admin(request), class, deadline, |result| {
+        last_result = match result {
+            Ok(BatchReply::Admin(response)) => Ok(response),
+            result => Err(extract_error(result)),
+        };
+        if last_result.is_ok() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })
+    .await;
+    last_result
+}
+
+/// Returns the error of an attempt that did not get the kind of reply that its request expects.
+pub(crate) fn extract_error(result: AttemptResult) -> CommandError {
+    match result {
+        Err(error)
+        | Ok(BatchReply::Error(error) | BatchReply::Response(Response { body: ResponseBody::Failed(error), .. })) => {
+            error
+        }
+        Ok(_) => build_unexpected_reply_error(),
+    }
+}
+
+pub(crate) fn build_unexpected_reply_error() -> CommandError {
+    CommandError::new(ErrorCode::Unknown, "the replica's reply does not match the request")
+}

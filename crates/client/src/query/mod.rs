@@ -1,0 +1,8 @@
+//! Queries: submission within a session, and typed answers.
+
+mod answers;
+mod methods;
+mod submission;
+
+pub use answers::{DisputedSlot, FinalPage, Finality, Outcome, Rank, Verdict};
+pub(crate) use submission::QueryResults;

@@ -1,0 +1,104 @@
+//! Sends queries with the session's token, and advances the token with their answers.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use latchdb_command::limits::validate_wait_ms;
+use latchdb_command::{Answer, CommandError, PackedQueries, Query, QueryPacker, Response, ResponseBody};
+use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
+use tokio::time::Instant;
+
+use crate::Client;
+use crate::admin::{build_unexpected_reply_error, extract_error};
+use crate::batcher::Batch;
+use crate::transport::{LatencyClass, RetrySchedule};
+
+/// One result per query, or an error that applies to all of them.
+pub(crate) type QueryResults = Result<Vec<Result<Answer, CommandError>>, CommandError>;
+
+/// The weight of one batched query for backpressure. Its exact size is not known before it is packed.
+const ESTIMATED_QUERY_BYTES: usize = 64;
+
+impl Batch for QueryPacker {
+    fn get_item_count(&self) -> u32 {
+        self.get_count()
+    }
+
+    fn is_full(&self) -> bool {
+        QueryPacker::is_full(self)
+    }
+}
+
+impl Client {
+    /// Sends `queries` as one request, which returns once all are decided, or after `wait`.
+    pub async fn submit_queries(
+        &self,
+        queries: PackedQueries,
+        wait: Duration,
+    ) -> Result<Vec<Result<Answer, CommandError>>, CommandError> {
+        validate_wait_ms(u64::try_from(wait.as_millis()).unwrap_or(u64::MAX))?;
+        let limit = if wait.is_zero() { &self.shared.request_limit } else { &self.shared.waiting_query_limit };
+        let _permit = limit.acquire_permit(queries.get_count(), queries.as_bytes().len()).await;
+        self.run_queries(queries, wait).await
+    }
+
+    /// Sends `query`, and returns its untyped answer. Without `wait`, it shares a request with concurrent calls.
+    pub async fn submit_query(&self, query: &Query<'_>, wait: Duration) -> Result<Answer, CommandError> {
+        // A large answer would delay the other answers of a batch, and so would a wait.
+        if !wait.is_zero() || matches!(query, Query::Final { .. } | Query::Feed { .. }) {
+            let mut packer = QueryPacker::default();
+            packer.push(query)?;
+            return self.submit_queries(packer.finish(), wait).await?.swap_remove(0);
+        }
+        let permit = self.shared.request_limit.acquire_permit(1, ESTIMATED_QUERY_BYTES).await;
+        let build_executor = || {
+            let client = self.clone();
+            |mut packer: QueryPacker| async move { client.run_queries(packer.finish(), Duration::ZERO).await }
+        };
+        let ticket = self.session.query_batcher.add_item(permit, |packer| packer.push(query), build_executor)?;
+        ticket.wait_for_result().await.as_ref().map_err(Clone::clone)?[ticket.item_index as usize].clone()
+    }
+
+    async fn run_queries(&self, queries: PackedQueries, wait: Duration) -> QueryResults {
+        let wait_end = Instant::now() + wait;
+        let mut schedule = RetrySchedule::new(&self.shared.pool, wait);
+        loop {
+            let results = self.run_query_round(&queries, wait_end, &mut schedule).await;
+            if !results.as_ref().is_err_and(|error| error.code.is_transient()) || !schedule.wait_for_retry().await {
+                return results;
+            }
+        }
+    }
+
+    async fn run_query_round(
+        &self,
+        queries: &PackedQueries,
+        wait_end: Instant,
+        schedule: &mut RetrySchedule<'_>,
+    ) -> QueryResults {
+        let pool = &self.shared.pool;
+        let route = pool.select_route(schedule, |_| true).await?;
+        let sent_token = self.session.get_token();
+        let session = Some(sent_token.clone().map_or(SessionStart::New, SessionStart::After));
+        let wait_ms = wait_end.saturating_duration_since(Instant::now()).as_micros().div_ceil(1000) as u32;
+        let request = BatchRequest::Queries { queries: queries.clone(), wait_ms, session };
+        // The latency of a waiting query says nothing about its replica, so it is not hedged.
+        let class = (wait_ms == 0).then_some(LatencyClass::Read);
+        let mut last_results = Err(build_unexpected_reply_error());
+        pool.run_exchange(route, &request, class, schedule.deadline, |result| {
+            last_results = match result {
+                Ok(BatchReply::Response(Response { body: ResponseBody::Queries(results), token }))
+                    if results.len() == queries.get_count() as usize =>
+                {
+                    self.session.advance_token(sent_token.as_ref(), &token);
+                    Ok(results)
+                }
+                result => Err(extract_error(result)),
+            };
+            let is_retryable = last_results.as_ref().is_err_and(|error| error.code.is_transient());
+            if is_retryable { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })
+        .await;
+        last_results
+    }
+}

@@ -1,0 +1,60 @@
+//! The state that keeps a client's reads from moving backward.
+
+use std::sync::{Arc, Mutex};
+
+use latchdb_command::{QueryPacker, SessionToken};
+
+use crate::batcher::Batcher;
+use crate::query::QueryResults;
+use crate::transport::lock_mutex;
+
+#[derive(Default)]
+struct TokenState {
+    /// Covers every result that has been returned to a caller. `None` until there is one.
+    token: Option<Arc<SessionToken>>,
+    /// The last argument of `join_token`. The callers of one batch all join the same token.
+    last_joined_token: Option<Arc<SessionToken>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Session {
+    state: Mutex<TokenState>,
+    /// Queries are batched within a session only, so that one session's token cannot delay another's queries.
+    pub(crate) query_batcher: Batcher<QueryPacker, QueryResults>,
+}
+
+impl Session {
+    pub(crate) fn get_token(&self) -> Option<Arc<SessionToken>> {
+        lock_mutex(&self.state).token.clone()
+    }
+
+    pub(crate) fn join_token(&self, other: &Arc<SessionToken>) {
+        let mut state = lock_mutex(&self.state);
+        if !state.last_joined_token.as_ref().is_some_and(|last| Arc::ptr_eq(last, other)) {
+            state.last_joined_token = Some(other.clone());
+            join_optional_token(&mut state.token, other);
+        }
+    }
+
+    /// Records `reply`, which answered a query that was sent when the session's token was `sent`.
+    pub(crate) fn advance_token(&self, sent: Option<&Arc<SessionToken>>, reply: &Arc<SessionToken>) {
+        let mut state = lock_mutex(&self.state);
+        match (&mut state.token, sent) {
+            (Some(token), Some(sent)) if Arc::ptr_eq(token, sent) || reply.covers(token) => *token = reply.clone(),
+            (Some(token), Some(sent)) => Arc::make_mut(token).advance(sent, reply),
+            (token, _) => join_optional_token(token, reply),
+        }
+    }
+}
+
+/// Makes `token` cover `other`. It shares `other`, with its issuer, where that suffices.
+pub(crate) fn join_optional_token(token: &mut Option<Arc<SessionToken>>, other: &Arc<SessionToken>) {
+    match token {
+        Some(token) if !other.covers(token) => {
+            if !token.covers(other) {
+                Arc::make_mut(token).join(other);
+            }
+        }
+        _ => *token = Some(other.clone()),
+    }
+}

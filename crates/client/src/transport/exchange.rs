@@ -1,0 +1,100 @@
+//! Sends one request to one replica, and hedges it to others while it is unanswered.
+
+use std::future::poll_fn;
+use std::ops::ControlFlow;
+use std::pin::Pin;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
+
+use latchdb_command::{CommandError, ErrorCode};
+use latchdb_protocol::BatchRequest;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+use super::{AttemptResult, LatencyClass, Pool, Route};
+
+/// The original attempt and two hedges: one for each failure group of a minimal region.
+const MAX_ATTEMPTS_PER_EXCHANGE: usize = 3;
+
+struct Attempt {
+    route: Route,
+    reply_receiver: oneshot::Receiver<AttemptResult>,
+}
+
+impl Attempt {
+    fn start(route: Route, request: &BatchRequest, class: Option<LatencyClass>) -> Attempt {
+        Attempt { reply_receiver: route.connection.send_request(request, class), route }
+    }
+}
+
+impl Pool {
+    /// Sends `request` on `route`. With a `class`, it is hedged within that route's region, so it must be idempotent.
+    ///
+    /// Unless `handle_result` breaks, it is called exactly once for every attempt: with `UNKNOWN` for those
+    /// still in flight at `deadline`. A caller can therefore tell whether every attempt was refused.
+    pub(crate) async fn run_exchange(
+        &self,
+        route: Route,
+        request: &BatchRequest,
+        class: Option<LatencyClass>,
+        deadline: Instant,
+        mut handle_result: impl FnMut(AttemptResult) -> ControlFlow<()>,
+    ) {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        self.hedge_budget.record_request();
+        let hedge_class = class.filter(|_| self.get_options().is_hedging_enabled);
+        let mut hedge_delay =
+            hedge_class.map(|class| route.connection.access_health(|health| health.get_hedge_delay(class)));
+        let mut used_routes = vec![route.clone()];
+        let mut attempts = vec![Attempt::start(route, request, class)];
+        while !attempts.is_empty() {
+            let wakeup_at = hedge_delay.map_or(deadline, |delay| deadline.min(Instant::now() + delay));
+            if let Ok(result) = timeout_at(wakeup_at, receive_result(&mut attempts)).await {
+                if handle_result(result).is_break() {
+                    return;
+                }
+            } else if let Some(class) = hedge_class.filter(|_| wakeup_at < deadline) {
+                if let Some(route) = self.admit_hedge(&attempts, &used_routes, class) {
+                    used_routes.push(route.clone());
+                    attempts.push(Attempt::start(route, request, Some(class)));
+                }
+                hedge_delay = hedge_delay.map(|delay| delay * 3 / 2);
+            } else {
+                let request_timeout = self.get_options().request_timeout;
+                let _ = attempts.drain(..).try_for_each(|attempt| {
+                    let name = &attempt.route.get_identity().name;
+                    let reason = format!("no reply from replica {name} within request_timeout {request_timeout:?}");
+                    handle_result(Err(CommandError::new(ErrorCode::Unknown, reason)))
+                });
+            }
+        }
+    }
+
+    /// Marks the replicas of the overdue `attempts` that have stalled, and returns a route if a hedge is allowed.
+    fn admit_hedge(&self, attempts: &[Attempt], used_routes: &[Route], class: LatencyClass) -> Option<Route> {
+        let mut is_stalled = false;
+        for attempt in attempts {
+            is_stalled |= attempt.route.connection.access_health(|health| health.detect_stall(class, Instant::now()));
+        }
+        let route = self.select_hedge_route(used_routes).filter(|_| used_routes.len() < MAX_ATTEMPTS_PER_EXCHANGE)?;
+        self.hedge_budget.try_withdraw(is_stalled).then(|| {
+            self.hedge_count.fetch_add(1, Ordering::Relaxed);
+            route
+        })
+    }
+}
+
+/// Removes the first attempt that completes, and returns its result.
+async fn receive_result(attempts: &mut Vec<Attempt>) -> AttemptResult {
+    poll_fn(|context| {
+        for index in 0..attempts.len() {
+            if let Poll::Ready(result) = Pin::new(&mut attempts[index].reply_receiver).poll(context) {
+                attempts.swap_remove(index);
+                let build_error = |_| Err(CommandError::new(ErrorCode::Unknown, "the connection task has stopped"));
+                return Poll::Ready(result.unwrap_or_else(build_error));
+            }
+        }
+        Poll::Pending
+    })
+    .await
+}

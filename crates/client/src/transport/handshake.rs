@@ -1,0 +1,90 @@
+//! Opens a socket to a replica: TCP, optional TLS, then `HELLO`.
+
+use std::io;
+
+use latchdb_command::{CommandError, quote_bytes};
+use latchdb_protocol::{ReplicaIdentity, Reply, parse_reply, write_request};
+use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::ClientOptions;
+
+const MAX_HELLO_BYTES: usize = 16 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConnectError {
+    #[error("invalid client options: {0}")]
+    InvalidOptions(String),
+    #[error("cannot connect to {address}: {reason}")]
+    Unreachable { address: String, reason: String },
+    #[error("{address} rejected the connection: {error}")]
+    Rejected { address: String, error: CommandError },
+}
+
+pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+pub(super) async fn open_socket(
+    address: &str,
+    options: &ClientOptions,
+) -> Result<(Box<dyn Socket>, ReplicaIdentity), ConnectError> {
+    let handshake = async {
+        let mut socket = connect_socket(address, options).await?;
+        let reply = send_hello(&mut socket, options).await?;
+        io::Result::Ok(reply.map(|identity| (socket, identity)))
+    };
+    let address = address.to_owned();
+    match tokio::time::timeout(options.connect_timeout, handshake).await {
+        Ok(Ok(reply)) => reply.map_err(|error| ConnectError::Rejected { address, error }),
+        Ok(Err(error)) => Err(ConnectError::Unreachable { address, reason: error.to_string() }),
+        Err(_) => {
+            let reason = format!("no handshake within connect_timeout {:?}", options.connect_timeout);
+            Err(ConnectError::Unreachable { address, reason })
+        }
+    }
+}
+
+async fn connect_socket(address: &str, options: &ClientOptions) -> io::Result<Box<dyn Socket>> {
+    let stream = TcpStream::connect(address).await?;
+    stream.set_nodelay(true)?;
+    let Some(tls) = &options.tls else { return Ok(Box::new(stream)) };
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
+    Ok(Box::new(TlsConnector::from(tls.0.clone()).connect(server_name, stream).await?))
+}
+
+async fn send_hello(
+    socket: &mut impl Socket,
+    options: &ClientOptions,
+) -> io::Result<Result<ReplicaIdentity, CommandError>> {
+    let mut buffer = Vec::new();
+    match &options.auth_token {
+        Some(token) => write_request(&mut buffer, &["HELLO", "3", "AUTH", "default", token]),
+        None => write_request(&mut buffer, &["HELLO", "3"]),
+    }
+    socket.write_all(&buffer).await?;
+    socket.flush().await?;
+    buffer.clear();
+    loop {
+        if socket.read_buf(&mut buffer).await? == 0 {
+            return Err(io::Error::other("connection closed during HELLO; check whether the replica requires TLS"));
+        }
+        let identity = match parse_reply(&buffer) {
+            Ok(None) if buffer.len() < MAX_HELLO_BYTES => continue,
+            Ok(Some((Reply::Error(text), _))) => {
+                return Ok(Err(CommandError::parse_text(&String::from_utf8_lossy(text))));
+            }
+            Ok(Some((reply, _))) => ReplicaIdentity::parse_hello(&reply),
+            Ok(None) | Err(_) => None,
+        };
+        return identity.map(Ok).ok_or_else(|| {
+            io::Error::other(format!(
+                "unexpected reply {} to HELLO; check that this is a latchdb RESP port, and whether it requires TLS",
+                quote_bytes(&buffer)
+            ))
+        });
+    }
+}

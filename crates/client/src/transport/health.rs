@@ -1,0 +1,80 @@
+//! What a connection's recent replies say about its replica.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// How long other replicas are preferred after one has refused a request.
+const REFUSAL_PENALTY: Duration = Duration::from_millis(500);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The kinds of request that are hedged. Each has its own latency estimate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LatencyClass {
+    Update,
+    Read,
+}
+
+/// A smoothed mean and mean deviation of latency, as in TCP's retransmission timer (RFC 6298).
+#[derive(Clone, Copy, Debug, Default)]
+struct LatencyEstimate {
+    mean: Duration,
+    deviation: Duration,
+    last_sample_at: Option<Instant>,
+    last_reply_at: Option<Instant>,
+}
+
+#[derive(Debug)]
+pub(super) struct Health {
+    min_hedge_delay: Duration,
+    estimates: [LatencyEstimate; 2],
+    /// Set by `detect_stall`, and cleared by the next reply.
+    is_stalled: bool,
+    penalty_end: Option<Instant>,
+}
+
+impl Health {
+    pub(super) fn new(min_hedge_delay: Duration) -> Health {
+        Health { min_hedge_delay, estimates: Default::default(), is_stalled: false, penalty_end: None }
+    }
+
+    pub(super) fn get_hedge_delay(&self, class: LatencyClass) -> Duration {
+        let estimate = &self.estimates[class as usize];
+        (estimate.mean + (4 * estimate.deviation).max(estimate.mean)).max(self.min_hedge_delay)
+    }
+
+    pub(super) fn record_success(&mut self, class: LatencyClass, sent_at: Instant, now: Instant) {
+        // Samples are capped and rate-limited, so that the burst of late replies after one pause counts as one sample.
+        let sample = (now - sent_at).min(self.get_hedge_delay(class));
+        let estimate = &mut self.estimates[class as usize];
+        if estimate.last_sample_at.is_none_or(|last_sample_at| now - last_sample_at >= SAMPLE_INTERVAL) {
+            estimate.last_sample_at = Some(now);
+            estimate.deviation = (7 * estimate.deviation + sample.abs_diff(estimate.mean)) / 8;
+            estimate.mean = (7 * estimate.mean + sample) / 8;
+        }
+        estimate.last_reply_at = Some(now);
+        self.is_stalled = false;
+    }
+
+    pub(super) fn record_refusal(&mut self, now: Instant) {
+        self.penalty_end = Some(now + REFUSAL_PENALTY);
+        self.is_stalled = false;
+    }
+
+    /// Call it while a request of `class` is overdue. Marks the replica as stalled if no such request has succeeded
+    /// for half a hedge delay, and returns whether it is stalled.
+    pub(super) fn detect_stall(&mut self, class: LatencyClass, now: Instant) -> bool {
+        let last_reply_at = self.estimates[class as usize].last_reply_at;
+        self.is_stalled |=
+            last_reply_at.is_none_or(|last_reply_at| now - last_reply_at >= self.get_hedge_delay(class) / 2);
+        self.is_stalled
+    }
+
+    pub(super) fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    pub(super) fn is_penalized(&self, now: Instant) -> bool {
+        self.penalty_end.is_some_and(|penalty_end| now < penalty_end)
+    }
+}

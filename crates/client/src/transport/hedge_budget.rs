@@ -1,0 +1,35 @@
+//! Bounds the extra load of hedging.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+/// Each request earns one credit, so hedges add at most 5% in the long run.
+const CREDITS_PER_HEDGE: u32 = 20;
+/// Credits that only hedges away from a stalled replica may use: enough for all the requests in flight when it died.
+const RESERVED_CREDITS: u32 = 4096 * CREDITS_PER_HEDGE;
+const MAX_CREDITS: u32 = RESERVED_CREDITS + 64 * CREDITS_PER_HEDGE;
+
+/// A token bucket that is filled by requests, not by time.
+#[derive(Debug)]
+pub(super) struct HedgeBudget(AtomicU32);
+
+impl Default for HedgeBudget {
+    fn default() -> HedgeBudget {
+        HedgeBudget(AtomicU32::new(MAX_CREDITS))
+    }
+}
+
+impl HedgeBudget {
+    pub(super) fn record_request(&self) {
+        self.update_credits(|credits| (credits < MAX_CREDITS).then_some(credits + 1));
+    }
+
+    /// Pays for one hedge, or returns `false`.
+    pub(super) fn try_withdraw(&self, is_stalled: bool) -> bool {
+        let floor = if is_stalled { 0 } else { RESERVED_CREDITS };
+        self.update_credits(|credits| credits.checked_sub(CREDITS_PER_HEDGE).filter(|&credits| credits >= floor))
+    }
+
+    fn update_credits(&self, update: impl FnMut(u32) -> Option<u32>) -> bool {
+        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, update).is_ok()
+    }
+}

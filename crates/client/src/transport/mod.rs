@@ -1,0 +1,23 @@
+//! Delivers requests to replicas: connections, replica selection, hedging and retry pacing.
+
+mod connection;
+mod endpoint;
+mod exchange;
+mod handshake;
+mod health;
+mod hedge_budget;
+mod pool;
+mod retry;
+
+pub(crate) use connection::AttemptResult;
+pub use handshake::ConnectError;
+pub(crate) use health::LatencyClass;
+pub use pool::Statistics;
+pub(crate) use pool::{Pool, Route};
+pub(crate) use retry::RetrySchedule;
+
+use std::sync::{Mutex, MutexGuard};
+
+pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no critical section of the client panics")
+}

@@ -1,0 +1,172 @@
+//! The connections of a client, and the choice among them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use latchdb_command::{ClusterId, CommandError, ErrorCode};
+use latchdb_protocol::ReplicaIdentity;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::connection::Connection;
+use super::endpoint::{EndpointState, Endpoints};
+use super::hedge_budget::HedgeBudget;
+use super::{ConnectError, RetrySchedule, lock_mutex};
+use crate::ClientOptions;
+
+/// How long `connect` waits for more preferred replicas after the first one has answered.
+const PREFERENCE_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long one attempt waits for a connection when there is none. It spans a reconnect delay.
+const CONNECTION_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Totals since the client connected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// `BATCH` requests, counting retries and not hedges.
+    pub request_count: u64,
+    pub retry_count: u64,
+    pub hedge_count: u64,
+}
+
+/// A connection, and the index of its address.
+#[derive(Clone)]
+pub(crate) struct Route {
+    pub(super) index: usize,
+    pub(super) connection: Arc<Connection>,
+}
+
+impl Route {
+    pub(crate) fn get_identity(&self) -> &ReplicaIdentity {
+        &self.connection.identity
+    }
+}
+
+pub(crate) struct Pool {
+    endpoints: Arc<Endpoints>,
+    cluster_id: ClusterId,
+    pub(super) hedge_budget: HedgeBudget,
+    pub(super) request_count: AtomicU64,
+    pub(super) retry_count: AtomicU64,
+    pub(super) hedge_count: AtomicU64,
+    /// Dropping the set aborts the tasks, which closes the sockets.
+    _connection_tasks: JoinSet<()>,
+}
+
+impl Pool {
+    /// Returns once a replica is connected, or fails once the first attempt on every address has.
+    pub(crate) async fn connect(options: ClientOptions) -> Result<Pool, ConnectError> {
+        if options.addresses.is_empty() {
+            return Err(ConnectError::InvalidOptions("addresses is empty: expected at least one host:port".into()));
+        }
+        let endpoints = Arc::new(Endpoints::new(options));
+        let connection_tasks: JoinSet<()> =
+            (0..endpoints.options.addresses.len()).map(|index| endpoints.clone().maintain_connection(index)).collect();
+        let cluster_id = endpoints
+            .wait_until(|states| match list_routes(states).next() {
+                Some(route) => Some(Ok(route.get_identity().cluster_id)),
+                None if states.iter().any(|state| matches!(state, EndpointState::Connecting)) => None,
+                None => find_connect_error(states).map(Err),
+            })
+            .await?;
+        let preferred_connection = endpoints.wait_until(|states| {
+            let preferred_state = states.iter().find(|state| !matches!(state, EndpointState::Failed(_)));
+            (!matches!(preferred_state, Some(EndpointState::Connecting))).then_some(())
+        });
+        let _ = timeout(PREFERENCE_TIMEOUT, preferred_connection).await;
+        Ok(Pool {
+            endpoints,
+            cluster_id,
+            hedge_budget: HedgeBudget::default(),
+            request_count: 0.into(),
+            retry_count: 0.into(),
+            hedge_count: 0.into(),
+            _connection_tasks: connection_tasks,
+        })
+    }
+
+    pub(crate) fn get_options(&self) -> &ClientOptions {
+        &self.endpoints.options
+    }
+
+    pub(crate) fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
+    }
+
+    pub(crate) fn get_statistics(&self) -> Statistics {
+        Statistics {
+            request_count: self.request_count.load(Ordering::Relaxed),
+            retry_count: self.retry_count.load(Ordering::Relaxed),
+            hedge_count: self.hedge_count.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Selects the replica for the next attempt of `schedule`, among those that `is_eligible` accepts.
+    ///
+    /// It prefers, in this order: not stalled, fewer attempts of this request, no recent refusal, an earlier address.
+    pub(crate) async fn select_route(
+        &self,
+        schedule: &mut RetrySchedule<'_>,
+        is_eligible: impl Fn(&ReplicaIdentity) -> bool,
+    ) -> Result<Route, CommandError> {
+        let selection = self.endpoints.wait_until(|states| {
+            let now = Instant::now();
+            let mut best: Option<(Route, _)> = None;
+            for route in list_routes(states).filter(|route| is_eligible(route.get_identity())) {
+                let attempt_count = schedule.count_attempts(route.index);
+                let rank = route
+                    .connection
+                    .access_health(|health| (health.is_stalled(), attempt_count, health.is_penalized(now)));
+                if rank == (false, 0, false) {
+                    return Some(route);
+                }
+                best = best.filter(|best| best.1 <= rank).or(Some((route, rank)));
+            }
+            best.map(|best| best.0)
+        });
+        let deadline = schedule.deadline.min(Instant::now() + CONNECTION_WAIT_TIMEOUT);
+        let route = timeout_at(deadline, selection).await.map_err(|_| self.build_unavailable_error())?;
+        schedule.record_attempt(route.index);
+        Ok(route)
+    }
+
+    /// Selects a replica that is in the region of `used_routes`, and preferably in none of their failure groups.
+    pub(super) fn select_hedge_route(&self, used_routes: &[Route]) -> Option<Route> {
+        let region = &used_routes.first()?.get_identity().region;
+        let now = Instant::now();
+        list_routes(&lock_mutex(&self.endpoints.states))
+            .filter(|route| route.get_identity().region == *region)
+            .filter(|route| used_routes.iter().all(|used| used.get_identity().name != route.get_identity().name))
+            .min_by_key(|route| {
+                let failure_group = &route.get_identity().failure_group;
+                let is_group_used = used_routes.iter().any(|used| used.get_identity().failure_group == *failure_group);
+                route.connection.access_health(|health| (health.is_stalled(), is_group_used, health.is_penalized(now)))
+            })
+    }
+
+    fn build_unavailable_error(&self) -> CommandError {
+        match find_connect_error(&lock_mutex(&self.endpoints.states)) {
+            Some(ConnectError::Rejected { error, .. }) if error.code == ErrorCode::NoAuth => error,
+            cause => {
+                let cause = cause.map(|error| format!(": {error}")).unwrap_or_default();
+                CommandError::new(ErrorCode::Refused, format!("no eligible replica is connected{cause}"))
+            }
+        }
+    }
+}
+
+fn list_routes(states: &[EndpointState]) -> impl Iterator<Item = Route> {
+    states.iter().enumerate().filter_map(|(index, state)| match state {
+        EndpointState::Connected(connection) => Some(Route { index, connection: connection.clone() }),
+        _ => None,
+    })
+}
+
+/// Returns the most informative error: a rejection if there is one, else the failure of the most preferred address.
+fn find_connect_error(states: &[EndpointState]) -> Option<ConnectError> {
+    let errors = states.iter().filter_map(|state| match state {
+        EndpointState::Failed(error) => Some(error),
+        _ => None,
+    });
+    errors.min_by_key(|error| !matches!(error, ConnectError::Rejected { .. })).cloned()
+}

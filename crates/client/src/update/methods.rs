@@ -1,0 +1,110 @@
+//! The update methods of `Client`.
+
+use latchdb_command::{CommandError, Operation, Update};
+
+use super::submission::run_submission;
+use crate::{BatchOutcome, Client, Target, UpdateBatch, UpdateOutcome};
+
+/// Dropping the future of an update leaves its outcome unknown.
+impl Client {
+    /// Sends `batch` as one request, with retries and hedging. It first waits while `max_pending_bytes` are in use.
+    pub async fn submit_updates(&self, batch: UpdateBatch) -> BatchOutcome {
+        let _permit = self.shared.request_limit.acquire_permit(batch.get_count(), batch.packer.get_byte_count()).await;
+        let outcome = run_submission(&self.shared, batch).await;
+        self.observe_outcome(&outcome);
+        outcome
+    }
+
+    /// Sends `update` in one request with those of concurrent calls. An increment keeps the caller's dot.
+    pub async fn submit_update(&self, update: &Update<'_>) -> UpdateOutcome {
+        let operand_bytes = match update.operation {
+            Operation::Tally { event_id: bytes, .. }
+            | Operation::Add { member: bytes }
+            | Operation::Score { member: bytes, .. }
+            | Operation::Fill { value: bytes, .. } => bytes.len(),
+            _ => 0,
+        };
+        self.submit_batched_update(update.key.len() + operand_bytes, |batch| batch.push(update)).await
+    }
+
+    /// Counts `amount` once for `event_id`, however often and wherever it is submitted.
+    pub async fn tally_event(
+        &self,
+        target: impl Into<Target<'_>>,
+        event_id: impl AsRef<[u8]>,
+        amount: u64,
+    ) -> UpdateOutcome {
+        self.submit_operation(target.into(), Operation::Tally { event_id: event_id.as_ref(), amount }).await
+    }
+
+    /// Adds `amount` to a counter. Each call is a new increment: retry an unknown one through its `retry` batch.
+    pub async fn increment_counter(&self, target: impl Into<Target<'_>>, amount: u64) -> UpdateOutcome {
+        let target = target.into();
+        self.submit_batched_update(target.key.len(), |batch| {
+            batch.push_increment(target.key, target.get_path(), amount)
+        })
+        .await
+    }
+
+    pub async fn raise_max(&self, target: impl Into<Target<'_>>, value: i64) -> UpdateOutcome {
+        self.submit_operation(target.into(), Operation::Max(value)).await
+    }
+
+    pub async fn lower_min(&self, target: impl Into<Target<'_>>, value: i64) -> UpdateOutcome {
+        self.submit_operation(target.into(), Operation::Min(value)).await
+    }
+
+    /// Adds `member` to a set.
+    pub async fn add_member(&self, target: impl Into<Target<'_>>, member: impl AsRef<[u8]>) -> UpdateOutcome {
+        self.submit_operation(target.into(), Operation::Add { member: member.as_ref() }).await
+    }
+
+    /// Offers `score` for `member` to a `top(k)`.
+    pub async fn submit_score(
+        &self,
+        target: impl Into<Target<'_>>,
+        member: impl AsRef<[u8]>,
+        score: i64,
+    ) -> UpdateOutcome {
+        self.submit_operation(target.into(), Operation::Score { member: member.as_ref(), score }).await
+    }
+
+    pub async fn fill_slot(&self, target: impl Into<Target<'_>>, index: u32, value: impl AsRef<[u8]>) -> UpdateOutcome {
+        self.submit_operation(target.into(), Operation::Fill { index, value: value.as_ref() }).await
+    }
+
+    /// Closes a key of a sealable keyspace.
+    pub async fn seal_key(&self, key: impl AsRef<[u8]>) -> UpdateOutcome {
+        self.submit_operation(Target::new(&key), Operation::Seal).await
+    }
+
+    async fn submit_operation(&self, target: Target<'_>, operation: Operation<'_>) -> UpdateOutcome {
+        self.submit_update(&Update { key: target.key, path: target.get_path(), operation }).await
+    }
+
+    async fn submit_batched_update(
+        &self,
+        byte_count: usize,
+        push_update: impl FnOnce(&mut UpdateBatch) -> Result<(), CommandError>,
+    ) -> UpdateOutcome {
+        let permit = self.shared.request_limit.acquire_permit(1, byte_count).await;
+        let build_executor = || {
+            let shared = self.shared.clone();
+            |batch| async move { run_submission(&shared, batch).await }
+        };
+        let ticket = match self.shared.update_batcher.add_item(permit, push_update, build_executor) {
+            Ok(ticket) => ticket,
+            Err(error) => return UpdateOutcome::Refused(error),
+        };
+        let outcome = ticket.wait_for_result().await;
+        self.observe_outcome(outcome);
+        outcome.get_outcome(ticket.item_index)
+    }
+
+    /// Must run before the caller sees `outcome`, so that the caller's next query includes it.
+    fn observe_outcome(&self, outcome: &BatchOutcome) {
+        if let Some(token) = &outcome.token {
+            self.session.join_token(token);
+        }
+    }
+}

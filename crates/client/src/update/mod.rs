@@ -1,0 +1,11 @@
+//! Updates: batches, dots, retries and outcomes.
+
+mod batch;
+mod methods;
+mod outcome;
+mod submission;
+mod writers;
+
+pub use batch::UpdateBatch;
+pub use outcome::{BatchOutcome, UpdateFailure, UpdateOutcome};
+pub(crate) use writers::WriterRegistry;

@@ -1,0 +1,247 @@
+//! Drives a batch of updates through its attempts until every update has an outcome.
+//!
+//! Two invariants make an increment count once. Its dot changes only while every attempt so far has been refused and
+//! none is in flight. And it is sent only to the region of its writer.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use latchdb_command::{
+    CommandError, Dot, ErrorCode, Operation, PackedUpdates, Response, ResponseBody, SessionToken, UpdatePacker,
+    get_keyspace,
+};
+use latchdb_protocol::{BatchReply, BatchRequest};
+use tokio::time::Instant;
+
+use super::batch::{DotSource, ItemHistory, pack_selection, repack_update};
+use super::writers::Writer;
+use crate::admin::extract_error;
+use crate::client::Shared;
+use crate::session::join_optional_token;
+use crate::transport::{AttemptResult, LatencyClass, RetrySchedule, Route};
+use crate::{BatchOutcome, UpdateBatch, UpdateFailure};
+
+#[derive(Clone)]
+enum ItemStatus {
+    Unsent,
+    Acknowledged,
+    /// Holds the last error. The item is retried while that is transient.
+    Failed(Arc<CommandError>),
+}
+
+impl ItemStatus {
+    fn is_retryable(&self) -> bool {
+        match self {
+            ItemStatus::Unsent => true,
+            ItemStatus::Acknowledged => false,
+            ItemStatus::Failed(error) => error.code.is_transient(),
+        }
+    }
+}
+
+struct Submission {
+    updates: PackedUpdates,
+    histories: Vec<ItemHistory>,
+    writers: Vec<Arc<Writer>>,
+    statuses: Vec<ItemStatus>,
+    token: Option<Arc<SessionToken>>,
+}
+
+pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> BatchOutcome {
+    let mut submission = Submission {
+        updates: batch.packer.finish(),
+        statuses: vec![ItemStatus::Unsent; batch.histories.len()],
+        histories: batch.histories,
+        writers: batch.writers,
+        token: None,
+    };
+    let mut schedule = RetrySchedule::new(&shared.pool, Duration::ZERO);
+    while !submission.statuses.is_empty() {
+        if let Err(error) = submission.run_round(shared, &mut schedule).await {
+            submission.record_unsent_round(error);
+        }
+        if !submission.statuses.iter().any(ItemStatus::is_retryable) || !schedule.wait_for_retry().await {
+            break;
+        }
+    }
+    submission.build_outcome()
+}
+
+impl Submission {
+    /// Whether the item at `index` needs another attempt, and may have it in `region`.
+    fn is_sendable(&self, index: usize, region: &str) -> bool {
+        self.statuses[index].is_retryable()
+            && match self.histories[index] {
+                ItemHistory { dot_source: DotSource::Writer(writer_index), may_have_effect: true } => {
+                    self.writers[usize::from(writer_index)].region == region
+                }
+                _ => true,
+            }
+    }
+
+    /// Runs one exchange with the items that its replica can accept. An error means that nothing was sent.
+    async fn run_round(&mut self, shared: &Shared, schedule: &mut RetrySchedule<'_>) -> Result<(), CommandError> {
+        let all_indexes = 0..self.statuses.len();
+        let route = shared
+            .pool
+            .select_route(schedule, |replica| all_indexes.clone().any(|index| self.is_sendable(index, &replica.region)))
+            .await?;
+        let region = &route.get_identity().region;
+        let indexes: Vec<usize> = all_indexes.filter(|&index| self.is_sendable(index, region)).collect();
+        self.assign_dots(shared, &route, schedule.deadline).await?;
+        let request = BatchRequest::Updates(self.select_updates(&indexes));
+        let handle_result = |result| self.record_attempt(&indexes, result);
+        shared.pool.run_exchange(route, &request, Some(LatencyClass::Update), schedule.deadline, handle_result).await;
+        Ok(())
+    }
+
+    /// Gives a dot of `route`'s region to every retryable increment that has none, or a refused one of another region.
+    async fn assign_dots(&mut self, shared: &Shared, route: &Route, deadline: Instant) -> Result<(), CommandError> {
+        let region = &route.get_identity().region;
+        let needs_dot = |index: usize| match self.histories[index] {
+            ItemHistory { dot_source: DotSource::Caller, .. } | ItemHistory { may_have_effect: true, .. } => false,
+            _ if !self.statuses[index].is_retryable() => false,
+            ItemHistory { dot_source: DotSource::Unassigned, .. } => true,
+            ItemHistory { dot_source: DotSource::Writer(index), .. } => {
+                self.writers[usize::from(index)].region != *region
+            }
+        };
+        if !(0..self.histories.len()).any(needs_dot) {
+            return Ok(());
+        }
+
+        // Everything that can fail comes first, so that a failure reserves no sequence.
+        let mut keyspaces: Vec<(&[u8], usize)> = Vec::new();
+        let mut keyspace_indexes = vec![None; self.histories.len()];
+        for (index, update) in self.updates.iter().enumerate().filter(|item| needs_dot(item.0)) {
+            let keyspace = get_keyspace(update.key);
+            let keyspace_index = find_or_append(&mut keyspaces, |entry| entry.0 == keyspace, || (keyspace, 0));
+            keyspaces[keyspace_index].1 += 1;
+            keyspace_indexes[index] = Some(keyspace_index as u16);
+        }
+        let mut writer_indexes = Vec::new();
+        let mut sequence_counts = Vec::new();
+        for (keyspace, increment_count) in keyspaces {
+            let writer = shared.writers.get_writer(&shared.pool, route, keyspace, deadline).await?;
+            let writer_index =
+                find_or_append(&mut self.writers, |known| Arc::ptr_eq(known, &writer), || writer.clone());
+            writer_indexes.push(writer_index);
+            sequence_counts.resize(self.writers.len(), 0);
+            sequence_counts[writer_index] += increment_count;
+        }
+
+        let mut sequences: Vec<_> =
+            self.writers.iter().zip(sequence_counts).map(|(writer, count)| writer.reserve_sequences(count)).collect();
+        let mut packer = UpdatePacker::default();
+        for ((mut update, history), keyspace_index) in
+            self.updates.iter().zip(&mut self.histories).zip(keyspace_indexes)
+        {
+            if let (Operation::Increment { dot, .. }, Some(keyspace_index)) = (&mut update.operation, keyspace_index) {
+                release_dot(&self.writers, *history, *dot);
+                let writer_index = writer_indexes[usize::from(keyspace_index)];
+                let sequence = sequences[writer_index].next().expect("one sequence was reserved for each increment");
+                *dot = Dot { writer_id: self.writers[writer_index].id, sequence };
+                history.dot_source = DotSource::Writer(writer_index as u16);
+            }
+            repack_update(&mut packer, &update);
+        }
+        self.updates = packer.finish();
+        Ok(())
+    }
+
+    fn select_updates(&self, ascending_indexes: &[usize]) -> PackedUpdates {
+        if ascending_indexes.len() == self.statuses.len() {
+            return self.updates.clone();
+        }
+        pack_selection(&self.updates, ascending_indexes.iter().copied()).finish()
+    }
+
+    /// Merges the result of one attempt that carried the items at `indexes`. Breaks once all are acknowledged.
+    ///
+    /// A refusal does not end the exchange, because an attempt that is still in flight may yet take effect.
+    fn record_attempt(&mut self, indexes: &[usize], result: AttemptResult) -> ControlFlow<()> {
+        match result {
+            Ok(BatchReply::Response(Response { body: ResponseBody::Updates { failures }, token }))
+                if failures.last().is_none_or(|failure| (failure.0 as usize) < indexes.len()) =>
+            {
+                // The token of a replica that only refused would tie the session to that replica's state for nothing.
+                if failures.len() < indexes.len() || failures.iter().any(|failure| !failure.1.code.is_transient()) {
+                    join_optional_token(&mut self.token, &token);
+                }
+                let mut failures = failures.into_iter().peekable();
+                for (position, &index) in indexes.iter().enumerate() {
+                    match failures.next_if(|failure| failure.0 as usize == position) {
+                        Some((_, error)) => self.record_failure(index, &Arc::new(error)),
+                        None => self.statuses[index] = ItemStatus::Acknowledged,
+                    }
+                }
+            }
+            result => {
+                let error = Arc::new(extract_error(result));
+                indexes.iter().for_each(|&index| self.record_failure(index, &error));
+            }
+        }
+        let is_acknowledged = |&index: &usize| matches!(self.statuses[index], ItemStatus::Acknowledged);
+        if indexes.iter().all(is_acknowledged) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    }
+
+    fn record_failure(&mut self, index: usize, error: &Arc<CommandError>) {
+        self.histories[index].may_have_effect |= error.code == ErrorCode::Unknown;
+        if self.statuses[index].is_retryable() {
+            self.statuses[index] = ItemStatus::Failed(error.clone());
+        }
+    }
+
+    /// Records why no attempt could be made. The error of an earlier attempt is kept unless this one is permanent.
+    fn record_unsent_round(&mut self, error: CommandError) {
+        let error = Arc::new(match error.code {
+            // Only a request for a writer ID was lost, not an update.
+            ErrorCode::Unknown => CommandError::new(ErrorCode::Refused, error.message),
+            _ => error,
+        });
+        for index in 0..self.statuses.len() {
+            if matches!(self.statuses[index], ItemStatus::Unsent) || !error.code.is_transient() {
+                self.record_failure(index, &error);
+            }
+        }
+    }
+
+    fn build_outcome(self) -> BatchOutcome {
+        let Submission { updates, histories, writers, statuses, token } = self;
+        let mut failures = Vec::new();
+        if statuses.iter().any(|status| !matches!(status, ItemStatus::Acknowledged)) {
+            for (index, ((update, status), &history)) in (0..).zip(updates.iter().zip(statuses).zip(&histories)) {
+                let error = match status {
+                    ItemStatus::Acknowledged => continue,
+                    ItemStatus::Failed(error) => Arc::unwrap_or_clone(error),
+                    ItemStatus::Unsent => {
+                        CommandError::new(ErrorCode::Refused, "no replica of the writer's region was tried")
+                    }
+                };
+                if let Operation::Increment { dot, .. } = update.operation {
+                    release_dot(&writers, history, dot);
+                }
+                failures.push(UpdateFailure { index, is_unknown: history.may_have_effect, error });
+            }
+        }
+        BatchOutcome { updates, histories, writers, failures, token }
+    }
+}
+
+/// Returns the dot of an unacknowledged increment to its writer, if the client assigned it and it has no effect.
+#[inline]
+fn release_dot(writers: &[Arc<Writer>], history: ItemHistory, dot: Dot) {
+    if let ItemHistory { dot_source: DotSource::Writer(index), may_have_effect: false } = history {
+        writers[usize::from(index)].release_sequence(dot.sequence);
+    }
+}
+
+/// Returns the index of the first element that matches, after appending one if there is none.
+#[inline]
+fn find_or_append<T>(elements: &mut Vec<T>, is_match: impl Fn(&T) -> bool, build_element: impl FnOnce() -> T) -> usize {
+    elements.iter().position(is_match).unwrap_or_else(|| {
+        elements.push(build_element());
+        elements.len() - 1
+    })
+}
