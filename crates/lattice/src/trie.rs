@@ -268,3 +268,47 @@ impl<E: Entry + fmt::Debug> fmt::Debug for Trie<E> {
         formatter.debug_list().entries(self.iter()).finish()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Lets a test choose colliding hashes, which real members almost never have.
+    impl Entry for (u64, [u8; 1]) {
+        const LEAF_CAPACITY: usize = 2;
+
+        fn get_hash(&self) -> u64 {
+            self.0
+        }
+
+        fn get_key(&self) -> &[u8] {
+            &self.1
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn matches_sorted_set_and_resumes_among_colliding_hashes(
+            operations in prop::collection::vec((0..6u64, 0..64u32, 0..5u8, prop::bool::weighted(0.8)), 0..150),
+        ) {
+            let (mut trie, mut model) = (Trie::default(), BTreeSet::new());
+            for (bits, shift, key, is_insertion) in operations {
+                let entry = (bits.rotate_right(shift / 16), [key]);
+                if is_insertion {
+                    assert_eq!(trie.insert_with(entry.0, &entry.1, || entry), model.insert(entry));
+                } else {
+                    assert_eq!(trie.remove(entry.0, &entry.1), model.take(&entry));
+                }
+                assert_eq!((trie.get(entry.0, &entry.1), trie.len()), (model.get(&entry), model.len()));
+            }
+            assert!(trie.iter().eq(&model));
+            for (index, (position, _)) in trie.iter_from(Position::default()).enumerate() {
+                assert!(trie.iter_from(position).map(|(_, entry)| entry).eq(model.iter().skip(index)));
+            }
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! The meaning of each lattice, which the laws alone do not fix.
+
+use latchdb_lattice::{
+    Counter, FreezeCursor, Lattice, LatticeType, MAX_TOTAL, RankingBuilder, Slots, Tally, Threshold, TopK, Update,
+    Value,
+};
+
+fn parse_type(text: &str) -> LatticeType {
+    text.parse().unwrap()
+}
+
+fn build_map(lattice_type: &LatticeType, member_count: i64, create_update: impl Fn(i64) -> Update<'static>) -> Value {
+    let mut value = Value::Bottom;
+    for number in 0..member_count {
+        value.apply_update(lattice_type, [format!("{number:05}").as_bytes()], &create_update(number)).unwrap();
+    }
+    value
+}
+
+#[test]
+fn value_takes_three_words() {
+    assert_eq!(size_of::<Value>(), 24);
+}
+
+#[test]
+fn tally_counts_larger_amount_of_event_and_drops_events_at_cap() {
+    let mut tally = Tally::default();
+    let changes = [(1, 1), (1, 1), (1, 5), (1, 3), (2, 0), (2, 4)].map(|(hash, amount)| tally.add(hash, amount, 10));
+    assert_eq!((changes, tally.get_total()), ([true, false, true, false, false, true], 9));
+    assert!(tally.add(3, 7, 10));
+    assert_eq!((tally.get_total(), tally.get_heap_size()), (10, 0));
+    assert!(tally.contains(4, 1));
+}
+
+#[test]
+fn frozen_tally_ignores_events_without_claiming_to_contain_them() {
+    let mut tally = Tally::default();
+    tally.add(1, 1, MAX_TOTAL);
+    assert!(tally.freeze());
+    assert!(!tally.add(2, 1, MAX_TOTAL) && !tally.contains(2, 1) && !tally.contains(1, 1));
+    assert_eq!((tally.get_total(), tally.get_heap_size()), (1, 0));
+}
+
+#[test]
+fn large_tally_takes_under_ten_bytes_per_event_and_leaves_snapshot_unchanged() {
+    const EVENT_COUNT: u64 = 200_000;
+    let hash_event = |id: u64| xxhash_rust::xxh3::xxh3_64(&id.to_le_bytes());
+    let mut tally = Tally::default();
+    (0..EVENT_COUNT).for_each(|id| assert!(tally.add(hash_event(id), 1, MAX_TOTAL)));
+    assert!((8 * EVENT_COUNT..10 * EVENT_COUNT).contains(&(tally.get_heap_size() as u64)));
+    let snapshot = tally.clone();
+    (0..EVENT_COUNT).for_each(|id| assert_eq!(tally.add(hash_event(id), 1 + id % 2, MAX_TOTAL), id % 2 == 1));
+    assert_eq!((snapshot.get_total(), tally.get_total()), (EVENT_COUNT, EVENT_COUNT * 3 / 2));
+    assert!((0..EVENT_COUNT).all(|id| snapshot.contains(hash_event(id), 1) && !snapshot.contains(hash_event(id), 2)));
+}
+
+#[test]
+fn counter_saturates() {
+    let mut counter = Counter::default();
+    assert!(counter.add(0, u64::MAX) && !counter.add(0, 1) && counter.add(31, MAX_TOTAL));
+    assert_eq!(counter.get_total(), MAX_TOTAL);
+}
+
+#[test]
+fn column_mask_applies_to_members_that_are_absent() {
+    let lattice_type = parse_type("map(counter)");
+    let source = build_map(&lattice_type, 2, |number| Update::Increment { column: number as u8, amount: 7 });
+    let mut target = Value::Bottom;
+    assert!(!target.join_columns(&source, &lattice_type, 0b100));
+    assert!(target.join_columns(&source, &lattice_type, 0b001));
+    assert_eq!(target, build_map(&lattice_type, 1, |_| Update::Increment { column: 0, amount: 7 }));
+}
+
+#[test]
+fn slots_close_at_latest_of_earliest_writes_even_after_freezing() {
+    let mut slots = Slots::default();
+    slots.fill(0, b"b", 50);
+    slots.fill(0, b"a", 10);
+    assert_eq!(slots.get_close_timestamp(2), None);
+    assert!(!slots.freeze(2));
+    slots.fill(1, b"c", 40);
+    let mut earlier_state = slots.clone();
+    slots.fill(1, b"c", 30);
+    assert!(slots.freeze(2) && earlier_state.join(&slots));
+    assert_eq!(earlier_state.get_close_timestamp(2), Some(30));
+    assert_eq!(slots.list_candidates(), [(0, vec![b"a".as_slice(), b"b"]), (1, vec![b"c".as_slice()])]);
+    assert!(slots.has_conflict() && slots.iter_filled_indexes().eq([0, 1]));
+}
+
+#[test]
+fn top_keeps_best_score_of_each_member_and_breaks_ties_by_member() {
+    let mut top = TopK::default();
+    for (member, score) in [(b"d", 5), (b"c", 5), (b"a", 1), (b"b", 5), (b"a", 9), (b"a", 7)] {
+        top.insert(member, score, 3);
+    }
+    let entries: Vec<_> = top.get_entries().iter().map(|entry| (entry.member[0], entry.score)).collect();
+    assert_eq!(entries, [(b'a', 9), (b'b', 5), (b'c', 5)]);
+}
+
+#[test]
+fn ranking_orders_best_first_and_then_by_member() {
+    for (text, create_update, sign) in [("map(max)", Update::Max as fn(i64) -> _, -1), ("map(min)", Update::Min, 1)] {
+        let lattice_type = parse_type(text);
+        let value = build_map(&lattice_type, 5000, |number| create_update(number % 97 - 40));
+        let mut expected: Vec<_> = (0..5000).map(|number| (number % 97 - 40, format!("{number:05}"))).collect();
+        expected.sort_by_key(|(score, _)| sign * score);
+        let ranking = RankingBuilder::new(value, &lattice_type).finish();
+        assert_eq!(ranking.get_entries().len(), expected.len());
+        for (index, (entry, (score, member))) in ranking.get_entries().iter().zip(&expected).enumerate() {
+            assert_eq!((entry.score, &*entry.member), (*score, member.as_bytes()));
+            assert_eq!(ranking.find_index(member.as_bytes()), Some(index));
+        }
+        assert_eq!(ranking.find_index(b"absent"), None);
+    }
+}
+
+#[test]
+fn freezing_large_map_takes_several_steps_and_frees_every_event() {
+    let lattice_type = parse_type("map(tally)");
+    let mut value = build_map(&lattice_type, 5000, |_| Update::Tally { event_hash: 1, amount: 1 });
+    let (initial_size, mut cursor) = (value.get_heap_size(), FreezeCursor::default());
+    assert!(!value.freeze_step(&lattice_type, &mut cursor));
+    while !value.freeze_step(&lattice_type, &mut cursor) {}
+    assert_eq!(initial_size - value.get_heap_size(), 5000 * 8);
+}
+
+#[test]
+fn rejects_invalid_update_without_changing_value() {
+    let nested = "map(record(a: max, b: counter))";
+    for (text, path, update, expected) in [
+        (nested, "x a", Update::Min(1), "MIN does not apply to type max: use MAX"),
+        (nested, "x", Update::Max(1), "select a field with AT"),
+        (nested, "x c", Update::Max(1), "\"c\" is not a field"),
+        (nested, "x a y", Update::Max(1), "\"y\" cannot descend into type max"),
+        (nested, "x b", Update::Increment { column: 32, amount: 1 }, "column 32 is out of range"),
+        ("tally", "", Update::Tally { event_hash: 1, amount: 1 << 63 }, "amount 9223372036854775808"),
+        ("slots(2)", "", Update::Fill { index: 2, value: b"", timestamp: 1 }, "slot index 2 is out of range"),
+    ] {
+        let (lattice_type, path, mut value) =
+            (parse_type(text), path.split_whitespace().map(str::as_bytes), Value::Bottom);
+        let error = value.apply_update(&lattice_type, path.clone(), &update).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+        assert_eq!((lattice_type.check_update(path, &update), value), (Err(error), Value::Bottom));
+    }
+}
+
+#[test]
+fn rejects_threshold_that_is_not_monotone_or_not_reachable() {
+    for (text, threshold) in [
+        ("max", Threshold::AtMost(1)),
+        ("min", Threshold::AtLeast(1)),
+        ("slots(2)", Threshold::AtLeast(1)),
+        ("top(2)", Threshold::Contains(b"a")),
+        ("tally", Threshold::Contains(b"a")),
+        ("tally(100)", Threshold::AtLeast(101)),
+    ] {
+        assert!(parse_type(text).check_threshold(&threshold).is_err(), "{text}");
+    }
+    assert_eq!(parse_type("tally(100)").check_threshold(&Threshold::AtLeast(100)), Ok(()));
+}
+
+#[test]
+fn progress_requires_known_top_and_stops_there() {
+    let value = build_map(&parse_type("map(max)"), 7, Update::Max);
+    assert_eq!([5, 9].map(|cap| value.get_progress(&parse_type("map(max)"), Some(cap))), [Ok(5), Ok(7)]);
+    assert!(value.get_progress(&parse_type("map(max)"), None).is_err());
+    assert_eq!(Value::Bottom.get_progress(&parse_type("tally(3)"), None), Ok(0));
+}
+
+#[test]
+fn rejects_invalid_type_with_column_and_cause() {
+    let nest_maps = |depth| format!("{}max{}", "map(".repeat(depth), ")".repeat(depth));
+    assert_eq!(parse_type(&nest_maps(8)).to_string(), nest_maps(8));
+    assert_eq!(parse_type(" record( a :tally( 1_000 ),\n) ").to_string(), "record(a: tally(1000))");
+    for (text, expected) in [
+        ("", "column 1: expected counter, map"),
+        ("map(é)", "column 5: expected counter, map"),
+        ("tally(0)", "column 7: expected a cap from 1 to 9223372036854775807, found \"0\""),
+        ("slots", "expected a slot count in parentheses, found the end of the type"),
+        ("top(1001)", "from 1 to 1000"),
+        ("max(3)", "column 4: expected the end of the type"),
+        ("map(slots(2))", "column 5: slots cannot be nested"),
+        ("record()", "expected a field name"),
+        ("record(a: max, a: min)", "column 16: field \"a\" is defined twice"),
+        (&nest_maps(9), "nested more than 8 deep"),
+        (&nest_maps(100_000), "expected at most 4096"),
+    ] {
+        let error = text.parse::<LatticeType>().unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}

@@ -1,0 +1,135 @@
+//! Parsing schema files, and planning and applying changes.
+
+use latchdb_schema::{Schema, SchemaChange, SchemaError, TriggerCondition};
+
+const WINS: &str = "[keyspaces.wins]\ntype = 'tally(100)'\ntriggers.prize = { at_least = 100, groups = ['payer'] }\n";
+
+fn parse_schema(text: &str) -> Result<Schema, SchemaError> {
+    Schema::parse(text, &["eu".to_owned()])
+}
+
+/// Returns the example schema file of the manual.
+fn get_documented_file() -> &'static str {
+    let manual = include_str!("../../../docs/data-modelling.md");
+    manual.split("```toml").nth(1).and_then(|rest| rest.split("```").next()).unwrap()
+}
+
+fn apply_file(schema: &mut Schema, text: &str, backfill: Option<bool>) {
+    for change in schema.plan_changes(text, &[], backfill).unwrap() {
+        schema.apply_change(&change).unwrap();
+    }
+}
+
+fn assert_rejected(schema: &Schema, text: &str, expected: &str) {
+    let error = schema.plan_changes(text, &["eu".to_owned()], None).unwrap_err().to_string();
+    assert!(error.contains(expected), "{text}\nexpected {expected:?} in: {error}");
+}
+
+#[test]
+fn parses_documented_file() {
+    let schema = parse_schema(get_documented_file()).unwrap();
+    let rounds = schema.find_keyspace(b"rounds_eu").unwrap();
+    assert_eq!((rounds.is_sealable, rounds.home_region.as_deref()), (true, Some("eu")));
+    let trigger = schema.find_trigger("fast_lap").unwrap();
+    assert_eq!(trigger.condition, TriggerCondition::AtMost(80_000));
+    assert_eq!(trigger.path, ["lap_ms", "monza"]);
+    assert_eq!(schema.get_keyspaces()[trigger.keyspace_index as usize].name, "players");
+}
+
+#[test]
+fn formatted_schema_parses_to_same_schema() {
+    let quoted = "[keyspaces.'a.b']\ntype = 'map(set)'\ntriggers.'c.d' = { contains = \"\\\"'\\n\", at = [\"é\\n\"] }";
+    for text in [get_documented_file(), quoted, ""] {
+        let schema = parse_schema(text).unwrap();
+        assert_eq!(parse_schema(&schema.format_toml()), Ok(schema));
+    }
+}
+
+#[test]
+fn accepts_byte_order_mark_and_crlf() {
+    assert_eq!(parse_schema(&format!("\u{feff}{}", WINS.replace('\n', "\r\n"))).unwrap(), parse_schema(WINS).unwrap());
+}
+
+#[test]
+fn keeps_indexes_when_definitions_are_added_or_retired() {
+    let mut schema = parse_schema(WINS).unwrap();
+    schema.apply_change(&SchemaChange::RetireKeyspace { keyspace: "wins".into() }).unwrap();
+    apply_file(&mut schema, &WINS.replace("wins", "assists").replace("prize", "bonus"), None);
+    assert_eq!([b"wins".as_slice(), b"assists"].map(|name| schema.find_keyspace(name).unwrap().index), [0, 1]);
+    assert_eq!(["prize", "bonus"].map(|name| schema.find_group(name, "payer").unwrap().index), [0, 1]);
+    assert_rejected(&schema, WINS, "\"wins\" is retired");
+    assert_rejected(&schema, &WINS.replace("wins", "other"), "already belongs to keyspace \"wins\"");
+}
+
+#[test]
+fn equivalent_definition_needs_no_change() {
+    let text = WINS.replace("'tally(100)'", "'tally( 100 )'\nsealable = false");
+    assert_eq!(parse_schema(WINS).unwrap().plan_changes(&text, &[], None), Ok(Vec::new()));
+}
+
+#[test]
+fn group_on_existing_keyspace_requires_backfill_choice() {
+    let text = WINS.replace("'payer'", "'payer', 'audit'");
+    for (backfill, expected) in [(true, vec![]), (false, vec![("prize".to_owned(), "audit".to_owned())])] {
+        let mut schema = parse_schema(WINS).unwrap();
+        assert_rejected(&schema, &text, "backfill");
+        assert_rejected(&schema, &WINS.replace("prize", "bonus"), "backfill");
+        apply_file(&mut schema, &text, Some(backfill));
+        assert_eq!(schema.list_inactive_groups(), expected);
+        schema.apply_change(&SchemaChange::ActivateGroup { trigger: "prize".into(), group: "audit".into() }).unwrap();
+        assert_eq!(schema.list_inactive_groups(), []);
+    }
+}
+
+#[test]
+fn rejects_changed_definition() {
+    let schema = parse_schema(WINS).unwrap();
+    assert_rejected(&schema, &WINS.replace("(100)", "(200)"), "cannot change to type = \"tally(200)\"");
+    assert_rejected(&schema, &format!("{WINS}sealable = true"), "cannot change to sealable = true");
+    assert_rejected(&schema, &WINS.replace("= 100", "= 50"), "at_least = 100, which cannot change to at_least = 50");
+}
+
+#[test]
+fn change_that_lost_race_leaves_schema_unchanged() {
+    let mut schema = parse_schema(WINS).unwrap();
+    for change in Schema::default().plan_changes(&WINS.replace("tally(100)", "counter"), &[], None).unwrap() {
+        assert!(schema.apply_change(&change).is_err(), "{change:?}");
+    }
+    assert_eq!(Ok(schema), parse_schema(WINS));
+}
+
+#[test]
+fn rejects_invalid_file_with_cause() {
+    for (text, expected) in [
+        ("[keyspace.a]", "unknown field `keyspace`"),
+        ("[keyspaces.a]", "missing field `type`"),
+        ("[keyspaces.'$catalog']\ntype = 'max'", "reserved"),
+        ("[keyspaces.'a:b']\ntype = 'max'", "contains ':'"),
+        ("[keyspaces.'']\ntype = 'max'", "expected 1 to 64"),
+    ] {
+        assert_rejected(&Schema::default(), text, expected);
+    }
+    for (lattice_type, setting, expected) in [
+        ("sum", "", "invalid type \"sum\": column 1"),
+        ("max", "sealed = true", "unknown field `sealed`"),
+        ("max", "home_region = 'us'", "home_region \"us\" is not a region"),
+        ("slots(2)", "sealable = false", "always seal when full"),
+        ("min", "progress_cap = 5", "progress_cap does not apply"),
+        ("counter", "progress_cap = 0", "progress_cap is 0"),
+        ("tally(4)", "progress_cap = 5", "above the cap"),
+        ("tally(4)", "triggers.t = { at_least = 5 }", "above the cap 4"),
+        ("counter", "triggers.t = { at_least = 0 }", "before its first update"),
+        ("max", "triggers.t = { at_most = 5 }", "use at_least"),
+        ("max", "triggers.t = { groups = ['g'] }", "0 conditions"),
+        ("set", "triggers.t = { at_least = 1, contains = 'a' }", "2 conditions"),
+        ("max", "triggers.t = { at_least = 1, group = 'g' }", "unknown field `group`"),
+        ("max", "triggers.t = { at_least = 1, groups = ['g', 'g'] }", "listed twice"),
+        ("max", "triggers.t = { at_least = 1, groups = ['g h'] }", "invalid group name"),
+        ("max", "triggers.t = { outcome = 'sealed' }", "requires sealable = true"),
+        ("max", "sealable = true\ntriggers.t = { outcome = 'conflict' }", "requires type slots(n)"),
+        ("slots(2)", "triggers.t = { outcome = 'sealed', at = ['a'] }", "sealed as a whole"),
+        ("record(a: max)", "triggers.t = { at_least = 1, at = ['b'] }", "\"b\" is not a field"),
+    ] {
+        assert_rejected(&Schema::default(), &format!("[keyspaces.a]\ntype = '{lattice_type}'\n{setting}"), expected);
+    }
+}
