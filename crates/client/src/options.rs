@@ -1,6 +1,7 @@
 //! The settings of a client.
 
 use std::fmt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,6 +54,25 @@ impl ClientOptions {
         // With no other replica to fail over to, closing a silent connection early could only lose an answer.
         let silence_timeout = options.request_timeout;
         ClientOptions { max_retry_count: 0, is_hedging_enabled: false, silence_timeout, ..options }
+    }
+
+    /// Sets `tls` from the PEM file `ca_file`, and `auth_token` from `token_file`, for each file that is given.
+    pub fn load_credentials(
+        mut self,
+        ca_file: Option<&Path>,
+        token_file: Option<&Path>,
+    ) -> Result<ClientOptions, ConnectError> {
+        let read_text = |parameter: &str, path: &Path| {
+            std::fs::read_to_string(path)
+                .map_err(|error| ConnectError::InvalidOptions(format!("cannot read {parameter} {path:?}: {error}")))
+        };
+        if let Some(path) = ca_file {
+            self.tls = Some(TlsOptions::from_ca_pem(read_text("ca_file", path)?.as_bytes())?);
+        }
+        if let Some(path) = token_file {
+            self.auth_token = Some(read_text("token_file", path)?.trim().to_owned());
+        }
+        Ok(self)
     }
 }
 

@@ -1,5 +1,13 @@
 //! The `latchdb` command line. Each subcommand is one module with an `Arguments` type and a `run_command` function.
 
+mod cluster;
+mod connection;
+mod demo;
+mod explain;
+mod schema;
+mod status;
+mod table;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -12,13 +20,29 @@ struct CommandLine {
 }
 
 #[derive(Subcommand)]
-enum Command {}
-
-fn run_command(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+enum Command {
+    /// Play a tournament on a temporary cluster, through a crash and a partition.
+    Demo(demo::Arguments),
+    /// Run a local cluster and inject faults.
+    Cluster(cluster::Arguments),
+    /// Print the state of a replica.
+    Status(status::Arguments),
+    /// Say why a key is pending.
+    Explain(explain::Arguments),
+    /// Show or change the schema of a running cluster.
+    Schema(schema::Arguments),
 }
 
-#[allow(unreachable_code)]
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Demo(arguments) => demo::run_command(arguments),
+        Command::Cluster(arguments) => cluster::run_command(arguments),
+        Command::Status(arguments) => status::run_command(arguments),
+        Command::Explain(arguments) => explain::run_command(arguments),
+        Command::Schema(arguments) => schema::run_command(arguments),
+    }
+}
+
 fn main() -> ExitCode {
     run_command(CommandLine::parse().command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

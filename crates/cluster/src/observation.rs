@@ -1,0 +1,94 @@
+//! Reads the status of a local cluster's replicas, and waits for it to change.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use latchdb_command::admin::Status;
+use tokio::time::{Instant, sleep};
+
+use crate::Cluster;
+use crate::error::{ClusterError, Result};
+
+/// How long cluster operations wait for something that a healthy cluster does within seconds.
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Repeats `check` until it returns `Ok(Ok(value))`. The inner error says why to keep waiting, and the outer one aborts.
+pub(crate) async fn poll_until<T, E: Display>(
+    condition: &str,
+    timeout: Duration,
+    mut check: impl AsyncFnMut() -> Result<std::result::Result<T, E>>,
+) -> Result<T> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match check().await? {
+            Ok(value) => return Ok(value),
+            Err(reason) if Instant::now() >= deadline => {
+                let message = format!("timed out after {timeout:?} waiting until {condition}: {reason}");
+                return Err(ClusterError::Timeout(message));
+            }
+            Err(_) => {}
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+impl Cluster {
+    /// Waits until the replicas are ready. Fails at once if one of them has exited.
+    pub async fn wait_until_ready(&self, names: &[impl AsRef<str>], timeout: Duration) -> Result<()> {
+        self.wait_for_status(names, "are ready", timeout, |status| status.is_ready).await
+    }
+
+    /// Waits until the replicas have loaded their data and answer status requests, which needs no peer.
+    pub async fn wait_until_responding(&self, names: &[impl AsRef<str>], timeout: Duration) -> Result<()> {
+        self.wait_for_status(names, "respond", timeout, |_| true).await
+    }
+
+    async fn wait_for_status(
+        &self,
+        names: &[impl AsRef<str>],
+        predicate: &str,
+        timeout: Duration,
+        is_satisfied: impl Fn(&Status) -> bool,
+    ) -> Result<()> {
+        let mut processes = self.select_processes(names)?;
+        poll_until(&format!("the replicas {predicate}"), timeout, async || {
+            processes.iter().try_for_each(|process| process.check_running())?;
+            while let Some(name) = processes.last().map(|process| process.get_name()) {
+                let reason = match self.get_status(name, false).await {
+                    Ok(status) if is_satisfied(&status) => {
+                        processes.pop();
+                        continue;
+                    }
+                    Ok(status) => status.refusal_reason.unwrap_or_else(|| "it is catching up".into()),
+                    Err(error) => error.to_string(),
+                };
+                return Ok(Err(format!("{name}: {reason}")));
+            }
+            Ok(Ok(()))
+        })
+        .await
+    }
+
+    /// Waits until every running replica serves and has the same digest, and returns the status of one of them.
+    pub async fn wait_until_converged(&self, timeout: Duration) -> Result<Status> {
+        poll_until("the digests are equal", timeout, async || {
+            let mut first: Option<Status> = None;
+            for name in self.list_names()?.iter().filter(|name| self.is_running(name)) {
+                let status = match self.get_status(name, true).await {
+                    Ok(status) if status.is_serving && status.digest.is_some() => status,
+                    Ok(_) => return Ok(Err(format!("{name} is not serving"))),
+                    Err(error) => return Ok(Err(error.to_string())),
+                };
+                let first = first.get_or_insert_with(|| status.clone());
+                if first.digest != status.digest {
+                    let describe = |x: &Status| format!("{} has {:?} with {} keys", x.name, x.digest, x.key_count);
+                    return Ok(Err(format!("{}, and {}", describe(first), describe(&status))));
+                }
+            }
+            Ok(first.ok_or_else(|| "no replica is running".to_owned()))
+        })
+        .await
+    }
+}

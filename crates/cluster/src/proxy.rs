@@ -1,0 +1,185 @@
+//! Forwards the peer connections of one replica, applying partitions, delay and loss.
+//!
+//! A connection carries messages from its dialer to its acceptor, and only acknowledgements back. So the route from the
+//! dialer to the acceptor governs both directions, which is what makes a one-way partition possible.
+//!
+//! A partition is silent, as on a real network: nothing crosses it, not even the end of a connection, and bytes that
+//! were in flight arrive after the heal.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::Manifest;
+use crate::network::Route;
+
+/// The part of a peer connection's preamble that ends with the source's `ReplicaId`.
+const PREAMBLE_PREFIX_BYTES: usize = 8;
+const PREAMBLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The maximum number of bytes in flight in one direction, like a TCP window.
+const WINDOW_BYTES: usize = 8 << 20;
+const READ_BYTES: usize = 64 << 10;
+
+pub(crate) type ManifestReceiver = watch::Receiver<Arc<Manifest>>;
+
+/// The current route of one connection.
+#[derive(Clone)]
+struct RouteWatcher {
+    manifest: ManifestReceiver,
+    source_index: usize,
+    destination_index: usize,
+    route: Route,
+}
+
+impl RouteWatcher {
+    fn new(mut manifest: ManifestReceiver, source_index: usize, destination_index: usize) -> RouteWatcher {
+        manifest.mark_changed();
+        RouteWatcher { manifest, source_index, destination_index, route: Route::default() }
+    }
+
+    fn get_route(&mut self) -> Route {
+        if self.manifest.has_changed().unwrap_or(false) {
+            let manifest = self.manifest.borrow_and_update();
+            self.route = Route::from_manifest(&manifest, self.source_index, self.destination_index);
+        }
+        self.route
+    }
+
+    async fn wait_until_unblocked(&mut self) -> io::Result<()> {
+        while self.get_route().is_blocked {
+            self.manifest.changed().await.map_err(io::Error::other)?;
+            self.manifest.mark_changed();
+        }
+        Ok(())
+    }
+}
+
+/// Forwards each connection on `listener` to the replica `destination_index`, which listens on `destination_address`.
+pub(crate) async fn run_proxy(
+    listener: TcpListener,
+    destination_index: usize,
+    destination_address: SocketAddr,
+    manifest: ManifestReceiver,
+) {
+    loop {
+        match listener.accept().await {
+            // An I/O error closes both sockets, which is how the replicas learn of it.
+            Ok((dialer, _)) => {
+                tokio::spawn(forward_connection(dialer, destination_index, destination_address, manifest.clone()));
+            }
+            Err(error) => {
+                eprintln!("cannot accept a connection for {destination_address}: {error}");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn forward_connection(
+    mut dialer: TcpStream,
+    destination_index: usize,
+    destination_address: SocketAddr,
+    manifest: ManifestReceiver,
+) -> io::Result<()> {
+    let mut first_bytes = vec![0; PREAMBLE_PREFIX_BYTES];
+    timeout(PREAMBLE_TIMEOUT, dialer.read_exact(&mut first_bytes)).await??;
+    let source_index = u16::from_le_bytes([first_bytes[6], first_bytes[7]]).into();
+    let mut watcher = RouteWatcher::new(manifest, source_index, destination_index);
+
+    // Reading notices a dialer that times out, so that its attempts do not accumulate during a partition.
+    loop {
+        tokio::select! {
+            biased;
+            result = watcher.wait_until_unblocked() => break result?,
+            byte_count = dialer.read_buf(&mut first_bytes), if first_bytes.len() < READ_BYTES => {
+                if byte_count? == 0 {
+                    return Ok(());
+                }
+            }
+        }
+    }
+    // This stands for the round trip of the TCP handshake, and delays a refusal equally.
+    sleep(watcher.get_route().round_trip).await;
+    watcher.wait_until_unblocked().await?;
+    let acceptor = TcpStream::connect(destination_address).await?;
+    dialer.set_nodelay(true)?;
+    acceptor.set_nodelay(true)?;
+
+    let (dialer_reader, dialer_writer) = dialer.into_split();
+    let (acceptor_reader, acceptor_writer) = acceptor.into_split();
+    // Each direction ends by itself, so that an error in one does not discard the bytes in flight in the other.
+    let (forward_result, reverse_result) = tokio::join!(
+        forward_bytes(first_bytes, dialer_reader, acceptor_writer, watcher.clone()),
+        forward_bytes(Vec::new(), acceptor_reader, dialer_writer, watcher),
+    );
+    forward_result.and(reverse_result)
+}
+
+/// Copies `first_bytes` and then `reader` to `writer`, in order, each chunk after its delay. Then shuts `writer` down.
+async fn forward_bytes(
+    first_bytes: Vec<u8>,
+    reader: OwnedReadHalf,
+    mut writer: OwnedWriteHalf,
+    mut watcher: RouteWatcher,
+) -> io::Result<()> {
+    let window = Semaphore::new(WINDOW_BYTES);
+    let (sender, mut in_flight) = mpsc::unbounded_channel();
+    let mut reader_watcher = watcher.clone();
+    let enqueue_chunks = async {
+        let mut chunk = if first_bytes.is_empty() { read_chunk(&reader).await } else { first_bytes };
+        loop {
+            let is_end = chunk.is_empty();
+            let delay = reader_watcher.get_route().sample_delay(chunk.len(), &mut rand::rng());
+            let permit = window.acquire_many(chunk.len() as u32).await;
+            if sender.send((Instant::now() + delay, chunk, permit)).is_err() || is_end {
+                return std::future::pending().await;
+            }
+            chunk = read_chunk(&reader).await;
+        }
+    };
+    let deliver_chunks = async {
+        while let Some((arrival_time, chunk, _permit)) = in_flight.recv().await {
+            // A timer would round even a past deadline up to the next millisecond.
+            if arrival_time > Instant::now() {
+                sleep_until(arrival_time).await;
+            }
+            watcher.wait_until_unblocked().await?;
+            if chunk.is_empty() {
+                break;
+            }
+            writer.write_all(&chunk).await?;
+        }
+        writer.shutdown().await
+    };
+    tokio::select! {
+        biased;
+        result = enqueue_chunks => result,
+        result = deliver_chunks => result,
+    }
+}
+
+/// Returns an empty chunk when the connection has ended or failed. An idle connection holds no buffer.
+async fn read_chunk(reader: &OwnedReadHalf) -> Vec<u8> {
+    while reader.readable().await.is_ok() {
+        let mut chunk = Vec::with_capacity(READ_BYTES);
+        match reader.try_read_buf(&mut chunk) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            _ => {
+                chunk.shrink_to_fit();
+                return chunk;
+            }
+        }
+    }
+    Vec::new()
+}
+
+#[cfg(test)]
+mod tests;

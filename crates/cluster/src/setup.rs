@@ -1,0 +1,177 @@
+//! Creates the files of a local cluster.
+//!
+//! ```text
+//! cluster.json  logs/NAME.log  pids/NAME.pid
+//! deployment/   the output of `latchdb init`, with each replica's configuration and data
+//! ```
+
+use std::path::{Path, PathBuf};
+
+use latchdb_server::{ClusterDirectory, InitOptions, Topology, initialize_cluster};
+
+use crate::error::{ClusterError, Context, Result};
+use crate::manifest::FormatVersion;
+use crate::ports::PortReservations;
+use crate::{LinkConditions, LocalReplica, Manifest, Partition};
+
+const FAILURE_GROUPS: [&str; 3] = ["a", "b", "c"];
+const MAX_REPLICA_COUNT: usize = 4096;
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub regions: Vec<String>,
+    /// Replica `N` of a region is named `REGION-N`, from 1. The failure groups `REGION-a` to `REGION-c` alternate.
+    pub replicas_per_region: usize,
+    /// The schema as TOML.
+    pub schema: String,
+    /// The first of consecutive ports, RESP ports first. `None` uses free ports.
+    pub base_port: Option<u16>,
+    pub conditions: LinkConditions,
+    /// Whether to use TLS and access tokens.
+    pub is_secure: bool,
+    /// Without the proxy, replicas connect directly, and network faults are unavailable.
+    pub has_proxy: bool,
+    /// TOML lines for every replica's configuration, such as `settings.memory_limit_bytes = 1000000`.
+    pub config_overrides: Vec<String>,
+}
+
+impl ClusterOptions {
+    /// Returns options for three replicas per region, with a proxy and without faults.
+    pub fn new(regions: &[impl AsRef<str>], schema: &str) -> ClusterOptions {
+        ClusterOptions {
+            regions: regions.iter().map(|region| region.as_ref().to_owned()).collect(),
+            replicas_per_region: FAILURE_GROUPS.len(),
+            schema: schema.to_owned(),
+            base_port: None,
+            conditions: LinkConditions::default(),
+            is_secure: false,
+            has_proxy: true,
+            config_overrides: Vec::new(),
+        }
+    }
+
+    fn list_placements(&self) -> Result<Vec<Placement>> {
+        let ClusterOptions { regions, replicas_per_region, .. } = self;
+        let allowed_counts = FAILURE_GROUPS.len()..=MAX_REPLICA_COUNT / regions.len().max(1);
+        if !allowed_counts.contains(replicas_per_region) {
+            let message = format!("replicas_per_region is {replicas_per_region}, expected {allowed_counts:?}");
+            return Err(ClusterError::InvalidArgument(message));
+        }
+        let mut placements = Vec::new();
+        for region in regions {
+            if regions.iter().filter(|&other| other == region).count() > 1 {
+                return Err(ClusterError::InvalidArgument(format!("regions lists {region:?} twice")));
+            }
+            placements.extend((1..=*replicas_per_region).zip(FAILURE_GROUPS.iter().cycle()).map(|(number, group)| {
+                let (name, failure_group) = (format!("{region}-{number}"), format!("{region}-{group}"));
+                Placement { name, region: region.clone(), failure_group }
+            }));
+        }
+        match placements.iter().find(|placement| regions.contains(&placement.name)) {
+            Some(x) => Err(ClusterError::InvalidArgument(format!("region {:?} has the name of a replica", x.name))),
+            None => Ok(placements),
+        }
+    }
+}
+
+/// A replica that has no addresses yet.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    pub name: String,
+    pub region: String,
+    pub failure_group: String,
+}
+
+pub(crate) fn get_deployment_path(directory: &Path) -> PathBuf {
+    directory.join("deployment")
+}
+
+/// Assigns ports, by kind. The paths are empty until `assign_paths`.
+pub(crate) fn allocate_replicas(
+    placements: Vec<Placement>,
+    has_proxy: bool,
+    ports: &mut PortReservations,
+) -> Result<Vec<LocalReplica>> {
+    let mut allocate_addresses = || placements.iter().map(|_| ports.allocate_address()).collect::<Result<Vec<_>>>();
+    let (resp, http, peer_listen) = (allocate_addresses()?, allocate_addresses()?, allocate_addresses()?);
+    let peer = if has_proxy { allocate_addresses()? } else { peer_listen.clone() };
+    let replicas = placements.into_iter().enumerate().map(|(index, placement)| LocalReplica {
+        name: placement.name,
+        region: placement.region,
+        failure_group: placement.failure_group,
+        resp_address: resp[index],
+        http_address: http[index],
+        peer_address: peer[index],
+        peer_listen_address: peer_listen[index],
+        config_file: PathBuf::new(),
+        data_directory: PathBuf::new(),
+        pid: None,
+    });
+    Ok(replicas.collect())
+}
+
+pub(crate) fn assign_paths(replicas: &mut [LocalReplica], deployment: &ClusterDirectory) {
+    for replica in replicas {
+        replica.config_file = deployment.get_config_path(&replica.name);
+        replica.data_directory = deployment.get_data_directory(&replica.name);
+    }
+}
+
+/// Initializes a cluster in `directory`. Keep the result until the supervisor runs.
+pub(crate) fn create_files(directory: &Path, options: &ClusterOptions) -> Result<PortReservations> {
+    let mut ports = PortReservations::new(options.base_port);
+    let mut replicas = allocate_replicas(options.list_placements()?, options.has_proxy, &mut ports)?;
+    let control_address = ports.allocate_address()?;
+    options.conditions.validate(&replicas)?;
+
+    let overrides = format!("replicas = []\n{}", options.config_overrides.join("\n"));
+    let mut topology: Topology = toml::from_str(&overrides).with_operation("apply the configuration overrides")?;
+    topology.replicas = replicas.iter().map(LocalReplica::to_topology_replica).collect();
+    let init_options =
+        InitOptions { topology, schema: options.schema.clone(), is_secure: options.is_secure, ..Default::default() };
+    let deployment = initialize_cluster(&get_deployment_path(directory), init_options)?;
+    assign_paths(&mut replicas, &deployment);
+
+    let manifest = Manifest {
+        version: FormatVersion,
+        replicas,
+        control_address,
+        ca_file: deployment.get_ca_path(),
+        token_file: options.is_secure.then(|| deployment.get_token_path("admin")),
+        conditions: options.conditions.clone(),
+        partition: Partition::default(),
+    };
+    manifest.save(directory)?;
+    Ok(ports)
+}
+
+/// Prepares the stopped cluster in `directory` to start again. Fails unless `options` describe that same cluster.
+pub(crate) fn reuse_files(directory: &Path, options: &ClusterOptions) -> Result<()> {
+    let deployment = ClusterDirectory::open(&get_deployment_path(directory))?;
+    let genesis = deployment.get_genesis();
+    let placements = options.list_placements()?;
+    Manifest::update(directory, |manifest| {
+        let first_port = manifest.replicas.first().map(|replica| replica.resp_address.port());
+        let comparisons = [
+            (
+                "regions or replicas_per_region",
+                genesis.members.iter().map(|x| &x.name).eq(placements.iter().map(|x| &x.name)),
+            ),
+            ("schema", genesis.schema == options.schema),
+            ("base_port", options.base_port.is_none() || options.base_port == first_port),
+            ("tls", manifest.ca_file.is_some() == options.is_secure),
+            ("no_proxy", manifest.replicas.iter().all(|replica| replica.is_proxied() == options.has_proxy)),
+            ("set", options.config_overrides.is_empty()),
+        ];
+        if let Some((parameter, _)) = comparisons.iter().find(|(_, is_equal)| !is_equal) {
+            return Err(ClusterError::InvalidArgument(format!(
+                "directory {directory:?} holds a stopped cluster, whose {parameter} cannot be changed: \
+                 run `latchdb cluster restart` to start it as it is, or use another directory"
+            )));
+        }
+        options.conditions.validate(&manifest.replicas)?;
+        manifest.conditions = options.conditions.clone();
+        manifest.partition = Partition::default();
+        Ok(())
+    })
+}

@@ -1,0 +1,212 @@
+//! `latchdb cluster`: runs a local cluster and injects faults.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::{Args, Subcommand};
+use latchdb_cluster::{
+    Cluster, ClusterError, ClusterOptions, LinkConditions, RegionLink, WAIT_TIMEOUT, run_supervisor,
+};
+
+use crate::table::format_table;
+
+/// How long `restart` waits for readiness while a partition or another stopped replica may be preventing it.
+const DEGRADED_READY_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The directory of the cluster's configuration, data and logs.
+    #[arg(long, global = true, env = "LATCHDB_CLUSTER_DIRECTORY", default_value = "latchdb-cluster")]
+    directory: PathBuf,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Start one process per replica on loopback, and return when all are ready.
+    Start(StartArguments),
+    /// Stop the whole cluster, or gracefully stop some replicas. The data remains.
+    Stop {
+        /// Replica or region names.
+        names: Vec<String>,
+    },
+    /// Send SIGKILL to replicas.
+    Kill(Selection),
+    /// Start replicas again on the same addresses, first stopping those that run.
+    Restart {
+        /// Replica or region names. The default is the whole cluster.
+        names: Vec<String>,
+    },
+    /// Freeze replicas with SIGSTOP.
+    Pause(Selection),
+    /// Continue paused replicas.
+    Resume(Selection),
+    /// Block peer traffic between sides. A replica on no side reaches all. Clients are not affected.
+    Partition {
+        /// Each side is a comma-separated list of replica or region names.
+        #[arg(required = true, num_args = 2..)]
+        sides: Vec<String>,
+        /// Block only the messages from a side to the sides after it.
+        #[arg(long)]
+        one_way: bool,
+    },
+    /// End the partition.
+    Heal,
+    /// Replace the delay and loss between regions.
+    Network(NetworkArguments),
+    /// List the replicas and their state.
+    List,
+    /// Run the supervisor process of a cluster.
+    #[command(hide = true)]
+    Supervise {
+        #[arg(long)]
+        temporary: bool,
+    },
+}
+
+#[derive(Args)]
+struct Selection {
+    /// Replica or region names.
+    #[arg(required = true)]
+    names: Vec<String>,
+}
+
+#[derive(Args)]
+struct StartArguments {
+    /// Comma-separated region names.
+    #[arg(long, value_delimiter = ',', default_value = "local")]
+    regions: Vec<String>,
+    /// At least 3. They are spread over three failure groups.
+    #[arg(long, default_value_t = 3)]
+    replicas_per_region: usize,
+    /// The schema file.
+    #[arg(long)]
+    schema: PathBuf,
+    /// The first of 4 consecutive ports per replica plus one, RESP ports first. The default is free ports.
+    #[arg(long)]
+    base_port: Option<u16>,
+    #[command(flatten)]
+    network: NetworkArguments,
+    /// Use TLS and access tokens.
+    #[arg(long)]
+    tls: bool,
+    /// Connect replicas directly, for benchmarks. Partitions, delay and loss are then unavailable.
+    #[arg(long)]
+    no_proxy: bool,
+    /// Override a configuration value of every replica, such as limits.network_threads=2. Repeatable.
+    #[arg(long = "set", value_name = "TABLE.KEY=VALUE")]
+    config_overrides: Vec<String>,
+}
+
+#[derive(Args)]
+struct NetworkArguments {
+    /// The round trip between regions.
+    #[arg(long, default_value_t = 0)]
+    round_trip_ms: u32,
+    /// The round trip between two particular regions, such as eu:us=85. Repeatable.
+    #[arg(long = "link", value_name = "REGION:REGION=MS", value_parser = parse_link)]
+    links: Vec<RegionLink>,
+    /// The packet loss between regions, in each direction.
+    #[arg(long, default_value_t = 0.0)]
+    loss_percent: f64,
+}
+
+fn parse_link(text: &str) -> Result<RegionLink, &'static str> {
+    let parse_parts = || {
+        let (regions, round_trip_ms) = text.split_once('=')?;
+        let (first, second) = regions.split_once(':')?;
+        Some(RegionLink { regions: [first.into(), second.into()], round_trip_ms: round_trip_ms.parse().ok()? })
+    };
+    parse_parts().ok_or("expected REGION:REGION=MS, such as eu:us=85")
+}
+
+impl From<NetworkArguments> for LinkConditions {
+    fn from(NetworkArguments { round_trip_ms, links, loss_percent }: NetworkArguments) -> LinkConditions {
+        LinkConditions { round_trip_ms, links, loss_percent }
+    }
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    tokio::runtime::Runtime::new()?.block_on(run_action(&arguments.directory, arguments.action))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn run_action(directory: &Path, action: Action) -> anyhow::Result<()> {
+    let binary = std::env::current_exe().context("cannot find the latchdb executable")?;
+    let open_cluster = || Cluster::open(&binary, directory);
+    match action {
+        Action::Start(arguments) => start_cluster(&binary, directory, arguments).await?,
+        Action::Stop { names } if names.is_empty() => open_cluster()?.stop_all()?,
+        Action::Stop { names } => open_cluster()?.stop_replicas(&names).await?,
+        Action::Kill(selection) => open_cluster()?.kill_replicas(&selection.names)?,
+        Action::Restart { names } => restart_replicas(&open_cluster()?, names).await?,
+        Action::Pause(selection) => open_cluster()?.pause_replicas(&selection.names)?,
+        Action::Resume(selection) => open_cluster()?.resume_replicas(&selection.names)?,
+        Action::Partition { sides, one_way: false } => open_cluster()?.partition_network(&sides).await?,
+        Action::Partition { sides, one_way: true } => open_cluster()?.partition_network_one_way(&sides).await?,
+        Action::Heal => open_cluster()?.heal_network().await?,
+        Action::Network(arguments) => open_cluster()?.set_conditions(arguments.into()).await?,
+        Action::List => print_replicas(&open_cluster()?)?,
+        Action::Supervise { temporary } => run_supervisor(directory, temporary).await?,
+    }
+    Ok(())
+}
+
+async fn start_cluster(binary: &Path, directory: &Path, arguments: StartArguments) -> anyhow::Result<()> {
+    let schema_path = &arguments.schema;
+    let options = ClusterOptions {
+        schema: std::fs::read_to_string(schema_path)
+            .with_context(|| format!("cannot read --schema {schema_path:?}"))?,
+        regions: arguments.regions,
+        replicas_per_region: arguments.replicas_per_region,
+        base_port: arguments.base_port,
+        conditions: arguments.network.into(),
+        is_secure: arguments.tls,
+        has_proxy: !arguments.no_proxy,
+        config_overrides: arguments.config_overrides,
+    };
+    let cluster = Cluster::start(binary, directory, &options).await?;
+    print_replicas(&cluster)?;
+    println!("\nWrote {}", cluster.get_manifest_path().display());
+    Ok(())
+}
+
+async fn restart_replicas(cluster: &Cluster, mut names: Vec<String>) -> anyhow::Result<()> {
+    let manifest = cluster.load_manifest()?;
+    if names.is_empty() || manifest.select_replicas(&names)?.len() == manifest.replicas.len() {
+        names = cluster.list_names()?;
+        cluster.kill_replicas(&names)?;
+    }
+    cluster.stop_replicas(&names).await?;
+    cluster.spawn_replicas(&names).await?;
+    cluster.wait_until_responding(&names, WAIT_TIMEOUT).await?;
+
+    let is_degraded = !manifest.partition.sides.is_empty()
+        || manifest.replicas.iter().any(|replica| !cluster.is_running(&replica.name));
+    match cluster.wait_until_ready(&names, if is_degraded { DEGRADED_READY_TIMEOUT } else { WAIT_TIMEOUT }).await {
+        Err(ClusterError::Timeout(reason)) if is_degraded => {
+            eprintln!("warning: restarted, but a partition or a stopped replica may be preventing readiness: {reason}");
+        }
+        result => result?,
+    }
+    Ok(())
+}
+
+fn print_replicas(cluster: &Cluster) -> anyhow::Result<()> {
+    let manifest = cluster.load_manifest()?;
+    let rows = manifest.replicas.into_iter().map(|replica| {
+        let pid = replica.pid.filter(|_| cluster.is_running(&replica.name));
+        let pid = pid.map_or("stopped".to_owned(), |pid| pid.to_string());
+        let (resp_address, http_address) = (replica.resp_address.to_string(), replica.http_address.to_string());
+        [replica.name, replica.region, replica.failure_group, resp_address, http_address, pid]
+    });
+    print!("{}", format_table(["NAME", "REGION", "FAILURE GROUP", "RESP", "HTTP", "PID"], rows));
+    if !manifest.partition.sides.is_empty() {
+        let sides: Vec<_> = manifest.partition.sides.iter().map(|side| side.join(",")).collect();
+        println!("\nPartition: {}", sides.join(if manifest.partition.is_one_way { " |< " } else { " | " }));
+    }
+    Ok(())
+}

@@ -1,0 +1,75 @@
+//! `latchdb schema`: shows and changes the schema of a running cluster.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use latchdb_command::admin::{AdminRequest, AdminResponse};
+
+use crate::connection::{ConnectionArguments, build_response_error};
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Print the current schema as TOML.
+    Show,
+    /// Add the keyspaces, triggers and groups of a schema file that do not exist yet.
+    Apply {
+        /// The schema file.
+        file: PathBuf,
+        /// Deliver to a new trigger or group the keys that have already fired. Old prizes can be paid again.
+        #[arg(long, conflicts_with = "no_backfill")]
+        backfill: bool,
+        /// Deliver to a new trigger or group only the keys that fire from now on.
+        #[arg(long)]
+        no_backfill: bool,
+    },
+    /// Irreversibly delete the data of a keyspace. Its keys then answer RETIRED.
+    Retire {
+        keyspace: String,
+        /// Do not ask for confirmation.
+        #[arg(long)]
+        yes: bool,
+    },
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let request = match arguments.action {
+        Action::Show => AdminRequest::GetSchema,
+        Action::Apply { file, backfill, no_backfill } => AdminRequest::ApplySchema {
+            schema: std::fs::read_to_string(&file).with_context(|| format!("cannot read the schema {file:?}"))?,
+            backfill: (backfill || no_backfill).then_some(backfill),
+        },
+        Action::Retire { keyspace, yes } => {
+            if !yes {
+                confirm_retirement(&keyspace)?;
+            }
+            AdminRequest::RetireKeyspace { keyspace }
+        }
+    };
+    match arguments.connection.send_request(request)? {
+        AdminResponse::Schema(schema) => println!("{}", schema.trim_end()),
+        AdminResponse::Done(changes) if changes.is_empty() => println!("No changes."),
+        AdminResponse::Done(changes) => println!("{}", changes.join("\n")),
+        response => return Err(build_response_error(&response)),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn confirm_retirement(keyspace: &str) -> anyhow::Result<()> {
+    let warning = format!("retiring keyspace {keyspace:?} deletes its data on every replica and cannot be undone");
+    ensure!(std::io::stdin().is_terminal(), "{warning}: pass --yes to confirm");
+    eprint!("warning: {warning}.\nType the keyspace name to confirm: ");
+    let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+    ensure!(answer.trim() == keyspace, "the confirmation {answer:?} does not match; nothing was retired");
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! `latchdb status`: prints the state of one replica.
+
+use std::process::ExitCode;
+
+use clap::Args;
+use latchdb_command::admin::{AdminRequest, AdminResponse, SealBlocker, Status};
+
+use crate::connection::{ConnectionArguments, build_response_error};
+use crate::table::format_table;
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// Print every field as one JSON object.
+    #[arg(long)]
+    json: bool,
+    /// Omit the digest, which costs the replica a scan of every key.
+    #[arg(long)]
+    no_digest: bool,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    match arguments.connection.send_request(AdminRequest::GetStatus { include_digest: !arguments.no_digest })? {
+        AdminResponse::Status(status) if arguments.json => println!("{}", serde_json::to_string_pretty(&status)?),
+        AdminResponse::Status(status) => print!("{}", format_status(&status)),
+        response => return Err(build_response_error(&response)),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn format_status(status: &Status) -> String {
+    let format_bytes = |bytes: u64| indicatif::HumanBytes(bytes).to_string();
+    let state = match (status.is_ready, status.is_serving) {
+        (true, _) => "ready",
+        (false, true) => "serving queries, not ready for all updates",
+        (false, false) => "catching up",
+    };
+    let counters = &status.counters;
+    let update_counts = format!(
+        "{} acknowledged, {} refused, {} unknown, {} applied",
+        counters.acknowledged_updates, counters.refused_updates, counters.unknown_updates, counters.applied_updates
+    );
+    let fields = [
+        ("name", Some(status.name.clone())),
+        ("region", Some(status.region.clone())),
+        ("failure_group", Some(status.failure_group.clone())),
+        ("cluster_id", Some(status.cluster_id.clone())),
+        ("state", Some(format!("{state}{}", if status.is_repairing { ", repairing" } else { "" }))),
+        ("refusal_reason", status.refusal_reason.clone()),
+        ("restart_blocker", status.restart_blocker.clone()),
+        ("digest", status.digest.clone()),
+        ("key_count", Some(status.key_count.to_string())),
+        ("closed_key_count", Some(status.closed_key_count.to_string())),
+        ("memory", Some(format_bytes(status.memory_bytes))),
+        ("log", Some(format_bytes(status.log_bytes))),
+        ("updates", Some(update_counts)),
+    ];
+    let alarms = status.alarms.iter().map(|alarm| ("ALARM", Some(alarm.clone())));
+    let lines = fields.into_iter().chain(alarms).filter_map(|(name, value)| Some(format!("{name:18}{}\n", value?)));
+    let mut text: String = lines.collect();
+
+    let member_rows = status.members.iter().cloned().map(|member| {
+        let reachability = member.is_reachable.map_or("-", |is_reachable| if is_reachable { "yes" } else { "no" });
+        [member.name, member.region, member.failure_group, reachability.into(), format!("{} ms", member.lag_ms)]
+    });
+    text += &format!("\n{}", format_table(["MEMBER", "REGION", "FAILURE GROUP", "REACHABLE", "LAG"], member_rows));
+    if !status.seal_blockers.is_empty() {
+        text += &format!("\nSeals are waiting for these streams:\n{}", format_seal_blockers(&status.seal_blockers));
+    }
+    text
+}
+
+pub fn format_seal_blockers(blockers: &[SealBlocker]) -> String {
+    let rows = blockers.iter().map(|x| [x.replica.clone(), format!("{} ms", x.lag_ms), x.holders.join(", ")]);
+    format_table(["ORIGIN", "LAG", "HOLDERS"], rows)
+}

@@ -1,0 +1,216 @@
+//! `latchdb cluster`, `status`, `explain`, `schema` and `demo`, run as a user would.
+
+mod common;
+
+use std::io::{BufRead, BufReader};
+use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use common::{BINARY, RespConnection, SCHEMA, WAIT_MS, start_cluster};
+use latchdb_cluster::{Cluster, ClusterOptions, TestCluster, WAIT_TIMEOUT, acquire_test_slot, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Runs `latchdb` in `working_directory`. Returns its standard output, or its standard error if it fails.
+fn run_latchdb(working_directory: &Path, arguments: &str) -> Result<String, String> {
+    let output = Command::new(BINARY).current_dir(working_directory).args(arguments.split(' ')).output().unwrap();
+    match output.status.success() {
+        true => Ok(String::from_utf8(output.stdout).unwrap()),
+        false => Err(String::from_utf8(output.stderr).unwrap()),
+    }
+}
+
+#[track_caller]
+fn assert_contains(text: &str, expected: &str) {
+    assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
+}
+
+/// A working directory with `schema.toml`. Dropping it stops the cluster in its subdirectory `c`.
+struct WorkingDirectory(TempDir);
+
+impl WorkingDirectory {
+    fn create() -> WorkingDirectory {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join("schema.toml"), SCHEMA).unwrap();
+        WorkingDirectory(directory)
+    }
+
+    fn run_cluster_command(&self, arguments: &str) -> Result<String, String> {
+        run_latchdb(self.0.path(), &format!("cluster {arguments} --directory c"))
+    }
+
+    fn read_replicas(&self) -> Vec<Value> {
+        let manifest: Value =
+            serde_json::from_slice(&std::fs::read(self.0.path().join("c/cluster.json")).unwrap()).unwrap();
+        manifest["replicas"].as_array().unwrap().clone()
+    }
+}
+
+impl Drop for WorkingDirectory {
+    fn drop(&mut self) {
+        let _ = self.run_cluster_command("stop");
+    }
+}
+
+fn is_listening(address: SocketAddr) -> bool {
+    TcpStream::connect(address).is_ok()
+}
+
+#[tokio::test]
+async fn manages_a_cluster_through_faults_and_a_full_restart() {
+    let _slot = acquire_test_slot().await;
+    let directory = WorkingDirectory::create();
+    let start =
+        "start --regions eu,us --replicas-per-region 3 --schema schema.toml --round-trip-ms 20 --loss-percent 1";
+    assert_contains(&directory.run_cluster_command(start).unwrap(), "us-3");
+    assert_contains(&directory.run_cluster_command(start).unwrap_err(), "a cluster is running");
+    let replicas = directory.read_replicas();
+    assert_eq!((replicas.len(), &replicas[4]["name"], &replicas[4]["region"]), (6, &"us-2".into(), &"us".into()));
+    assert_eq!(replicas[4]["failure_group"], "us-b");
+    assert!(Path::new(replicas[4]["data_directory"].as_str().unwrap()).is_dir());
+
+    let cluster = Cluster::open(Path::new(BINARY), &directory.0.path().join("c")).unwrap();
+    let connections = RespConnection::open_all(&cluster).await;
+    assert_contains(&directory.run_cluster_command("partition eu us,mars").unwrap_err(), "named \"mars\"");
+    assert_contains(&directory.run_cluster_command("partition eu us,eu-1").unwrap_err(), "on two sides");
+    directory.run_cluster_command("partition eu us-1,us-2,us-3").unwrap();
+    connections[0].retry_update("MAX best:ada 7").await;
+    assert_eq!(connections[3].run_command::<Option<i64>>("ATLEAST best:ada 7 WAIT 1000").await, None);
+    directory.run_cluster_command("heal").unwrap();
+    assert_eq!(connections[3].run_command::<i64>(&format!("ATLEAST best:ada 7 WAIT {WAIT_MS}")).await, 1);
+
+    directory.run_cluster_command("pause us-1").unwrap();
+    connections[4].retry_update("MAX best:bob 8").await;
+    directory.run_cluster_command("resume us-1").unwrap();
+    directory.run_cluster_command("kill eu-2").unwrap();
+    assert!(!is_listening(cluster.find_replica("eu-2").unwrap().resp_address));
+    assert_contains(&directory.run_cluster_command("list").unwrap(), "stopped");
+    directory.run_cluster_command("restart eu-2").unwrap();
+    let restarted = &directory.read_replicas()[1];
+    assert_eq!(restarted["resp_address"], replicas[1]["resp_address"]);
+    assert_ne!(restarted["pid"], replicas[1]["pid"]);
+    assert!(cluster.get_status("eu-2", false).await.unwrap().is_ready);
+
+    let digest = cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap().digest;
+    directory.run_cluster_command("stop").unwrap();
+    assert!(cluster.list_names().unwrap().iter().all(|name| !cluster.is_running(name)));
+    assert_contains(&directory.run_cluster_command("start --schema schema.toml").unwrap_err(), "cannot be changed");
+    directory.run_cluster_command(start).unwrap();
+    assert_eq!(cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap().digest, digest);
+}
+
+#[test]
+fn rejects_invalid_start_arguments_without_creating_a_cluster() {
+    let directory = WorkingDirectory::create();
+    std::fs::write(directory.0.path().join("invalid.toml"), "[keyspaces.x]\ntype = \"register\"").unwrap();
+    let occupied = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let occupied_port = format!("--schema schema.toml --base-port {}", occupied.local_addr().unwrap().port());
+    for (arguments, expected) in [
+        ("--schema absent.toml", "absent.toml"),
+        ("--schema invalid.toml", "register"),
+        ("--schema schema.toml --replicas-per-region 2", "replicas_per_region is 2"),
+        ("--schema schema.toml --regions eu,eu", "lists \"eu\" twice"),
+        ("--schema schema.toml --regions ../eu", "../eu"),
+        ("--schema schema.toml --loss-percent 101", "loss_percent is 101"),
+        ("--schema schema.toml --link local:mars=5", "unknown region \"mars\""),
+        ("--schema schema.toml --no-proxy --round-trip-ms 5", "need the proxy"),
+        ("--schema schema.toml --set settings.absent=1", "absent"),
+        ("--schema schema.toml --base-port 0", "port 0"),
+        (&occupied_port, "cannot bind"),
+    ] {
+        assert_contains(&directory.run_cluster_command(&format!("start {arguments}")).unwrap_err(), expected);
+        assert!(!directory.0.path().join("c").exists(), "{arguments}");
+    }
+    assert_contains(&directory.run_cluster_command("heal").unwrap_err(), "cluster.json");
+}
+
+#[tokio::test]
+async fn reports_status_explains_keys_and_changes_the_schema() {
+    let cluster = start_cluster(&["eu"]).await;
+    let address = cluster.find_replica("eu-1").unwrap().resp_address;
+    let run_admin_command = |command| run_latchdb(cluster.get_directory(), &format!("{command} --address {address}"));
+    let read_status = || serde_json::from_str::<Value>(&run_admin_command("status --json").unwrap()).unwrap();
+    let connection = RespConnection::open(&cluster, "eu-1").await;
+
+    let empty_status = read_status();
+    connection.retry_update("FILL rounds:1 2 ada").await;
+    let status = read_status();
+    assert_eq!((&empty_status["key_count"], &status["key_count"]), (&0.into(), &1.into()));
+    assert_ne!(status["digest"], empty_status["digest"]);
+    assert_contains(&run_admin_command("status").unwrap(), status["digest"].as_str().unwrap());
+    assert_contains(&run_admin_command("explain rounds:1").unwrap(), "Missing slots: 0-1, 3-63");
+    assert_contains(&run_admin_command("explain best:ada").unwrap(), "not sealable");
+
+    std::fs::write(cluster.get_directory().join("laps.toml"), "[keyspaces.laps]\ntype = \"min\"").unwrap();
+    assert_contains(&run_admin_command("schema apply laps.toml").unwrap(), "laps");
+    assert_contains(&run_admin_command("schema apply laps.toml").unwrap(), "No changes");
+    assert_contains(&run_admin_command("schema show").unwrap(), "[keyspaces.laps]");
+    connection.retry_update("MIN laps:ada 61").await;
+    assert_contains(&run_admin_command("schema retire laps").unwrap_err(), "pass --yes");
+    run_admin_command("schema retire laps --yes").unwrap();
+    assert_eq!(connection.get_error_code("ATMOST laps:ada 61").await.as_deref(), Some("RETIRED"));
+
+    cluster.kill_replicas(&["eu-1"]).unwrap();
+    assert_contains(&run_admin_command("status").unwrap_err(), &address.to_string());
+}
+
+#[tokio::test]
+async fn names_the_replicas_that_a_closed_round_waits_for() {
+    let cluster = start_cluster(&["eu", "us"]).await;
+    cluster.partition_network(&["eu", "us"]).await.unwrap();
+    let connection = RespConnection::open(&cluster, "eu-1").await;
+    for slot_index in 0..64 {
+        connection.retry_update(&format!("FILL rounds:1 {slot_index} ada")).await;
+    }
+    let command = format!("explain rounds:1 --address {}", cluster.find_replica("eu-1").unwrap().resp_address);
+    assert_contains(&run_latchdb(cluster.get_directory(), &command).unwrap(), "us-2");
+    cluster.heal_network().await.unwrap();
+    connection.run_command::<Vec<String>>(&format!("FINAL rounds:1 WAIT {WAIT_MS}")).await;
+    assert_eq!(run_latchdb(cluster.get_directory(), &command).unwrap(), "rounds:1 is final.\n");
+}
+
+#[tokio::test]
+async fn needs_a_token_in_a_cluster_with_tls() {
+    let options = ClusterOptions { is_secure: true, ..ClusterOptions::new(&["eu"], SCHEMA) };
+    let cluster = TestCluster::start(BINARY, &options).await;
+    let address = cluster.find_replica("eu-1").unwrap().resp_address;
+    let command = format!("status --address {address} --ca-file deployment/ca.pem");
+    assert_contains(&run_latchdb(cluster.get_directory(), &command).unwrap_err(), "NOAUTH");
+    let command = format!("{command} --token-file deployment/secrets/admin.token");
+    assert_contains(&run_latchdb(cluster.get_directory(), &command).unwrap(), "ready");
+}
+
+#[tokio::test]
+async fn passes_the_demo_and_removes_its_files() {
+    let _slot = acquire_test_slot().await;
+    let directory = tempfile::tempdir().unwrap();
+    let output = Command::new(BINARY).arg("demo").env("TMPDIR", directory.path()).output().unwrap();
+    let transcript = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "{transcript}\n{}", String::from_utf8_lossy(&output.stderr));
+    assert_contains(&transcript, "checks passed");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn leaves_no_process_behind_when_the_demo_is_interrupted_or_killed() {
+    let _slot = acquire_test_slot().await;
+    for signal in [Signal::INT, Signal::KILL] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = Command::new(BINARY);
+        let mut demo = command.arg("demo").env("TMPDIR", directory.path()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines();
+        lines.find(|line| line.as_ref().unwrap().contains("replicas are ready")).unwrap().unwrap();
+        let cluster_directory = directory.path().read_dir().unwrap().next().unwrap().unwrap().path();
+        // Each process holds the lock on its pid file until it exits.
+        let pid_paths = cluster_directory.join("pids").read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let pid_files: Vec<_> = pid_paths.map(|path| std::fs::File::open(path).unwrap()).collect();
+        assert_eq!(pid_files.iter().filter(|file| file.try_lock_shared().is_err()).count(), 10);
+
+        kill_process(Pid::from_child(&demo), signal).unwrap();
+        assert!(!demo.wait().unwrap().success());
+        wait_until("every process exits", async || pid_files.iter().try_for_each(|file| file.try_lock_shared())).await;
+        assert!(!cluster_directory.exists());
+    }
+}
