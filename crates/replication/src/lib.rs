@@ -1,1 +1,54 @@
 //! Streams, watermarks and repair as a state machine without I/O.
+//!
+//! A [`Replicator`] receives messages, time and log completions, and produces messages, log records and committed
+//! batches. Batch payloads are opaque here. `docs/architecture.md` describes the protocol.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `origin` | Appends batches to this replica's stream and commits them |
+//! | `holder` | Stores the batches of own and mirrored streams, and votes on their `Close` |
+//! | `closer` | Decides when a stream must end, and proposes its `Close` |
+//! | `broadcast` | Sends committed entries to the region, and through relays to other regions |
+//! | `inbox` | Orders received entries and applies them to the `table` |
+//! | `table`, `watermark` | The applied position of each stream, and the watermarks that follow from it |
+//! | `repair`, `cache` | Finds gaps by gossip and fetches the missing entries |
+//! | `catch_up` | Decides when a restarted replica may answer and vote |
+//! | `truncation` | Decides which log records no replica can need any more |
+//! | `detector` | Probes peers |
+
+mod broadcast;
+mod cache;
+mod catch_up;
+mod clock;
+mod closer;
+mod context;
+mod detector;
+mod entry;
+mod holder;
+mod inbox;
+mod membership;
+mod message;
+mod origin;
+mod outbox;
+mod proposal;
+mod repair;
+mod replicator;
+mod report;
+mod settings;
+mod table;
+mod truncation;
+mod watermark;
+
+pub use clock::Micros;
+pub use entry::{Batch, Close, Control, Descriptor, Entry, Holder};
+pub use holder::Record;
+pub use membership::Membership;
+pub use message::{Lane, Message};
+pub use origin::Refusal;
+pub use outbox::{Output, SyncTicket};
+pub use repair::PeerProgress;
+pub use replicator::{Replicator, ReplicatorOptions};
+pub use report::{BlockingStream, ReplicationCounters};
+pub use settings::ReplicationSettings;
+pub use table::{BatchOutcome, StreamState, StreamTable};
+pub use watermark::{Marks, Scope};

@@ -1,0 +1,32 @@
+//! The hybrid logical clock.
+
+use latchdb_command::Timestamp;
+
+/// Microseconds on a monotonic clock with an arbitrary origin.
+pub type Micros = u64;
+
+/// Advances with the monotonic clock, and jumps forward to every timestamp that it observes.
+///
+/// The wall clock is read once, at the start. A cluster therefore converges on its fastest clock and keeps running at
+/// the real rate, so skew delays seals by one network delay at most.
+pub(crate) struct HybridClock {
+    timestamp: Timestamp,
+    updated_at: Micros,
+}
+
+impl HybridClock {
+    pub fn new(wall_clock: Timestamp, now: Micros) -> HybridClock {
+        HybridClock { timestamp: wall_clock, updated_at: now }
+    }
+
+    pub fn read(&self, now: Micros) -> Timestamp {
+        self.timestamp + now.saturating_sub(self.updated_at)
+    }
+
+    /// Returns a timestamp greater than `observed` and than every timestamp returned before.
+    pub fn issue_timestamp(&mut self, now: Micros, observed: Timestamp) -> Timestamp {
+        self.timestamp = self.read(now).max(self.timestamp + 1).max(observed + 1);
+        self.updated_at = now;
+        self.timestamp
+    }
+}

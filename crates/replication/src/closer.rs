@@ -1,0 +1,246 @@
+//! Decides when a stream must be closed, and by whom. A mistake here costs time, never a wrong answer.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use latchdb_command::{ReplicaId, StreamId};
+
+use crate::clock::Micros;
+use crate::context::{Context, MILLISECOND, SECOND};
+use crate::entry::Descriptor;
+use crate::holder::HeldStreams;
+use crate::message::{Ballot, CloseValue, Promise};
+use crate::origin::Origin;
+use crate::proposal::{Proposal, Quorum};
+use crate::watermark::{Marks, Scope};
+
+/// Separates the attempts of the holders, so that they rarely compete.
+const PROPOSER_STAGGER: Micros = 150 * MILLISECOND;
+/// How long another holder has to finish its ballot, or a live origin to close its own stream.
+const COMPETITOR_TIMEOUT: Micros = 400 * MILLISECOND;
+const RETRANSMIT_TIMEOUT: Micros = 200 * MILLISECOND;
+/// How long a stream may hold back seals that this replica is ready for.
+const LAG_TIMEOUT: Micros = 2 * SECOND;
+
+/// An open stream that this replica may have to close.
+struct Candidate {
+    descriptor: Descriptor,
+    first_seen_at: Micros,
+    suspected_at: Option<Micros>,
+    proposal: Option<Proposal>,
+    next_attempt_at: Micros,
+    highest_round: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Closer {
+    candidates: BTreeMap<StreamId, Candidate>,
+    /// By scope, the marks that a healthy origin should have shown at each of the last times, oldest first.
+    expected_marks: VecDeque<(Micros, [Marks; 2])>,
+}
+
+impl Closer {
+    /// Returns the open streams that name this replica as a holder, and those whose holders are removed.
+    pub fn list_open_streams(&self) -> impl Iterator<Item = &Descriptor> {
+        self.candidates.values().map(|candidate| &candidate.descriptor)
+    }
+
+    /// Returns the marks that this replica could have shown `LAG_TIMEOUT` ago. A stream below them is lagging.
+    pub fn get_expected_marks(&self, scope: Scope, now: Micros) -> Marks {
+        let oldest = self.expected_marks.front().filter(|sample| sample.0 + LAG_TIMEOUT <= now);
+        oldest.map_or(Marks::default(), |sample| sample.1[scope.get_index()])
+    }
+
+    fn sample_expected_marks(&mut self, context: &Context, is_current: bool) {
+        if !is_current {
+            return self.expected_marks.clear();
+        }
+        let timestamp = context.table.get_sealable_timestamp();
+        let marks =
+            Scope::BOTH.map(|scope| Marks { timestamp, watermark: context.get_watermark(scope).min(timestamp) });
+        self.expected_marks.push_back((context.now, marks));
+        while self.expected_marks.get(1).is_some_and(|sample| sample.0 + LAG_TIMEOUT <= context.now) {
+            self.expected_marks.pop_front();
+        }
+    }
+
+    fn update_candidates(&mut self, context: &Context, held: &HeldStreams) {
+        let known = context.table.list_active_streams().map(|state| state.descriptor);
+        for descriptor in known.chain(held.list_streams().filter_map(|(_, stream)| stream.descriptor)) {
+            let is_relevant = descriptor.find_holder(context.replica).is_some()
+                || descriptor.holders.iter().any(|holder| !context.membership.is_member(holder.replica));
+            if is_relevant && held.find_close(context, descriptor.stream).is_none() {
+                self.candidates.entry(descriptor.stream).or_insert(Candidate {
+                    descriptor,
+                    first_seen_at: context.now,
+                    suspected_at: None,
+                    proposal: None,
+                    next_attempt_at: 0,
+                    highest_round: 0,
+                });
+            }
+        }
+        self.candidates.retain(|&stream, _| held.find_close(context, stream).is_none());
+    }
+
+    /// Starts, repeats or withholds a ballot for each stream that must end. `is_current` says whether this replica is
+    /// caught up; one that is not lets others propose first, since its own stream becomes the successor.
+    pub fn run_timers(&mut self, context: &mut Context, held: &HeldStreams, origin: &mut Origin, is_current: bool) {
+        self.sample_expected_marks(context, is_current);
+        self.update_candidates(context, held);
+        let expected_marks = Scope::BOTH.map(|scope| self.get_expected_marks(scope, context.now));
+        for candidate in self.candidates.values_mut() {
+            let Some(delay) = candidate.find_close_delay(context, held, origin, expected_marks) else {
+                candidate.suspected_at = None;
+                continue;
+            };
+            let delay = delay + if is_current { 0 } else { COMPETITOR_TIMEOUT };
+            let suspected_at = *candidate.suspected_at.get_or_insert(context.now);
+            if context.now >= (suspected_at + delay).max(candidate.next_attempt_at) {
+                candidate.attempt_close(context, held, origin);
+            }
+        }
+    }
+
+    fn find_proposal(&mut self, stream: StreamId) -> Option<&mut Proposal> {
+        self.candidates.get_mut(&stream)?.proposal.as_mut()
+    }
+
+    pub fn handle_promise(&mut self, context: &mut Context, source: ReplicaId, promise: Promise) {
+        if let Some(proposal) = self.find_proposal(promise.stream) {
+            proposal.handle_promise(context, source, promise);
+        }
+    }
+
+    /// Returns the value if this vote decides it.
+    pub fn handle_accepted(
+        &mut self,
+        context: &Context,
+        source: ReplicaId,
+        stream: StreamId,
+        ballot: Ballot,
+        is_certain: bool,
+    ) -> Option<CloseValue> {
+        let value = self.find_proposal(stream)?.handle_accepted(context, source, ballot, is_certain)?;
+        self.candidates.remove(&stream);
+        Some(value)
+    }
+
+    pub fn handle_rejected(&mut self, context: &mut Context, stream: StreamId, promised: Ballot) {
+        let Some(candidate) = self.candidates.get_mut(&stream) else { return };
+        candidate.highest_round = candidate.highest_round.max(promised.round);
+        if candidate.proposal.take_if(|proposal| proposal.ballot < promised).is_some() {
+            candidate.next_attempt_at = context.draw_deadline(COMPETITOR_TIMEOUT);
+        }
+    }
+}
+
+impl Candidate {
+    /// Returns how long to wait before proposing, or `None` if the stream may stay open.
+    fn find_close_delay(
+        &self,
+        context: &Context,
+        held: &HeldStreams,
+        origin: &Origin,
+        expected: [Marks; 2],
+    ) -> Option<Micros> {
+        let descriptor = &self.descriptor;
+        let stream_origin = descriptor.holders[0];
+        if origin.get_descriptor().as_ref() == Some(descriptor) {
+            return None;
+        }
+        let Some(rank) = descriptor.find_holder(context.replica) else {
+            let is_orphaned = descriptor.holders.iter().all(|holder| !context.membership.is_member(holder.replica));
+            let members =
+                context.membership.get_region_members(context.membership.get_stream_region(descriptor.stream));
+            // The successor must be in the stream's region, for as long as that region has a member.
+            let is_eligible = members.is_empty() || members.contains(&context.replica);
+            return (is_orphaned && is_eligible).then(|| SECOND + PROPOSER_STAGGER * u64::from(context.replica.0 % 16));
+        };
+        let stagger = PROPOSER_STAGGER * rank.saturating_sub(1) as u64;
+        if descriptor.is_genesis() || rank == 0 {
+            return Some(PROPOSER_STAGGER * rank as u64);
+        }
+        if !context.membership.is_member(stream_origin.replica) {
+            return Some(stagger);
+        }
+        // Only a mirror that the origin chose judges its silence. Otherwise a replica that is cut off from the origin
+        // alone would close each of its streams in turn.
+        let is_certain = descriptor.holders.contains(&context.get_identity());
+        let is_confirmed = context.detector.is_confirmed_since(stream_origin.replica, self.first_seen_at);
+        match context.get_live_status(stream_origin.replica) {
+            None if is_certain => return Some(stagger + if is_confirmed { 0 } else { COMPETITOR_TIMEOUT }),
+            Some(status) if is_confirmed && status.incarnation != stream_origin.incarnation => return Some(stagger),
+            Some(status) if is_confirmed && status.active_generation > descriptor.generation => {
+                return Some(stagger + if status.is_leaving { 0 } else { COMPETITOR_TIMEOUT });
+            }
+            _ => {}
+        }
+        if held.get_stream(descriptor.stream).is_some_and(|stream| stream.is_fenced()) {
+            return Some(stagger);
+        }
+        let is_lagging = |(scope, expected): (Scope, Marks)| {
+            let mut counted = context.table.list_counted_streams(scope);
+            counted
+                .any(|(state, marks)| state.descriptor.stream == descriptor.stream && marks.meet(expected) != expected)
+        };
+        // A stream that has just become counted needs a moment to show its marks.
+        (is_certain && Scope::BOTH.into_iter().zip(expected).any(is_lagging)).then_some(stagger + COMPETITOR_TIMEOUT)
+    }
+
+    /// Returns the quorum that the reachable acceptors can form.
+    fn find_reachable_quorum(&self, context: &Context) -> Option<Quorum> {
+        let holders = self.descriptor.holders;
+        let voters = holders
+            .iter()
+            .filter(|holder| context.get_live_status(holder.replica).is_some_and(|status| status.can_vote));
+        let votes = voters.map(|&holder| (holder.replica, context.is_running(holder))).collect();
+        if Quorum::Holders.is_reached(context, &self.descriptor, &votes) {
+            return Some(Quorum::Holders);
+        }
+        let is_member = |replica| context.membership.is_member(replica);
+        let are_survivors_live =
+            holders.iter().all(|holder| votes.contains_key(&holder.replica) || !is_member(holder.replica));
+        are_survivors_live.then_some(Quorum::AllMembers)
+    }
+
+    fn attempt_close(&mut self, context: &mut Context, held: &HeldStreams, origin: &mut Origin) {
+        let Some(quorum) = self.find_reachable_quorum(context) else { return };
+        let may_vote =
+            held.may_vote(context, &self.descriptor) || (quorum == Quorum::AllMembers && context.status.can_vote);
+        // A leaving replica has no stream to offer as the successor.
+        if !may_vote || context.status.is_leaving {
+            return;
+        }
+        let slowdown = if quorum == Quorum::AllMembers { 5 } else { 1 };
+        if self
+            .proposal
+            .as_ref()
+            .is_none_or(|proposal| proposal.quorum != quorum || proposal.ballot.proposer != context.get_identity())
+        {
+            let promise = held.get_stream(self.descriptor.stream).map(|stream| (stream.promised, stream.promised_at));
+            let (promised, promised_at) = promise.unwrap_or_default();
+            let is_contested = promised.round > 0 && promised.proposer.replica != context.replica;
+            if is_contested
+                && context.now < promised_at + slowdown * 2 * COMPETITOR_TIMEOUT
+                && self.next_attempt_at < promised_at
+            {
+                self.next_attempt_at = context.draw_deadline(slowdown * COMPETITOR_TIMEOUT);
+                return;
+            }
+            self.highest_round = self.highest_round.max(promised.round) + 1;
+            let ballot = Ballot { round: self.highest_round, proposer: context.get_identity() };
+            let successor =
+                context.is_local(self.descriptor.stream.get_origin()).then(|| self.select_successor(context, origin));
+            tracing::debug!(stream = ?self.descriptor.stream, ?ballot, ?quorum, "proposing to close a stream");
+            self.proposal = Some(Proposal::new(ballot, quorum, self.descriptor, successor));
+        }
+        self.next_attempt_at = context.now + slowdown * RETRANSMIT_TIMEOUT;
+        self.proposal.iter().for_each(|proposal| proposal.send_requests(context));
+    }
+
+    /// Returns the current stream, after opening one of a greater generation if necessary.
+    fn select_successor(&self, context: &mut Context, origin: &mut Origin) -> Descriptor {
+        let current = origin.get_descriptor().filter(|current| current.generation > self.descriptor.generation);
+        current.unwrap_or_else(|| origin.open_stream(context, self.descriptor.generation))
+    }
+}

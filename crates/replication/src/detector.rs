@@ -1,0 +1,100 @@
+//! Failure detection by probes. A peer is live only if a recent probe made the round trip.
+
+use std::collections::BTreeMap;
+
+use latchdb_command::ReplicaId;
+
+use crate::clock::Micros;
+use crate::context::{Context, MILLISECOND};
+use crate::message::{Message, PeerStatus};
+
+/// Bounds the probes per second to the peers that share no stream with this replica.
+const PROBE_INTERVAL_PER_PEER: Micros = 15 * MILLISECOND;
+/// The time for a peer whose connection was reset to answer over a new one.
+const RECONNECT_TIMEOUT: Micros = 300 * MILLISECOND;
+
+#[derive(Default)]
+struct Peer {
+    status: PeerStatus,
+    /// When the probe that `status` answers was sent.
+    confirmed_at: Micros,
+    live_until: Micros,
+    next_probe_at: Micros,
+    /// The current probe interval plus the failure timeout.
+    lease: Micros,
+}
+
+#[derive(Default)]
+pub(crate) struct FailureDetector {
+    peers: BTreeMap<ReplicaId, Peer>,
+}
+
+impl FailureDetector {
+    pub fn get_live_status(&self, replica: ReplicaId, now: Micros) -> Option<PeerStatus> {
+        self.peers.get(&replica).filter(|peer| now < peer.live_until).map(|peer| peer.status)
+    }
+
+    /// Whether the status of `replica` is known to be newer than `time`.
+    pub fn is_confirmed_since(&self, replica: ReplicaId, time: Micros) -> bool {
+        self.peers.get(&replica).is_some_and(|peer| peer.confirmed_at > time)
+    }
+
+    pub fn is_probed(&self, replica: ReplicaId) -> bool {
+        self.peers.contains_key(&replica)
+    }
+
+    pub fn handle_reply(&mut self, source: ReplicaId, sent_at: Micros, status: PeerStatus) {
+        if let Some(peer) = self.peers.get_mut(&source).filter(|peer| sent_at >= peer.confirmed_at) {
+            peer.status = status;
+            peer.confirmed_at = sent_at;
+            peer.live_until = sent_at + peer.lease;
+        }
+    }
+
+    /// A probe from a process that is not known to be live is answered by one in return.
+    pub fn handle_probe(&mut self, source: ReplicaId, incarnation: u64, now: Micros) {
+        if let Some(peer) = self.peers.get_mut(&source)
+            && peer.status.incarnation != incarnation
+        {
+            peer.next_probe_at = peer.next_probe_at.min(now);
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, replica: ReplicaId, now: Micros) {
+        if let Some(peer) = self.peers.get_mut(&replica).filter(|peer| peer.live_until > now + RECONNECT_TIMEOUT) {
+            peer.live_until = now + RECONNECT_TIMEOUT;
+            peer.next_probe_at = now;
+        }
+    }
+
+    /// Excuses the peers for `duration`, in which this process did not run.
+    pub fn handle_local_stall(&mut self, duration: Micros, now: Micros) {
+        for peer in self.peers.values_mut().filter(|peer| peer.live_until + duration > now) {
+            peer.live_until = peer.live_until.max(now + RECONNECT_TIMEOUT);
+            peer.next_probe_at = now;
+        }
+    }
+}
+
+/// Probes the peers that are due: `partners` most often, then the rest of the region and `relays`.
+pub(crate) fn send_probes(context: &mut Context, partners: &[ReplicaId], relays: impl Iterator<Item = ReplicaId>) {
+    let base_interval = context.settings.probe_interval_ms * MILLISECOND;
+    let timeout = context.settings.failure_timeout_ms * MILLISECOND;
+    let targets: Vec<ReplicaId> = context.list_local_peers().chain(relays).collect();
+    let slow_interval = base_interval.max(PROBE_INTERVAL_PER_PEER * targets.len() as u64);
+    let mut destinations = Vec::new();
+    for target in targets {
+        let interval = if partners.contains(&target) { base_interval } else { slow_interval };
+        let timeout = if context.is_local(target) { timeout } else { 2 * timeout };
+        let now = context.now;
+        let jitter = (context.draw_deadline(interval / 8) - now).min(interval);
+        let peer = context.detector.peers.entry(target).or_default();
+        if now >= peer.next_probe_at || peer.next_probe_at > now + interval {
+            peer.next_probe_at = now + interval - jitter;
+            peer.lease = timeout + interval - base_interval;
+            destinations.push(target);
+        }
+    }
+    let probe = Message::Probe { incarnation: context.status.incarnation, sent_at: context.now };
+    context.outbox.multicast_message(destinations, probe);
+}

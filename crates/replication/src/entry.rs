@@ -1,0 +1,121 @@
+//! The entries of a stream: batches, then one `Close`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use latchdb_command::{ReplicaId, StreamId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::watermark::{Marks, Scope};
+
+/// One process of a replica. Incarnation 0 names a replica that was unreachable when the stream opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Holder {
+    pub replica: ReplicaId,
+    pub incarnation: u64,
+}
+
+/// What is fixed when a stream opens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Descriptor {
+    pub stream: StreamId,
+    /// Less than the generation of the stream's successor, so that a chain of `Close` records ends in an open stream.
+    pub generation: u64,
+    /// The origin and its two mirrors, in three failure groups of one region.
+    pub holders: [Holder; 3],
+}
+
+impl Descriptor {
+    /// A genesis stream has no batches. Its `Close` names the first counted stream of its region.
+    pub fn is_genesis(&self) -> bool {
+        self.generation == 0
+    }
+
+    pub fn find_holder(&self, replica: ReplicaId) -> Option<usize> {
+        self.holders.iter().position(|holder| holder.replica == replica)
+    }
+
+    pub fn list_replicas(&self) -> Vec<ReplicaId> {
+        self.holders.iter().map(|holder| holder.replica).collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub stream: StreamId,
+    /// Starts at 1.
+    pub sequence: u64,
+    /// Greater than every timestamp that the origin had applied.
+    pub timestamp: Timestamp,
+    /// The origin's global and regional watermarks, as distances below `timestamp`, which encode in fewer bytes.
+    pub watermark_lags: [u64; 2],
+    pub has_sealable_update: bool,
+    pub control: Option<Arc<Control>>,
+    pub payload: Bytes,
+}
+
+impl Batch {
+    /// The approximate size of a batch in memory, without its payload.
+    const OVERHEAD_BYTES: usize = 128;
+
+    pub fn get_marks(&self, scope: Scope) -> Marks {
+        Marks {
+            timestamp: self.timestamp,
+            watermark: self.timestamp.saturating_sub(self.watermark_lags[scope.get_index()]),
+        }
+    }
+
+    pub fn get_size(&self) -> usize {
+        Self::OVERHEAD_BYTES + self.payload.len()
+    }
+}
+
+/// Changes to the set of streams that a batch carries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Control {
+    /// Present in the first batch of a stream.
+    pub descriptor: Option<Descriptor>,
+    /// Streams that count from this batch on, and inherit its timestamp and watermarks.
+    pub admitted: Vec<Descriptor>,
+    /// Closed streams of the same region that must be applied before this batch. A frontier that includes this batch
+    /// implies them, so it omits them.
+    pub retired: Vec<StreamId>,
+}
+
+/// The last entry of a stream, at sequence `length + 1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Close {
+    pub descriptor: Descriptor,
+    pub length: u64,
+    /// `None` only if every replica of the region is destroyed.
+    pub successor: Option<Descriptor>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    Batch(Batch),
+    Close(Box<Close>),
+}
+
+impl Entry {
+    pub fn get_stream(&self) -> StreamId {
+        match self {
+            Entry::Batch(batch) => batch.stream,
+            Entry::Close(close) => close.descriptor.stream,
+        }
+    }
+
+    pub fn get_sequence(&self) -> u64 {
+        match self {
+            Entry::Batch(batch) => batch.sequence,
+            Entry::Close(close) => close.length + 1,
+        }
+    }
+
+    pub fn get_size(&self) -> usize {
+        match self {
+            Entry::Batch(batch) => batch.get_size(),
+            Entry::Close(_) => size_of::<Close>(),
+        }
+    }
+}

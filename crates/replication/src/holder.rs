@@ -1,0 +1,296 @@
+//! The streams that this replica holds: their batches, and its votes on their `Close`.
+//!
+//! Memory mirrors the log. A reply that vouches for a record is sent only after the record is synced.
+
+use std::collections::BTreeMap;
+
+use latchdb_command::{Frontier, ReplicaId, StreamId};
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Micros;
+use crate::context::Context;
+use crate::entry::{Batch, Close, Descriptor, Entry};
+use crate::message::{Ballot, CloseValue, Message, Promise};
+
+/// A log record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    Batch {
+        batch: Batch,
+        committed: u64,
+    },
+    Promise {
+        descriptor: Descriptor,
+        ballot: Ballot,
+        is_forced: bool,
+    },
+    Accept {
+        ballot: Ballot,
+        value: Box<CloseValue>,
+    },
+    Close(Box<Close>),
+    /// Every removed member. The newest such record is never obsolete.
+    Removed(Vec<ReplicaId>),
+    /// Tests whether a failed log works again.
+    Probe,
+}
+
+impl Record {
+    /// Groups the `Removed` records. Real streams have a nonzero number, and genesis streams a low origin.
+    pub(crate) const REMOVED_STREAM: StreamId = StreamId(u64::MAX - 1);
+
+    /// Returns the stream of the record, and the position that truncation must reach before it is obsolete.
+    pub fn get_position(&self) -> (StreamId, u64) {
+        match self {
+            Record::Batch { batch, .. } => (batch.stream, batch.sequence),
+            Record::Promise { descriptor, .. } => (descriptor.stream, u64::MAX),
+            Record::Accept { value, .. } => (value.close.descriptor.stream, u64::MAX),
+            Record::Close(close) => (close.descriptor.stream, u64::MAX),
+            Record::Removed(removed) => (Self::REMOVED_STREAM, removed.len() as u64),
+            Record::Probe => (Self::REMOVED_STREAM, 0),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct HeldStream {
+    /// Unknown after a restart if the first batch was truncated; the stream table has it then.
+    pub descriptor: Option<Descriptor>,
+    batches: BTreeMap<u64, Batch>,
+    /// The number of batches that are known to be committed.
+    committed: u64,
+    pub promised: Ballot,
+    pub promised_at: Micros,
+    accepted: Option<(Ballot, CloseValue)>,
+    pub close: Option<Close>,
+    /// Set by a forced close, whose length is the longest applied prefix: no batch may be applied until it is decided.
+    is_frozen: bool,
+    byte_count: usize,
+}
+
+impl HeldStream {
+    pub fn is_fenced(&self) -> bool {
+        self.promised.round > 0 || self.close.is_some()
+    }
+
+    /// Returns the consecutive stored batches after the committed ones.
+    fn list_tail(&self) -> impl Iterator<Item = &Batch> {
+        let stored = self.batches.range(self.committed + 1..).zip(self.committed + 1..);
+        stored.take_while(|((sequence, _), expected)| **sequence == *expected).map(|((_, batch), _)| batch)
+    }
+
+    fn get_length(&self) -> u64 {
+        self.committed + self.list_tail().count() as u64
+    }
+
+    fn insert_batch(&mut self, batch: Batch) {
+        self.descriptor = self.descriptor.or(batch.control.as_ref().and_then(|control| control.descriptor));
+        self.byte_count += batch.get_size();
+        self.byte_count -= self.batches.insert(batch.sequence, batch).map_or(0, |replaced| replaced.get_size());
+    }
+
+    fn raise_committed(&mut self, committed: u64) {
+        self.committed = self.committed.max(committed);
+    }
+}
+
+pub(crate) struct HeldStreams {
+    streams: BTreeMap<StreamId, HeldStream>,
+    /// Whether the data directory comes from the initialization of its region. Without this rule, wiping three
+    /// directories would let their replicas close a genesis stream a second time.
+    may_vote_on_genesis: bool,
+}
+
+impl HeldStreams {
+    pub fn new(may_vote_on_genesis: bool) -> HeldStreams {
+        HeldStreams { streams: BTreeMap::new(), may_vote_on_genesis }
+    }
+
+    pub fn get_stream(&self, stream: StreamId) -> Option<&HeldStream> {
+        self.streams.get(&stream)
+    }
+
+    pub fn list_streams(&self) -> impl Iterator<Item = (StreamId, &HeldStream)> {
+        self.streams.iter().map(|(&stream, held)| (stream, held))
+    }
+
+    /// Returns the size of the stored batches whose origin satisfies `is_included`.
+    pub fn get_byte_count(&self, is_included: impl Fn(ReplicaId) -> bool) -> usize {
+        self.list_streams()
+            .filter(|(stream, _)| is_included(stream.get_origin()))
+            .map(|(_, held)| held.byte_count)
+            .sum()
+    }
+
+    pub fn may_vote(&self, context: &Context, descriptor: &Descriptor) -> bool {
+        context.status.can_vote && (self.may_vote_on_genesis || !descriptor.is_genesis())
+    }
+
+    pub fn is_frozen(&self, stream: StreamId) -> bool {
+        self.streams.get(&stream).is_some_and(|held| held.is_frozen && held.close.is_none())
+    }
+
+    /// Returns the entry at `sequence` if it is stored and known to be committed.
+    pub fn get_committed_entry(&self, stream: StreamId, sequence: u64) -> Option<Entry> {
+        let held = self.streams.get(&stream)?;
+        match held.close {
+            Some(close) if sequence == close.length + 1 => Some(Entry::Close(Box::new(close))),
+            _ if sequence <= held.committed => held.batches.get(&sequence).cloned().map(Entry::Batch),
+            _ => None,
+        }
+    }
+
+    pub fn raise_committed(&mut self, stream: StreamId, committed: u64) {
+        if let Some(held) = self.streams.get_mut(&stream) {
+            held.raise_committed(committed);
+        }
+    }
+
+    /// Updates memory from a record that is being written or replayed.
+    pub fn apply_record(&mut self, record: Record) {
+        if matches!(record, Record::Removed(_) | Record::Probe) {
+            return;
+        }
+        let held = self.streams.entry(record.get_position().0).or_default();
+        match record {
+            Record::Batch { batch, committed } => {
+                held.insert_batch(batch);
+                held.raise_committed(committed);
+            }
+            Record::Promise { descriptor, ballot, is_forced } => {
+                held.descriptor = Some(descriptor);
+                held.promised = held.promised.max(ballot);
+                held.is_frozen |= is_forced;
+            }
+            Record::Accept { ballot, value } => {
+                held.descriptor = Some(value.close.descriptor);
+                held.promised = held.promised.max(ballot);
+                value.tail.iter().for_each(|batch| held.insert_batch(batch.clone()));
+                held.accepted = Some((ballot, *value));
+            }
+            Record::Close(close) => {
+                held.descriptor = Some(close.descriptor);
+                held.committed = close.length;
+                held.close = Some(*close);
+            }
+            Record::Removed(_) | Record::Probe => {}
+        }
+    }
+
+    fn write_record(&mut self, context: &mut Context, record: Record) {
+        context.outbox.write_record(record.clone());
+        self.apply_record(record);
+    }
+
+    pub fn find_close(&self, context: &Context, stream: StreamId) -> Option<Close> {
+        context.table.get_close(stream).or_else(|| self.streams.get(&stream)?.close)
+    }
+
+    /// Logs a decided `close` of a stream that this replica holds.
+    pub fn record_close(&mut self, context: &mut Context, close: &Close) {
+        if self.streams.get(&close.descriptor.stream).is_some_and(|held| held.close.is_none()) {
+            self.write_record(context, Record::Close(Box::new(*close)));
+        }
+    }
+
+    pub fn handle_append(&mut self, context: &mut Context, descriptor: Descriptor, committed: u64, batch: Batch) {
+        let (stream, origin) = (descriptor.stream, descriptor.stream.get_origin());
+        // A later incarnation cannot know what an earlier one promised.
+        if !descriptor.holders.contains(&context.get_identity())
+            || context.table.get_close(stream).is_some()
+            || self.streams.get(&stream).is_some_and(HeldStream::is_fenced)
+        {
+            return context.outbox.send_message(origin, Message::Fenced { stream });
+        }
+        let is_full = self.get_byte_count(|_| true) > context.settings.log_limit_bytes;
+        if !context.status.can_vote || (is_full && origin != context.replica) {
+            return;
+        }
+        let held = self.streams.entry(stream).or_default();
+        held.descriptor = Some(descriptor);
+        held.raise_committed(committed);
+        // A committed batch is still stored, since this replica applies it from here.
+        if batch.sequence <= held.get_length() + 1 && !held.batches.contains_key(&batch.sequence) {
+            let committed = held.committed;
+            self.write_record(context, Record::Batch { batch, committed });
+        }
+        let sequence = self.streams[&stream].get_length();
+        context.outbox.send_after_sync(origin, Message::Appended { stream, sequence });
+    }
+
+    /// Answers a ballot that cannot be granted. Returns whether `ballot` may proceed.
+    fn check_ballot(
+        &mut self,
+        context: &mut Context,
+        descriptor: &Descriptor,
+        ballot: Ballot,
+        is_forced: bool,
+    ) -> bool {
+        let (stream, proposer) = (descriptor.stream, ballot.proposer.replica);
+        if let Some(close) = self.find_close(context, stream) {
+            let entries = vec![Entry::Close(Box::new(close))];
+            context.outbox.send_message(proposer, Message::Frame { entries, commit: None });
+            return false;
+        }
+        if !(self.may_vote(context, descriptor) || (is_forced && context.status.can_vote)) {
+            return false;
+        }
+        let held = self.streams.entry(stream).or_default();
+        if ballot < held.promised {
+            context.outbox.send_message(proposer, Message::Rejected { stream, promised: held.promised });
+            return false;
+        }
+        held.promised_at = context.now;
+        true
+    }
+
+    pub fn handle_prepare(&mut self, context: &mut Context, descriptor: Descriptor, ballot: Ballot, is_forced: bool) {
+        if !self.check_ballot(context, &descriptor, ballot, is_forced) {
+            return;
+        }
+        let stream = descriptor.stream;
+        self.write_record(context, Record::Promise { descriptor, ballot, is_forced });
+        self.raise_committed(stream, context.table.get_sequence(stream));
+        let held = &self.streams[&stream];
+        let promise = Promise {
+            stream,
+            ballot,
+            is_certain: descriptor.holders.contains(&context.get_identity()),
+            length: held.get_length(),
+            tail: held.list_tail().cloned().collect(),
+            accepted: held.accepted.clone(),
+        };
+        context.outbox.send_after_sync(ballot.proposer.replica, Message::Promise(Box::new(promise)));
+    }
+
+    pub fn handle_accept(&mut self, context: &mut Context, ballot: Ballot, value: Box<CloseValue>) {
+        let descriptor = value.close.descriptor;
+        let is_forced = self.is_frozen(descriptor.stream);
+        if self.check_ballot(context, &descriptor, ballot, is_forced) {
+            self.write_record(context, Record::Accept { ballot, value });
+            let is_certain = descriptor.holders.contains(&context.get_identity());
+            let accepted = Message::Accepted { stream: descriptor.stream, ballot, is_certain };
+            context.outbox.send_after_sync(ballot.proposer.replica, accepted);
+        }
+    }
+
+    /// Frees what `frontier` covers. A position of `u64::MAX` covers the stream's `Close` and the votes on it.
+    pub fn truncate(&mut self, frontier: &Frontier) {
+        self.streams.retain(|&stream, held| {
+            let position = frontier.get_sequence(stream);
+            while let Some(entry) = held.batches.first_entry().filter(|entry| *entry.key() <= position) {
+                held.byte_count -= entry.remove().get_size();
+            }
+            position != u64::MAX
+        });
+    }
+
+    /// Whether `truncate` would free anything if this replica's own `checkpoint` were the only limit.
+    pub fn has_truncatable_records(&self, context: &Context, checkpoint: &Frontier) -> bool {
+        self.list_streams().any(|(stream, held)| {
+            let position = checkpoint.get_sequence(stream);
+            held.batches.first_key_value().is_some_and(|(&first, _)| first <= position)
+                || context.table.get_close(stream).is_some_and(|close| close.length < position)
+        })
+    }
+}

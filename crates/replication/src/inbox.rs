@@ -1,0 +1,147 @@
+//! Committed entries that wait for their turn to be applied.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use latchdb_command::{RegionSet, StreamId};
+
+use crate::context::Context;
+use crate::entry::Entry;
+use crate::holder::HeldStreams;
+
+#[derive(Default)]
+struct StreamQueue {
+    entries: BTreeMap<u64, Entry>,
+    /// Every entry up to this sequence is applied or queued.
+    contiguous: u64,
+    is_scheduled: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    queues: BTreeMap<StreamId, StreamQueue>,
+    /// Streams whose next entry may be available, in round-robin order.
+    scheduled: VecDeque<StreamId>,
+    /// Streams whose next entry waits for the `Close` of another stream.
+    blocked: BTreeSet<StreamId>,
+    byte_count: usize,
+    /// Regions whose streams are not applied, because a state delta is about to replace their positions.
+    paused: RegionSet,
+}
+
+impl Inbox {
+    pub fn get_paused_regions(&self) -> RegionSet {
+        self.paused
+    }
+
+    pub fn set_paused_regions(&mut self, regions: RegionSet, held: &HeldStreams) {
+        self.paused = regions;
+        let streams: Vec<StreamId> =
+            self.queues.keys().copied().chain(held.list_streams().map(|(stream, _)| stream)).collect();
+        streams.into_iter().for_each(|stream| self.schedule_stream(stream));
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.scheduled.is_empty()
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn schedule_stream(&mut self, stream: StreamId) {
+        if !std::mem::replace(&mut self.queues.entry(stream).or_default().is_scheduled, true) {
+            self.scheduled.push_back(stream);
+        }
+    }
+
+    /// Queues `entry` unless it is known, or the inbox is full and it cannot be applied at once.
+    pub fn insert_entry(&mut self, context: &Context, entry: Entry) {
+        let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
+        let applied = context.table.get_sequence(stream);
+        if sequence <= applied || context.table.get_close(stream).is_some() {
+            return;
+        }
+        let queue = self.queues.entry(stream).or_default();
+        let fills_gap = sequence == queue.contiguous.max(applied) + 1
+            && !self.paused.contains(context.membership.get_stream_region(stream));
+        let limit = context.settings.inbox_bytes * if fills_gap { 2 } else { 1 };
+        if self.byte_count < limit || sequence == applied + 1 {
+            self.byte_count += entry.get_size();
+            self.byte_count -= queue.entries.insert(sequence, entry).map_or(0, |replaced| replaced.get_size());
+            self.schedule_stream(stream);
+        }
+    }
+
+    /// Returns the sequence up to which `stream` is applied, queued, or committed in the local log.
+    pub fn get_received_sequence(&mut self, context: &Context, held: &HeldStreams, stream: StreamId) -> u64 {
+        let queue = self.queues.entry(stream).or_default();
+        queue.contiguous = queue.contiguous.max(context.table.get_sequence(stream));
+        while queue.entries.contains_key(&(queue.contiguous + 1))
+            || held.get_committed_entry(stream, queue.contiguous + 1).is_some()
+        {
+            queue.contiguous += 1;
+        }
+        queue.contiguous
+    }
+
+    /// Returns the sequence of the first queued entry after `sequence`.
+    pub fn find_next_sequence(&self, stream: StreamId, sequence: u64) -> Option<u64> {
+        self.queues.get(&stream)?.entries.range(sequence + 1..).next().map(|(&next, _)| next)
+    }
+
+    pub fn get_entry(&self, stream: StreamId, sequence: u64) -> Option<&Entry> {
+        self.queues.get(&stream)?.entries.get(&sequence)
+    }
+
+    /// Returns, for each blocked stream, the stream whose `Close` it waits for.
+    pub fn list_dependencies(&self, context: &Context, held: &HeldStreams) -> Vec<(StreamId, StreamId)> {
+        let find_dependency = |&stream: &StreamId| {
+            let sequence = context.table.get_sequence(stream) + 1;
+            let entry =
+                self.get_entry(stream, sequence).cloned().or_else(|| held.get_committed_entry(stream, sequence))?;
+            Some((stream, context.table.find_missing_dependency(&entry)?))
+        };
+        self.blocked.iter().filter_map(find_dependency).collect()
+    }
+
+    /// Removes and returns an entry that is next in its stream. The caller applies it before calling again.
+    pub fn pop_applicable_entry(&mut self, context: &Context, held: &HeldStreams) -> Option<Entry> {
+        while let Some(stream) = self.scheduled.pop_front() {
+            let Some(entry) = self.take_next_entry(context, held, stream) else {
+                self.queues.entry(stream).and_modify(|queue| queue.is_scheduled = false);
+                continue;
+            };
+            self.scheduled.push_back(stream);
+            if matches!(entry, Entry::Close(_)) {
+                std::mem::take(&mut self.blocked).into_iter().for_each(|blocked| self.schedule_stream(blocked));
+            }
+            return Some(entry);
+        }
+        None
+    }
+
+    fn take_next_entry(&mut self, context: &Context, held: &HeldStreams, stream: StreamId) -> Option<Entry> {
+        let state = context.table.get_stream(stream);
+        let sequence = state.map_or(0, |state| state.sequence) + 1;
+        let is_closed = state.is_some_and(|state| state.close.is_some());
+        let queue = self.queues.get_mut(&stream)?;
+        while let Some(stale) = queue.entries.first_entry().filter(|first| is_closed || *first.key() < sequence) {
+            self.byte_count -= stale.remove().get_size();
+        }
+        if is_closed {
+            self.queues.remove(&stream);
+            return None;
+        }
+        if self.paused.contains(context.membership.get_stream_region(stream)) || held.is_frozen(stream) {
+            return None;
+        }
+        // The log comes first: after a forced close it holds the `Close` at a sequence that a lost batch also had.
+        let entry = held.get_committed_entry(stream, sequence).or_else(|| queue.entries.get(&sequence).cloned())?;
+        if context.table.find_missing_dependency(&entry).is_some() {
+            self.blocked.insert(stream);
+            return None;
+        }
+        self.byte_count -= queue.entries.remove(&sequence).map_or(0, |queued| queued.get_size());
+        Some(entry)
+    }
+}

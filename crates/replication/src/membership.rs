@@ -1,0 +1,148 @@
+//! The replicas of a cluster, by region and failure group.
+
+use latchdb_command::{RegionId, ReplicaId, StreamId};
+
+use crate::entry::{Descriptor, Holder};
+
+#[derive(Clone, Debug)]
+struct Member {
+    failure_group: usize,
+    is_removed: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Region {
+    /// Members that are not removed, in order of creation.
+    members: Vec<ReplicaId>,
+    /// The first member of each failure group.
+    founders: Vec<ReplicaId>,
+    failure_groups: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Membership {
+    members: Vec<Member>,
+    member_regions: Vec<RegionId>,
+    regions: Vec<Region>,
+}
+
+impl Membership {
+    /// Adds the next replica. `region` is an existing region or the next one, which needs members in three failure
+    /// groups before the membership is used.
+    pub fn add_member(&mut self, region: RegionId, failure_group: &str) -> ReplicaId {
+        let replica = ReplicaId(self.members.len() as u16);
+        if usize::from(region.0) == self.regions.len() {
+            self.regions.push(Region::default());
+        }
+        let entry = &mut self.regions[usize::from(region.0)];
+        let failure_group = entry.failure_groups.iter().position(|name| name == failure_group).unwrap_or_else(|| {
+            entry.failure_groups.push(failure_group.to_owned());
+            entry.founders.push(replica);
+            entry.failure_groups.len() - 1
+        });
+        entry.members.push(replica);
+        self.members.push(Member { failure_group, is_removed: false });
+        self.member_regions.push(region);
+        replica
+    }
+
+    /// Returns whether `replica` was a member.
+    pub(crate) fn remove_member(&mut self, replica: ReplicaId) -> bool {
+        if !self.is_member(replica) {
+            return false;
+        }
+        self.members[usize::from(replica.0)].is_removed = true;
+        let region = self.get_region(replica);
+        self.regions[usize::from(region.0)].members.retain(|&member| member != replica);
+        true
+    }
+
+    pub fn is_member(&self, replica: ReplicaId) -> bool {
+        self.members.get(usize::from(replica.0)).is_some_and(|member| !member.is_removed)
+    }
+
+    /// Whether `replica` is or was a member.
+    pub fn is_known(&self, replica: ReplicaId) -> bool {
+        usize::from(replica.0) < self.members.len()
+    }
+
+    pub fn get_region(&self, replica: ReplicaId) -> RegionId {
+        self.member_regions[usize::from(replica.0)]
+    }
+
+    pub fn get_stream_region(&self, stream: StreamId) -> RegionId {
+        self.get_region(stream.get_origin())
+    }
+
+    /// Returns the region of every replica ever created, indexed by `ReplicaId`.
+    pub fn get_member_regions(&self) -> &[RegionId] {
+        &self.member_regions
+    }
+
+    /// Returns the index of the failure group of `replica` within its region.
+    pub fn get_failure_group(&self, replica: ReplicaId) -> usize {
+        self.members[usize::from(replica.0)].failure_group
+    }
+
+    pub fn get_region_members(&self, region: RegionId) -> &[ReplicaId] {
+        &self.regions[usize::from(region.0)].members
+    }
+
+    pub fn get_region_count(&self) -> usize {
+        self.regions.len()
+    }
+
+    pub fn list_regions(&self) -> impl Iterator<Item = RegionId> + use<> {
+        (0..self.regions.len() as u8).map(RegionId)
+    }
+
+    pub fn list_members(&self) -> impl Iterator<Item = ReplicaId> {
+        self.regions.iter().flat_map(|region| region.members.iter().copied())
+    }
+
+    pub fn list_removed(&self) -> Vec<ReplicaId> {
+        (0..self.members.len() as u16).map(ReplicaId).filter(|&replica| !self.is_member(replica)).collect()
+    }
+
+    /// Returns the members of each failure group of `region` that has any.
+    pub fn list_failure_groups(&self, region: RegionId) -> Vec<Vec<ReplicaId>> {
+        let mut groups = vec![Vec::new(); self.regions[usize::from(region.0)].failure_groups.len()];
+        for &member in self.get_region_members(region) {
+            groups[self.get_failure_group(member)].push(member);
+        }
+        groups.retain(|group| !group.is_empty());
+        groups
+    }
+
+    /// Returns the first member that each failure group of `region` had, removed or not.
+    pub(crate) fn get_founders(&self, region: RegionId) -> &[ReplicaId] {
+        &self.regions[usize::from(region.0)].founders
+    }
+
+    pub fn get_genesis_descriptor(&self, region: RegionId) -> Descriptor {
+        let founders = self.get_founders(region);
+        let holders = [0, 1, 2].map(|index| Holder { replica: founders[index], incarnation: 0 });
+        Descriptor { stream: StreamId::new(founders[0], 0), generation: 0, holders }
+    }
+
+    /// Whether the members of `region` that satisfy `is_included` intersect every other such set. The first member
+    /// breaks a tie.
+    pub fn is_majority(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool) -> bool {
+        let members = self.get_region_members(region);
+        let included_count = members.iter().filter(|&&member| is_included(member)).count();
+        2 * included_count + usize::from(members.first().is_some_and(|&first| is_included(first))) > members.len()
+    }
+
+    /// Returns the members of `region` in the order in which `origin` prefers them as relays. Consecutive candidates
+    /// are in different failure groups, and the origins of one region start at different candidates.
+    pub(crate) fn rank_relays(&self, origin: ReplicaId, region: RegionId) -> Vec<ReplicaId> {
+        let groups = self.list_failure_groups(region);
+        let depth = groups.iter().map(Vec::len).max().unwrap_or(0);
+        let mut relays: Vec<ReplicaId> =
+            (0..depth).flat_map(|index| groups.iter().filter_map(move |group| group.get(index).copied())).collect();
+        let siblings = self.get_region_members(self.get_region(origin));
+        let start = siblings.iter().position(|&sibling| sibling == origin).unwrap_or(0) % relays.len().max(1);
+        relays.rotate_left(start);
+        relays
+    }
+}

@@ -1,0 +1,173 @@
+//! Messages between replicas. Any of them may be lost, duplicated or reordered.
+
+use latchdb_command::{Frontier, ReplicaId, StreamId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Micros;
+use crate::entry::{Batch, Close, Descriptor, Entry, Holder};
+
+/// Each pair of replicas has one connection per lane and direction, so that repair cannot delay commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Mirroring, probes and closing.
+    Control,
+    /// Committed batches and gossip.
+    Broadcast,
+    /// Fetched batches and state delta chunks.
+    Repair,
+}
+
+/// Orders the attempts to close a stream. Round 0 is below every real ballot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u64,
+    pub proposer: Holder,
+}
+
+/// A proposed `Close`, with the batches below its length that may be on one disk only.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CloseValue {
+    pub close: Close,
+    pub tail: Vec<Batch>,
+}
+
+/// An acceptor's reply to `Prepare`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    pub stream: StreamId,
+    pub ballot: Ballot,
+    /// Whether the acceptor has not restarted since the stream opened, so that it cannot have forgotten anything.
+    pub is_certain: bool,
+    pub length: u64,
+    /// The stored batches that the acceptor does not know to be committed.
+    pub tail: Vec<Batch>,
+    pub accepted: Option<(Ballot, CloseValue)>,
+}
+
+/// What a replica reports about itself in reply to a probe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub incarnation: u64,
+    /// The replica appends to none of its streams of a lower generation.
+    pub active_generation: u64,
+    /// Whether its log works.
+    pub can_vote: bool,
+    /// Whether it accepts new streams to mirror.
+    pub can_mirror: bool,
+    pub is_leaving: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gossip {
+    pub frontier: Frontier,
+    pub region_bytes: Vec<u64>,
+    pub removed: Vec<ReplicaId>,
+    /// Asks for gossip in return, with `reply_to` set to this incarnation of the sender.
+    pub reply_request: Option<u64>,
+    pub reply_to: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Probe {
+        incarnation: u64,
+        sent_at: Micros,
+    },
+    ProbeReply {
+        incarnation: u64,
+        sent_at: Micros,
+        status: PeerStatus,
+    },
+
+    /// From an origin to each holder, itself included.
+    Append {
+        descriptor: Descriptor,
+        committed: u64,
+        batch: Batch,
+    },
+    /// The holder has on disk every batch up to `sequence` that was not committed without it.
+    Appended {
+        stream: StreamId,
+        sequence: u64,
+    },
+    /// The holder stores no more batches of `stream`.
+    Fenced {
+        stream: StreamId,
+    },
+
+    /// Committed entries for a peer in the same region. `commit` stands for batches that the peer mirrors.
+    Frame {
+        entries: Vec<Entry>,
+        commit: Option<(StreamId, u64)>,
+    },
+    /// Committed entries for a relay, which fans them out in its region after a delay that grows with `rank`.
+    Relay {
+        entries: Vec<Entry>,
+        rank: u8,
+    },
+
+    /// With a non-empty `removed`, every member of the cluster is an acceptor.
+    Prepare {
+        descriptor: Descriptor,
+        ballot: Ballot,
+        removed: Vec<ReplicaId>,
+    },
+    Promise(Box<Promise>),
+    Accept {
+        ballot: Ballot,
+        value: Box<CloseValue>,
+    },
+    Accepted {
+        stream: StreamId,
+        ballot: Ballot,
+        is_certain: bool,
+    },
+    Rejected {
+        stream: StreamId,
+        promised: Ballot,
+    },
+
+    /// Asks the origin of a counted stream to admit `descriptor`. `watermark` is the sender's global watermark.
+    RequestAdmission {
+        descriptor: Descriptor,
+        watermark: Timestamp,
+    },
+
+    Gossip(Box<Gossip>),
+    /// `committed` is the number of batches that the sender knows to be committed.
+    Fetch {
+        stream: StreamId,
+        first: u64,
+        last: u64,
+        committed: u64,
+        max_bytes: u32,
+    },
+    /// Consecutive entries from `first` on. `applied` is the number of batches that the sender has applied; if it is at
+    /// least `first` and there are no entries, the sender no longer has them.
+    Fetched {
+        stream: StreamId,
+        first: u64,
+        entries: Vec<Entry>,
+        applied: u64,
+        descriptor: Option<Descriptor>,
+    },
+
+    QueryCheckpoint {
+        round: u64,
+    },
+    /// The frontier of the sender's checkpoint, over the streams of its region.
+    ReportCheckpoint {
+        round: u64,
+        frontier: Frontier,
+    },
+}
+
+impl Message {
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            Message::Frame { .. } | Message::Relay { .. } | Message::Gossip(_) => Lane::Broadcast,
+            Message::Fetched { .. } => Lane::Repair,
+            _ => Lane::Control,
+        }
+    }
+}

@@ -1,0 +1,323 @@
+//! This replica's own stream: choosing mirrors, appending batches, and committing them.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use latchdb_command::{ReplicaId, StreamId, Timestamp};
+use rand::RngExt;
+use rand::seq::IteratorRandom;
+
+use crate::clock::{HybridClock, Micros};
+use crate::context::{Context, MILLISECOND, SECOND};
+use crate::entry::{Batch, Control, Descriptor, Holder};
+use crate::holder::HeldStreams;
+use crate::message::Message;
+use crate::watermark::Scope;
+
+/// The number of uncommitted batches. Beyond it, updates accumulate into a larger batch.
+const WINDOW_BATCH_COUNT: usize = 4;
+const RETRANSMIT_TIMEOUT: Micros = 100 * MILLISECOND;
+const ADMISSION_RETRY_INTERVAL: Micros = 50 * MILLISECOND;
+/// For this long after a sealable update, heartbeats run ahead of the next one, which saves its seal a network delay.
+const SPECULATION_PERIOD: Micros = SECOND;
+const MIN_HEARTBEAT_INTERVAL: Micros = 4 * MILLISECOND;
+/// The heartbeat interval when no seal waits. These heartbeats only keep lag reports current.
+const SLOW_HEARTBEAT_INTERVAL: Micros = 200 * MILLISECOND;
+
+/// Why a replica accepts no updates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the log of this replica cannot be written")]
+    LogFailed,
+    #[error("this replica is shutting down")]
+    Leaving,
+    #[error("this replica is catching up")]
+    CatchingUp,
+    #[error("no replica in another failure group of this region is reachable")]
+    NoMirror,
+    #[error("this replica reaches only a minority of its region, which has written minority_backlog_bytes")]
+    MinorityBacklog,
+    #[error("the untruncated log has reached log_limit_bytes")]
+    LogFull,
+}
+
+struct OwnStream {
+    descriptor: Descriptor,
+    uncommitted: VecDeque<Batch>,
+    committed: u64,
+    /// The synced sequence of each holder.
+    acknowledged: [u64; 3],
+    retransmit_at: Micros,
+    /// The timestamp and the watermarks of the last batch.
+    timestamp: Timestamp,
+    watermarks: [Timestamp; 2],
+}
+
+impl OwnStream {
+    fn send_batch(&self, context: &mut Context, batch: &Batch) {
+        let lacking = self.descriptor.holders.iter().zip(self.acknowledged);
+        let destinations = lacking
+            .filter(|(holder, acknowledged)| holder.incarnation != 0 && *acknowledged < batch.sequence)
+            .map(|(holder, _)| holder.replica)
+            .collect();
+        let append = Message::Append { descriptor: self.descriptor, committed: self.committed, batch: batch.clone() };
+        context.outbox.multicast_message(destinations, append);
+    }
+}
+
+pub(crate) struct Origin {
+    current: Option<OwnStream>,
+    clock: HybridClock,
+    /// Control records for the next batch.
+    control: Control,
+    appended_at: Micros,
+    next_admission_request_at: Micros,
+}
+
+impl Origin {
+    pub fn new(clock: HybridClock) -> Origin {
+        Origin { current: None, clock, control: Control::default(), appended_at: 0, next_admission_request_at: 0 }
+    }
+
+    pub fn get_descriptor(&self) -> Option<Descriptor> {
+        self.current.as_ref().map(|own| own.descriptor)
+    }
+
+    pub fn has_uncommitted_batches(&self) -> bool {
+        self.current.as_ref().is_some_and(|own| !own.uncommitted.is_empty())
+    }
+
+    /// Stops appending to the current stream. Its `Close` decides the fate of its uncommitted batches.
+    pub fn abandon_stream(&mut self, context: &mut Context) {
+        if let Some(own) = self.current.take() {
+            context.status.active_generation = own.descriptor.generation + 1;
+            self.control = Control::default();
+        }
+    }
+
+    /// Opens a stream whose generation exceeds `minimum_generation` and that of every known stream.
+    pub fn open_stream(&mut self, context: &mut Context, minimum_generation: u64) -> Descriptor {
+        self.abandon_stream(context);
+        let known = context.table.list_active_streams().map(|state| state.descriptor.generation).max().unwrap_or(0);
+        let generation = (known.max(minimum_generation) + 1).max(context.status.active_generation);
+        let stream = StreamId::new(context.replica, context.random.random_range(1..(1 << 52) - 2));
+        let [first, second] = select_mirrors(context);
+        let descriptor = Descriptor { stream, generation, holders: [context.get_identity(), first, second] };
+        tracing::debug!(?descriptor, "opened a stream");
+        context.status.active_generation = generation;
+        self.control.descriptor = Some(descriptor);
+        self.next_admission_request_at = context.now + ADMISSION_RETRY_INTERVAL;
+        self.current = Some(OwnStream {
+            descriptor,
+            uncommitted: VecDeque::new(),
+            committed: 0,
+            acknowledged: [0; 3],
+            retransmit_at: 0,
+            timestamp: 0,
+            watermarks: [0; 2],
+        });
+        descriptor
+    }
+
+    /// Replaces the current stream if it is fenced, or if a new one would have more working mirrors.
+    pub fn maintain_stream(&mut self, context: &mut Context, held: &HeldStreams) {
+        if let Some(descriptor) = self.get_descriptor()
+            && (held.get_stream(descriptor.stream).is_some_and(|own| own.is_fenced())
+                || context.table.get_close(descriptor.stream).is_some())
+        {
+            self.abandon_stream(context);
+        }
+        if !context.status.can_vote || context.status.is_leaving {
+            return;
+        }
+        let rate_mirrors = |mirrors: &[Holder]| {
+            let working_count = mirrors.iter().filter(|&&mirror| can_mirror(context, mirror)).count();
+            (working_count, mirrors.iter().filter(|mirror| context.membership.is_member(mirror.replica)).count())
+        };
+        let current = self.get_descriptor().map_or((0, 0), |descriptor| rate_mirrors(&descriptor.holders[1..]));
+        if current.0 < 2 {
+            let achievable = rate_mirrors(&select_mirrors(context));
+            if achievable.0 > 0 && achievable > current {
+                self.open_stream(context, 0);
+            }
+        }
+    }
+
+    /// Whether a batch appended now could be committed.
+    pub fn has_mirror(&self, context: &Context) -> bool {
+        self.get_descriptor().is_some_and(|own| own.holders[1..].iter().any(|&mirror| context.is_running(mirror)))
+    }
+
+    /// Whether the stream may carry updates to the sealable keys of `scope`: it is counted, and this replica knows of
+    /// every key that its predecessors have promised not to change.
+    pub fn is_admitted(&self, context: &Context, scope: Scope) -> bool {
+        let inherited = self.get_descriptor().and_then(|own| context.table.get_inherited_marks(own.stream, scope));
+        inherited.is_some_and(|inherited| context.get_watermark(scope) >= inherited.watermark)
+    }
+
+    /// Returns when the next batch may be appended, or `None` while there is no stream or its window is full.
+    pub fn get_append_time(&self, context: &Context) -> Option<Micros> {
+        let own = self.current.as_ref()?;
+        (own.uncommitted.len() < WINDOW_BATCH_COUNT).then(|| self.appended_at + context.get_batch_interval())
+    }
+
+    /// Returns when an empty batch is due. Once every stream has shown a watermark past the newest update, none is.
+    pub fn get_heartbeat_time(&self, context: &Context) -> Option<Micros> {
+        let own = self.current.as_ref()?;
+        let append_time = self.get_append_time(context)?;
+        let is_behind = |demand: Timestamp| {
+            let can_raise = |(scope, sent): (Scope, Timestamp)| sent < demand && sent < context.get_watermark(scope);
+            own.timestamp < demand || Scope::BOTH.into_iter().zip(own.watermarks).any(can_raise)
+        };
+        let sealable_timestamp = context.table.get_sealable_timestamp();
+        let interval = if self.control != Control::default() {
+            0
+        } else if is_behind(sealable_timestamp)
+            || self.clock.read(context.now) < sealable_timestamp + SPECULATION_PERIOD
+        {
+            context.get_broadcast_tick().max(MIN_HEARTBEAT_INTERVAL)
+        } else if is_behind(context.table.get_update_timestamp()) {
+            SLOW_HEARTBEAT_INTERVAL
+        } else {
+            return None;
+        };
+        Some(append_time.max(self.appended_at + interval))
+    }
+
+    /// Assigns the sequence, the timestamp and the watermarks. The caller has validated `payload` against the state as
+    /// it is now: an entry applied in between could close a key below the watermark that this batch shows.
+    pub fn append_batch(
+        &mut self,
+        context: &mut Context,
+        payload: Bytes,
+        has_sealable_update: bool,
+    ) -> (StreamId, u64) {
+        let own = self.current.as_mut().expect("append_batch requires a stream");
+        own.timestamp = self.clock.issue_timestamp(context.now, context.table.get_max_timestamp());
+        own.watermarks = Scope::BOTH.map(|scope| context.get_watermark(scope).min(own.timestamp));
+        let control = std::mem::take(&mut self.control);
+        let batch = Batch {
+            stream: own.descriptor.stream,
+            sequence: own.committed + own.uncommitted.len() as u64 + 1,
+            timestamp: own.timestamp,
+            watermark_lags: own.watermarks.map(|watermark| own.timestamp - watermark),
+            has_sealable_update,
+            control: (control != Control::default()).then(|| Arc::new(control)),
+            payload,
+        };
+        own.send_batch(context, &batch);
+        if own.uncommitted.is_empty() {
+            own.retransmit_at = context.now + RETRANSMIT_TIMEOUT;
+        }
+        self.appended_at = context.now;
+        let position = (batch.stream, batch.sequence);
+        own.uncommitted.push_back(batch);
+        position
+    }
+
+    /// Returns the batches that this acknowledgement commits: those on the disks of the origin and of either mirror.
+    pub fn handle_appended(&mut self, now: Micros, source: ReplicaId, stream: StreamId, sequence: u64) -> Vec<Batch> {
+        let Some(own) = self.current.as_mut().filter(|own| own.descriptor.stream == stream) else { return Vec::new() };
+        let Some(index) = own.descriptor.find_holder(source) else { return Vec::new() };
+        own.acknowledged[index] = own.acknowledged[index].max(sequence);
+        let durable = own.acknowledged[0].min(own.acknowledged[1].max(own.acknowledged[2]));
+        if durable <= own.committed {
+            return Vec::new();
+        }
+        own.retransmit_at = now + RETRANSMIT_TIMEOUT;
+        let newly_committed = durable - std::mem::replace(&mut own.committed, durable);
+        own.uncommitted.drain(..newly_committed as usize).collect()
+    }
+
+    pub fn retransmit_batches(&mut self, context: &mut Context) {
+        if self.has_mirror(context)
+            && let Some(own) = self.current.as_mut().filter(|own| context.now >= own.retransmit_at)
+        {
+            own.retransmit_at = context.now + 2 * RETRANSMIT_TIMEOUT;
+            own.uncommitted.iter().for_each(|batch| own.send_batch(context, batch));
+        }
+    }
+
+    /// Asks the origin of a counted stream to admit this replica's stream, if it is not counted.
+    pub fn request_admission(&mut self, context: &mut Context) {
+        let Some(own) = self.get_descriptor().filter(|_| context.now >= self.next_admission_request_at) else { return };
+        let is_counted = |scope| context.table.get_inherited_marks(own.stream, scope).is_some();
+        let list_sponsors = |scope| {
+            let origins = context.table.list_counted_streams(scope).map(|(state, _)| state.descriptor.holders[0]);
+            origins
+                .filter(|&origin| origin.replica != context.replica && context.is_running(origin))
+                .map(|origin| origin.replica)
+        };
+        let is_region_destroyed = context.get_watermark(Scope::Regional) == Timestamp::MAX;
+        let (descriptor, sponsors): (_, Vec<_>) = if !is_counted(Scope::Regional) && !is_region_destroyed {
+            (own, list_sponsors(Scope::Regional).filter(|&sponsor| context.is_local(sponsor)).collect())
+        } else if is_counted(Scope::Global) {
+            return;
+        } else if is_region_destroyed {
+            (own, list_sponsors(Scope::Global).collect())
+        } else {
+            // A region that was added later becomes counted as a whole, through its genesis stream.
+            (context.membership.get_genesis_descriptor(context.region), list_sponsors(Scope::Global).collect())
+        };
+        if let Some(sponsor) = sponsors.into_iter().choose(&mut context.random) {
+            let interval = if context.is_local(sponsor) { ADMISSION_RETRY_INTERVAL } else { SECOND / 2 };
+            self.next_admission_request_at = context.draw_deadline(interval);
+            let watermark = context.get_watermark(Scope::Global);
+            context.outbox.send_message(sponsor, Message::RequestAdmission { descriptor, watermark });
+        }
+    }
+
+    pub fn admit_stream(&mut self, context: &Context, descriptor: Descriptor) {
+        let scope = if context.is_local(descriptor.stream.get_origin()) { Scope::Regional } else { Scope::Global };
+        let is_needed = match context.table.get_close(descriptor.stream) {
+            Some(_) => descriptor.is_genesis(),
+            None => context.table.get_inherited_marks(descriptor.stream, scope).is_none(),
+        };
+        if is_needed && self.current.is_some() && !self.control.admitted.contains(&descriptor) {
+            self.control.admitted.push(descriptor);
+        }
+    }
+
+    /// Retires the closed streams of this region, so that frontiers and session tokens omit them.
+    pub fn retire_closed_streams(&mut self, context: &Context) {
+        if self.current.is_some() {
+            let closed = context
+                .table
+                .list_active_streams()
+                .filter(|state| state.region == context.region && state.close.is_some());
+            self.control.retired = closed.map(|state| state.descriptor.stream).collect();
+        }
+    }
+}
+
+fn can_mirror(context: &Context, holder: Holder) -> bool {
+    context.is_running(holder) && context.get_live_status(holder.replica).is_some_and(|status| status.can_mirror)
+}
+
+/// Selects two mirrors in two other failure groups, working ones if possible.
+///
+/// The replicas that have the same index in three groups prefer each other. With such triples, few pairs of failures
+/// hit two holders of one stream.
+fn select_mirrors(context: &Context) -> [Holder; 2] {
+    let mut groups = context.membership.list_failure_groups(context.region);
+    let own_group = groups.iter().position(|group| group.contains(&context.replica)).unwrap_or(0);
+    groups.rotate_left(own_group);
+    let own_index =
+        groups.first().and_then(|group| group.iter().position(|&member| member == context.replica)).unwrap_or(0);
+    let select_from_group = |group: &Vec<ReplicaId>| {
+        let candidates = group.iter().cycle().skip(own_index % group.len()).take(group.len());
+        let mut processes = candidates.filter_map(|&replica| {
+            Some(Holder { replica, incarnation: context.get_live_status(replica)?.incarnation })
+        });
+        let unreachable = Holder { replica: group[own_index % group.len()], incarnation: 0 };
+        processes.find(|&process| can_mirror(context, process)).unwrap_or(unreachable)
+    };
+    let mut mirrors: Vec<Holder> = groups.iter().skip(1).map(select_from_group).collect();
+    mirrors.sort_by_key(|mirror| mirror.incarnation == 0);
+    // While a destroyed failure group has no replacement, a removed member stands in for it.
+    let founders = context.membership.get_founders(context.region).iter();
+    let removed = founders.filter(|&&founder| !context.membership.is_member(founder));
+    mirrors.extend(removed.map(|&replica| Holder { replica, incarnation: 0 }));
+    [mirrors[0], mirrors[1]]
+}

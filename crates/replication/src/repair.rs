@@ -1,0 +1,294 @@
+//! Finds missing entries by gossip, and fetches them from whichever replica has them.
+
+use std::collections::BTreeMap;
+
+use latchdb_command::{RegionSet, ReplicaId, StreamId};
+use rand::seq::IteratorRandom;
+
+use crate::clock::Micros;
+use crate::context::{Context, MILLISECOND, SECOND};
+use crate::entry::Descriptor;
+use crate::holder::HeldStreams;
+use crate::inbox::Inbox;
+use crate::message::{Gossip, Message};
+
+/// How long an advertised entry may still be on its way by broadcast, in addition to two ticks.
+const BROADCAST_GRACE: Micros = 40 * MILLISECOND;
+/// How long a replica leaves a fetch from another region to the stream's relay, so that entries cross once.
+const RELAY_TIMEOUT: Micros = SECOND;
+const LOCAL_FETCH_TIMEOUT: Micros = 400 * MILLISECOND;
+const REMOTE_FETCH_TIMEOUT: Micros = 1500 * MILLISECOND;
+/// The size of the replies in flight, over all streams.
+const FETCH_WINDOW_BYTES: usize = 24 << 20;
+const MAX_SUPPLIER_COUNT: usize = 4;
+/// How long gossip describes its sender.
+const PROGRESS_LIFETIME: Micros = 3 * SECOND;
+
+/// What a peer had applied when it last gossiped.
+#[derive(Clone, Debug)]
+pub struct PeerProgress {
+    pub peer: ReplicaId,
+    pub region_bytes: Vec<u64>,
+    received_at: Micros,
+}
+
+/// A stream in which some peer is ahead.
+#[derive(Default)]
+struct Gap {
+    /// The highest advertised sequence.
+    target: u64,
+    /// The number of batches that are known to be committed; `target` may be the sequence of the `Close`.
+    committed: u64,
+    /// Peers that advertised entries, newest last, each with its position.
+    suppliers: Vec<(ReplicaId, u64)>,
+    /// The holders, to ask when the suppliers no longer have the entries.
+    descriptor: Option<Descriptor>,
+    /// Fetching starts if `due_sequence` is not received by `fetch_at`.
+    due_sequence: u64,
+    fetch_at: Micros,
+    received: u64,
+    progressed_at: Micros,
+    /// The first sequence of the fetch in flight.
+    requested: Option<u64>,
+    attempt_count: usize,
+    /// Peers that have applied the next entry and no longer have it.
+    evicted_by: Vec<ReplicaId>,
+    is_relayed_here: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Repairer {
+    gaps: BTreeMap<StreamId, Gap>,
+    progress: BTreeMap<ReplicaId, PeerProgress>,
+    next_gossip_at: Micros,
+    gossip_count: u64,
+}
+
+pub(crate) fn build_gossip(context: &Context, reply_request: Option<u64>, reply_to: Option<u64>) -> Message {
+    Message::Gossip(Box::new(Gossip {
+        frontier: context.table.get_frontier(),
+        region_bytes: context.table.get_region_bytes().to_vec(),
+        removed: context.membership.list_removed(),
+        reply_request,
+        reply_to,
+    }))
+}
+
+impl Repairer {
+    /// Gossips to one peer in the region, and every other time to one relay as well.
+    pub fn send_gossip(&mut self, context: &mut Context, relays: &[ReplicaId]) {
+        if context.now < self.next_gossip_at {
+            return;
+        }
+        self.next_gossip_at = context.now + context.settings.gossip_interval_ms * MILLISECOND;
+        self.gossip_count += 1;
+        let local: Vec<ReplicaId> = context.list_local_peers().filter(|&peer| context.is_live(peer)).collect();
+        let remote: Vec<ReplicaId> = relays.iter().copied().filter(|&relay| context.is_live(relay)).collect();
+        let mut destinations: Vec<ReplicaId> = local.into_iter().choose(&mut context.random).into_iter().collect();
+        if self.gossip_count.is_multiple_of(2) {
+            destinations.extend(remote.into_iter().choose(&mut context.random));
+        }
+        let gossip = build_gossip(context, None, None);
+        context.outbox.multicast_message(destinations, gossip);
+    }
+
+    pub fn record_progress(&mut self, now: Micros, peer: ReplicaId, region_bytes: Vec<u64>) {
+        self.progress.insert(peer, PeerProgress { peer, region_bytes, received_at: now });
+    }
+
+    pub fn list_peer_progress(&self) -> impl Iterator<Item = &PeerProgress> {
+        self.progress.values()
+    }
+
+    /// Notes that the entry at `sequence` exists, and that `supplier` probably has the entries up to it.
+    pub fn record_supplier(&mut self, context: &Context, stream: StreamId, sequence: u64, supplier: ReplicaId) {
+        let gap = self.gaps.entry(stream).or_insert_with(|| Gap {
+            due_sequence: sequence,
+            fetch_at: context.now + get_grace(context),
+            progressed_at: context.now,
+            ..Gap::default()
+        });
+        gap.target = gap.target.max(sequence);
+        gap.committed = gap.committed.max(sequence.saturating_sub(1));
+        gap.suppliers.retain(|known| known.0 != supplier);
+        gap.suppliers.push((supplier, sequence));
+        let is_alike = |known: &(ReplicaId, u64)| context.is_local(known.0) == context.is_local(supplier);
+        if gap.suppliers.iter().filter(|known| is_alike(known)).count() > MAX_SUPPLIER_COUNT {
+            let oldest = gap.suppliers.iter().position(is_alike).unwrap_or(0);
+            gap.suppliers.remove(oldest);
+        }
+    }
+
+    /// Notes that this replica is a relay of `stream`, and may fetch from its region at once.
+    pub fn mark_relayed(&mut self, stream: StreamId) {
+        self.gaps.entry(stream).and_modify(|gap| gap.is_relayed_here = true);
+    }
+
+    /// Notes that `stream` has a `Close`, which the holders of the stream `dependent` have applied.
+    pub fn record_dependency(&mut self, context: &Context, dependent: StreamId, stream: StreamId, received: u64) {
+        let known = self.gaps.get(&dependent).map(|gap| gap.suppliers.iter().map(|known| known.0).collect::<Vec<_>>());
+        for supplier in known.unwrap_or_default().into_iter().chain([dependent.get_origin()]) {
+            if supplier != context.replica {
+                self.record_supplier(context, stream, received + 1, supplier);
+            }
+        }
+    }
+
+    /// Returns the regions in which this replica is so far behind that it needs a state delta.
+    pub fn find_lagging_regions(&self, context: &Context) -> RegionSet {
+        // A single peer's eviction is not enough: the holders may still have the entries in their logs.
+        let evicted = self.gaps.iter().filter(|(_, gap)| !gap.evicted_by.is_empty() && gap.attempt_count >= 3);
+        let mut regions: RegionSet = evicted.map(|(&stream, _)| context.membership.get_stream_region(stream)).collect();
+        for (region, &own_bytes) in context.membership.list_regions().zip(context.table.get_region_bytes()) {
+            let limit = own_bytes + context.settings.state_delta_threshold_bytes;
+            if self
+                .progress
+                .values()
+                .any(|peer| peer.region_bytes.get(usize::from(region.0)).is_some_and(|&bytes| bytes > limit))
+            {
+                regions.insert(region);
+            }
+        }
+        regions
+    }
+
+    /// Whether some entry is overdue.
+    pub fn is_fetching(&self) -> bool {
+        self.gaps.values().any(|gap| gap.attempt_count > 0)
+    }
+
+    pub fn run_timers(&mut self, context: &mut Context, inbox: &mut Inbox, held: &HeldStreams) {
+        self.progress.retain(|_, peer| context.now < peer.received_at + PROGRESS_LIFETIME);
+        let max_bytes = self.get_fetch_size();
+        self.gaps.retain(|&stream, gap| gap.advance(context, inbox, held, stream, max_bytes));
+    }
+
+    fn get_fetch_size(&self) -> u32 {
+        let fetching_count = self.gaps.values().filter(|gap| gap.attempt_count > 0 || gap.requested.is_some()).count();
+        (FETCH_WINDOW_BYTES / fetching_count.max(self.gaps.len() / 4).max(1)).clamp(64 << 10, 2 << 20) as u32
+    }
+
+    /// Continues the repair of `stream` after a reply whose entries are already in the inbox.
+    pub fn handle_fetched(
+        &mut self,
+        context: &mut Context,
+        inbox: &mut Inbox,
+        held: &mut HeldStreams,
+        reply: FetchReply,
+    ) {
+        let max_bytes = self.get_fetch_size();
+        let Some(gap) = self.gaps.get_mut(&reply.stream) else { return };
+        gap.descriptor = gap.descriptor.or(reply.descriptor);
+        gap.committed = gap.committed.max(reply.applied);
+        gap.target = gap.target.max(reply.applied);
+        held.raise_committed(reply.stream, gap.committed);
+        inbox.schedule_stream(reply.stream);
+        if gap.requested.take_if(|first| *first == reply.first).is_none() {
+            return;
+        }
+        if reply.has_entries {
+            // The same supplier continues at once, even from another region.
+            gap.fetch_at = context.now;
+            gap.due_sequence = gap.due_sequence.max(reply.applied.min(gap.target));
+            gap.is_relayed_here |= !context.is_local(reply.source);
+        } else {
+            gap.suppliers.retain(|known| known.0 != reply.source);
+            if reply.applied >= reply.first && !gap.evicted_by.contains(&reply.source) {
+                gap.evicted_by.push(reply.source);
+            }
+            gap.fetch_at = context.now + BROADCAST_GRACE * (gap.attempt_count as u64).saturating_sub(1).min(10);
+        }
+        if !gap.advance(context, inbox, held, reply.stream, max_bytes) {
+            self.gaps.remove(&reply.stream);
+        }
+    }
+}
+
+/// A `Fetched` message without its entries.
+pub(crate) struct FetchReply {
+    pub source: ReplicaId,
+    pub stream: StreamId,
+    pub first: u64,
+    pub has_entries: bool,
+    pub applied: u64,
+    pub descriptor: Option<Descriptor>,
+}
+
+fn get_grace(context: &Context) -> Micros {
+    BROADCAST_GRACE + 2 * context.get_broadcast_tick()
+}
+
+impl Gap {
+    /// Sends a fetch if one is due. Returns whether the gap remains.
+    fn advance(
+        &mut self,
+        context: &mut Context,
+        inbox: &mut Inbox,
+        held: &HeldStreams,
+        stream: StreamId,
+        max_bytes: u32,
+    ) -> bool {
+        let received = inbox.get_received_sequence(context, held, stream);
+        let close = held.find_close(context, stream);
+        if received >= self.target || close.is_some_and(|close| received > close.length) {
+            return false;
+        }
+        if received > std::mem::replace(&mut self.received, received) {
+            self.progressed_at = context.now;
+            self.attempt_count = 0;
+            self.evicted_by.clear();
+            if self.requested.take_if(|first| *first <= received).is_some() {
+                self.fetch_at = context.now + get_grace(context);
+            }
+        }
+        if received >= self.due_sequence {
+            self.due_sequence = self.target;
+            self.fetch_at = context.now + get_grace(context);
+        }
+        if context.now < self.fetch_at
+            || inbox.get_paused_regions().contains(context.membership.get_stream_region(stream))
+        {
+            return true;
+        }
+        self.descriptor = self.descriptor.or(context.table.get_stream(stream).map(|state| state.descriptor));
+        let Some(supplier) = self.select_supplier(context, stream) else {
+            self.fetch_at = context.now + get_grace(context);
+            return true;
+        };
+        let first = received + 1;
+        let last = inbox.find_next_sequence(stream, first).map_or(u64::MAX, |next| next - 1);
+        context
+            .outbox
+            .send_message(supplier, Message::Fetch { stream, first, last, committed: self.committed, max_bytes });
+        self.requested = Some(first);
+        self.attempt_count += 1;
+        self.fetch_at =
+            context.now + if context.is_local(supplier) { LOCAL_FETCH_TIMEOUT } else { REMOTE_FETCH_TIMEOUT };
+        true
+    }
+
+    /// Rotates through the peers that may have the next entry: local suppliers, remote ones, then the holders.
+    fn select_supplier(&self, context: &Context, stream: StreamId) -> Option<ReplicaId> {
+        let may_cross_regions = self.is_relayed_here
+            || context.now >= self.progressed_at + RELAY_TIMEOUT
+            || context.membership.rank_relays(stream.get_origin(), context.region).first() == Some(&context.replica);
+        let advertised = self.suppliers.iter().rev().filter(|known| known.1 > self.received).map(|known| known.0);
+        let (local, remote): (Vec<_>, Vec<_>) = advertised.partition(|&peer| context.is_local(peer));
+        let holders =
+            self.descriptor.map_or_else(|| vec![stream.get_origin()], |descriptor| descriptor.list_replicas());
+        let mut candidates: Vec<ReplicaId> = Vec::new();
+        for peer in local.into_iter().chain(remote).chain(holders) {
+            let is_reachable = context.is_live(peer) || !context.detector.is_probed(peer);
+            let is_allowed = peer != context.replica
+                && context.membership.is_member(peer)
+                && (may_cross_regions || context.is_local(peer));
+            if is_reachable && is_allowed && !candidates.contains(&peer) {
+                candidates.push(peer);
+            }
+        }
+        if candidates.iter().any(|peer| !self.evicted_by.contains(peer)) {
+            candidates.retain(|peer| !self.evicted_by.contains(peer));
+        }
+        candidates.get(self.attempt_count % candidates.len().max(1)).copied()
+    }
+}

@@ -1,0 +1,49 @@
+//! Intervals and limits of the replication protocol. No guarantee but convergence time depends on them.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReplicationSettings {
+    /// The minimum interval between two frames to one peer. By default it grows with the size of the region.
+    pub broadcast_tick_us: Option<u64>,
+    /// The minimum interval between two batches of one origin. By default it grows with the size of the cluster.
+    pub batch_interval_us: Option<u64>,
+    /// How many relays in each remote region receive a batch. A second copy hides a retransmission or a dead relay.
+    pub wide_area_copies: usize,
+    /// The resolution of every timeout.
+    pub timer_interval_ms: u64,
+    pub probe_interval_ms: u64,
+    /// A peer in the same region is unreachable when it has answered no probe for this long.
+    pub failure_timeout_ms: u64,
+    pub gossip_interval_ms: u64,
+    /// The size of the applied batches of each region that are kept for peers that are behind.
+    pub cache_bytes_per_region: usize,
+    /// The size of the received batches that may wait for a gap to fill or for a state delta.
+    pub inbox_bytes: usize,
+    /// A replica that is behind by more than this on one region's streams requests a state delta.
+    pub state_delta_threshold_bytes: u64,
+    /// The size of the untruncated log. An origin refuses updates when its own batches fill a third of it.
+    pub log_limit_bytes: usize,
+    /// What a minority of a region may write while it is cut off, since the majority must replay all of it.
+    pub minority_backlog_bytes: u64,
+}
+
+impl Default for ReplicationSettings {
+    fn default() -> ReplicationSettings {
+        ReplicationSettings {
+            broadcast_tick_us: None,
+            batch_interval_us: None,
+            wide_area_copies: 2,
+            timer_interval_ms: 20,
+            probe_interval_ms: 200,
+            failure_timeout_ms: 1000,
+            gossip_interval_ms: 100,
+            cache_bytes_per_region: 96 << 20,
+            inbox_bytes: 512 << 20,
+            state_delta_threshold_bytes: 64 << 20,
+            log_limit_bytes: 2 << 30,
+            minority_backlog_bytes: 32 << 20,
+        }
+    }
+}

@@ -1,0 +1,362 @@
+//! The applied state of every stream. All of it is a function of the frontier.
+
+use std::collections::BTreeMap;
+
+use latchdb_command::{Frontier, RegionId, RegionSet, StreamId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{Batch, Close, Descriptor, Entry};
+use crate::membership::Membership;
+use crate::watermark::{Marks, Scope, compute_inherited_marks};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamState {
+    pub descriptor: Descriptor,
+    pub region: RegionId,
+    /// The number of applied entries, `Close` included.
+    pub sequence: u64,
+    pub close: Option<Close>,
+    /// The marks of the last applied batch, by scope.
+    marks: [Marks; 2],
+    /// The timestamps of the last batch with any update, and of the last with a sealable one.
+    update_timestamp: Timestamp,
+    sealable_timestamp: Timestamp,
+    byte_count: u64,
+    /// The streams that this one admitted, with its marks at that batch.
+    admissions: Vec<(StreamId, [Marks; 2])>,
+    /// The streams that this one retired, with the sequence of that batch.
+    retirements: Vec<(u64, StreamId)>,
+}
+
+impl StreamState {
+    fn new(descriptor: Descriptor, region: RegionId) -> StreamState {
+        StreamState {
+            descriptor,
+            region,
+            sequence: 0,
+            close: None,
+            marks: Default::default(),
+            update_timestamp: 0,
+            sealable_timestamp: 0,
+            byte_count: 0,
+            admissions: Vec::new(),
+            retirements: Vec::new(),
+        }
+    }
+
+    /// Returns the genesis stream of `region` in a cluster that starts from a backup taken at `timestamp`. The restored
+    /// data counts as its one batch. No replica can supply that batch, so an empty replica requests a state delta.
+    pub fn new_restored(membership: &Membership, region: RegionId, timestamp: Timestamp) -> StreamState {
+        StreamState {
+            sequence: 1,
+            marks: [Marks { timestamp, watermark: 0 }; 2],
+            update_timestamp: timestamp,
+            sealable_timestamp: timestamp,
+            byte_count: 1,
+            ..StreamState::new(membership.get_genesis_descriptor(region), region)
+        }
+    }
+
+    pub fn get_batch_count(&self) -> u64 {
+        self.close.map_or(self.sequence, |close| close.length)
+    }
+
+    pub fn get_timestamp(&self) -> Timestamp {
+        self.marks[0].timestamp
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchOutcome {
+    Undecided,
+    Applied,
+    /// The stream closed before this batch, so no replica will ever apply it.
+    Discarded,
+}
+
+#[derive(Debug, Default)]
+pub struct StreamTable {
+    streams: Vec<StreamState>,
+    indexes: BTreeMap<StreamId, usize>,
+    /// The streams that are not retired.
+    active: BTreeMap<StreamId, usize>,
+    /// The genesis stream of each region. Those of the first `initial_region_count` regions are the global roots.
+    genesis_indexes: Vec<usize>,
+    initial_region_count: usize,
+    /// By scope, the counted streams and the marks that they inherit.
+    counted: [BTreeMap<usize, Marks>; 2],
+    is_topology_stale: bool,
+    global_marks: Marks,
+    regional_marks: Vec<Marks>,
+    region_bytes: Vec<u64>,
+    max_timestamp: Timestamp,
+    update_timestamp: Timestamp,
+    sealable_timestamp: Timestamp,
+    version: u64,
+    refreshed_version: u64,
+}
+
+impl StreamTable {
+    pub(crate) fn new(membership: &Membership, initial_region_count: usize) -> StreamTable {
+        let mut table = StreamTable { initial_region_count, ..StreamTable::default() };
+        table.add_regions(membership);
+        table
+    }
+
+    /// Adds the genesis streams of the regions that are new in `membership`.
+    pub(crate) fn add_regions(&mut self, membership: &Membership) {
+        for region in membership.list_regions().skip(self.genesis_indexes.len()) {
+            let index = self.insert_stream(membership.get_genesis_descriptor(region), region);
+            self.genesis_indexes.push(index);
+            self.region_bytes.push(0);
+        }
+        self.is_topology_stale = true;
+        self.version += 1;
+        self.refresh_watermarks();
+    }
+
+    fn insert_stream(&mut self, descriptor: Descriptor, region: RegionId) -> usize {
+        *self.indexes.entry(descriptor.stream).or_insert_with(|| {
+            self.active.insert(descriptor.stream, self.streams.len());
+            self.streams.push(StreamState::new(descriptor, region));
+            self.streams.len() - 1
+        })
+    }
+
+    pub fn get_stream(&self, stream: StreamId) -> Option<&StreamState> {
+        self.indexes.get(&stream).map(|&index| &self.streams[index])
+    }
+
+    pub fn get_sequence(&self, stream: StreamId) -> u64 {
+        self.get_stream(stream).map_or(0, |state| state.sequence)
+    }
+
+    pub fn get_close(&self, stream: StreamId) -> Option<Close> {
+        self.get_stream(stream)?.close
+    }
+
+    pub fn get_batch_outcome(&self, stream: StreamId, sequence: u64) -> BatchOutcome {
+        match self.get_stream(stream) {
+            Some(state) if sequence <= state.get_batch_count() => BatchOutcome::Applied,
+            Some(state) if state.close.is_some() => BatchOutcome::Discarded,
+            _ => BatchOutcome::Undecided,
+        }
+    }
+
+    /// Returns every stream, retired ones included.
+    pub fn get_streams(&self) -> &[StreamState] {
+        &self.streams
+    }
+
+    pub fn list_active_streams(&self) -> impl Iterator<Item = &StreamState> {
+        self.active.values().map(|&index| &self.streams[index])
+    }
+
+    /// Returns the positions of the streams that are not retired, which imply those of the others.
+    pub fn get_frontier(&self) -> Frontier {
+        self.list_active_streams().map(|state| (state.descriptor.stream, state.sequence)).collect()
+    }
+
+    pub fn dominates(&self, frontier: &Frontier) -> bool {
+        frontier.get_positions().iter().all(|&(stream, sequence)| self.get_sequence(stream) >= sequence)
+    }
+
+    /// Adds to `frontier` the retired streams that it is known to imply.
+    pub fn expand_frontier(&self, frontier: &Frontier) -> Frontier {
+        let mut positions: BTreeMap<StreamId, u64> = frontier.get_positions().iter().copied().collect();
+        let mut worklist = frontier.get_positions().to_vec();
+        while let Some((stream, sequence)) = worklist.pop() {
+            let retirements = self.get_stream(stream).into_iter().flat_map(|state| &state.retirements);
+            for &(_, retired) in retirements.filter(|retirement| retirement.0 <= sequence) {
+                let final_sequence = self.get_sequence(retired);
+                if positions.insert(retired, final_sequence) != Some(final_sequence) {
+                    worklist.push((retired, final_sequence));
+                }
+            }
+        }
+        positions.into_iter().collect()
+    }
+
+    /// Returns a stream that must be applied through its `Close` before `entry`.
+    pub(crate) fn find_missing_dependency(&self, entry: &Entry) -> Option<StreamId> {
+        let Entry::Batch(Batch { control: Some(control), .. }) = entry else { return None };
+        control.retired.iter().copied().find(|&stream| self.get_close(stream).is_none())
+    }
+
+    /// Applies the next entry of its stream. Call `refresh_watermarks` after a run of entries.
+    pub(crate) fn apply_entry(&mut self, entry: &Entry, membership: &Membership) {
+        let region = membership.get_stream_region(entry.get_stream());
+        let index = match entry {
+            Entry::Batch(batch) => self.apply_batch(batch, region, membership),
+            Entry::Close(close) => {
+                let index = self.insert_stream(close.descriptor, region);
+                self.streams[index].close = Some(**close);
+                if let Some(successor) = close.successor {
+                    self.insert_stream(successor, region);
+                }
+                self.is_topology_stale = true;
+                index
+            }
+        };
+        let state = &mut self.streams[index];
+        assert_eq!(entry.get_sequence(), state.sequence + 1, "entry out of order in {:?}", state.descriptor);
+        state.sequence += 1;
+        state.byte_count += entry.get_size() as u64;
+        self.region_bytes[usize::from(region.0)] += entry.get_size() as u64;
+        self.version += 1;
+    }
+
+    fn apply_batch(&mut self, batch: &Batch, region: RegionId, membership: &Membership) -> usize {
+        let index = match batch.control.as_ref().and_then(|control| control.descriptor) {
+            Some(descriptor) => self.insert_stream(descriptor, region),
+            None => self.indexes[&batch.stream],
+        };
+        let marks = Scope::BOTH.map(|scope| batch.get_marks(scope));
+        if let Some(control) = &batch.control {
+            for admitted in &control.admitted {
+                self.insert_stream(*admitted, membership.get_stream_region(admitted.stream));
+                self.streams[index].admissions.push((admitted.stream, marks));
+                self.is_topology_stale = true;
+            }
+            for retired in &control.retired {
+                self.streams[index].retirements.push((batch.sequence, *retired));
+                self.active.remove(retired);
+            }
+        }
+        let state = &mut self.streams[index];
+        assert!(state.close.is_none(), "batch {} follows the close of {:?}", batch.sequence, state.descriptor);
+        state.marks = marks;
+        if !batch.payload.is_empty() {
+            state.update_timestamp = batch.timestamp;
+        }
+        if batch.has_sealable_update {
+            state.sealable_timestamp = batch.timestamp;
+        }
+        self.observe_timestamps(index);
+        index
+    }
+
+    fn observe_timestamps(&mut self, index: usize) {
+        let state = &self.streams[index];
+        self.max_timestamp = self.max_timestamp.max(state.get_timestamp());
+        self.update_timestamp = self.update_timestamp.max(state.update_timestamp);
+        self.sealable_timestamp = self.sealable_timestamp.max(state.sealable_timestamp);
+    }
+
+    /// Returns the regions in which the table `streams` of another replica has applied all that this table has.
+    pub fn find_dominating_regions(&self, streams: &[StreamState]) -> RegionSet {
+        let positions: Frontier = streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect();
+        let ahead = self.streams.iter().filter(|own| own.sequence > positions.get_sequence(own.descriptor.stream));
+        RegionSet(!ahead.map(|own| own.region).collect::<RegionSet>().0)
+    }
+
+    /// Replaces the streams of `regions` with those of a table that dominates this one there.
+    pub(crate) fn adopt_streams(&mut self, streams: &[StreamState], regions: RegionSet) {
+        let adopted = || streams.iter().filter(|state| regions.contains(state.region));
+        for state in adopted() {
+            let index = self.insert_stream(state.descriptor, state.region);
+            let own = &mut self.streams[index];
+            assert!(state.sequence >= own.sequence, "adopted state is behind in {:?}", state.descriptor);
+            self.region_bytes[usize::from(state.region.0)] += state.byte_count - own.byte_count;
+            *own = state.clone();
+            self.observe_timestamps(index);
+        }
+        // An admission may name a stream of a region that is not adopted.
+        let indexes: BTreeMap<StreamId, &StreamState> =
+            streams.iter().map(|state| (state.descriptor.stream, state)).collect();
+        for state in adopted() {
+            for admitted in state.admissions.iter().map(|admission| indexes[&admission.0]) {
+                self.insert_stream(admitted.descriptor, admitted.region);
+            }
+            for (_, retired) in &state.retirements {
+                self.active.remove(retired);
+            }
+        }
+        self.is_topology_stale = true;
+        self.version += 1;
+        self.refresh_watermarks();
+    }
+
+    pub(crate) fn refresh_watermarks(&mut self) {
+        if std::mem::replace(&mut self.refreshed_version, self.version) == self.version {
+            return;
+        }
+        if std::mem::take(&mut self.is_topology_stale) {
+            self.counted = Scope::BOTH.map(|scope| self.compute_counted_streams(scope));
+        }
+        self.global_marks =
+            self.list_counted_streams(Scope::Global).map(|(_, marks)| marks).reduce(Marks::meet).unwrap_or_default();
+        // A region without counted streams is destroyed, and nothing can change its keys any more.
+        let mut regional =
+            vec![Marks { timestamp: Timestamp::MAX, watermark: Timestamp::MAX }; self.genesis_indexes.len()];
+        for (state, marks) in self.list_counted_streams(Scope::Regional) {
+            let lowest = &mut regional[usize::from(state.region.0)];
+            *lowest = lowest.meet(marks);
+        }
+        self.regional_marks = regional;
+    }
+
+    fn compute_counted_streams(&self, scope: Scope) -> BTreeMap<usize, Marks> {
+        let root_count = if scope == Scope::Global { self.initial_region_count } else { self.genesis_indexes.len() };
+        let list_edges = |index: usize| {
+            let state = &self.streams[index];
+            let successor = state.close.and_then(|close| close.successor).map(|next| (next.stream, state.marks));
+            let edges = state.admissions.iter().copied().chain(successor);
+            edges
+                .map(|(target, marks)| (self.indexes[&target], marks[scope.get_index()]))
+                .filter(|&(target, _)| scope == Scope::Global || self.streams[target].region == state.region)
+                .collect()
+        };
+        let roots = self.genesis_indexes[..root_count].iter().copied();
+        let inherited = compute_inherited_marks(self.streams.len(), roots, list_edges).into_iter().enumerate();
+        inherited
+            .filter_map(|(index, marks)| Some((index, marks?)))
+            .filter(|&(index, _)| self.streams[index].close.is_none())
+            .collect()
+    }
+
+    /// Returns the counted streams of `scope`, each with its own marks or the inherited ones, whichever are greater.
+    pub fn list_counted_streams(&self, scope: Scope) -> impl Iterator<Item = (&StreamState, Marks)> {
+        self.counted[scope.get_index()].iter().map(move |(&index, inherited)| {
+            let state = &self.streams[index];
+            (state, inherited.join(state.marks[scope.get_index()]))
+        })
+    }
+
+    /// Returns what `stream` inherits, or `None` if it is not counted.
+    pub fn get_inherited_marks(&self, stream: StreamId, scope: Scope) -> Option<Marks> {
+        self.counted[scope.get_index()].get(self.indexes.get(&stream)?).copied()
+    }
+
+    /// Returns the watermark (`timestamp`) and the finality watermark (`watermark`) of `scope`, seen from `region`.
+    pub fn get_lowest_marks(&self, scope: Scope, region: RegionId) -> Marks {
+        match scope {
+            Scope::Global => self.global_marks,
+            Scope::Regional => self.regional_marks[usize::from(region.0)],
+        }
+    }
+
+    /// Returns the size of the applied entries of each region.
+    pub fn get_region_bytes(&self) -> &[u64] {
+        &self.region_bytes
+    }
+
+    pub fn get_max_timestamp(&self) -> Timestamp {
+        self.max_timestamp
+    }
+
+    /// Returns the timestamp of the newest applied update.
+    pub fn get_update_timestamp(&self) -> Timestamp {
+        self.update_timestamp
+    }
+
+    /// Returns the timestamp of the newest applied update to a sealable key, which bounds every close timestamp.
+    pub fn get_sealable_timestamp(&self) -> Timestamp {
+        self.sealable_timestamp
+    }
+
+    /// Returns a number that increases with every change.
+    pub fn get_version(&self) -> u64 {
+        self.version
+    }
+}
