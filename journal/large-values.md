@@ -1,0 +1,79 @@
+# Large values
+
+## Problem
+
+One key can be a leaderboard with a million members, or a tally with millions of events. The thread that updates it
+also takes point-in-time snapshots, and must not stall. So a value needs:
+
+- an update cost that does not grow with its size, and about 8 bytes a tally event;
+- a clone in constant time;
+- a canonical order from which a walk can resume, for pieces, digests and equal encodings on all replicas.
+
+## Options
+
+`cargo run --release` in `experiments/large-values`, on a shared 32-core AMD EPYC virtual machine with other builds
+running, with mimalloc. Ranges cover three runs. Members have 15 bytes and are chosen uniformly, and every map update
+raises a score. Bytes are those requested from the allocator. "After clone" is the mean of the first 1,000 updates
+while a clone is alive.
+
+| `map(max)` | Update, 100 members | Update, 1 million | Clone, 1 million | After clone | Bytes a member | Canonical order |
+|---|---|---|---|---|---|---|
+| `std` `HashMap` | 27-33 ns | 249-391 ns | 18-29 ms | 0.4-0.6 µs | 103 | needs a sort |
+| `imbl` `HashMap` | 35-47 ns | 453-647 ns | under 1 µs | 4.6-15 µs | 229 | no seek to resume from |
+| `imbl` `OrdMap` | 91-119 ns | 881-1,244 ns | under 1 µs | 3.3-4.3 µs | 109 | by member |
+| **Hash trie with sorted leaves** | 47-64 ns | 325-451 ns | about 1 µs | 7-13 µs | 60 | by hash |
+
+The trie's row goes through `Value::apply_update`, so it alone includes the path and type checks.
+
+| 4 million events of amount 1 | New event | Duplicate | Bytes an event | Bytes an event, 50 events |
+|---|---|---|---|---|
+| `imbl` `OrdSet` | 451-610 ns | 560-789 ns | 16.8 | 19.2 |
+| `imbl` `HashSet` | 368-578 ns | 412-523 ns | 75.8 | 102 |
+| **`Tally`** | 247-314 ns | 159-201 ns | 8.9 | 8.0 |
+
+## Choice
+
+A 16-way trie on the leading bits of a fixed hash, with reference-counted branches and sorted `Vec` leaves that grow
+by an eighth. A leaf is searched by interpolation. One implementation (`trie.rs`) serves maps, sets, tallies, slots and
+dot sets. A library was the first candidate, but both `imbl` sets take at least twice the memory target for events. A
+tally of up to 128 events with amount 1 is a boxed slice, so that ten million small tallies have no header each.
+
+Walks over the million-member map:
+
+| Walk | Total | Step p50 | Step p99 | Slowest step |
+|---|---|---|---|---|
+| Split into 16 KiB pieces | 40-46 ms | 32-38 µs | 72-84 µs | 0.9 ms |
+| Digest | 39-44 ms | 16-18 µs | 21-34 µs | 0.1 ms |
+| Ranking | 427-674 ms | 97-120 µs | 170-250 µs | 6.1 ms (0.4 and 1.1 ms in the other runs; cause not isolated) |
+
+## Tried and rejected: reference-counted leaves
+
+A branch owns its leaves, so the first update after a clone copies 16 leaves, about 240 members. With each leaf behind
+its own `Arc` it copies one (`experiments/large-values/shared-leaves.patch`). Alternating runs, three each:
+
+| | Update, 1 million | After clone | New tally event | `DotSet` insertion | Bytes an event |
+|---|---|---|---|---|---|
+| Owned leaves | 394-477 ns | 7.3-17 µs | 275-384 ns | 15-19 ns | 8.9 |
+| Shared leaves | 614-704 ns | 1.9-2.6 µs | 399-425 ns | 21-26 ns | 9.4 |
+
+The extra cache miss adds about half to every update, whereas the copy is paid once per snapshot and at most once per
+branch. Owned leaves stay. Reconsider if snapshots show in the latency tail of a hot map.
+
+## Semantics that the laws decided
+
+- A frozen tally is above a capped one. With the cap as the top, `(a ⊔ b) ⊔ frozen` is capped when `a ⊔ b` reaches the
+  cap, but `a ⊔ (b ⊔ frozen)` is frozen. The law suite fails under that order.
+- A frozen tally absorbs every event, so "the join changes nothing" does not mean "the event was counted".
+  `contains_update` is therefore false for it; otherwise a late event would be acknowledged and lost.
+- A map never stores a bottom value. Otherwise a join restricted to some counter columns would create members for the
+  others, and equal maps would have different encodings.
+- Slots cannot be nested. A map of slot arrays is never full, and a key has one close timestamp.
+
+## Known costs
+
+- A million members cost about seven times as much per update as a hundred. `std`'s `HashMap` shows a larger ratio, so
+  the likely cause is cache misses. Prefetching across the updates of a batch is untried.
+- Dropping the last reference to the million-member map takes 15-19 ms, in one step.
+- The member hash has no seed, because it defines the canonical order. Members crafted to have equal 64-bit hashes stay
+  correct, but share one leaf, where insertion takes linear time.
+- `get_heap_size` leaves out spare leaf capacity: it reports 57 bytes a member where 60.4 are allocated.
