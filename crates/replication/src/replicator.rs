@@ -168,6 +168,11 @@ impl Replicator {
         self.catch_up.is_serving()
     }
 
+    /// Whether `apply_entries` may have more to do.
+    pub fn has_applicable_entries(&self) -> bool {
+        self.inbox.has_work()
+    }
+
     pub fn is_fetching(&self) -> bool {
         self.repairer.is_fetching()
     }

@@ -1,5 +1,7 @@
 //! The serializable steps of schema evolution.
 
+use std::fmt;
+
 use latchdb_lattice::Threshold;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,25 @@ pub enum SchemaChange {
     RetireKeyspace {
         keyspace: String,
     },
+}
+
+/// Reports the change after it has taken effect.
+impl fmt::Display for SchemaChange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::AddKeyspace { keyspace, definition } => {
+                write!(formatter, "added keyspace {keyspace}: {}", definition.lattice_type)
+            }
+            Self::AddTrigger { keyspace, trigger, .. } => {
+                write!(formatter, "added trigger {trigger} to keyspace {keyspace}")
+            }
+            Self::AddGroup { trigger, group, .. } => write!(formatter, "added group {group} to trigger {trigger}"),
+            Self::ActivateGroup { trigger, group } => {
+                write!(formatter, "activated group {group} of trigger {trigger} without backfill")
+            }
+            Self::RetireKeyspace { keyspace } => write!(formatter, "retired keyspace {keyspace}"),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

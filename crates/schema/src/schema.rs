@@ -138,6 +138,12 @@ impl Schema {
         }
     }
 
+    /// Returns the change that retires `keyspace`, or `None` if it is retired.
+    pub fn plan_retirement(&self, keyspace: &str) -> Result<Option<SchemaChange>, SchemaError> {
+        let is_live = !self.require_keyspace(keyspace)?.is_retired;
+        Ok(is_live.then(|| SchemaChange::RetireKeyspace { keyspace: keyspace.to_owned() }))
+    }
+
     fn require_keyspace(&self, name: &str) -> Result<&Keyspace, SchemaError> {
         self.find_keyspace(name.as_bytes()).ok_or_else(|| SchemaError::NotFound { kind: "keyspace", name: name.into() })
     }

@@ -1,0 +1,200 @@
+//! The members and the schema of a cluster, as a sequence of changes that is the same on every replica.
+//!
+//! Change `n` is the final value of the `slots(1)` key `$catalog:n`. Two proposals for one `n` end in a conflict, which
+//! decides `Void`, and both proposers try again. A decided change is a fact, so a replica may learn it from any peer.
+
+use std::collections::BTreeSet;
+
+use latchdb_command::admin::MemberDefinition;
+use latchdb_command::{
+    Answer, CommandError, ErrorCode, FinalValue, Frontier, Path, Query, QueryPacker, RegionId, ReplicaId,
+};
+use latchdb_replication::Membership;
+use latchdb_schema::{Schema, SchemaChange};
+use latchdb_store::{CATALOG_KEYSPACE, Store};
+use serde::{Deserialize, Serialize};
+
+use crate::genesis::{Genesis, StartError};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum CatalogChange {
+    Void,
+    Schema(Vec<SchemaChange>),
+    /// `ActivateGroup` changes. A replica defers them until it has applied `frontier`, which covers the acknowledgements
+    /// of the events that the groups must not see.
+    Activate {
+        changes: Vec<SchemaChange>,
+        frontier: Frontier,
+    },
+    AddReplicas(Vec<MemberDefinition>),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Catalog {
+    /// The changes since genesis.
+    changes: Vec<CatalogChange>,
+    /// Indexed by `ReplicaId`, removed members included.
+    members: Vec<MemberDefinition>,
+    /// Indexed by `RegionId`.
+    regions: Vec<String>,
+    deferred_activations: Vec<(Frontier, Vec<SchemaChange>)>,
+}
+
+pub(crate) fn format_catalog_key(version: u32) -> Vec<u8> {
+    format!("{CATALOG_KEYSPACE}:{version}").into_bytes()
+}
+
+impl Catalog {
+    /// Returns the catalog, the membership and the empty store of a new cluster.
+    pub fn load_genesis(genesis: &Genesis) -> Result<(Catalog, Membership, Store), StartError> {
+        let mut catalog = Catalog::default();
+        let mut store = Store::new(genesis.cluster_id, genesis.event_seed);
+        let mut membership = Membership::default();
+        catalog.validate_members(&genesis.members).map_err(StartError)?;
+        for (region, member) in catalog.add_members(&genesis.members, &mut store).into_iter().zip(&genesis.members) {
+            membership.add_member(region, &member.failure_group);
+        }
+        let describe = |error| StartError(format!("invalid schema: {error}"));
+        for change in Schema::default().plan_changes(&genesis.schema, &catalog.regions, None).map_err(describe)? {
+            store.apply_schema_change(&change).map_err(describe)?;
+        }
+        Ok((catalog, membership, store))
+    }
+
+    pub fn get_version(&self) -> u32 {
+        self.changes.len() as u32
+    }
+
+    pub fn get_changes(&self) -> &[CatalogChange] {
+        &self.changes
+    }
+
+    pub fn get_members(&self) -> &[MemberDefinition] {
+        &self.members
+    }
+
+    pub fn get_member(&self, replica: ReplicaId) -> &MemberDefinition {
+        &self.members[usize::from(replica.0)]
+    }
+
+    pub fn find_member(&self, name: &str) -> Option<ReplicaId> {
+        self.members.iter().position(|member| member.name == name).map(|index| ReplicaId(index as u16))
+    }
+
+    pub fn get_regions(&self) -> &[String] {
+        &self.regions
+    }
+
+    pub fn has_deferred_activations(&self) -> bool {
+        !self.deferred_activations.is_empty()
+    }
+
+    pub fn validate_members(&self, added: &[MemberDefinition]) -> Result<(), String> {
+        if added.is_empty() || self.members.len() + added.len() > ReplicaId::LIMIT - 1 {
+            return Err(format!(
+                "expected 1 to {} replicas in all, got {}",
+                ReplicaId::LIMIT - 1,
+                self.members.len() + added.len()
+            ));
+        }
+        let mut names: BTreeSet<&str> = self.members.iter().map(|member| member.name.as_str()).collect();
+        let is_valid_name = |name: &str| {
+            (1..=64).contains(&name.len())
+                && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte))
+        };
+        for member in added {
+            for (field, value) in
+                [("name", &member.name), ("region", &member.region), ("failure_group", &member.failure_group)]
+            {
+                if !is_valid_name(value) {
+                    return Err(format!(
+                        "invalid {field} {value:?}: expected 1 to 64 letters, digits, '_', '-' or '.'"
+                    ));
+                }
+            }
+            if !names.insert(&member.name) {
+                return Err(format!(
+                    "replica name {:?} is taken; the name of a removed replica is not reused",
+                    member.name
+                ));
+            }
+        }
+        let new_regions: BTreeSet<&String> =
+            added.iter().map(|member| &member.region).filter(|region| !self.regions.contains(region)).collect();
+        if self.regions.len() + new_regions.len() > RegionId::LIMIT {
+            return Err(format!("expected at most {} regions", RegionId::LIMIT));
+        }
+        for region in new_regions {
+            let groups: BTreeSet<&String> =
+                added.iter().filter(|member| member.region == *region).map(|member| &member.failure_group).collect();
+            if groups.len() < 3 {
+                return Err(format!("region {region:?} has {} failure groups; expected at least 3", groups.len()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the region of each added member.
+    fn add_members(&mut self, added: &[MemberDefinition], store: &mut Store) -> Vec<RegionId> {
+        self.members.extend_from_slice(added);
+        let find_or_add_region = |member: &MemberDefinition| {
+            let index = self.regions.iter().position(|region| *region == member.region).unwrap_or_else(|| {
+                store.add_region(&member.region);
+                self.regions.push(member.region.clone());
+                self.regions.len() - 1
+            });
+            RegionId(index as u8)
+        };
+        added.iter().map(find_or_add_region).collect()
+    }
+
+    /// Applies the next change, and returns the region and the failure group of each member that it adds. Its proposer
+    /// validated it against the same catalog; one that is invalid nevertheless has the same effect everywhere.
+    pub fn apply_change(&mut self, change: CatalogChange, store: &mut Store) -> Vec<(RegionId, String)> {
+        let mut added_members = Vec::new();
+        match &change {
+            CatalogChange::Void => {}
+            CatalogChange::Schema(changes) => apply_schema_changes(changes, store),
+            CatalogChange::Activate { changes, frontier } => {
+                self.deferred_activations.push((frontier.clone(), changes.clone()))
+            }
+            CatalogChange::AddReplicas(added) if self.validate_members(added).is_ok() => {
+                let groups = added.iter().map(|member| member.failure_group.clone());
+                added_members = self.add_members(added, store).into_iter().zip(groups).collect();
+            }
+            CatalogChange::AddReplicas(_) => {}
+        }
+        self.changes.push(change);
+        added_members
+    }
+
+    pub fn apply_due_activations(&mut self, store: &mut Store, is_applied: impl Fn(&Frontier) -> bool) {
+        for (_, changes) in self.deferred_activations.extract_if(.., |(frontier, _)| is_applied(frontier)) {
+            apply_schema_changes(&changes, store);
+        }
+    }
+}
+
+fn apply_schema_changes(changes: &[SchemaChange], store: &mut Store) {
+    for change in changes {
+        if let Err(error) = store.apply_schema_change(change) {
+            tracing::warn!(%error, "skipped a schema change");
+        }
+    }
+}
+
+/// Returns change `version` if its key is final in `store`.
+pub(crate) fn read_final_change(store: &mut Store, version: u32) -> Option<CatalogChange> {
+    let key = format_catalog_key(version);
+    let mut packer = QueryPacker::default();
+    packer.push(&Query::Final { key: &key, path: Path::ROOT, cursor: None, count: None }).ok()?;
+    let mut results = Vec::new();
+    store.evaluate_queries(&packer.finish(), true, &mut results, None);
+    match results.pop()? {
+        Ok(Answer::Final(FinalValue::List(values))) => {
+            Some(postcard::from_bytes(values.first()?).unwrap_or(CatalogChange::Void))
+        }
+        Err(CommandError { code: ErrorCode::Conflict, .. }) => Some(CatalogChange::Void),
+        _ => None,
+    }
+}

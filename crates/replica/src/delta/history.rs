@@ -1,0 +1,54 @@
+//! Relates the store's change epochs to frontiers.
+
+use latchdb_command::Frontier;
+use latchdb_replication::Micros;
+use latchdb_store::Epoch;
+
+use crate::node::{Node, SECOND};
+
+const SAMPLE_INTERVAL: Micros = SECOND / 2;
+const MAX_SAMPLE_COUNT: usize = 128;
+
+struct Sample {
+    epoch: Epoch,
+    taken_at: Micros,
+    /// Covers the whole state at the start of `epoch`. The applied frontier would not: an update that the store
+    /// contained ahead of its batch changes nothing, and stamps nothing, when that batch is applied.
+    visible: Frontier,
+}
+
+#[derive(Default)]
+pub(super) struct EpochHistory {
+    samples: Vec<Sample>,
+    sampled_version: u64,
+}
+
+impl EpochHistory {
+    pub fn take_sample(&mut self, node: &mut Node) {
+        let is_due = self.samples.last().is_none_or(|last| node.now >= last.taken_at + SAMPLE_INTERVAL);
+        if !is_due || self.sampled_version == node.get_table_version() {
+            return;
+        }
+        self.sampled_version = node.get_table_version();
+        self.samples.push(Sample {
+            epoch: node.store.advance_epoch(),
+            taken_at: node.now,
+            visible: node.get_visible_frontier(),
+        });
+        if self.samples.len() > MAX_SAMPLE_COUNT {
+            // The spacing stays proportional to age, so a delta covers only a few percent more time than the outage.
+            let get_relative_gap = |&index: &usize| {
+                let gap = self.samples[index + 1].taken_at - self.samples[index - 1].taken_at;
+                u128::from(gap) * 1_000_000 / u128::from(node.now - self.samples[index].taken_at + 1)
+            };
+            let densest = (1..self.samples.len() - 1).min_by_key(get_relative_gap).unwrap_or(1);
+            self.samples.remove(densest);
+        }
+    }
+
+    /// Returns the latest epoch at whose start the state was within `expanded`, and the frontier of that state.
+    pub fn find_base(&self, expanded: &Frontier) -> (Epoch, Frontier) {
+        let sample = self.samples.iter().rfind(|sample| expanded.dominates(&sample.visible));
+        sample.map_or((0, Frontier::default()), |sample| (sample.epoch, sample.visible.clone()))
+    }
+}

@@ -1,0 +1,156 @@
+//! State deltas: catching up at the cost of the keys changed, not the updates missed.
+//!
+//! The receiver pauses the regions in which it is far behind and asks a source for a snapshot of the keys that changed
+//! since its frontier. It downloads every chunk before it installs the first, so a source that dies leaves nothing
+//! half done. It adopts counter columns, dots and stream positions for the regions in which the snapshot dominates.
+//!
+//! The replicas of a region choose the same remote source, which serves them one snapshot. Each chunk crosses to the
+//! region once, through the replica that owns its stripe.
+
+mod history;
+mod receiver;
+mod source;
+mod stripe;
+
+use bytes::Bytes;
+use latchdb_command::{Frontier, RegionId, ReplicaId};
+use latchdb_replication::Micros;
+use serde::{Deserialize, Serialize};
+
+use self::receiver::DeltaReceiver;
+use self::source::DeltaSource;
+use self::stripe::StripeCache;
+use crate::node::{Node, SnapshotPosition};
+use crate::wire::PeerMessage;
+
+/// Names one snapshot of one source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct DeltaId {
+    source: ReplicaId,
+    number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DeltaRequest {
+    /// What the requester has applied.
+    frontier: Frontier,
+    /// The snapshot must dominate `frontier` in this region.
+    region: RegionId,
+    /// Asks for every key, to repair a digest mismatch.
+    is_full: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DeltaOffer {
+    id: DeltaId,
+    /// The snapshot omits keys that have not changed since the source's state was within this frontier.
+    base: Frontier,
+    position: SnapshotPosition,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ChunkContent {
+    /// An LZ4 block, prefixed with its uncompressed size.
+    Data(Bytes),
+    /// The index is past the last chunk.
+    End { chunk_count: u32 },
+    /// The source no longer has the snapshot.
+    Gone,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum DeltaMessage {
+    Request(DeltaRequest),
+    Offer(Box<DeltaOffer>),
+    Decline,
+    /// Sent to the source, or to the owner of a stripe.
+    RequestChunks {
+        id: DeltaId,
+        indexes: Vec<u32>,
+    },
+    Chunk {
+        id: DeltaId,
+        index: u32,
+        content: ChunkContent,
+    },
+}
+
+impl DeltaMessage {
+    pub fn is_bulk(&self) -> bool {
+        matches!(self, DeltaMessage::Chunk { .. })
+    }
+
+    fn send_to(self, node: &mut Node, destination: ReplicaId) {
+        node.send_message(destination, PeerMessage::Delta(self));
+    }
+}
+
+/// The three roles of a replica in state deltas.
+#[derive(Default)]
+pub(crate) struct DeltaExchange {
+    receiver: DeltaReceiver,
+    source: DeltaSource,
+    stripes: StripeCache,
+}
+
+impl DeltaExchange {
+    pub fn is_receiving(&self) -> bool {
+        self.receiver.is_active()
+    }
+
+    /// Joins the whole state of `peer`, which is at the same frontier and has another digest.
+    pub fn request_full_state(&mut self, node: &mut Node, peer: ReplicaId) {
+        self.receiver.request_full_state(node, peer);
+    }
+
+    pub fn handle_message(&mut self, node: &mut Node, sender: ReplicaId, message: DeltaMessage) {
+        match message {
+            DeltaMessage::Request(request) => self.source.handle_request(node, sender, request),
+            DeltaMessage::Offer(offer) => self.receiver.handle_offer(node, sender, *offer),
+            DeltaMessage::Decline => self.receiver.handle_decline(node, sender),
+            DeltaMessage::RequestChunks { id, indexes } if id.source == node.id => {
+                self.source.handle_chunk_request(node, sender, id, indexes)
+            }
+            DeltaMessage::RequestChunks { id, indexes } => self.request_stripe_chunks(node, sender, id, indexes),
+            DeltaMessage::Chunk { id, index, content } => {
+                if sender == id.source {
+                    self.stripes.handle_chunk(node, id, index, &content);
+                }
+                self.receiver.handle_chunk(node, id, index, content);
+            }
+        }
+    }
+
+    fn request_stripe_chunks(&mut self, node: &mut Node, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {
+        for (index, content) in self.stripes.request_chunks(node, requester, id, indexes) {
+            if requester == node.id {
+                self.receiver.handle_chunk(node, id, index, content);
+            } else {
+                DeltaMessage::Chunk { id, index, content }.send_to(node, requester);
+            }
+        }
+    }
+
+    pub fn run_timers(&mut self, node: &mut Node) {
+        self.receiver.run_timers(node);
+        self.source.run_timers(node);
+        self.stripes.expire_chunks(node);
+    }
+
+    /// Returns whether a state delta has just been installed.
+    pub fn run_turn(&mut self, node: &mut Node) -> bool {
+        self.source.produce_chunks(node);
+        for (supplier, id, indexes) in self.receiver.plan_requests(node) {
+            if supplier == node.id {
+                self.request_stripe_chunks(node, supplier, id, indexes);
+            } else {
+                DeltaMessage::RequestChunks { id, indexes }.send_to(node, supplier);
+            }
+        }
+        self.receiver.install_chunk(node)
+    }
+
+    pub fn get_deadline(&self) -> Option<Micros> {
+        (self.source.is_producing() || self.receiver.is_installing()).then_some(0)
+    }
+}

@@ -1,0 +1,165 @@
+//! Takes snapshots for replicas that are far behind, and serves their chunks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use latchdb_command::{Frontier, ReplicaId};
+use latchdb_replication::Micros;
+use latchdb_store::{ScanId, SnapshotStep};
+use rand::RngExt;
+
+use super::history::EpochHistory;
+use super::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
+use crate::node::{MILLISECOND, Node, SECOND};
+
+/// Bounds the memory for snapshots, each of which is at most the compressed state.
+const MAX_SNAPSHOT_COUNT: usize = 3;
+/// How long a request waits for this replica to dominate the requester, or for a free snapshot.
+const REQUEST_TIMEOUT: Micros = 700 * MILLISECOND;
+/// A requester of an older snapshot would have too much to replay afterwards.
+const SHARING_PERIOD: Micros = 2 * SECOND;
+const IDLE_TIMEOUT: Micros = 3 * SECOND;
+/// A snapshot that has been idle this long gives way to a new one.
+const EVICTION_TIMEOUT: Micros = 500 * MILLISECOND;
+
+struct Snapshot {
+    offer: DeltaOffer,
+    /// The position of every stream, retired ones included.
+    applied: Frontier,
+    /// `None` once every chunk is produced.
+    scan: Option<ScanId>,
+    chunks: Vec<Bytes>,
+    /// Requests for chunks that are not produced yet.
+    waiting: BTreeSet<(u32, ReplicaId)>,
+    created_at: Micros,
+    used_at: Micros,
+}
+
+impl Snapshot {
+    fn send_available_chunks(&mut self, node: &mut Node) {
+        let chunk_count = self.chunks.len() as u32;
+        while let Some(&(index, requester)) =
+            self.waiting.first().filter(|first| first.0 < chunk_count || self.scan.is_none())
+        {
+            self.waiting.pop_first();
+            let content = self
+                .chunks
+                .get(index as usize)
+                .map_or(ChunkContent::End { chunk_count }, |chunk| ChunkContent::Data(chunk.clone()));
+            DeltaMessage::Chunk { id: self.offer.id, index, content }.send_to(node, requester);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct DeltaSource {
+    history: EpochHistory,
+    requests: BTreeMap<ReplicaId, (Micros, DeltaRequest)>,
+    snapshots: Vec<Snapshot>,
+}
+
+impl DeltaSource {
+    pub fn handle_request(&mut self, node: &mut Node, requester: ReplicaId, request: DeltaRequest) {
+        // Whatever the requester has and this replica lacks must be replayed here first.
+        node.replicator.handle_frontier(requester, &request.frontier);
+        self.requests.insert(requester, (node.now, request));
+        self.answer_requests(node);
+    }
+
+    fn answer_requests(&mut self, node: &mut Node) {
+        for (requester, (received_at, request)) in std::mem::take(&mut self.requests) {
+            if let Some(offer) = self.find_offer(node, &request) {
+                DeltaMessage::Offer(Box::new(offer)).send_to(node, requester);
+            } else if node.now >= received_at + REQUEST_TIMEOUT {
+                DeltaMessage::Decline.send_to(node, requester);
+            } else {
+                self.requests.insert(requester, (received_at, request));
+            }
+        }
+    }
+
+    fn find_offer(&mut self, node: &mut Node, request: &DeltaRequest) -> Option<DeltaOffer> {
+        let table = node.replicator.get_table();
+        let mut required = request.frontier.clone();
+        required.retain(|stream, _| node.replicator.get_membership().get_stream_region(stream) == request.region);
+        if !table.dominates(&required) {
+            return None;
+        }
+        let expanded = table.expand_frontier(&request.frontier);
+        let is_shareable = |snapshot: &&mut Snapshot| {
+            let is_newer = |state: &latchdb_replication::StreamState| {
+                state.region == request.region && state.sequence > expanded.get_sequence(state.descriptor.stream)
+            };
+            node.now < snapshot.created_at + SHARING_PERIOD
+                && expanded.dominates(&snapshot.offer.base)
+                && snapshot.applied.dominates(&required)
+                && snapshot.offer.position.streams.iter().any(is_newer)
+        };
+        if let Some(snapshot) = self.snapshots.iter_mut().find(is_shareable).filter(|_| !request.is_full) {
+            snapshot.used_at = node.now;
+            return Some(snapshot.offer.clone());
+        }
+        if self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+            self.release_snapshots(node, EVICTION_TIMEOUT);
+        }
+        if node.is_installing || self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+            return None;
+        }
+        let (epoch, base) = if request.is_full { (0, Frontier::default()) } else { self.history.find_base(&expanded) };
+        let id = DeltaId { source: node.id, number: node.random.random() };
+        let offer = DeltaOffer { id, base, position: node.get_snapshot_position() };
+        tracing::info!(epoch, "taking a snapshot for a state delta");
+        self.snapshots.push(Snapshot {
+            applied: offer.position.streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect(),
+            offer: offer.clone(),
+            scan: Some(node.store.begin_snapshot(epoch)),
+            chunks: Vec::new(),
+            waiting: BTreeSet::new(),
+            created_at: node.now,
+            used_at: node.now,
+        });
+        Some(offer)
+    }
+
+    pub fn handle_chunk_request(&mut self, node: &mut Node, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {
+        let Some(snapshot) = self.snapshots.iter_mut().find(|snapshot| snapshot.offer.id == id) else {
+            let index = indexes.first().copied().unwrap_or(0);
+            return DeltaMessage::Chunk { id, index, content: ChunkContent::Gone }.send_to(node, requester);
+        };
+        snapshot.used_at = node.now;
+        snapshot.waiting.extend(indexes.into_iter().map(|index| (index, requester)));
+        snapshot.send_available_chunks(node);
+    }
+
+    pub fn is_producing(&self) -> bool {
+        self.snapshots.iter().any(|snapshot| snapshot.scan.is_some())
+    }
+
+    pub fn produce_chunks(&mut self, node: &mut Node) {
+        for snapshot in &mut self.snapshots {
+            let Some(scan) = snapshot.scan else { continue };
+            match node.store.poll_snapshot(scan) {
+                SnapshotStep::InProgress => continue,
+                SnapshotStep::Chunk(chunk) => {
+                    snapshot.chunks.push(Bytes::copy_from_slice(&lz4_flex::block::compress_prepend_size(&chunk)))
+                }
+                SnapshotStep::Finished => snapshot.scan = None,
+            }
+            snapshot.send_available_chunks(node);
+        }
+    }
+
+    fn release_snapshots(&mut self, node: &mut Node, idle_timeout: Micros) {
+        let now = node.now;
+        let idle = self
+            .snapshots
+            .extract_if(.., |snapshot| snapshot.waiting.is_empty() && now >= snapshot.used_at + idle_timeout);
+        idle.filter_map(|snapshot| snapshot.scan).for_each(|scan| node.store.cancel_scan(scan));
+    }
+
+    pub fn run_timers(&mut self, node: &mut Node) {
+        self.history.take_sample(node);
+        self.release_snapshots(node, IDLE_TIMEOUT);
+        self.answer_requests(node);
+    }
+}

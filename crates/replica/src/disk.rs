@@ -1,0 +1,161 @@
+//! Commands for the log and the checkpoint, and the workers that execute them with blocking I/O.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use latchdb_command::{Frontier, StreamId};
+use latchdb_replication::{Record, SyncTicket};
+use latchdb_storage::{CheckpointWriter, FileSystem, Log, LogRecord};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::CatalogChange;
+use crate::wire::encode_value;
+
+/// Groups the catalog records of the log. Their sequence is the catalog version.
+pub(crate) const CATALOG_STREAM: StreamId = StreamId(u64::MAX);
+
+/// The payload of a log record.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum LogPayload {
+    /// The record can be replayed only with a catalog of at least `catalog_version`.
+    Replication {
+        catalog_version: u32,
+        record: Record,
+    },
+    Catalog(Vec<CatalogChange>),
+}
+
+impl LogPayload {
+    fn encode(&self) -> LogRecord {
+        let (stream, sequence) = match self {
+            LogPayload::Replication { record, .. } => record.get_position(),
+            LogPayload::Catalog(changes) => (CATALOG_STREAM, changes.len() as u64),
+        };
+        LogRecord { stream: stream.0, sequence, payload: encode_value(self) }
+    }
+}
+
+#[derive(Debug)]
+pub struct LogCommand(pub(crate) LogAction);
+
+#[derive(Debug)]
+pub(crate) enum LogAction {
+    Append { payload: LogPayload, ticket: SyncTicket },
+    Truncate(Frontier),
+}
+
+impl LogCommand {
+    /// Returns the replication record that this command appends, if any.
+    pub fn get_record(&self) -> Option<&Record> {
+        match &self.0 {
+            LogAction::Append { payload: LogPayload::Replication { record, .. }, .. } => Some(record),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct CheckpointCommand(pub(crate) CheckpointAction);
+
+#[derive(Debug)]
+pub(crate) enum CheckpointAction {
+    Begin,
+    Write(Vec<u8>),
+    Finish,
+}
+
+/// The completion of a call to a worker.
+#[derive(Debug)]
+pub struct DiskEvent(pub(crate) DiskOutcome);
+
+#[derive(Debug)]
+pub(crate) enum DiskOutcome {
+    /// On success, the highest ticket of the synced records.
+    Log {
+        result: Result<SyncTicket, String>,
+        log_bytes: u64,
+        written_bytes: u64,
+    },
+    Checkpoint(Result<(), String>),
+}
+
+impl DiskEvent {
+    pub fn is_success(&self) -> bool {
+        matches!(self.0, DiskOutcome::Log { result: Ok(_), .. } | DiskOutcome::Checkpoint(Ok(())))
+    }
+}
+
+pub struct LogWorker {
+    log: Log,
+    /// The position up to which each stream's records are obsolete.
+    truncated: BTreeMap<u64, u64>,
+}
+
+impl LogWorker {
+    pub(crate) fn new(log: Log) -> LogWorker {
+        LogWorker { log, truncated: BTreeMap::new() }
+    }
+
+    /// Executes all `commands` with one sync. Pass every queued command, for group commit.
+    pub fn execute(&mut self, commands: Vec<LogCommand>) -> DiskEvent {
+        let mut records = Vec::with_capacity(commands.len());
+        let mut highest_ticket = 0;
+        let mut is_truncated = false;
+        for command in commands {
+            match command.0 {
+                LogAction::Append { payload, ticket } => {
+                    records.push(payload.encode());
+                    highest_ticket = highest_ticket.max(ticket);
+                }
+                LogAction::Truncate(frontier) => {
+                    is_truncated = true;
+                    for &(stream, sequence) in frontier.get_positions() {
+                        let position = self.truncated.entry(stream.0).or_default();
+                        *position = sequence.max(*position);
+                    }
+                }
+            }
+        }
+        let result = self.log.append_and_sync(&records).map(|()| highest_ticket).map_err(|error| error.to_string());
+        let is_obsolete = |stream, sequence| sequence <= self.truncated.get(&stream).copied().unwrap_or(0);
+        if is_truncated && let Err(error) = self.log.delete_segments(is_obsolete) {
+            tracing::warn!(%error, "cannot delete log segments");
+        }
+        let written_bytes = records.iter().map(|record| record.payload.len() as u64).sum();
+        DiskEvent(DiskOutcome::Log { result, log_bytes: self.log.get_size(), written_bytes })
+    }
+}
+
+pub struct CheckpointWorker {
+    file_system: Arc<dyn FileSystem>,
+    /// `None` after an error, which fails the rest of that checkpoint.
+    writer: Option<CheckpointWriter>,
+}
+
+impl CheckpointWorker {
+    pub(crate) fn new(file_system: Arc<dyn FileSystem>) -> CheckpointWorker {
+        CheckpointWorker { file_system, writer: None }
+    }
+
+    pub fn execute(&mut self, command: CheckpointCommand) -> DiskEvent {
+        DiskEvent(DiskOutcome::Checkpoint(self.execute_action(command.0).map_err(|error| error.to_string())))
+    }
+
+    fn execute_action(&mut self, action: CheckpointAction) -> io::Result<()> {
+        let writer = self.writer.take().ok_or_else(|| io::Error::other("an earlier write of the checkpoint failed"));
+        self.writer = match action {
+            CheckpointAction::Begin => {
+                drop(writer);
+                Some(CheckpointWriter::create(self.file_system.clone())?)
+            }
+            CheckpointAction::Write(chunk) => {
+                let mut writer = writer?;
+                writer.write_chunk(&chunk)?;
+                Some(writer)
+            }
+            CheckpointAction::Finish => writer?.finish().map(|()| None)?,
+        };
+        Ok(())
+    }
+}

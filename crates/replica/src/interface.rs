@@ -1,0 +1,62 @@
+//! The inputs and outputs of a replica.
+
+use bytes::Bytes;
+use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
+use latchdb_command::{CommandError, ReplicaId, Request, Response};
+use latchdb_replication::Lane;
+
+use crate::disk::{CheckpointCommand, DiskEvent, LogCommand};
+
+/// Chosen by the driver, and unique among its unanswered requests.
+pub type RequestId = u64;
+
+pub enum Input {
+    Request {
+        id: RequestId,
+        request: Request,
+    },
+    Admin {
+        id: RequestId,
+        request: AdminRequest,
+    },
+    /// The client of a waiting query has disconnected. The request gets no response.
+    CancelRequest {
+        id: RequestId,
+    },
+    /// A message from an authenticated peer. Messages may be lost, duplicated and reordered.
+    Message {
+        source: ReplicaId,
+        message: Bytes,
+    },
+    /// A connection to `peer` was reset or refused. It only speeds up failure detection.
+    PeerDisconnected {
+        peer: ReplicaId,
+    },
+    Disk(DiskEvent),
+    /// Hand over all streams, then output `ShutdownReady`.
+    BeginShutdown,
+}
+
+pub enum Output {
+    Response {
+        id: RequestId,
+        response: Response,
+    },
+    AdminResponse {
+        id: RequestId,
+        response: Result<AdminResponse, CommandError>,
+    },
+    /// The transport drops the message if a destination is unreachable or its queue is full.
+    Send {
+        destinations: Vec<ReplicaId>,
+        lane: Lane,
+        message: Bytes,
+    },
+    /// For the `LogWorker`, in order.
+    Log(LogCommand),
+    /// For the `CheckpointWorker`, in order.
+    Checkpoint(CheckpointCommand),
+    /// The members indexed by `ReplicaId`, with `None` for removed ones. It is the first output after a start.
+    Members(Vec<Option<MemberDefinition>>),
+    ShutdownReady,
+}

@@ -1,0 +1,261 @@
+//! Operator requests that change the schema or the members.
+//!
+//! Each step plans against the current catalog, so a request that timed out or lost a race can simply be repeated.
+
+use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
+use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, ReplicaId, Update, UpdatePacker};
+use latchdb_replication::Micros;
+use latchdb_schema::SchemaChange;
+
+use crate::catalog::{CatalogChange, format_catalog_key, read_final_change};
+use crate::interface::RequestId;
+use crate::node::{MILLISECOND, Node, SECOND};
+use crate::updates::{Requester, UpdatePipeline};
+use crate::wire::encode_value;
+
+const OPERATION_TIMEOUT: Micros = 4 * SECOND;
+const RETRY_DELAY: Micros = 150 * MILLISECOND;
+const MAX_OPERATION_COUNT: usize = 16;
+const ACKNOWLEDGEMENTS_PER_STEP: usize = 2048;
+
+enum Step {
+    Done,
+    Wait,
+    Propose(CatalogChange, Vec<String>),
+    /// Acknowledges old events for the groups without backfill. The flag says that no event was left out.
+    Acknowledge(PackedUpdates, bool),
+}
+
+struct CatalogOperation {
+    id: RequestId,
+    request: AdminRequest,
+    deadline: Micros,
+    next_step_at: Micros,
+    /// The version that this operation has proposed, with the change and its description.
+    proposal: Option<(u32, CatalogChange, Vec<String>)>,
+    /// While updates are in flight: whether their success completes the acknowledgement of old events.
+    in_flight: Option<bool>,
+    are_old_events_acknowledged: bool,
+    report: Vec<String>,
+}
+
+#[derive(Default)]
+pub(crate) struct Operations {
+    running: Vec<CatalogOperation>,
+}
+
+impl Operations {
+    pub fn submit_request(&mut self, node: &mut Node, id: RequestId, request: AdminRequest) {
+        if self.running.len() >= MAX_OPERATION_COUNT {
+            return node.send_admin_response(
+                id,
+                Err(CommandError::new(ErrorCode::Overloaded, "too many catalog changes are in progress")),
+            );
+        }
+        self.running.push(CatalogOperation {
+            id,
+            request,
+            deadline: node.now + OPERATION_TIMEOUT,
+            next_step_at: node.now,
+            proposal: None,
+            in_flight: None,
+            are_old_events_acknowledged: false,
+            report: Vec::new(),
+        });
+    }
+
+    pub fn run_timers(&mut self, node: &mut Node, updates: &mut UpdatePipeline) {
+        for (id, result) in std::mem::take(&mut updates.open.operation_results) {
+            if let Some(operation) = self.running.iter_mut().find(|operation| operation.id == id) {
+                operation.are_old_events_acknowledged |= operation.in_flight.take() == Some(true) && result.is_ok();
+                if result.is_err() || operation.proposal.is_some() {
+                    operation.next_step_at = node.draw_deadline(RETRY_DELAY);
+                }
+            }
+        }
+        self.running.retain_mut(|operation| {
+            let response = match operation.advance(node, updates) {
+                Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.report))),
+                Ok(false) if node.now < operation.deadline => return true,
+                Ok(false) => {
+                    Err(CommandError::new(ErrorCode::Unknown, "the change is not final yet; repeat the request"))
+                }
+                Err(error) => Err(error),
+            };
+            node.send_admin_response(operation.id, response);
+            false
+        });
+    }
+}
+
+impl CatalogOperation {
+    /// Returns whether the operation is complete.
+    fn advance(&mut self, node: &mut Node, updates: &mut UpdatePipeline) -> Result<bool, CommandError> {
+        if let Some((version, change, description)) =
+            self.proposal.take_if(|proposal| proposal.0 <= node.catalog.get_version())
+        {
+            if node.catalog.get_changes()[version as usize - 1] == change {
+                self.report.extend(description);
+                self.next_step_at = node.now;
+            } else {
+                self.next_step_at = node.draw_deadline(RETRY_DELAY);
+            }
+        }
+        if self.in_flight.is_some() || node.now < self.next_step_at || !node.replicator.is_serving() {
+            return Ok(false);
+        }
+        if self.proposal.is_none() {
+            match self.plan_step(node)? {
+                Step::Done => return Ok(true),
+                Step::Wait => {}
+                Step::Propose(change, description) => {
+                    self.proposal = Some((node.catalog.get_version() + 1, change, description))
+                }
+                Step::Acknowledge(acknowledgements, is_complete) => {
+                    self.in_flight = Some(is_complete);
+                    updates.submit_request(node, Requester::Operation(self.id), acknowledgements);
+                }
+            }
+        }
+        if let Some((version, change, _)) = &self.proposal {
+            let (key, value) = (format_catalog_key(*version), encode_value(change));
+            let mut packer = UpdatePacker::default();
+            packer.push(&Update {
+                key: &key,
+                path: Path::ROOT,
+                operation: Operation::Fill { index: 0, value: &value },
+            })?;
+            self.in_flight = Some(false);
+            updates.submit_request(node, Requester::Operation(self.id), packer.finish());
+        }
+        Ok(false)
+    }
+
+    fn plan_step(&self, node: &mut Node) -> Result<Step, CommandError> {
+        let schema = node.store.get_schema();
+        let describe_error = |error: latchdb_schema::SchemaError| CommandError::new_malformed(error.to_string());
+        let changes = match &self.request {
+            AdminRequest::AddReplicas { replicas } => return plan_additions(node, replicas),
+            AdminRequest::ApplySchema { schema: text, backfill } => {
+                schema.plan_changes(text, node.catalog.get_regions(), *backfill).map_err(describe_error)?
+            }
+            AdminRequest::RetireKeyspace { keyspace } => {
+                Vec::from_iter(schema.plan_retirement(keyspace).map_err(describe_error)?)
+            }
+            _ => Vec::new(),
+        };
+        if !changes.is_empty() {
+            let description = changes.iter().map(ToString::to_string).collect();
+            return Ok(Step::Propose(CatalogChange::Schema(changes), description));
+        }
+        if matches!(self.request, AdminRequest::ApplySchema { .. }) {
+            self.plan_activation(node)
+        } else {
+            Ok(Step::Done)
+        }
+    }
+
+    /// Acknowledges the events that fired before a group without backfill was added, and then activates the group.
+    fn plan_activation(&self, node: &mut Node) -> Result<Step, CommandError> {
+        let groups = node.store.get_schema().list_inactive_groups();
+        if groups.is_empty() {
+            return Ok(Step::Done);
+        }
+        // Once the change is final here, every update that a counted stream acknowledged before it is applied here.
+        if node.catalog.has_deferred_activations()
+            || read_final_change(&mut node.store, node.catalog.get_version()).is_none()
+        {
+            return Ok(Step::Wait);
+        }
+        if self.are_old_events_acknowledged {
+            let changes: Vec<_> =
+                groups.into_iter().map(|(trigger, group)| SchemaChange::ActivateGroup { trigger, group }).collect();
+            let description = changes.iter().map(ToString::to_string).collect();
+            return Ok(Step::Propose(
+                CatalogChange::Activate { changes, frontier: node.get_visible_frontier() },
+                description,
+            ));
+        }
+        let mut packer = UpdatePacker::default();
+        for (trigger, group) in &groups {
+            let Some(keys) = node.store.list_unacknowledged_keys(trigger, group, ACKNOWLEDGEMENTS_PER_STEP) else {
+                return Ok(Step::Wait);
+            };
+            for key in &keys {
+                packer.push(&Update { key, path: Path::ROOT, operation: Operation::FeedAck { trigger, group } })?;
+            }
+            if packer.get_count() as usize >= ACKNOWLEDGEMENTS_PER_STEP {
+                return Ok(Step::Acknowledge(packer.finish(), false));
+            }
+        }
+        Ok(Step::Acknowledge(packer.finish(), true))
+    }
+}
+
+fn plan_additions(node: &Node, replicas: &[MemberDefinition]) -> Result<Step, CommandError> {
+    let membership = node.replicator.get_membership();
+    let is_present = |replica: &MemberDefinition| {
+        node.catalog
+            .find_member(&replica.name)
+            .is_some_and(|id| membership.is_member(id) && node.catalog.get_member(id) == replica)
+    };
+    let added: Vec<MemberDefinition> = replicas.iter().filter(|replica| !is_present(replica)).cloned().collect();
+    if added.is_empty() {
+        return Ok(Step::Done);
+    }
+    node.catalog.validate_members(&added).map_err(CommandError::new_malformed)?;
+    let description =
+        added.iter().map(|replica| format!("added replica {} to region {}", replica.name, replica.region)).collect();
+    Ok(Step::Propose(CatalogChange::AddReplicas(added), description))
+}
+
+/// Removes replicas. Removal is not a catalog change, because it must work while seals are stuck.
+///
+/// Unless their disks are declared destroyed, no open stream may depend on them, and three failure groups must remain.
+pub(crate) fn remove_replicas(
+    node: &mut Node,
+    names: &[String],
+    is_destroyed: bool,
+) -> Result<AdminResponse, CommandError> {
+    let refuse = |message: String| Err(CommandError::new(ErrorCode::Refused, message));
+    let membership = node.replicator.get_membership();
+    let find_member = |name: &String| {
+        node.catalog
+            .find_member(name)
+            .ok_or_else(|| CommandError::new_malformed(format!("no replica is named {name:?}")))
+    };
+    let replicas: Vec<ReplicaId> = names.iter().map(find_member).collect::<Result<_, _>>()?;
+    if !node.replicator.is_serving() {
+        return refuse("this replica is catching up".to_owned());
+    }
+    for (name, &replica) in names.iter().zip(&replicas).filter(|(_, replica)| membership.is_member(**replica)) {
+        if node.replicator.is_reachable(replica) == Some(true) {
+            return refuse(format!("replica {name:?} is running; stop it first"));
+        }
+        let region = membership.get_region(replica);
+        if region != node.region && !node.list_reachable_members(region).is_empty() {
+            return refuse(format!(
+                "send the request to a replica in the region of {name:?}, which can tell whether it is running"
+            ));
+        }
+        if is_destroyed {
+            continue;
+        }
+        if membership.list_failure_groups(region).iter().filter(|group| **group != [replica]).count() < 3 {
+            return refuse(format!(
+                "without {name:?} its region would have fewer than 3 failure groups; add a replica first"
+            ));
+        }
+        let mut streams = node.replicator.get_table().list_active_streams();
+        if streams.any(|state| {
+            state.close.is_none()
+                && state.descriptor.holders.iter().any(|holder| holder.replica == replica && holder.incarnation != 0)
+        }) {
+            return refuse(format!(
+                "replica {name:?} still holds an open stream; retry shortly, or declare its disk destroyed"
+            ));
+        }
+    }
+    node.replicator.remove_members(&replicas);
+    Ok(AdminResponse::Done(names.iter().map(|name| format!("removed replica {name}")).collect()))
+}

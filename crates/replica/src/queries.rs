@@ -1,0 +1,212 @@
+//! Takes query requests from arrival to their response: first the session's token must be covered, then, with `WAIT`,
+//! every answer must be decided.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
+
+use latchdb_command::{Answer, CommandError, ErrorCode, PackedQueries, ResponseBody, SessionToken};
+use latchdb_replication::Micros;
+use latchdb_store::WatchId;
+
+use crate::interface::RequestId;
+use crate::node::{MILLISECOND, Node, SECOND};
+
+/// How long a request waits for a replica that is behind its token, unless its `WAIT` is longer.
+const LAG_TIMEOUT: Micros = 2 * SECOND;
+/// About half a millisecond of evaluation, for each of the new and the woken requests.
+const QUERIES_PER_TURN: u32 = 8192;
+/// The cost of a request, counted in queries.
+const REQUEST_COST: u32 = 8;
+
+struct OpenQuery {
+    queries: PackedQueries,
+    /// Until this time, undecided answers are not returned.
+    wait_until: Micros,
+    /// Until this time, `LAGGING` is not returned.
+    lag_until: Micros,
+    /// The entry of this request in `deadlines`.
+    deadline: Option<Micros>,
+    watches: Vec<WatchId>,
+}
+
+/// A request whose token is not covered yet.
+struct LaggingQuery {
+    id: RequestId,
+    token: Option<Arc<SessionToken>>,
+    /// The positions of the token before this index are covered.
+    position_index: usize,
+}
+
+impl LaggingQuery {
+    fn is_covered(&mut self, node: &Node) -> bool {
+        if !node.replicator.is_serving() {
+            return false;
+        }
+        let Some(token) = self.token.as_ref().filter(|token| token.issuer != node.issuer) else { return true };
+        let table = node.replicator.get_table();
+        let remaining = &token.frontier.get_positions()[self.position_index..];
+        self.position_index +=
+            remaining.iter().take_while(|&&(stream, sequence)| table.get_sequence(stream) >= sequence).count();
+        self.position_index == token.frontier.get_positions().len()
+            && token.catalog_version <= node.catalog.get_version()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct QueryPipeline {
+    /// Never iterated, so its order cannot reach an output.
+    open: HashMap<RequestId, OpenQuery>,
+    lagging: Vec<LaggingQuery>,
+    checked_version: u64,
+    /// Requests to evaluate for the first time, and again. Separate queues keep a hot key from starving new requests.
+    ready: VecDeque<RequestId>,
+    woken: VecDeque<RequestId>,
+    watchers: BTreeSet<(WatchId, RequestId)>,
+    deadlines: BTreeSet<(Micros, RequestId)>,
+}
+
+impl QueryPipeline {
+    pub fn get_open_count(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn submit_request(
+        &mut self,
+        node: &mut Node,
+        id: RequestId,
+        queries: PackedQueries,
+        token: Option<Arc<SessionToken>>,
+        wait_ms: u32,
+    ) {
+        if token.as_ref().is_some_and(|token| token.cluster_id != node.cluster_id) {
+            return node.send_response(
+                id,
+                ResponseBody::Failed(CommandError::new_malformed("the session token is from another cluster")),
+            );
+        }
+        let mut request = LaggingQuery { id, token, position_index: 0 };
+        let is_covered = request.is_covered(node);
+        if self.open.len() >= node.settings.max_waiting_requests && (wait_ms > 0 || !is_covered) {
+            let error = CommandError::new(
+                ErrorCode::Overloaded,
+                "the number of waiting queries has reached max_waiting_requests",
+            );
+            return node.send_response(id, ResponseBody::Failed(error));
+        }
+        let wait_until = node.now + u64::from(wait_ms) * MILLISECOND;
+        let lag_until = wait_until.max(node.now + LAG_TIMEOUT);
+        self.open.insert(id, OpenQuery { queries, wait_until, lag_until, deadline: None, watches: Vec::new() });
+        if is_covered {
+            self.ready.push_back(id);
+        } else {
+            self.lagging.push(request);
+        }
+    }
+
+    pub fn cancel_request(&mut self, node: &mut Node, id: RequestId) {
+        self.stop_waiting(node, id);
+        if self.open.remove(&id).is_some() {
+            // The driver may reuse `id`, and a stale entry would skip that request's session check.
+            self.lagging.retain(|request| request.id != id);
+            self.ready.retain(|&ready| ready != id);
+            self.woken.retain(|&woken| woken != id);
+        }
+    }
+
+    fn stop_waiting(&mut self, node: &mut Node, id: RequestId) {
+        let Some(request) = self.open.get_mut(&id) else { return };
+        if let Some(deadline) = request.deadline.take() {
+            self.deadlines.remove(&(deadline, id));
+        }
+        for watch in request.watches.drain(..) {
+            self.watchers.remove(&(watch, id));
+            if self.watchers.range((watch, 0)..=(watch, RequestId::MAX)).next().is_none() {
+                node.store.remove_watch(watch);
+            }
+        }
+    }
+
+    fn wake_request(&mut self, node: &mut Node, id: RequestId) {
+        self.stop_waiting(node, id);
+        self.woken.push_back(id);
+    }
+
+    /// Releases the lagging requests whose token is now covered, and refuses those that have waited too long.
+    pub fn check_lagging_requests(&mut self, node: &mut Node) {
+        self.checked_version = node.get_table_version();
+        self.lagging.retain_mut(|request| {
+            if request.is_covered(node) {
+                self.ready.push_back(request.id);
+            } else if node.now >= self.open[&request.id].lag_until {
+                self.open.remove(&request.id);
+                let reason = if node.replicator.is_serving() {
+                    "this replica is behind the session token"
+                } else {
+                    "this replica is catching up"
+                };
+                node.send_response(request.id, ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, reason)));
+            } else {
+                return true;
+            }
+            false
+        });
+    }
+
+    pub fn run_turn(&mut self, node: &mut Node) {
+        if self.checked_version != node.get_table_version() {
+            self.check_lagging_requests(node);
+        }
+        for watch in node.store.take_triggered_watches() {
+            while let Some(&(_, id)) = self.watchers.range((watch, 0)..=(watch, RequestId::MAX)).next() {
+                self.wake_request(node, id);
+            }
+        }
+        let expired: Vec<_> =
+            self.deadlines.range(..=(node.now, RequestId::MAX)).take(QUERIES_PER_TURN as usize).copied().collect();
+        expired.into_iter().for_each(|(_, id)| self.wake_request(node, id));
+        for is_first_evaluation in [false, true] {
+            let mut cost = 0;
+            while cost < QUERIES_PER_TURN
+                && let Some(id) = if is_first_evaluation { self.ready.pop_front() } else { self.woken.pop_front() }
+            {
+                let query_count = self.open[&id].queries.get_count();
+                node.counters.queries += if is_first_evaluation { u64::from(query_count) } else { 0 };
+                cost += REQUEST_COST + query_count;
+                self.evaluate_request(node, id);
+            }
+        }
+    }
+
+    fn evaluate_request(&mut self, node: &mut Node, id: RequestId) {
+        let request = self.open.get_mut(&id).expect("a queued request is open");
+        let mut results = Vec::with_capacity(request.queries.get_count() as usize);
+        let is_waiting = node.now < request.wait_until;
+        node.store.evaluate_queries(&request.queries, false, &mut results, is_waiting.then_some(&mut request.watches));
+        // The store answers `LAGGING` for a final value that it is still sorting.
+        let is_lagging = node.now < request.lag_until
+            && results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging));
+        if is_lagging && !is_waiting {
+            node.store.evaluate_queries(&request.queries, false, &mut Vec::new(), Some(&mut request.watches));
+        }
+        if is_lagging || (is_waiting && results.iter().any(|result| result.as_ref().is_ok_and(Answer::is_undecided))) {
+            let deadline = if is_lagging { request.lag_until } else { request.wait_until };
+            request.deadline = Some(deadline);
+            self.deadlines.insert((deadline, id));
+            for &watch in &request.watches {
+                node.store.add_watch(watch);
+                self.watchers.insert((watch, id));
+            }
+        } else {
+            self.open.remove(&id);
+            node.send_response(id, ResponseBody::Queries(results));
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Micros> {
+        if self.ready.is_empty() && self.woken.is_empty() {
+            self.deadlines.first().map(|first| first.0)
+        } else {
+            Some(0)
+        }
+    }
+}

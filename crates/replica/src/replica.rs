@@ -1,0 +1,358 @@
+//! Routes inputs to the parts of a replica, and runs them in turns.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use latchdb_command::admin::{AdminRequest, AdminResponse, Status};
+use latchdb_command::{PackedUpdates, ReplicaId, Request, WriterId};
+use latchdb_replication::{Entry, Micros, Refusal, Replicator};
+use latchdb_schema::Schema;
+use latchdb_storage::FileSystem;
+use rand::RngExt;
+
+use crate::audit::Auditor;
+use crate::checkpoint::Checkpointer;
+use crate::delta::DeltaExchange;
+use crate::disk::{CheckpointWorker, DiskEvent, DiskOutcome, LogWorker};
+use crate::genesis::StartError;
+use crate::interface::{Input, Output, RequestId};
+use crate::node::{MILLISECOND, Node};
+use crate::operations::{Operations, remove_replicas};
+use crate::queries::QueryPipeline;
+use crate::startup::{StartOptions, load_node};
+use crate::status::{build_status, explain_key};
+use crate::updates::{Requester, UpdatePipeline};
+use crate::wire::{PeerMessage, encode_value};
+
+/// How long the replica may apply batches without a break before it sheds new updates.
+const APPLY_BACKLOG_TIMEOUT: Micros = 500 * MILLISECOND;
+const CATALOG_REQUEST_INTERVAL: Micros = 50 * MILLISECOND;
+const MAX_POSTPONED_BYTES: usize = 32 << 20;
+
+/// Messages from peers that have a newer catalog, which wait until this replica has it too.
+#[derive(Default)]
+struct PostponedMessages {
+    messages: VecDeque<(ReplicaId, Bytes)>,
+    byte_count: usize,
+    catalog_version: u32,
+    next_request_at: Micros,
+}
+
+pub struct Replica {
+    node: Node,
+    updates: UpdatePipeline,
+    queries: QueryPipeline,
+    operations: Operations,
+    checkpointer: Checkpointer,
+    deltas: DeltaExchange,
+    auditor: Auditor,
+    postponed: PostponedMessages,
+    next_timer_at: Micros,
+    has_store_maintenance: bool,
+    /// When every received batch was last applied.
+    drained_at: Micros,
+    next_writer_number: u64,
+    log_bytes: u64,
+    was_serving: bool,
+    is_shutting_down: bool,
+}
+
+impl Replica {
+    /// Loads the checkpoint and the log with blocking I/O.
+    pub fn start(
+        options: StartOptions,
+        file_system: Arc<dyn FileSystem>,
+        now: Micros,
+    ) -> Result<(Replica, LogWorker, CheckpointWorker), StartError> {
+        let (mut node, log) = load_node(&options, file_system.clone(), now)?;
+        if !node.replicator.get_membership().is_member(node.id) {
+            return Err(StartError(format!("replica {:?} has been removed from the cluster", options.name)));
+        }
+        node.announce_members();
+        let replica = Replica {
+            updates: UpdatePipeline::default(),
+            queries: QueryPipeline::default(),
+            operations: Operations::default(),
+            checkpointer: Checkpointer::default(),
+            deltas: DeltaExchange::default(),
+            auditor: Auditor::default(),
+            postponed: PostponedMessages::default(),
+            next_timer_at: now,
+            has_store_maintenance: true,
+            drained_at: now,
+            next_writer_number: node.random.random::<u64>() >> 1,
+            log_bytes: log.get_size(),
+            was_serving: false,
+            is_shutting_down: false,
+            node,
+        };
+        Ok((replica, LogWorker::new(log), CheckpointWorker::new(file_system)))
+    }
+
+    pub fn get_id(&self) -> ReplicaId {
+        self.node.id
+    }
+
+    /// Returns the `issuer` of this process's session tokens.
+    pub fn get_issuer(&self) -> u64 {
+        self.node.issuer
+    }
+
+    pub fn get_catalog_version(&self) -> u32 {
+        self.node.catalog.get_version()
+    }
+
+    pub fn get_schema(&self) -> &Schema {
+        self.node.store.get_schema()
+    }
+
+    pub fn get_replicator(&self) -> &Replicator {
+        &self.node.replicator
+    }
+
+    /// Returns the value of `StartOptions::join_catalog` for the members that this replica knows.
+    pub fn encode_join_catalog(&self) -> Vec<u8> {
+        encode_value(&self.node.catalog.get_changes()).into()
+    }
+
+    /// Whether the store holds nothing beyond the applied frontier, so that its digest is a function of that frontier.
+    pub fn is_at_frontier(&self) -> bool {
+        self.node.ahead.is_empty() && !self.node.is_installing
+    }
+
+    /// Calls `observer` with every entry that is applied from now on.
+    pub fn observe_entries(&mut self, observer: impl FnMut(&Entry) + Send + 'static) {
+        self.node.observer = Some(Box::new(observer));
+    }
+
+    /// Scans the whole state in one call.
+    pub fn compute_digest(&mut self) -> u128 {
+        let scan = self.node.store.begin_digest();
+        loop {
+            if let Some(digest) = self.node.store.poll_digest(scan) {
+                return digest;
+            }
+        }
+    }
+
+    pub fn get_status(&self, digest: Option<u128>) -> Status {
+        Status {
+            log_bytes: self.log_bytes,
+            waiting_request_count: self.queries.get_open_count() as u64,
+            is_repairing: self.deltas.is_receiving() || self.node.replicator.is_fetching(),
+            ..build_status(&self.node, digest)
+        }
+    }
+
+    fn set_time(&mut self, now: Micros) {
+        self.node.now = self.node.now.max(now);
+        self.node.replicator.set_time(now);
+    }
+
+    pub fn handle_input(&mut self, now: Micros, input: Input) {
+        self.set_time(now);
+        let node = &mut self.node;
+        match input {
+            Input::Request { id, request: Request::Updates(updates) } => {
+                self.updates.submit_request(node, Requester::Client(id), updates)
+            }
+            Input::Request { id, request: Request::Queries { queries, after, wait_ms } } => {
+                self.queries.submit_request(node, id, queries, after, wait_ms)
+            }
+            Input::CancelRequest { id } => self.queries.cancel_request(node, id),
+            Input::Admin { id, request } => self.handle_admin_request(id, request),
+            Input::Message { source, message } if node.replicator.get_membership().is_member(source) => {
+                node.counters.peer_bytes_received += message.len() as u64;
+                node.counters.cross_region_bytes_received +=
+                    if node.is_local(source) { 0 } else { message.len() as u64 };
+                self.handle_message(source, message);
+            }
+            Input::Message { .. } => {}
+            Input::PeerDisconnected { peer } => node.replicator.handle_disconnect(peer),
+            Input::Disk(event) => self.handle_disk_event(event),
+            Input::BeginShutdown => {
+                self.is_shutting_down = true;
+                node.replicator.begin_shutdown();
+            }
+        }
+    }
+
+    fn handle_admin_request(&mut self, id: RequestId, request: AdminRequest) {
+        let node = &mut self.node;
+        let response = match request {
+            AdminRequest::GetStatus { include_digest: false } => return self.send_status(id, None),
+            AdminRequest::GetStatus { include_digest: true } => {
+                return match self.auditor.get_current_digest(node) {
+                    Some(digest) => self.send_status(id, Some(digest)),
+                    None => self.auditor.request_digest(node, id),
+                };
+            }
+            AdminRequest::Explain { key } => explain_key(node, key).map(AdminResponse::Explanation),
+            AdminRequest::CreateWriter => {
+                self.next_writer_number += 1;
+                let writer_id = WriterId::new(node.id, self.next_writer_number).0.to_string();
+                Ok(AdminResponse::Writer { writer_id, region: node.catalog.get_member(node.id).region.clone() })
+            }
+            AdminRequest::GetSchema => Ok(AdminResponse::Schema(node.store.get_schema().format_toml())),
+            AdminRequest::RemoveReplica { name } => remove_replicas(node, &[name], false),
+            AdminRequest::DeclareDestroyed { names } => remove_replicas(node, &names, true),
+            AdminRequest::ApplySchema { .. }
+            | AdminRequest::RetireKeyspace { .. }
+            | AdminRequest::AddReplicas { .. } => {
+                return self.operations.submit_request(node, id, request);
+            }
+        };
+        node.send_admin_response(id, response);
+    }
+
+    fn send_status(&mut self, id: RequestId, digest: Option<u128>) {
+        let status = Box::new(self.get_status(digest));
+        self.node.send_admin_response(id, Ok(AdminResponse::Status(status)));
+    }
+
+    fn handle_message(&mut self, source: ReplicaId, encoded: Bytes) {
+        let node = &mut self.node;
+        let Ok((catalog_version, message)) = PeerMessage::decode(&encoded) else {
+            return tracing::warn!(source = source.0, "dropped a malformed peer message");
+        };
+        match message {
+            PeerMessage::Catalog(changes) => {
+                node.extend_catalog(changes);
+                self.release_postponed_messages();
+            }
+            _ if catalog_version > node.catalog.get_version() => self.postpone_message(source, encoded),
+            PeerMessage::RequestCatalog => {
+                node.send_message(source, PeerMessage::Catalog(node.catalog.get_changes().to_vec()))
+            }
+            PeerMessage::Replication(message) => node.replicator.handle_message(source, message),
+            PeerMessage::Delta(message) => self.deltas.handle_message(node, source, message),
+            PeerMessage::Forward { issuer, id, updates } => {
+                if let Ok(updates) = PackedUpdates::parse(updates)
+                    && self.updates.forwarder.accept_request(source, issuer, id)
+                {
+                    self.updates.submit_request(node, Requester::Peer { source, issuer, id }, updates);
+                }
+            }
+            PeerMessage::ForwardReply { issuer, id, failures, frontier } => {
+                if issuer == node.issuer {
+                    self.updates.forwarder.handle_reply(id, failures, frontier);
+                }
+            }
+            PeerMessage::ReportDigest { position_hash, digest } => {
+                if !self.deltas.is_receiving() && self.auditor.check_report(node, source, position_hash, digest) {
+                    self.deltas.request_full_state(node, source);
+                }
+            }
+        }
+    }
+
+    fn postpone_message(&mut self, source: ReplicaId, encoded: Bytes) {
+        let postponed = &mut self.postponed;
+        if postponed.byte_count < MAX_POSTPONED_BYTES {
+            postponed.byte_count += encoded.len();
+            postponed.messages.push_back((source, encoded));
+        }
+        if self.node.now >= postponed.next_request_at {
+            postponed.next_request_at = self.node.now + CATALOG_REQUEST_INTERVAL;
+            self.node.send_message(source, PeerMessage::RequestCatalog);
+        }
+    }
+
+    fn release_postponed_messages(&mut self) {
+        let catalog_version = self.node.catalog.get_version();
+        if std::mem::replace(&mut self.postponed.catalog_version, catalog_version) != catalog_version {
+            self.postponed.byte_count = 0;
+            for (source, encoded) in std::mem::take(&mut self.postponed.messages) {
+                self.handle_message(source, encoded);
+            }
+        }
+    }
+
+    fn handle_disk_event(&mut self, event: DiskEvent) {
+        let node = &mut self.node;
+        match event.0 {
+            DiskOutcome::Checkpoint(result) => self.checkpointer.handle_completion(node, result),
+            DiskOutcome::Log { result, log_bytes, written_bytes } => {
+                self.log_bytes = log_bytes;
+                node.counters.log_bytes_written += written_bytes;
+                match result {
+                    Ok(ticket) => node.replicator.handle_sync(ticket),
+                    Err(error) => {
+                        node.raise_alarm("log_failed", format!("cannot write the log: {error}"));
+                        node.logged_catalog_version = 0;
+                        node.replicator.handle_sync_failure();
+                    }
+                }
+            }
+        }
+    }
+
+    /// Runs timers and about a millisecond of queued work at most.
+    pub fn run_turn(&mut self, now: Micros) {
+        self.set_time(now);
+        self.node.apply_entries();
+        if !self.node.replicator.has_applicable_entries() {
+            self.drained_at = self.node.now;
+        }
+        self.updates.is_apply_overloaded = self.node.now > self.drained_at + APPLY_BACKLOG_TIMEOUT;
+        if self.node.now >= self.next_timer_at {
+            self.run_timers();
+        }
+        let node = &mut self.node;
+        if self.deltas.run_turn(node) {
+            self.checkpointer.request_checkpoint(node);
+        }
+        self.has_store_maintenance = node.store.run_maintenance();
+        self.updates.run_turn(node);
+        self.queries.run_turn(node);
+        node.replicator.run_timers();
+        self.checkpointer.run_turn(node);
+        if let Some((digest, requests)) = self.auditor.run_turn(node) {
+            requests.into_iter().for_each(|id| self.send_status(id, Some(digest)));
+        }
+        self.node.collect_outputs();
+    }
+
+    fn run_timers(&mut self) {
+        self.node.learn_final_changes();
+        self.release_postponed_messages();
+        let node = &mut self.node;
+        self.next_timer_at = node.now + node.settings.replication.timer_interval_ms * MILLISECOND;
+        self.updates.expire_parts(node);
+        self.queries.check_lagging_requests(node);
+        self.operations.run_timers(node, &mut self.updates);
+        self.deltas.run_timers(node);
+        self.auditor.run_timers(node);
+        // A replica that has caught up may be the second copy of batches that its disk had lost.
+        if node.replicator.is_serving() && !std::mem::replace(&mut self.was_serving, true) {
+            tracing::info!("caught up");
+            self.checkpointer.request_checkpoint(node);
+        }
+        self.checkpointer.run_timers(node);
+        if node.replicator.find_refusal() != Some(Refusal::LogFailed) {
+            node.alarms.remove("log_failed");
+        }
+        if self.is_shutting_down && self.updates.is_idle() && node.replicator.has_handed_over() {
+            self.is_shutting_down = false;
+            node.outputs.push_back(Output::ShutdownReady);
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.node.outputs.pop_front()
+    }
+
+    /// Returns when `run_turn` is next due. It is not in the future while work remains.
+    pub fn get_next_deadline(&self) -> Micros {
+        let deadlines = [
+            Some(self.node.replicator.get_next_deadline()),
+            self.updates.get_deadline(&self.node),
+            self.queries.get_deadline(),
+            self.checkpointer.get_deadline(),
+            self.deltas.get_deadline(),
+            (self.has_store_maintenance || self.auditor.has_work()).then_some(0),
+        ];
+        deadlines.into_iter().flatten().fold(self.next_timer_at, Micros::min).max(self.node.now)
+    }
+}

@@ -1,0 +1,36 @@
+//! Limits and intervals of a replica.
+
+use latchdb_replication::ReplicationSettings;
+use serde::{Deserialize, Serialize};
+
+/// `Default` gives the production values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// At this size of the store, updates that allocate are refused.
+    pub memory_limit_bytes: Option<u64>,
+    /// A changed state is checkpointed after between one and two times this interval.
+    pub checkpoint_interval_ms: u64,
+    /// A checkpoint also starts when the log has grown by this much since the last one.
+    pub checkpoint_log_bytes: u64,
+    pub log_segment_bytes: u64,
+    /// The size of the updates that may wait for a batch. Beyond it, updates get `OVERLOADED`.
+    pub update_queue_bytes: usize,
+    /// The number of query requests that may wait. Beyond it, a request that would wait gets `OVERLOADED`.
+    pub max_waiting_requests: usize,
+    pub replication: ReplicationSettings,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            memory_limit_bytes: None,
+            checkpoint_interval_ms: 60_000,
+            checkpoint_log_bytes: 256 << 20,
+            log_segment_bytes: latchdb_storage::LogOptions::default().segment_bytes,
+            update_queue_bytes: 32 << 20,
+            max_waiting_requests: 2_000_000,
+            replication: ReplicationSettings::default(),
+        }
+    }
+}

@@ -1,0 +1,377 @@
+//! Takes update requests from arrival to their response.
+//!
+//! A request starts as one *part*. Validation may split off parts that wait for finality or go to a home region. The
+//! response leaves when every part is resolved.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use latchdb_command::{
+    CommandError, ErrorCode, PackedUpdates, RegionId, ReplicaId, ResponseBody, StreamId, UpdatePacker,
+};
+use latchdb_replication::{BatchOutcome, Micros, Refusal, Scope};
+use latchdb_store::{DeltaBuilder, Exception, OriginContext};
+
+use crate::forward::Forwarder;
+use crate::interface::RequestId;
+use crate::node::{MILLISECOND, Node, REQUEST_TIMEOUT, SECOND};
+use crate::wire::PeerMessage;
+
+/// About a millisecond of validation.
+const MAX_BATCH_UPDATE_COUNT: u32 = 16_384;
+const MAX_BATCH_BYTES: usize = 1 << 20;
+const DEFERRAL_RETRY_INTERVAL: Micros = 5 * MILLISECOND;
+/// Admission normally takes milliseconds. After this long, the client is better off at another replica.
+const ADMISSION_TIMEOUT: Micros = SECOND;
+/// An update that has waited this long for a batch is shed, which bounds the latency under overload.
+const QUEUE_TIMEOUT: Micros = SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Requester {
+    Client(RequestId),
+    Peer {
+        source: ReplicaId,
+        issuer: u64,
+        id: u64,
+    },
+    /// An operator request of this replica, which may write to the catalog.
+    Operation(RequestId),
+}
+
+struct OpenRequest {
+    requester: Requester,
+    update_count: u32,
+    failures: Vec<(u32, CommandError)>,
+    open_part_count: u32,
+}
+
+/// Updates of one request that share their fate.
+pub(crate) struct Part {
+    request: u64,
+    pub received_at: Micros,
+    pub updates: PackedUpdates,
+    /// The index of each update in the request; `None` if the part is the whole request.
+    indexes: Option<Vec<u32>>,
+    /// The sorted offsets of the updates that have left this part.
+    excluded: Vec<u32>,
+    is_privileged: bool,
+}
+
+impl Part {
+    fn get_index(&self, offset: u32) -> u32 {
+        self.indexes.as_ref().map_or(offset, |indexes| indexes[offset as usize])
+    }
+
+    fn list_offsets(&self) -> impl Iterator<Item = u32> {
+        (0..self.updates.get_count()).filter(|offset| self.excluded.binary_search(offset).is_err())
+    }
+}
+
+/// The requests that have not been answered.
+#[derive(Default)]
+pub(crate) struct OpenRequests {
+    requests: BTreeMap<u64, OpenRequest>,
+    next_key: u64,
+    /// The results of `Requester::Operation` requests.
+    pub operation_results: Vec<(RequestId, Result<(), CommandError>)>,
+}
+
+impl OpenRequests {
+    fn get_request(&mut self, part: &Part) -> &mut OpenRequest {
+        self.requests.get_mut(&part.request).expect("a request outlives its parts")
+    }
+
+    /// Returns a new part with the updates of `part` at the sorted `offsets`.
+    fn select_updates(&mut self, part: &Part, offsets: &[u32]) -> Part {
+        let request = self.get_request(part);
+        request.open_part_count += 1;
+        let (mut packer, mut indexes) = (UpdatePacker::default(), Vec::new());
+        for (update, offset) in part.updates.iter().zip(0..).filter(|(_, offset)| offsets.binary_search(offset).is_ok())
+        {
+            // A selection can be larger than the whole, since it breaks runs of dots.
+            match packer.push(&update) {
+                Ok(()) => indexes.push(part.get_index(offset)),
+                Err(error) => {
+                    request.failures.push((part.get_index(offset), CommandError { code: ErrorCode::Refused, ..error }))
+                }
+            }
+        }
+        Part { updates: packer.finish(), indexes: Some(indexes), excluded: Vec::new(), ..*part }
+    }
+
+    /// Resolves `part`. `failures` holds offsets into it; its other updates are acknowledged.
+    pub fn resolve_part(
+        &mut self,
+        node: &mut Node,
+        part: &Part,
+        failures: impl IntoIterator<Item = (u32, CommandError)>,
+    ) {
+        let request = self.get_request(part);
+        request.failures.extend(failures.into_iter().map(|(offset, error)| (part.get_index(offset), error)));
+        request.open_part_count -= 1;
+        if request.open_part_count == 0
+            && let Some(request) = self.requests.remove(&part.request)
+        {
+            self.send_response(node, request);
+        }
+    }
+
+    pub fn fail_part(&mut self, node: &mut Node, part: &Part, error: &CommandError) {
+        self.resolve_part(node, part, part.list_offsets().map(|offset| (offset, error.clone())));
+    }
+
+    fn send_response(&mut self, node: &mut Node, request: OpenRequest) {
+        let OpenRequest { requester, update_count, mut failures, .. } = request;
+        failures.sort_by_key(|failure| failure.0);
+        match requester {
+            Requester::Client(id) => {
+                let unknown_count = failures.iter().filter(|failure| failure.1.code == ErrorCode::Unknown).count();
+                node.counters.acknowledged_updates += u64::from(update_count) - failures.len() as u64;
+                node.counters.unknown_updates += unknown_count as u64;
+                node.counters.refused_updates += (failures.len() - unknown_count) as u64;
+                let is_uniform = failures.len() > 1
+                    && failures.len() == update_count as usize
+                    && failures.iter().all(|failure| failure.1 == failures[0].1);
+                let body = if is_uniform {
+                    ResponseBody::Failed(failures.swap_remove(0).1)
+                } else {
+                    ResponseBody::Updates { failures }
+                };
+                node.send_response(id, body);
+            }
+            Requester::Peer { source, issuer, id } => {
+                // Only batches of the home region change its keyspaces.
+                let mut frontier = node.get_visible_frontier();
+                frontier.retain(|stream, _| node.is_local(stream.get_origin()));
+                node.send_message(source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
+            }
+            Requester::Operation(id) => {
+                self.operation_results.push((id, failures.pop().map_or(Ok(()), |failure| Err(failure.1))))
+            }
+        }
+    }
+}
+
+/// The parts in a batch that is not yet applied.
+struct PendingBatch {
+    stream: StreamId,
+    sequence: u64,
+    parts: Vec<Part>,
+}
+
+#[derive(Default)]
+pub(crate) struct UpdatePipeline {
+    pub open: OpenRequests,
+    pub forwarder: Forwarder,
+    queue: VecDeque<Part>,
+    queue_bytes: usize,
+    pending: Vec<PendingBatch>,
+    deferred: Vec<Part>,
+    /// The time of the next retry of `deferred`, and the table version of the last.
+    next_retry_at: Micros,
+    retried_version: u64,
+    delta: DeltaBuilder,
+    /// Set while this replica cannot apply batches as fast as the cluster commits them.
+    pub is_apply_overloaded: bool,
+}
+
+fn describe_refusal(refusal: Refusal) -> CommandError {
+    let code = if refusal == Refusal::LogFull { ErrorCode::Overloaded } else { ErrorCode::Refused };
+    CommandError::new(code, refusal.to_string())
+}
+
+impl UpdatePipeline {
+    pub fn is_idle(&self) -> bool {
+        self.open.requests.is_empty()
+    }
+
+    pub fn submit_request(&mut self, node: &mut Node, requester: Requester, updates: PackedUpdates) {
+        self.open.next_key += 1;
+        let request =
+            OpenRequest { requester, update_count: updates.get_count(), failures: Vec::new(), open_part_count: 1 };
+        self.open.requests.insert(self.open.next_key, request);
+        let is_privileged = matches!(requester, Requester::Operation(_));
+        let part = Part {
+            request: self.open.next_key,
+            received_at: node.now,
+            updates,
+            indexes: None,
+            excluded: Vec::new(),
+            is_privileged,
+        };
+        if self.queue_bytes > node.settings.update_queue_bytes {
+            self.open.fail_part(
+                node,
+                &part,
+                &CommandError::new(ErrorCode::Overloaded, "the update queue has reached update_queue_bytes"),
+            );
+        } else if self.is_apply_overloaded {
+            self.open.fail_part(
+                node,
+                &part,
+                &CommandError::new(ErrorCode::Overloaded, "this replica is behind on applying updates"),
+            );
+        } else {
+            self.enqueue_part(part);
+        }
+    }
+
+    fn enqueue_part(&mut self, part: Part) {
+        self.queue_bytes += part.updates.as_bytes().len();
+        self.queue.push_back(part);
+    }
+
+    fn dequeue_part(&mut self, predicate: impl FnOnce(&mut Part) -> bool) -> Option<Part> {
+        let part = self.queue.pop_front_if(predicate)?;
+        self.queue_bytes -= part.updates.as_bytes().len();
+        Some(part)
+    }
+
+    /// Call after entries have been applied, so that the token of an acknowledgement covers its batch.
+    pub fn run_turn(&mut self, node: &mut Node) {
+        self.resolve_batches(node);
+        self.forwarder.resolve_replies(node, &mut self.open);
+        if self.get_retry_time(node).is_some_and(|time| time <= node.now) {
+            self.next_retry_at = node.now + DEFERRAL_RETRY_INTERVAL;
+            self.retried_version = node.get_table_version();
+            std::mem::take(&mut self.deferred).into_iter().for_each(|part| self.enqueue_part(part));
+        }
+        if self.queue.is_empty() {
+            return;
+        }
+        if let Some(refusal) = node.replicator.find_refusal() {
+            let error = describe_refusal(refusal);
+            while let Some(part) = self.dequeue_part(|_| true) {
+                self.open.fail_part(node, &part, &error);
+            }
+        } else if node.replicator.get_append_time().is_some_and(|time| time <= node.now) {
+            self.append_batch(node);
+        }
+    }
+
+    fn get_retry_time(&self, node: &Node) -> Option<Micros> {
+        (!self.deferred.is_empty() && self.retried_version != node.get_table_version()).then_some(self.next_retry_at)
+    }
+
+    pub fn get_deadline(&self, node: &Node) -> Option<Micros> {
+        let append_time = node.replicator.get_append_time().filter(|_| !self.queue.is_empty());
+        append_time.into_iter().chain(self.get_retry_time(node)).min()
+    }
+
+    fn resolve_batches(&mut self, node: &mut Node) {
+        let mut index = 0;
+        while let Some(batch) = self.pending.get(index) {
+            match node.replicator.get_table().get_batch_outcome(batch.stream, batch.sequence) {
+                BatchOutcome::Undecided => index += 1,
+                BatchOutcome::Applied => {
+                    self.pending.remove(index).parts.iter().for_each(|part| self.open.resolve_part(node, part, []))
+                }
+                BatchOutcome::Discarded => {
+                    for part in self.pending.remove(index).parts {
+                        let remaining = self.open.select_updates(&part, &part.list_offsets().collect::<Vec<_>>());
+                        self.enqueue_part(remaining);
+                        self.open.resolve_part(node, &part, []);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Validates queued updates and appends them, in one step.
+    fn append_batch(&mut self, node: &mut Node) {
+        let memory_bytes = node.settings.memory_limit_bytes.map(|_| node.store.get_statistics().memory_bytes);
+        let is_memory_exhausted = memory_bytes.is_some() && memory_bytes >= node.settings.memory_limit_bytes;
+        let [is_admitted_globally, is_admitted_regionally] =
+            Scope::BOTH.map(|scope| node.replicator.is_admitted(scope));
+        let (mut parts, mut exceptions, mut update_count) = (Vec::new(), Vec::new(), 0);
+        while update_count < MAX_BATCH_UPDATE_COUNT
+            && self.delta.get_size() < MAX_BATCH_BYTES
+            && let Some(mut part) = self.dequeue_part(|_| true)
+        {
+            update_count += part.updates.get_count();
+            let context = OriginContext {
+                region: node.region,
+                replica_regions: node.replicator.get_membership().get_member_regions(),
+                is_admitted_globally,
+                is_admitted_regionally,
+                is_memory_exhausted: is_memory_exhausted && !part.is_privileged,
+                is_privileged: part.is_privileged,
+            };
+            let depends_on_delta =
+                node.store.prepare_updates(&part.updates, &context, &mut self.delta, &mut exceptions);
+            if !exceptions.is_empty() {
+                self.split_part(node, &mut part, std::mem::take(&mut exceptions));
+            }
+            if depends_on_delta {
+                parts.push(part);
+            } else {
+                self.open.resolve_part(node, &part, []);
+            }
+        }
+        if !parts.is_empty() {
+            let has_sealable_update = self.delta.has_sealable_update();
+            let (stream, sequence) =
+                node.replicator.append_batch(Bytes::from(self.delta.finish()), has_sealable_update);
+            self.pending.push(PendingBatch { stream, sequence, parts });
+        }
+    }
+
+    fn split_part(&mut self, node: &mut Node, part: &mut Part, exceptions: Vec<(u32, Exception)>) {
+        // `None` collects the deferred updates.
+        let mut offsets_by_home: BTreeMap<Option<RegionId>, Vec<u32>> = BTreeMap::new();
+        for (offset, exception) in exceptions {
+            part.excluded.push(offset);
+            match exception {
+                Exception::Rejected(error) => {
+                    self.open.get_request(part).failures.push((part.get_index(offset), error))
+                }
+                Exception::Deferred => offsets_by_home.entry(None).or_default().push(offset),
+                Exception::Forward(home) => offsets_by_home.entry(Some(home)).or_default().push(offset),
+            }
+        }
+        for (home, offsets) in offsets_by_home {
+            let selected = self.open.select_updates(part, &offsets);
+            match home {
+                None => self.deferred.push(selected),
+                Some(home) => self.forwarder.forward_part(node, &mut self.open, selected, home),
+            }
+        }
+    }
+
+    /// Fails the parts that have waited too long.
+    pub fn expire_parts(&mut self, node: &mut Node) {
+        let now = node.now;
+        let is_admitted = Scope::BOTH.into_iter().all(|scope| node.replicator.is_admitted(scope));
+        let (timeout, error) = if is_admitted {
+            (
+                REQUEST_TIMEOUT,
+                CommandError::new(ErrorCode::Unknown, "the key is closed and not yet final; retry the same update"),
+            )
+        } else {
+            (
+                ADMISSION_TIMEOUT,
+                CommandError::new(ErrorCode::Refused, "this replica does not yet accept updates to sealable keys"),
+            )
+        };
+        for part in self.deferred.extract_if(.., |part| now >= part.received_at + timeout) {
+            self.open.fail_part(node, &part, &error);
+        }
+        let error =
+            CommandError::new(ErrorCode::Unknown, "the update has not reached two disks yet; retry the same update");
+        for batch in &mut self.pending {
+            batch
+                .parts
+                .extract_if(.., |part| now >= part.received_at + REQUEST_TIMEOUT)
+                .for_each(|part| self.open.fail_part(node, &part, &error));
+        }
+        self.pending.retain(|batch| !batch.parts.is_empty());
+        let error = CommandError::new(ErrorCode::Overloaded, "the update waited too long for a batch");
+        let is_expired = |part: &mut Part| {
+            now >= part.received_at + if part.indexes.is_none() { QUEUE_TIMEOUT } else { REQUEST_TIMEOUT }
+        };
+        while let Some(part) = self.dequeue_part(is_expired) {
+            self.open.fail_part(node, &part, &error);
+        }
+        self.forwarder.expire_parts(node, &mut self.open);
+    }
+}

@@ -1,0 +1,63 @@
+//! The encoding of peer messages. The transport adds framing, checksums and the wire version.
+
+use bytes::Bytes;
+use latchdb_command::{CommandError, Frontier};
+use latchdb_replication::{Lane, Message};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::CatalogChange;
+use crate::delta::DeltaMessage;
+
+/// The maximum size of a peer message.
+pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum PeerMessage {
+    Replication(Message),
+    RequestCatalog,
+    Catalog(Vec<CatalogChange>),
+    /// Packed updates for the receiver's region. `id` increases within the process `issuer`.
+    Forward {
+        issuer: u64,
+        id: u64,
+        updates: Bytes,
+    },
+    /// `frontier` covers the acknowledged updates.
+    ForwardReply {
+        issuer: u64,
+        id: u64,
+        failures: Vec<(u32, CommandError)>,
+        frontier: Frontier,
+    },
+    Delta(DeltaMessage),
+    /// The digest of a replica that is idle at the frontier and catalog version that `position_hash` stands for.
+    ReportDigest {
+        position_hash: u128,
+        digest: u128,
+    },
+}
+
+impl PeerMessage {
+    pub fn get_lane(&self) -> Lane {
+        match self {
+            PeerMessage::Replication(message) => message.get_lane(),
+            PeerMessage::Delta(message) if message.is_bulk() => Lane::Repair,
+            _ => Lane::Control,
+        }
+    }
+
+    /// A receiver handles the message only once it has the sender's `catalog_version`, and therefore knows every
+    /// replica and keyspace that the message can name.
+    pub fn encode(&self, catalog_version: u32) -> Bytes {
+        encode_value(&(catalog_version, self))
+    }
+
+    pub fn decode(bytes: &[u8]) -> postcard::Result<(u32, PeerMessage)> {
+        postcard::from_bytes(bytes)
+    }
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(0);
+    postcard::to_extend(value, Vec::with_capacity(size)).expect("every protocol type can be serialized").into()
+}
