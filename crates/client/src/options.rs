@@ -98,7 +98,9 @@ impl TlsOptions {
         if roots.is_empty() {
             return Err(build_error(&"no PEM certificate found"));
         }
-        let builder = rustls::ClientConfig::builder_with_provider(Arc::new(rustls::crypto::ring::default_provider()))
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds without cmake")]
+        let provider = rustls::crypto::ring::default_provider();
+        let builder = rustls::ClientConfig::builder_with_provider(Arc::new(provider))
             .with_safe_default_protocol_versions()
             .map_err(|error| build_error(&error))?;
         Ok(TlsOptions(Arc::new(builder.with_root_certificates(roots).with_no_client_auth())))

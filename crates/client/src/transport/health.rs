@@ -6,6 +6,8 @@ use tokio::time::Instant;
 
 /// How long other replicas are preferred after one has refused a request.
 const REFUSAL_PENALTY: Duration = Duration::from_millis(500);
+/// How long a stalled replica is avoided if it sends no reply. A live replica answers every request within this time.
+const STALL_PENALTY: Duration = Duration::from_secs(5);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The kinds of request that are hedged. Each has its own latency estimate.
@@ -29,13 +31,13 @@ pub(super) struct Health {
     min_hedge_delay: Duration,
     estimates: [LatencyEstimate; 2],
     /// Set by `detect_stall`, and cleared by the next reply.
-    is_stalled: bool,
+    stall_end: Option<Instant>,
     penalty_end: Option<Instant>,
 }
 
 impl Health {
     pub(super) fn new(min_hedge_delay: Duration) -> Health {
-        Health { min_hedge_delay, estimates: Default::default(), is_stalled: false, penalty_end: None }
+        Health { min_hedge_delay, estimates: Default::default(), stall_end: None, penalty_end: None }
     }
 
     pub(super) fn get_hedge_delay(&self, class: LatencyClass) -> Duration {
@@ -53,28 +55,74 @@ impl Health {
             estimate.mean = (7 * estimate.mean + sample) / 8;
         }
         estimate.last_reply_at = Some(now);
-        self.is_stalled = false;
+        self.stall_end = None;
     }
 
     pub(super) fn record_refusal(&mut self, now: Instant) {
         self.penalty_end = Some(now + REFUSAL_PENALTY);
-        self.is_stalled = false;
+        self.stall_end = None;
     }
 
     /// Call it while a request of `class` is overdue. Marks the replica as stalled if no such request has succeeded
     /// for half a hedge delay, and returns whether it is stalled.
     pub(super) fn detect_stall(&mut self, class: LatencyClass, now: Instant) -> bool {
         let last_reply_at = self.estimates[class as usize].last_reply_at;
-        self.is_stalled |=
-            last_reply_at.is_none_or(|last_reply_at| now - last_reply_at >= self.get_hedge_delay(class) / 2);
-        self.is_stalled
+        if last_reply_at.is_none_or(|last_reply_at| now - last_reply_at >= self.get_hedge_delay(class) / 2) {
+            self.stall_end = Some(now + STALL_PENALTY);
+        }
+        self.is_stalled(now)
     }
 
-    pub(super) fn is_stalled(&self) -> bool {
-        self.is_stalled
+    pub(super) fn is_stalled(&self, now: Instant) -> bool {
+        self.stall_end.is_some_and(|stall_end| now < stall_end)
     }
 
     pub(super) fn is_penalized(&self, now: Instant) -> bool {
         self.penalty_end.is_some_and(|penalty_end| now < penalty_end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    fn record_steady_latency(health: &mut Health, now: &mut Instant, latency: Duration) {
+        for _ in 0..200 {
+            let sent_at = *now;
+            *now += latency;
+            health.record_success(LatencyClass::Update, sent_at, *now);
+        }
+    }
+
+    #[test]
+    fn hedge_delay_follows_latency_and_keeps_its_minimum() {
+        let (mut health, mut now) = (Health::new(15 * MILLISECOND), Instant::now());
+        record_steady_latency(&mut health, &mut now, 100 * MILLISECOND);
+        assert!((190..=210).contains(&health.get_hedge_delay(LatencyClass::Update).as_millis()));
+        assert_eq!(health.get_hedge_delay(LatencyClass::Read), 15 * MILLISECOND);
+        record_steady_latency(&mut health, &mut now, 2 * MILLISECOND);
+        assert_eq!(health.get_hedge_delay(LatencyClass::Update), 15 * MILLISECOND);
+    }
+
+    #[test]
+    fn late_replies_after_one_pause_do_not_raise_hedge_delay() {
+        let (mut health, mut now) = (Health::new(15 * MILLISECOND), Instant::now());
+        record_steady_latency(&mut health, &mut now, 2 * MILLISECOND);
+        for _ in 0..1000 {
+            health.record_success(LatencyClass::Update, now, now + 3000 * MILLISECOND);
+        }
+        assert_eq!(health.get_hedge_delay(LatencyClass::Update), 15 * MILLISECOND);
+    }
+
+    #[test]
+    fn replica_is_stalled_only_while_it_sends_no_replies() {
+        let (mut health, mut now) = (Health::new(15 * MILLISECOND), Instant::now());
+        record_steady_latency(&mut health, &mut now, 2 * MILLISECOND);
+        assert!(!health.detect_stall(LatencyClass::Update, now + MILLISECOND));
+        assert!(health.detect_stall(LatencyClass::Update, now + 15 * MILLISECOND));
+        health.record_success(LatencyClass::Update, now, now + 20 * MILLISECOND);
+        assert!(!health.is_stalled(now + 20 * MILLISECOND));
     }
 }

@@ -33,3 +33,20 @@ impl HedgeBudget {
         self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, update).is_ok()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_hedges(budget: &HedgeBudget, request_count: u32, is_stalled: bool) -> usize {
+        (0..request_count).inspect(|_| budget.record_request()).filter(|_| budget.try_withdraw(is_stalled)).count()
+    }
+
+    #[test]
+    fn slow_replica_gets_five_percent_hedges_and_leaves_the_reserve_for_a_stall() {
+        let budget = HedgeBudget::default();
+        assert!((5000..=5064).contains(&count_hedges(&budget, 100_000, false)));
+        assert_eq!(count_hedges(&budget, 4096, true), 4096);
+        assert!(count_hedges(&budget, 100_000, true) < 5300);
+    }
+}

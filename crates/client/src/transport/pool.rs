@@ -116,7 +116,7 @@ impl Pool {
                 let attempt_count = schedule.count_attempts(route.index);
                 let rank = route
                     .connection
-                    .access_health(|health| (health.is_stalled(), attempt_count, health.is_penalized(now)));
+                    .access_health(|health| (health.is_stalled(now), attempt_count, health.is_penalized(now)));
                 if rank == (false, 0, false) {
                     return Some(route);
                 }
@@ -140,7 +140,9 @@ impl Pool {
             .min_by_key(|route| {
                 let failure_group = &route.get_identity().failure_group;
                 let is_group_used = used_routes.iter().any(|used| used.get_identity().failure_group == *failure_group);
-                route.connection.access_health(|health| (health.is_stalled(), is_group_used, health.is_penalized(now)))
+                route
+                    .connection
+                    .access_health(|health| (health.is_stalled(now), is_group_used, health.is_penalized(now)))
             })
     }
 
