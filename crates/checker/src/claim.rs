@@ -74,7 +74,9 @@ impl Claim<'_> {
             (Claim::Write { operation, .. }, _) => is_applicable(operation, keyspace, value_type),
             (Claim::Yes(threshold) | Claim::Undecided(threshold) | Claim::Never(threshold), _)
             | (Claim::Operand { threshold, .. }, _) => is_monotone(threshold, value_type),
-            (Claim::Progress(value), _) => get_progress_cap(keyspace, value_type).is_some_and(|cap| value <= cap),
+            (Claim::Progress(value), _) => {
+                get_progress_cap(keyspace, value_type).is_some_and(|cap| (0..=cap).contains(&value))
+            }
             (Claim::Filled(indexes), Type::Slots(_)) => indexes.is_sorted_by(|left, right| left < right),
             (Claim::Conflict, Type::Slots(_)) => true,
             (Claim::Conflicts(slots), Type::Slots(_)) => {
@@ -98,7 +100,7 @@ impl Claim<'_> {
 pub(crate) fn get_progress_cap(keyspace: &Keyspace, value_type: &Type) -> Option<i64> {
     match value_type {
         Type::Tally { cap: Some(cap) } => Some(keyspace.progress_cap.map_or(*cap, |other| other.min(*cap))),
-        Type::Min | Type::Record(_) | Type::Slots(_) => None,
+        Type::Min | Type::Record(_) | Type::Slots(_) | Type::Top(_) => None,
         _ => keyspace.progress_cap,
     }
 }
@@ -123,7 +125,9 @@ fn is_applicable(operation: &Operation, keyspace: &Keyspace, value_type: &Type) 
 fn is_monotone(threshold: &Threshold, value_type: &Type) -> bool {
     match (threshold, value_type) {
         (Threshold::AtLeast(bound), Type::Tally { cap: Some(cap) }) => bound <= cap,
-        (Threshold::AtLeast(_), _) => !matches!(value_type, Type::Min | Type::Slots(_) | Type::Record(_)),
+        (Threshold::AtLeast(_), _) => {
+            !matches!(value_type, Type::Min | Type::Slots(_) | Type::Top(_) | Type::Record(_))
+        }
         (Threshold::AtMost(_), _) => *value_type == Type::Min,
         (Threshold::Contains(_), _) => matches!(value_type, Type::Set | Type::Map(_)),
     }

@@ -76,7 +76,7 @@ struct KeyspaceTable {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TriggerTable {
-    #[serde(default, alias = "at")]
+    #[serde(default, rename = "at")]
     path: Vec<String>,
     at_least: Option<i64>,
     at_most: Option<i64>,

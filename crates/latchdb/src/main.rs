@@ -1,5 +1,6 @@
 //! The `latchdb` command line. Each subcommand is one module with an `Arguments` type and a `run_command` function.
 
+mod check;
 mod cluster;
 mod connection;
 mod demo;
@@ -31,6 +32,8 @@ enum Command {
     Explain(explain::Arguments),
     /// Show or change the schema of a running cluster.
     Schema(schema::Arguments),
+    /// Check a history against the guarantees, or record one.
+    Check(check::Arguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -39,6 +42,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Cluster(arguments) => cluster::run_command(arguments),
         Command::Status(arguments) => status::run_command(arguments),
         Command::Explain(arguments) => explain::run_command(arguments),
+        Command::Check(arguments) => check::run_command(arguments),
         Command::Schema(arguments) => schema::run_command(arguments),
     }
 }

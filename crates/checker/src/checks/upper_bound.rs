@@ -25,7 +25,10 @@ pub(super) fn check_justification<'a>(
     for (position, answer) in answers {
         sweep.advance_to(position).iter().for_each(|(_, write)| bound.join_write(write, true));
         if let Claim::Operand { threshold, flags } = answer.claim {
-            set_flags(flags, [(MAY_BE_YES, bound.permits_yes(answer, threshold)), (MAY_BE_FINAL, bound.is_closed())]);
+            set_flags(
+                flags,
+                [(MAY_BE_YES, bound.satisfies_threshold(answer.path, threshold)), (MAY_BE_FINAL, bound.is_closed())],
+            );
         } else if violation_count < MAX_VIOLATIONS_PER_SWEEP {
             report.count_observation(get_justification_check(answer));
             report.count_observation_if(Check::PendingUntilClosed, needs_closure(answer));

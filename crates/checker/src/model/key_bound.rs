@@ -57,18 +57,16 @@ impl<'a> KeyBound<'a> {
 
     pub fn satisfies_threshold(&self, path: &[String], threshold: &Threshold) -> bool {
         let value_type = self.keyspace.value_type.resolve_path(path);
-        let target = self.root.find_descendant(path).zip(value_type);
-        target.is_some_and(|(bound, value_type)| bound.satisfies_threshold(value_type, threshold))
-    }
-
-    /// Whether this upper bound permits a yes. An unwritten path satisfies what bottom satisfies.
-    pub fn permits_yes(&self, source: &KeyClaim, threshold: &Threshold) -> bool {
-        self.inspect_target(source, |bound| bound.satisfies_threshold(source.value_type, threshold))
+        value_type
+            .is_some_and(|value_type| self.inspect_path(path, |bound| bound.satisfies_threshold(value_type, threshold)))
     }
 
     /// Joins an update. Without `is_deduplicated`, each record counts, as it would in a store that broke G6.
     pub fn join_write(&mut self, source: &KeyClaim<'a>, is_deduplicated: bool) {
         let Claim::Write { operation, is_first, .. } = source.claim else { return };
+        if is_zero_amount(operation) {
+            return;
+        }
         let target = self.root.insert_descendant(source.path);
         match operation {
             Operation::Tally { amount, .. } | Operation::Increment { amount, .. } => {
@@ -90,15 +88,10 @@ impl<'a> KeyBound<'a> {
         let arrival_us = source.record.get_end_us();
         self.is_final |= claim.is_outcome();
         match claim {
-            // An amount of 0 adds nothing, so it need not create its path.
-            Claim::Write {
-                operation: Operation::Tally { amount: 0, .. } | Operation::Increment { amount: 0, .. },
-                ..
-            } => {}
             Claim::Write { .. } => self.join_write(source, true),
             Claim::Yes(threshold) if Bound::default().satisfies_threshold(value_type, threshold) => {}
             Claim::Yes(Threshold::Contains(member)) => _ = self.root.insert_descendant(path).insert_member(member),
-            Claim::Progress(..=0) => {}
+            Claim::Progress(0) => {}
             Claim::Yes(&(Threshold::AtLeast(value) | Threshold::AtMost(value))) | Claim::Progress(value) => {
                 self.root.insert_descendant(path).observe_number(value_type, value, arrival_us);
             }
@@ -151,18 +144,18 @@ impl<'a> KeyBound<'a> {
         }
         match source.claim {
             Claim::Closed => self.is_closed(),
-            Claim::Yes(threshold) => self.permits_yes(source, threshold),
-            Claim::Progress(value) => value <= 0 || self.permits_yes(source, &Threshold::AtLeast(value)),
+            Claim::Yes(threshold) => self.satisfies_threshold(source.path, threshold),
+            Claim::Progress(value) => value == 0 || self.satisfies_threshold(source.path, &Threshold::AtLeast(value)),
             Claim::Filled(indexes) => indexes.iter().all(|index| self.slots.contains_key(index)),
             Claim::Final(FinalValue::List(values)) if matches!(value_type, Type::Slots(_)) => {
                 (0..).zip(values).all(|(index, value)| has_value(index, value))
             }
-            Claim::Final(value) => self.inspect_target(source, |bound| bound.permits_value(value_type, value)),
+            Claim::Final(value) => self.inspect_path(source.path, |bound| bound.permits_value(value_type, value)),
             Claim::Conflict => self.has_disputed_slot(),
             Claim::Conflicts(slots) => {
                 slots.iter().all(|(index, values)| values.iter().all(|value| has_value(*index, value)))
             }
-            Claim::Rank { member, position: Some((rank, score)) } => self.inspect_target(source, |bound| {
+            Claim::Rank { member, position: Some((rank, score)) } => self.inspect_path(source.path, |bound| {
                 bound.members.get(member).zip(value_type.get_score_type()).is_some_and(|(scored, score_type)| {
                     scored.permits_number(score_type, score) && rank <= bound.compute_rank(score_type, member, score)
                 })
@@ -182,7 +175,7 @@ impl<'a> KeyBound<'a> {
             Claim::NotFinal => !self.is_final,
             Claim::Never(threshold) => !self.satisfies_threshold(path, threshold),
             Claim::Progress(value) => {
-                let number = self.inspect_target(source, |bound| bound.get_number(value_type));
+                let number = self.inspect_path(source.path, |bound| bound.get_number(value_type));
                 Some(value) >= number.min(get_progress_cap(self.keyspace, value_type))
             }
             Claim::Filled(indexes) => match *value_type {
@@ -193,7 +186,7 @@ impl<'a> KeyBound<'a> {
             Claim::Final(FinalValue::List(values)) if matches!(value_type, Type::Slots(_)) => {
                 !self.is_conflict_outcome && (0..).zip(values.chunks(1)).all(|(index, value)| has_only(index, value))
             }
-            Claim::Final(value) => self.inspect_target(source, |bound| bound.is_included_in(value_type, value)),
+            Claim::Final(value) => self.inspect_path(source.path, |bound| bound.is_included_in(value_type, value)),
             Claim::Sealed | Claim::Conflicts([]) => !self.is_conflict_outcome && !self.has_disputed_slot(),
             Claim::Conflict => !self.is_sealed_outcome,
             Claim::Conflicts(slots) => {
@@ -213,10 +206,11 @@ impl<'a> KeyBound<'a> {
     /// Whether `source` is an update that would raise this bound.
     pub fn is_raised_by(&self, source: &KeyClaim) -> bool {
         let Claim::Write { operation, .. } = source.claim else { return false };
-        self.inspect_target(source, |bound| {
+        self.inspect_path(source.path, |bound| {
             let exceeds =
                 |bound: &Bound, value_type, value| !dominates(value_type, bound.get_number(value_type), Some(value));
             match operation {
+                _ if is_zero_amount(operation) => false,
                 Operation::Tally { .. } | Operation::Increment { .. } => {
                     !Contribution::from_retryable(operation).is_some_and(|identity| bound.has_contribution(identity))
                 }
@@ -238,7 +232,7 @@ impl<'a> KeyBound<'a> {
     pub fn describe_target(&self, source: &KeyClaim) -> String {
         let content = match source.value_type {
             Type::Slots(_) => format!("slots {:?}", self.slots),
-            value_type => self.inspect_target(source, |bound| match bound.get_number(value_type) {
+            value_type => self.inspect_path(source.path, |bound| match bound.get_number(value_type) {
                 None => "no value".to_owned(),
                 Some(number) if value_type.is_number() => format!("value {number}"),
                 Some(member_count) => format!("{member_count} members"),
@@ -259,7 +253,7 @@ impl<'a> KeyBound<'a> {
             && self.final_values.get(source.path).is_none_or(|value| find_position(value, member) == position);
         let score_type = source.value_type.get_score_type().unwrap_or(&Type::Max);
         is_identical
-            && self.inspect_target(source, |bound| {
+            && self.inspect_path(source.path, |bound| {
                 let scored = bound.members.get(member);
                 match position {
                     // A member of a `top(k)` can be displaced.
@@ -272,8 +266,13 @@ impl<'a> KeyBound<'a> {
             })
     }
 
-    /// Calls `inspect` with the bound at the path of `source`, or with bottom.
-    fn inspect_target<T>(&self, source: &KeyClaim, inspect: impl FnOnce(&Bound) -> T) -> T {
-        inspect(self.root.find_descendant(source.path).unwrap_or(&Bound::default()))
+    /// Calls `inspect` with the bound at `path`, or with bottom.
+    fn inspect_path<T>(&self, path: &[String], inspect: impl FnOnce(&Bound) -> T) -> T {
+        inspect(self.root.find_descendant(path).unwrap_or(&Bound::default()))
     }
+}
+
+/// Such an update changes nothing, and does not create a map member.
+fn is_zero_amount(operation: &Operation) -> bool {
+    matches!(operation, Operation::Tally { amount: 0, .. } | Operation::Increment { amount: 0, .. })
 }

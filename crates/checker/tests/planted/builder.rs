@@ -27,6 +27,9 @@ sealable = true
 type = "map(max)"
 sealable = true
 
+[keyspaces.arenas]
+type = "map(counter)"
+
 [keyspaces.podium]
 type = "top(2)"
 sealable = true

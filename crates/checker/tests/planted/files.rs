@@ -85,3 +85,17 @@ fn rejects_deeply_nested_type() {
     let type_text = format!("{}max{}", "map(".repeat(100_000), ")".repeat(100_000));
     assert!(Schema::parse(&format!("[keyspaces.deep]\ntype = '{type_text}'")).is_err());
 }
+
+#[test]
+fn accepts_documented_example_and_documents_every_check() {
+    let manual = include_str!("../../../../docs/checking.md");
+    let example = manual.split("```json\n").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("example");
+    fs::write(&path, example).unwrap();
+    let report = check_files(&[path]).unwrap();
+    assert!(report.is_valid() && report.convergence_times_us == [30], "{report}");
+    for check in Check::ALL {
+        assert!(manual.contains(check.get_name()), "{check:?}");
+    }
+}

@@ -106,3 +106,10 @@ fn rejects_success_of_request_that_does_not_fit_type() {
 fn reports_every_check_as_unexercised_for_empty_history() {
     assert_eq!(History::default().build_report().list_unexercised_checks(), Check::ALL);
 }
+
+#[test]
+fn rejects_member_that_only_zero_amount_created() {
+    let history = History::default().add_acknowledged("arenas:a/north", build_increment(0, 1)).begin_final_reads();
+    history.add_at_least("arenas:a", 1, Answer::Pending).add_at_least("arenas:a/south", 0, Answer::Yes).assert_valid();
+    history.add_at_least("arenas:a", 1, Answer::Yes).assert_violates(Check::AnswersAreJustified);
+}

@@ -1,0 +1,114 @@
+//! Disks that are wiped, rolled back or corrupted. Each fault affects one disk of a region, which G1 survives.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use crate::run::{Run, count_state_deltas};
+
+/// The distance between two corrupted bytes.
+const CORRUPTION_STRIDE_BYTES: usize = 3_001;
+
+fn get_data_directory(run: &Run, name: &str) -> PathBuf {
+    run.cluster.find_replica(name).unwrap().data_directory
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn replace_directory(source: &Path, destination: &Path) {
+    if destination.exists() {
+        fs::remove_dir_all(destination).unwrap();
+    }
+    fs::create_dir(destination).unwrap();
+    for path in list_files(source) {
+        fs::copy(&path, destination.join(path.file_name().unwrap())).unwrap();
+    }
+}
+
+/// The replica must not be running in this function or the next three.
+pub fn wipe_disk(run: &Run, name: &str) {
+    fs::remove_dir_all(get_data_directory(run, name)).unwrap();
+}
+
+pub fn save_disk(run: &Run, name: &str) {
+    replace_directory(&get_data_directory(run, name), &run.output_directory.join(name));
+}
+
+pub fn restore_disk(run: &Run, name: &str) {
+    replace_directory(&run.output_directory.join(name), &get_data_directory(run, name));
+}
+
+/// Flips bits throughout the files whose names start with `prefix`, and returns the number of those files.
+pub fn corrupt_files(run: &Run, name: &str, prefix: &str) -> usize {
+    let mut paths = list_files(&get_data_directory(run, name));
+    paths.retain(|path| path.file_name().unwrap().to_string_lossy().starts_with(prefix));
+    for path in &paths {
+        let mut bytes = fs::read(path).unwrap();
+        bytes.iter_mut().skip(100).step_by(CORRUPTION_STRIDE_BYTES).for_each(|byte| *byte ^= 0x10);
+        fs::write(path, bytes).unwrap();
+    }
+    paths.len()
+}
+
+async fn wait_for_checkpoint(run: &Run, name: &str) {
+    let path = get_data_directory(run, name).join("checkpoint");
+    latchdb_cluster::wait_until(&format!("{name} has a checkpoint"), async || fs::metadata(&path)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survives_wipe_of_every_disk_in_turn() {
+    let run = Run::start_in_regions(&["eu", "us"]).await;
+    for name in ["eu-1", "eu-2", "eu-3"] {
+        run.wait_until_recovered().await;
+        run.kill_replicas(&[name]);
+        wipe_disk(&run, name);
+        run.heal_faults().await;
+        run.apply_load(2).await;
+    }
+    assert!(count_state_deltas(&run.check_history().await) > 0);
+}
+
+/// The other region has not received the updates, so the two remaining disks hold their only copies.
+#[tokio::test(flavor = "multi_thread")]
+async fn survives_wipe_during_crash_of_partitioned_region() {
+    let run = Run::start_in_regions(&["eu", "us"]).await;
+    run.partition_network(&["eu", "us"]).await;
+    run.apply_load(3).await;
+    run.kill_replicas(&["eu"]);
+    wipe_disk(&run, "eu-2");
+    run.heal_and_check_history().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survives_disk_rollback() {
+    let run = Run::start_in_regions(&["eu", "us"]).await;
+    run.pause_replicas(&["eu-1"]);
+    save_disk(&run, "eu-1");
+    run.heal_faults().await;
+    run.apply_load(3).await;
+    run.kill_replicas(&["eu-1"]);
+    restore_disk(&run, "eu-1");
+    run.heal_faults().await;
+    run.apply_load(2).await;
+    run.wait_until_recovered().await;
+    run.kill_replicas(&run.names);
+    restore_disk(&run, "eu-1");
+    run.heal_and_check_history().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survives_corrupted_log_and_checkpoint() {
+    let run = Run::start_in_regions(&["eu", "us"]).await;
+    for (killed_name, name, prefix) in
+        [("eu-1", "eu-1", "log-"), ("us-2", "us-2", "checkpoint"), ("eu", "eu-3", "log-"), ("us", "us-1", "checkpoint")]
+    {
+        run.wait_until_recovered().await;
+        wait_for_checkpoint(&run, name).await;
+        run.kill_replicas(&[killed_name]);
+        assert!(corrupt_files(&run, name, prefix) > 0);
+        run.heal_faults().await;
+        run.apply_load(2).await;
+    }
+    run.check_history().await;
+}

@@ -1,0 +1,166 @@
+//! A cluster under the recorded workload.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use latchdb_checker::{Check, check_files};
+use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_until};
+use latchdb_command::admin::Counters;
+use latchdb_workload::{Workload, WorkloadOptions, build_schema};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_latchdb");
+
+/// Small enough that a few seconds of load cause checkpoints, log truncation and state deltas.
+const SMALL_SETTINGS: &[&str] = &[];
+
+/// The number of updates that must be acknowledged in each phase, which shows that the fault did not stop all writes.
+const UPDATES_PER_PHASE: u64 = 200;
+
+/// The checks that a short run does not always exercise.
+const OPTIONAL_CHECKS: &[Check] = &[Check::RetirementIsJustified, Check::RetirementPersists];
+
+pub fn build_cluster_options(regions: &[&str], schema: &str) -> ClusterOptions {
+    let mut options = ClusterOptions::new(regions, schema);
+    options.conditions.round_trip_ms = 40;
+    options.conditions.loss_percent = 0.1;
+    options.config_overrides = SMALL_SETTINGS.iter().map(|&line| line.to_owned()).collect();
+    options
+}
+
+pub struct Run {
+    pub cluster: TestCluster,
+    pub names: Vec<String>,
+    workload: Option<Workload>,
+    /// Holds the history and copies of data directories.
+    pub output_directory: PathBuf,
+}
+
+impl Run {
+    /// Starts three replicas in each of `regions`, which are in alphabetical order. The first is the home region.
+    pub async fn start_in_regions(regions: &[&str]) -> Run {
+        Run::start_with_seed(regions, 3, 1).await
+    }
+
+    pub async fn start_with_seed(regions: &[&str], replicas_per_region: usize, seed: u64) -> Run {
+        let options = build_cluster_options(regions, &build_schema("check", regions[0]));
+        let cluster = TestCluster::start(BINARY, &ClusterOptions { replicas_per_region, ..options }).await;
+        let names = cluster.list_names().unwrap();
+        let output_directory =
+            tempfile::TempDir::with_prefix_in("faults-", env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
+        let options =
+            WorkloadOptions::new(cluster.get_client_options(&names).unwrap(), output_directory.join("history.jsonl"));
+        let mut run = Run { cluster, names, workload: None, output_directory };
+        run.workload = Some(Workload::start_recording(WorkloadOptions { seed, ..options }).await.unwrap());
+        run.apply_load(2).await;
+        run
+    }
+
+    pub fn get_workload(&self) -> &Workload {
+        self.workload.as_ref().expect("the workload has started")
+    }
+
+    /// Lets the workload run for `seconds`, and until some updates have been acknowledged.
+    pub async fn apply_load(&self, seconds: u64) {
+        let expected_count = self.get_workload().get_acknowledged_count() + UPDATES_PER_PHASE;
+        tokio::time::sleep(Duration::from_secs(seconds)).await;
+        let check_count = async || match self.get_workload().get_acknowledged_count() {
+            count if count >= expected_count => Ok(()),
+            count => Err(format!("{count} of {expected_count} updates are acknowledged")),
+        };
+        wait_until("the workload makes progress", check_count).await;
+    }
+
+    pub fn kill_replicas(&self, names: &[impl AsRef<str>]) {
+        self.record_fault("kill", names);
+        self.cluster.kill_replicas(names).unwrap();
+    }
+
+    pub fn pause_replicas(&self, names: &[impl AsRef<str>]) {
+        self.record_fault("pause", names);
+        self.cluster.pause_replicas(names).unwrap();
+    }
+
+    pub async fn partition_network(&self, sides: &[impl AsRef<str>]) {
+        self.record_fault("partition", sides);
+        self.cluster.partition_network(sides).await.unwrap();
+    }
+
+    pub async fn partition_network_one_way(&self, sides: &[impl AsRef<str>]) {
+        self.record_fault("one-way partition", sides);
+        self.cluster.partition_network_one_way(sides).await.unwrap();
+    }
+
+    /// Ends every fault, without waiting for the replicas to recover.
+    pub async fn heal_faults(&self) {
+        let running_names: Vec<_> = self.names.iter().filter(|name| self.cluster.is_running(name)).collect();
+        self.cluster.resume_replicas(&running_names).unwrap();
+        self.cluster.heal_network().await.unwrap();
+        self.cluster.spawn_replicas(&self.names).await.unwrap();
+        self.get_workload().record_heal();
+    }
+
+    /// Waits until the cluster reports that it can lose any one replica again.
+    pub async fn wait_until_recovered(&self) {
+        self.cluster.wait_until_ready(&self.names, WAIT_TIMEOUT).await.unwrap();
+        for name in &self.names {
+            let check_blocker = async || match self.cluster.get_status(name, false).await {
+                Ok(status) => status.restart_blocker.map_or(Ok(()), Err),
+                Err(error) => Err(error.to_string()),
+            };
+            wait_until(&format!("{name} is safe to restart"), check_blocker).await;
+        }
+    }
+
+    /// Stops the load before the heal, so that the deadline for equal digests counts from the heal.
+    pub async fn heal_and_check_history(mut self) -> Vec<Counters> {
+        self.workload.as_mut().expect("the workload has started").stop_sessions().await;
+        self.heal_faults().await;
+        self.check_history().await
+    }
+
+    /// Makes the final reads, asserts that no guarantee was broken, and returns each replica's counters.
+    pub async fn check_history(mut self) -> Vec<Counters> {
+        let recording_result = self.workload.take().expect("the workload has started").finish_recording().await;
+        let report = check_files(&[self.output_directory.join("history.jsonl")]).unwrap();
+        println!("{report}");
+        assert!(report.is_valid(), "the history breaks a guarantee; the recording ended with {recording_result:?}");
+        recording_result.unwrap();
+        let mut unexercised_checks = report.list_unexercised_checks();
+        unexercised_checks.retain(|check| !OPTIONAL_CHECKS.contains(check));
+        assert_eq!(unexercised_checks, []);
+
+        let mut counters = Vec::new();
+        for name in &self.names {
+            let log = fs::read_to_string(self.cluster.get_log_path(name)).unwrap();
+            assert!(!log.contains("panicked"), "{name} panicked");
+            let status = self.cluster.get_status(name, false).await.unwrap();
+            assert_eq!(status.counters.digest_mismatches, 0, "{name} had to repair a divergence: {:?}", status.alarms);
+            counters.push(status.counters);
+        }
+        counters
+    }
+
+    fn record_fault(&self, kind: &str, names: &[impl AsRef<str>]) {
+        let description = format!("{kind} {:?}", names.iter().map(AsRef::as_ref).collect::<Vec<_>>());
+        println!("{description}");
+        self.get_workload().record_fault(&description);
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            return fs::remove_dir_all(&self.output_directory).unwrap();
+        }
+        for name in &self.names {
+            // A second panic would abort the test process.
+            let _ = fs::copy(self.cluster.get_log_path(name), self.output_directory.join(format!("{name}.log")));
+        }
+        eprintln!("the history and the logs are in {}", self.output_directory.display());
+    }
+}
+
+pub fn count_state_deltas(counters: &[Counters]) -> u64 {
+    counters.iter().map(|counters| counters.state_deltas).sum()
+}

@@ -1,0 +1,140 @@
+//! Times convergence, and then repeats every query at every replica.
+
+use std::time::{Duration, Instant};
+
+use futures::future::{join_all, try_join_all};
+use latchdb_checker::CONVERGENCE_LIMIT_US;
+use latchdb_checker::history::{Answer, Digest, Event, Query, Request};
+use latchdb_command::admin::Status;
+
+use crate::WorkloadError;
+use crate::endpoint::{Endpoint, NEW_TOKEN, QueryBatch};
+use crate::recorder::Recorder;
+use crate::scan::{ShardScan, start_scan};
+use crate::schema::FEEDS;
+
+/// Far beyond the promised time, so that a slow run shows how slow it was.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_micros(6 * CONVERGENCE_LIMIT_US);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const QUERIES_PER_REQUEST: usize = 1_000;
+/// The number of pages after which a feed that does not end is an error.
+const MAX_FEED_PAGES: usize = 100_000;
+
+/// `session_scans` are the shards that sessions consumed during the run.
+pub(crate) async fn read_converged_state(
+    recorder: &Recorder,
+    session_scans: &[ShardScan],
+) -> Result<(), WorkloadError> {
+    let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
+    let requests = recorder.list_all_requests();
+    loop {
+        let (digest, obstacle) = wait_for_convergence(recorder, deadline).await;
+        let reads = recorder.endpoints.iter().enumerate().map(|(index, endpoint)| {
+            let continued_scans = session_scans.iter().skip(index).step_by(recorder.endpoints.len()).cloned();
+            let new_scans = FEEDS.iter().flat_map(|&feed| start_scan(recorder, feed, 1 + index as u32 % 2));
+            read_replica(recorder, endpoint, &requests, continued_scans.chain(new_scans).collect())
+        });
+        let queries = try_join_all(reads).await;
+        // An unknown update can take effect after the digests were first equal. The reads are then not final.
+        let is_stable = fetch_statuses(recorder)
+            .await
+            .iter()
+            .all(|status| status.as_ref().is_ok_and(|status| status.digest == digest));
+        if is_stable && queries.is_ok() || Instant::now() >= deadline {
+            let queries = queries.map_err(|cause| WorkloadError::Cluster { action: "read the final state", cause })?;
+            for query in queries.into_iter().flatten() {
+                recorder.log.append_event(&Event::Query(Query { is_final_read: true, ..query }));
+            }
+            return obstacle
+                .map_or(Ok(()), |cause| Err(WorkloadError::Cluster { action: "reach a converged state", cause }));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the first replica's digest, and at the deadline also what kept the cluster from converging.
+async fn wait_for_convergence(recorder: &Recorder, deadline: Instant) -> (Option<String>, Option<String>) {
+    loop {
+        let statuses = fetch_statuses(recorder).await;
+        let digest = statuses[0].as_ref().ok().and_then(|status| status.digest.clone());
+        let describe_obstacle = |(endpoint, status): (&Endpoint, &Result<Status, String>)| {
+            let obstacle = match status {
+                Err(cause) => format!("reports no status: {cause}"),
+                Ok(status) if !status.is_ready => format!("is not ready: {:?}", status.refusal_reason),
+                Ok(status) if status.digest != digest => format!("has digest {:?}, not {digest:?}", status.digest),
+                Ok(status) if status.closed_key_count > 0 => {
+                    format!("has {} closed keys that wait for {:?}", status.closed_key_count, status.seal_blockers)
+                }
+                Ok(_) => return None,
+            };
+            Some(format!("replica {} {obstacle}", endpoint.name))
+        };
+        let obstacles: Vec<_> = recorder.endpoints.iter().zip(&statuses).filter_map(describe_obstacle).collect();
+        if obstacles.is_empty() || Instant::now() >= deadline {
+            return (digest, (!obstacles.is_empty()).then(|| obstacles.join("; ")));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Fetches every replica's status, and records the digests.
+async fn fetch_statuses(recorder: &Recorder) -> Vec<Result<Status, String>> {
+    let fetch_status = async |endpoint: &Endpoint| {
+        let invoke_us = recorder.log.get_time_us();
+        let status = endpoint.fetch_status(true, REQUEST_TIMEOUT).await?;
+        let (replica, complete_us) = (endpoint.name.clone(), recorder.log.get_time_us());
+        let digest = status.digest.clone().ok_or("the status has no digest")?;
+        recorder.log.append_event(&Event::Digest(Digest { replica, invoke_us, complete_us, digest }));
+        Ok(status)
+    };
+    join_all(recorder.endpoints.iter().map(fetch_status)).await
+}
+
+async fn read_replica(
+    recorder: &Recorder,
+    endpoint: &Endpoint,
+    requests: &[Request],
+    scans: Vec<ShardScan>,
+) -> Result<Vec<Query>, String> {
+    let mut queries = Vec::new();
+    for requests in requests.chunks(QUERIES_PER_REQUEST) {
+        send_final_queries(recorder, endpoint, requests, &[], &mut queries).await?;
+    }
+    for ShardScan { request, mut cursor } in scans {
+        for page_index in 0.. {
+            let next_cursor =
+                send_final_queries(recorder, endpoint, std::slice::from_ref(&request), &cursor, &mut queries).await?;
+            match (queries.last().map(|query| &query.answer), next_cursor) {
+                _ if page_index == MAX_FEED_PAGES => {
+                    return Err(format!("{request:?} has over {MAX_FEED_PAGES} pages"));
+                }
+                (Some(Answer::Feed(events)), Some(next_cursor)) if !events.is_empty() => cursor = next_cursor,
+                _ => break,
+            }
+        }
+    }
+    Ok(queries)
+}
+
+/// Appends to `queries`, and returns a feed's next cursor.
+/// An error answer is a failure, because it would leave a key unchecked.
+async fn send_final_queries(
+    recorder: &Recorder,
+    endpoint: &Endpoint,
+    requests: &[Request],
+    feed_cursor: &[u8],
+    queries: &mut Vec<Query>,
+) -> Result<Option<Vec<u8>>, String> {
+    let batch = QueryBatch { requests, feed_cursor, token: NEW_TOKEN, wait: Duration::ZERO };
+    let reply = endpoint.send_queries(&recorder.log, batch, REQUEST_TIMEOUT).await;
+    for query in reply.queries {
+        match &query.answer {
+            Answer::Error(code) if code != "RETIRED" => {
+                return Err(format!("replica {} answered {:?} with {code}", endpoint.name, query.request));
+            }
+            _ => queries.push(query),
+        }
+    }
+    Ok(reply.feed_cursor)
+}

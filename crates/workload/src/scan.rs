@@ -1,0 +1,22 @@
+//! A consumer's position in one shard of a feed.
+
+use latchdb_checker::history::Request;
+
+use crate::recorder::Recorder;
+
+#[derive(Clone, Debug)]
+pub(crate) struct ShardScan {
+    /// Always a `Request::Feed`.
+    pub request: Request,
+    pub cursor: Vec<u8>,
+}
+
+/// Starts a scan of `feed`, which is an element of `FEEDS`, and returns its shards.
+pub(crate) fn start_scan(recorder: &Recorder, feed: (&str, &str), shard_count: u32) -> Vec<ShardScan> {
+    let scan_id = recorder.allocate_id();
+    let start_shard = |shard_index| {
+        let (trigger, group) = (recorder.qualify_name(feed.0), feed.1.to_owned());
+        ShardScan { request: Request::Feed { trigger, group, shard_index, shard_count, scan_id }, cursor: Vec::new() }
+    };
+    (0..shard_count).map(start_shard).collect()
+}

@@ -1,0 +1,22 @@
+//! The workload's keyspaces and feeds.
+
+const TEMPLATE: &str = include_str!("schema.toml");
+
+/// Every trigger, without the run's prefix, and its groups.
+pub(crate) const FEEDS: &[(&str, &str)] = &[
+    ("prize", "payer"),
+    ("prize", "auditor"),
+    ("sharpshooter", "payer"),
+    ("collector", "payer"),
+    ("board_sealed", "payer"),
+    ("veteran", "payer"),
+    ("round_sealed", "payer"),
+    ("round_disputed", "payer"),
+    ("home_round_sealed", "payer"),
+];
+
+/// Returns the TOML schema of the run `run_name`. Every keyspace and trigger name starts with `run_name`.
+pub fn build_schema(run_name: &str, home_region: &str) -> String {
+    let (_comment, keyspaces) = TEMPLATE.split_once("\n\n").expect("the template starts with a comment");
+    keyspaces.replace("HOME", home_region).replace("RUN", run_name)
+}

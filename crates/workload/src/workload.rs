@@ -1,0 +1,125 @@
+//! The phases of a recording.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use latchdb_checker::history::{Event, Header, Outcome, Retirement};
+use latchdb_client::AdminRequest;
+use tokio::task::JoinSet;
+
+use crate::endpoint::Endpoint;
+use crate::final_reads::read_converged_state;
+use crate::log::HistoryLog;
+use crate::recorder::Recorder;
+use crate::scan::ShardScan;
+use crate::session::Session;
+use crate::setup::{announce_phase, install_schema, register_recorder, wait_for_recorders};
+use crate::{WorkloadError, WorkloadOptions, build_schema};
+
+const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// A running recorder. Inject faults while it runs, end them all, and then call [`Workload::finish_recording`].
+pub struct Workload {
+    recorder: Arc<Recorder>,
+    sessions: JoinSet<Vec<ShardScan>>,
+    session_scans: Vec<ShardScan>,
+}
+
+impl Workload {
+    /// Creates the run's keyspaces and the history file, waits for the other recorders, and starts the sessions.
+    pub async fn start_recording(options: WorkloadOptions) -> Result<Workload, WorkloadError> {
+        options.validate()?;
+        let connections =
+            options.client_options.addresses.iter().map(|address| Endpoint::connect_replica(&options, address));
+        let (endpoints, region_lists): (Vec<_>, Vec<_>) = try_join_all(connections).await?.into_iter().unzip();
+        let regions: BTreeSet<_> = endpoints.iter().map(|endpoint| &endpoint.region).collect();
+        let connections = regions.into_iter().map(|region| Endpoint::connect_failover(&options, region, &endpoints));
+        let failover_endpoints = try_join_all(connections).await?;
+        let home_region = region_lists.into_iter().flatten().min().unwrap_or_default();
+        let schema = build_schema(&options.run_name, &home_region);
+        let header = Header::new(&schema, options.clock_uncertainty.as_micros() as u64);
+        let log = HistoryLog::create(&options.history_path, &header)
+            .map_err(|cause| WorkloadError::History { path: options.history_path.clone(), cause })?;
+
+        let recorder = Arc::new(Recorder::new(options, endpoints, failover_endpoints, log));
+        let join_run = async {
+            install_schema(&recorder, &schema).await?;
+            register_recorder(&recorder).await?;
+            wait_for_recorders(&recorder, "started").await
+        };
+        // The file has no observations yet, and would make the next attempt fail.
+        join_run.await.inspect_err(|_| _ = std::fs::remove_file(&recorder.options.history_path))?;
+        let run_session = |index| {
+            let recorder = Arc::clone(&recorder);
+            async move { Session::new(&recorder, index).run_until_stopped().await }
+        };
+        let sessions = (0..recorder.options.session_count).map(run_session).collect();
+        Ok(Workload { recorder, sessions, session_scans: Vec::new() })
+    }
+
+    pub fn get_acknowledged_count(&self) -> u64 {
+        self.recorder.log.get_acknowledged_count()
+    }
+
+    /// Call this before injecting a fault.
+    pub fn record_fault(&self, description: &str) {
+        let time_us = self.recorder.log.get_time_us();
+        self.recorder.log.append_event(&Event::Fault { time_us, description: description.to_owned() });
+    }
+
+    /// Call this when no fault remains.
+    pub fn record_heal(&self) {
+        self.recorder.log.append_event(&Event::Heal { time_us: self.recorder.log.get_time_us() });
+    }
+
+    /// Makes one attempt to retire a keyspace that the sessions keep using. Returns whether it was acknowledged.
+    pub async fn retire_keyspace(&self) -> bool {
+        let (keyspace, log) = (self.recorder.qualify_name("season"), &self.recorder.log);
+        let invoke_us = log.get_time_us();
+        let request = AdminRequest::RetireKeyspace { keyspace: keyspace.clone() };
+        let reply = self.recorder.endpoints[0].send_admin(request, RETIREMENT_TIMEOUT).await;
+        let is_acknowledged = reply.is_ok();
+        let outcome = reply.map_or_else(Outcome::Unknown, |_| Outcome::Acknowledged);
+        log.append_event(&Event::Retirement(Retirement {
+            keyspace,
+            invoke_us,
+            complete_us: log.get_time_us(),
+            outcome,
+        }));
+        is_acknowledged
+    }
+
+    /// Stops the sessions, and waits for their requests. Call it during a fault to time convergence from the heal.
+    pub async fn stop_sessions(&mut self) {
+        self.recorder.is_stopping.store(true, Ordering::Relaxed);
+        self.session_scans.extend(std::mem::take(&mut self.sessions).join_all().await.into_iter().flatten());
+    }
+
+    /// Stops the sessions, waits for equal digests, makes the final reads, and closes the history file.
+    ///
+    /// After a `WorkloadError::Cluster`, the file is complete and can be checked.
+    pub async fn finish_recording(mut self) -> Result<(), WorkloadError> {
+        self.stop_sessions().await;
+        let result = self.observe_convergence().await;
+        let path = self.recorder.options.history_path.clone();
+        self.recorder.log.close_file().map_err(|cause| WorkloadError::History { path, cause })?;
+        result
+    }
+
+    async fn observe_convergence(&self) -> Result<(), WorkloadError> {
+        let recorder = &*self.recorder;
+        let replicas = recorder.endpoints.iter().map(|endpoint| endpoint.name.clone()).collect();
+        let has_other_recorders = recorder.options.recorder_count > 1;
+        if has_other_recorders {
+            announce_phase(recorder, "stopped").await?;
+        }
+        recorder.log.append_event(&Event::Quiesce { time_us: recorder.log.get_time_us(), replicas });
+        if has_other_recorders {
+            wait_for_recorders(recorder, "stopped").await?;
+        }
+        read_converged_state(recorder, &self.session_scans).await
+    }
+}
