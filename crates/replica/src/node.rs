@@ -7,7 +7,9 @@ use latchdb_command::admin::{AdminResponse, Counters};
 use latchdb_command::{
     ClusterId, CommandError, Frontier, RegionId, RegionSet, ReplicaId, Response, ResponseBody, SessionToken,
 };
-use latchdb_replication::{self as replication, Entry, Micros, Replicator, Scope, StreamState};
+use latchdb_replication::{
+    self as replication, Entry, Membership, Micros, Replicator, Scope, StreamState, are_valid_streams,
+};
 use latchdb_store::{Delta, Store};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -32,6 +34,12 @@ pub(crate) struct SnapshotPosition {
     pub streams: Vec<StreamState>,
     /// Covers everything that the snapshot's keys may contain.
     pub visible: Frontier,
+}
+
+impl SnapshotPosition {
+    pub fn is_valid(&self, membership: &Membership) -> bool {
+        are_valid_streams(&self.streams, membership) && membership.is_valid_frontier(&self.visible)
+    }
 }
 
 pub(crate) type EntryObserver = Box<dyn FnMut(&Entry) + Send>;

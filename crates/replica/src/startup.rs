@@ -137,6 +137,9 @@ impl Loader<'_> {
         let header: CheckpointHeader = postcard::from_bytes(&reader.read_chunk()?.unwrap_or_default())
             .map_err(|error| CheckpointError::Corrupt(format!("the checkpoint header is malformed: {error}")))?;
         let mut node = self.create_node(&header.catalog).map_err(std::io::Error::other)?;
+        if !header.position.is_valid(node.replicator.get_membership()) {
+            return Err(CheckpointError::Corrupt("the checkpoint names unknown replicas or streams".to_owned()));
+        }
         node.replicator.remove_members(&header.removed);
         node.begin_install(&header.position);
         while let Some(chunk) = reader.read_chunk()? {
@@ -189,9 +192,7 @@ pub(crate) fn load_node(
         }
     };
     for (catalog_version, record) in records {
-        if catalog_version <= node.catalog.get_version() {
-            node.replicator.replay_record(record);
-        } else {
+        if catalog_version > node.catalog.get_version() || !node.replicator.replay_record(record) {
             malformed_count += 1;
         }
     }

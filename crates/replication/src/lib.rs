@@ -37,6 +37,7 @@ mod report;
 mod settings;
 mod table;
 mod truncation;
+mod validation;
 mod watermark;
 
 pub use clock::Micros;
@@ -50,5 +51,5 @@ pub use repair::PeerProgress;
 pub use replicator::{Replicator, ReplicatorOptions};
 pub use report::{BlockingStream, ReplicationCounters};
 pub use settings::ReplicationSettings;
-pub use table::{BatchOutcome, StreamState, StreamTable};
+pub use table::{BatchOutcome, StreamState, StreamTable, are_valid_streams};
 pub use watermark::{Marks, Scope};

@@ -116,8 +116,11 @@ impl Replicator {
         }
     }
 
-    /// Loads a record from the log of an earlier process.
-    pub fn replay_record(&mut self, record: Record) {
+    /// Loads a record from the log of an earlier process. Returns `false` if it is malformed.
+    pub fn replay_record(&mut self, record: Record) -> bool {
+        if !self.context.membership.is_valid_record(&record) {
+            return false;
+        }
         match record {
             Record::Removed(removed) => self.remove_members(&removed),
             Record::Probe => {}
@@ -126,6 +129,7 @@ impl Replicator {
                 self.held.apply_record(record);
             }
         }
+        true
     }
 
     pub fn set_time(&mut self, now: Micros) {
@@ -225,7 +229,9 @@ impl Replicator {
 
     /// `source` has the same members as this replica, or fewer.
     pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
-        if self.context.membership.is_member(source) {
+        if !self.context.membership.is_valid_message(&message) {
+            tracing::warn!(source = source.0, "dropped an invalid peer message");
+        } else if self.context.membership.is_member(source) {
             self.dispatch_message(source, message);
             self.deliver_loopback();
         }

@@ -1,6 +1,6 @@
 //! The applied state of every stream. All of it is a function of the frontier.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, RegionId, RegionSet, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,24 @@ impl StreamState {
     pub fn get_timestamp(&self) -> Timestamp {
         self.marks[0].timestamp
     }
+}
+
+/// Whether the table `streams` of a snapshot names only known replicas, and every stream that it refers to.
+pub fn are_valid_streams(streams: &[StreamState], membership: &Membership) -> bool {
+    let ids: BTreeSet<StreamId> = streams.iter().map(|state| state.descriptor.stream).collect();
+    ids.len() == streams.len()
+        && streams.iter().all(|state| {
+            let successor = state.close.and_then(|close| close.successor).map(|successor| successor.stream);
+            membership.is_valid_descriptor(&state.descriptor)
+                && membership.get_stream_region(state.descriptor.stream) == state.region
+                && state.close.is_none_or(|close| membership.is_valid_close(&close))
+                && state
+                    .admissions
+                    .iter()
+                    .map(|admission| admission.0)
+                    .chain(successor)
+                    .all(|stream| ids.contains(&stream))
+        })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

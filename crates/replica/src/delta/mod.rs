@@ -14,7 +14,7 @@ mod stripe;
 
 use bytes::Bytes;
 use latchdb_command::{Frontier, RegionId, ReplicaId};
-use latchdb_replication::Micros;
+use latchdb_replication::{Membership, Micros};
 use serde::{Deserialize, Serialize};
 
 use self::receiver::DeltaReceiver;
@@ -80,6 +80,15 @@ impl DeltaMessage {
         matches!(self, DeltaMessage::Chunk { .. })
     }
 
+    fn is_valid(&self, membership: &Membership) -> bool {
+        match self {
+            DeltaMessage::Request(request) => membership.is_valid_frontier(&request.frontier),
+            DeltaMessage::Offer(offer) => offer.position.is_valid(membership),
+            DeltaMessage::RequestChunks { id, .. } => membership.is_known(id.source),
+            DeltaMessage::Decline | DeltaMessage::Chunk { .. } => true,
+        }
+    }
+
     fn send_to(self, node: &mut Node, destination: ReplicaId) {
         node.send_message(destination, PeerMessage::Delta(self));
     }
@@ -105,6 +114,9 @@ impl DeltaExchange {
 
     pub fn handle_message(&mut self, node: &mut Node, sender: ReplicaId, message: DeltaMessage) {
         match message {
+            _ if !message.is_valid(node.replicator.get_membership()) => {
+                tracing::warn!("dropped an invalid state delta message")
+            }
             DeltaMessage::Request(request) => self.source.handle_request(node, sender, request),
             DeltaMessage::Offer(offer) => self.receiver.handle_offer(node, sender, *offer),
             DeltaMessage::Decline => self.receiver.handle_decline(node, sender),
