@@ -14,7 +14,7 @@
 
 use super::counter::{Counter, add_amount};
 use crate::MAX_TOTAL;
-use crate::codec::{get_varint_size, iter_varint_bytes, read_varint};
+use crate::codec::{get_varint_size, iter_varint_bytes, read_varint, write_varint};
 
 #[inline]
 fn iter_columns(mut buffer: &[u8]) -> impl Iterator<Item = u64> {
@@ -76,4 +76,30 @@ pub fn encode(counter: &Counter, buffer: &mut [u8]) -> bool {
     let mut bytes = counter.get_columns().iter().copied().flat_map(iter_varint_bytes);
     buffer.fill_with(|| bytes.next().unwrap_or(0));
     true
+}
+
+/// Returns `buffer` without its trailing zero columns. Equal counters give equal results.
+#[inline]
+pub fn trim_padding(buffer: &[u8]) -> &[u8] {
+    &buffer[..buffer.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)]
+}
+
+/// Does what [`Counter::join_columns`] does, but writes the result to `joined`, without padding. Returns whether it
+/// differs from `buffer`. `other` may be any bytes; its columns end at the first invalid varint.
+#[inline]
+pub fn join_columns(buffer: &[u8], other: &[u8], column_mask: u32, joined: &mut Vec<u8>) -> bool {
+    let (mut columns, mut other_columns) = (iter_columns(trim_padding(buffer)), iter_columns(other).fuse());
+    let mut is_changed = false;
+    joined.clear();
+    for column in 0..Counter::COLUMN_LIMIT {
+        let (value, other_value) = match (columns.next(), other_columns.next()) {
+            (None, None) => break,
+            (value, other_value) => (value.unwrap_or(0), other_value.unwrap_or(0).min(MAX_TOTAL)),
+        };
+        let is_raised = column_mask >> column & 1 == 1 && other_value > value;
+        is_changed |= is_raised;
+        write_varint(joined, if is_raised { other_value } else { value });
+    }
+    joined.truncate(trim_padding(joined).len());
+    is_changed
 }

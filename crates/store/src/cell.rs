@@ -1,0 +1,82 @@
+//! The value of a key that does not fit in its table entry.
+
+use latchdb_command::Timestamp;
+use latchdb_command::encoding::{Reader, put_varint};
+use latchdb_lattice::{Lattice, LatticeType, Value};
+
+/// The close timestamp of a key that is not closed.
+const OPEN: Timestamp = Timestamp::MAX;
+
+#[derive(Clone, Debug)]
+pub struct Cell {
+    pub value: Value,
+    /// The earliest `Seal`, or the latest of the slots' earliest writes. It only falls.
+    close_timestamp: Timestamp,
+}
+
+impl Default for Cell {
+    fn default() -> Cell {
+        Cell::new(Value::Bottom)
+    }
+}
+
+impl Cell {
+    #[inline(always)]
+    pub const fn new(value: Value) -> Cell {
+        Cell { value, close_timestamp: OPEN }
+    }
+
+    #[inline(always)]
+    pub fn get_close_timestamp(&self) -> Option<Timestamp> {
+        Some(self.close_timestamp).filter(|&timestamp| timestamp != OPEN)
+    }
+
+    #[inline(always)]
+    pub fn is_final(&self, watermark: Timestamp) -> bool {
+        self.get_close_timestamp().is_some_and(|timestamp| timestamp <= watermark)
+    }
+
+    pub fn is_bottom(&self) -> bool {
+        self.value.is_bottom() && self.close_timestamp == OPEN
+    }
+
+    /// Returns whether the close timestamp fell.
+    pub fn close_at(&mut self, timestamp: Timestamp) -> bool {
+        let is_earlier = timestamp < self.close_timestamp;
+        self.close_timestamp = self.close_timestamp.min(timestamp);
+        is_earlier
+    }
+
+    /// Closes a slot array that is full. Call it after every change to the value.
+    #[inline(always)]
+    pub fn close_if_full(&mut self, lattice_type: &LatticeType) {
+        if let (Value::Slots(slots), LatticeType::Slots { slot_count }) = (&self.value, lattice_type) {
+            self.close_at(slots.get_close_timestamp(*slot_count).unwrap_or(OPEN));
+        }
+    }
+
+    /// Returns whether `self` changed.
+    pub fn join_cell(&mut self, other: Cell, lattice_type: &LatticeType, column_mask: u32) -> bool {
+        let is_closed_earlier = self.close_at(other.close_timestamp);
+        if self.value.is_bottom() && !lattice_type.has_counter() {
+            self.value = other.value;
+            return is_closed_earlier || !self.value.is_bottom();
+        }
+        self.value.join_columns(&other.value, lattice_type, column_mask) || is_closed_earlier
+    }
+
+    /// Starts the encoding of a cell, which continues with its value or with one piece of it.
+    ///
+    /// Every piece repeats the close timestamp, so that a frozen tally never arrives at a key that is still open.
+    pub fn put_header(close_timestamp: Option<Timestamp>, output: &mut Vec<u8>) {
+        put_varint(output, close_timestamp.unwrap_or(OPEN).wrapping_add(1));
+    }
+
+    pub fn decode(payload: &[u8], lattice_type: &LatticeType) -> Option<Cell> {
+        let mut reader = Reader::new(payload);
+        let close_timestamp = reader.read_varint()?.wrapping_sub(1);
+        let mut input = reader.get_remainder();
+        let value = Value::decode(lattice_type, &mut input).ok()?;
+        input.is_empty().then_some(Cell { value, close_timestamp })
+    }
+}

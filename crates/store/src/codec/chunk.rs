@@ -1,0 +1,107 @@
+//! The format of a snapshot chunk: a version byte, then records.
+//!
+//! A record is a varint (its payload length times 2, plus 1 if a table ordinal follows), the ordinal, a front-coded
+//! name, and a payload whose format depends on the table. A large value spans several records, each of which can be
+//! joined alone. The log and the transport add checksums and compression.
+
+use std::collections::VecDeque;
+
+use latchdb_command::encoding::{Reader, put_varint};
+
+use super::DecodeError;
+use super::name::{NameDecoder, NameEncoder, NameSpan};
+use crate::table_id::TableId;
+
+const CHUNK_VERSION: u8 = 1;
+
+/// A chunk is complete at this size. Installing one takes well under a millisecond for typical keys.
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// Cuts a sequence of records into chunks.
+#[derive(Default)]
+pub struct ChunkWriter {
+    complete_chunks: VecDeque<Vec<u8>>,
+    chunk: Vec<u8>,
+    table: Option<TableId>,
+    names: NameEncoder,
+}
+
+impl ChunkWriter {
+    #[inline(always)]
+    pub fn put_record(&mut self, table: TableId, name: &[u8], payload: &[u8]) {
+        if self.table == Some(table) {
+            put_varint(&mut self.chunk, 2 * payload.len() as u64);
+        } else {
+            if self.table.replace(table).is_none() {
+                self.chunk.push(CHUNK_VERSION);
+            }
+            put_varint(&mut self.chunk, 2 * payload.len() as u64 + 1);
+            put_varint(&mut self.chunk, table.get_ordinal().into());
+        }
+        self.names.put_name(&mut self.chunk, name);
+        self.chunk.extend_from_slice(payload);
+        if self.chunk.len() >= CHUNK_BYTES {
+            self.complete_chunk();
+            self.chunk.reserve(CHUNK_BYTES + CHUNK_BYTES / 64);
+        }
+    }
+
+    /// Completes the current chunk, unless it is empty.
+    #[cold]
+    pub fn complete_chunk(&mut self) {
+        if self.table.take().is_some() {
+            self.complete_chunks.push_back(std::mem::take(&mut self.chunk));
+            self.names.reset();
+        }
+    }
+
+    pub fn take_chunk(&mut self) -> Option<Vec<u8>> {
+        self.complete_chunks.pop_front()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.complete_chunks.len() * CHUNK_BYTES + self.chunk.len()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct ChunkRecord<'a> {
+    pub table: TableId,
+    pub name: NameSpan,
+    pub payload: &'a [u8],
+}
+
+pub struct ChunkReader<'a> {
+    reader: Reader<'a>,
+    table: Option<TableId>,
+}
+
+impl<'a> ChunkReader<'a> {
+    pub fn new(chunk: &'a [u8]) -> Result<ChunkReader<'a>, DecodeError> {
+        match chunk.split_first() {
+            Some((&CHUNK_VERSION, records)) => Ok(ChunkReader { reader: Reader::new(records), table: None }),
+            Some((version, _)) => {
+                Err(DecodeError::new(format!("snapshot chunk has version {version}: expected {CHUNK_VERSION}")))
+            }
+            None => Err(DecodeError::new("snapshot chunk is empty")),
+        }
+    }
+
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.reader.is_empty()
+    }
+
+    /// Returns `None` if the record is corrupt.
+    #[inline(always)]
+    pub fn read_record(&mut self, names: &mut NameDecoder) -> Option<ChunkRecord<'a>> {
+        let header = self.reader.read_u32()? as usize;
+        if header % 2 == 1 {
+            self.table = Some(TableId::from_ordinal(self.reader.read_u32()?));
+        }
+        let name = names.read_name(&mut self.reader)?;
+        let (payload, remainder) = self.reader.get_remainder().split_at_checked(header / 2)?;
+        self.reader = Reader::new(remainder);
+        Some(ChunkRecord { table: self.table?, name, payload })
+    }
+}

@@ -1,0 +1,226 @@
+//! The format of a delta payload: a sequence of records, one per update.
+//!
+//! A record is a header byte (kind, path flag and keyspace index), a front-coded name, the path if any, and the fields
+//! of its kind. A record can be skipped without the schema. The log and the transport add the version and a checksum.
+
+use latchdb_command::encoding::{Reader, put_bytes, put_fixed, put_signed, put_varint};
+use latchdb_command::{Dot, Path, RegionId, Timestamp, WriterId};
+use latchdb_lattice::Update;
+
+use super::name::{NameDecoder, NameEncoder, NameSpan};
+
+/// An increment whose dot directly follows that of the payload's previous increment.
+const INCREMENT: u8 = 0;
+const INCREMENT_WITH_DOT: u8 = 1;
+const MAX: u8 = 2;
+const MIN: u8 = 3;
+/// A tally event with amount 1.
+const UNIT_TALLY: u8 = 4;
+const TALLY: u8 = 5;
+const ADD: u8 = 6;
+const SCORE: u8 = 7;
+const FILL: u8 = 8;
+const SEAL: u8 = 9;
+const FEED_ACK: u8 = 10;
+
+const KIND_MASK: u8 = 0x0f;
+const PATH_FLAG: u8 = 0x10;
+const KEYSPACE_SHIFT: u32 = 5;
+/// In the header, it means that a varint with the remainder of the keyspace index follows.
+const KEYSPACE_ESCAPE: u32 = 7;
+
+/// The payload of a committed batch.
+#[derive(Clone, Copy, Debug)]
+pub struct Delta<'a> {
+    /// The region of the batch's origin. It selects the counter column and the dot table.
+    pub region: RegionId,
+    pub timestamp: Timestamp,
+    pub payload: &'a [u8],
+}
+
+/// What one record does to its key. The column of an increment and the timestamps come from the [`Delta`].
+#[derive(Clone, Copy, Debug)]
+pub enum Change<'a> {
+    Update(Update<'a>),
+    Seal { timestamp: Timestamp },
+    FeedAck { group_index: u32 },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DeltaRecord<'a> {
+    pub keyspace_index: u32,
+    pub name: NameSpan,
+    pub path: Path<'a>,
+    pub change: Change<'a>,
+}
+
+/// Accumulates the payload of one batch.
+#[derive(Debug, Default)]
+pub struct DeltaBuilder {
+    payload: Vec<u8>,
+    names: NameEncoder,
+    previous_dot: Option<Dot>,
+    has_sealable_update: bool,
+}
+
+#[inline(always)]
+fn get_successor(dot: Dot) -> Option<Dot> {
+    Some(Dot { sequence: dot.sequence.checked_add(1)?, ..dot })
+}
+
+impl DeltaBuilder {
+    /// Returns the payload size so far. It is 0 exactly when the delta is empty.
+    pub fn get_size(&self) -> usize {
+        self.payload.len()
+    }
+
+    pub fn has_sealable_update(&self) -> bool {
+        self.has_sealable_update
+    }
+
+    /// Returns the payload and resets the builder.
+    pub fn finish(&mut self) -> Vec<u8> {
+        self.names.reset();
+        (self.previous_dot, self.has_sealable_update) = (None, false);
+        let next_payload = Vec::with_capacity(self.payload.len() + self.payload.len() / 4);
+        std::mem::replace(&mut self.payload, next_payload)
+    }
+
+    pub(crate) fn mark_sealable(&mut self) {
+        self.has_sealable_update = true;
+    }
+
+    /// `dot` is that of an increment, and `None` for every other change.
+    #[inline(always)]
+    pub(crate) fn put_record(
+        &mut self,
+        keyspace_index: u32,
+        name: &[u8],
+        path: Path<'_>,
+        change: &Change<'_>,
+        dot: Option<Dot>,
+    ) {
+        let output = &mut self.payload;
+        let header_offset = output.len();
+        let path_flag = if path.is_root() { 0 } else { PATH_FLAG };
+        output.push((keyspace_index.min(KEYSPACE_ESCAPE) << KEYSPACE_SHIFT) as u8 | path_flag);
+        if keyspace_index >= KEYSPACE_ESCAPE {
+            put_varint(output, (keyspace_index - KEYSPACE_ESCAPE).into());
+        }
+        self.names.put_name(output, name);
+        if !path.is_root() {
+            put_bytes(output, path.as_bytes());
+        }
+        let kind = match *change {
+            Change::Update(Update::Increment { amount, .. }) => {
+                put_varint(output, amount);
+                let dot = dot.expect("an increment has a dot");
+                if self.previous_dot.replace(dot).and_then(get_successor) == Some(dot) {
+                    INCREMENT
+                } else {
+                    put_fixed(output, dot.writer_id.0);
+                    put_varint(output, dot.sequence);
+                    INCREMENT_WITH_DOT
+                }
+            }
+            Change::Update(Update::Max(value)) => {
+                put_signed(output, value);
+                MAX
+            }
+            Change::Update(Update::Min(value)) => {
+                put_signed(output, value);
+                MIN
+            }
+            Change::Update(Update::Tally { event_hash, amount: 1 }) => {
+                put_fixed(output, event_hash);
+                UNIT_TALLY
+            }
+            Change::Update(Update::Tally { event_hash, amount }) => {
+                put_fixed(output, event_hash);
+                put_varint(output, amount);
+                TALLY
+            }
+            Change::Update(Update::Add { member }) => {
+                put_bytes(output, member);
+                ADD
+            }
+            Change::Update(Update::Score { member, score }) => {
+                put_bytes(output, member);
+                put_signed(output, score);
+                SCORE
+            }
+            Change::Update(Update::Fill { index, value, .. }) => {
+                put_varint(output, index.into());
+                put_bytes(output, value);
+                FILL
+            }
+            Change::Seal { .. } => SEAL,
+            Change::FeedAck { group_index } => {
+                put_varint(output, group_index.into());
+                FEED_ACK
+            }
+        };
+        output[header_offset] |= kind;
+    }
+}
+
+pub struct DeltaReader<'a> {
+    reader: Reader<'a>,
+    region: RegionId,
+    timestamp: Timestamp,
+    dot: Option<Dot>,
+}
+
+impl<'a> DeltaReader<'a> {
+    #[inline(always)]
+    pub fn new(delta: &Delta<'a>) -> DeltaReader<'a> {
+        DeltaReader { reader: Reader::new(delta.payload), region: delta.region, timestamp: delta.timestamp, dot: None }
+    }
+
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.reader.is_empty()
+    }
+
+    /// Returns the dot of the last increment that was read.
+    #[inline(always)]
+    pub fn get_dot(&self) -> Option<Dot> {
+        self.dot
+    }
+
+    /// Returns `None` if the record is corrupt.
+    #[inline(always)]
+    pub fn read_record(&mut self, names: &mut NameDecoder) -> Option<DeltaRecord<'a>> {
+        let reader = &mut self.reader;
+        let header = reader.read_byte()?;
+        let mut keyspace_index = u32::from(header) >> KEYSPACE_SHIFT;
+        if keyspace_index == KEYSPACE_ESCAPE {
+            keyspace_index = keyspace_index.checked_add(reader.read_u32()?)?;
+        }
+        let name = names.read_name(reader)?;
+        let path = if header & PATH_FLAG == 0 { Path::ROOT } else { Path::parse(reader.read_bytes()?)? };
+        let (column, timestamp) = (self.region.0, self.timestamp);
+        let change = match header & KIND_MASK {
+            INCREMENT => {
+                self.dot = Some(get_successor(self.dot?)?);
+                Change::Update(Update::Increment { column, amount: reader.read_varint()? })
+            }
+            INCREMENT_WITH_DOT => {
+                let amount = reader.read_varint()?;
+                self.dot = Some(Dot { writer_id: WriterId(reader.read_fixed()?), sequence: reader.read_varint()? });
+                Change::Update(Update::Increment { column, amount })
+            }
+            MAX => Change::Update(Update::Max(reader.read_signed()?)),
+            MIN => Change::Update(Update::Min(reader.read_signed()?)),
+            UNIT_TALLY => Change::Update(Update::Tally { event_hash: reader.read_fixed()?, amount: 1 }),
+            TALLY => Change::Update(Update::Tally { event_hash: reader.read_fixed()?, amount: reader.read_varint()? }),
+            ADD => Change::Update(Update::Add { member: reader.read_bytes()? }),
+            SCORE => Change::Update(Update::Score { member: reader.read_bytes()?, score: reader.read_signed()? }),
+            FILL => Change::Update(Update::Fill { index: reader.read_u32()?, value: reader.read_bytes()?, timestamp }),
+            SEAL => Change::Seal { timestamp },
+            FEED_ACK => Change::FeedAck { group_index: reader.read_u32()? },
+            _ => return None,
+        };
+        Some(DeltaRecord { keyspace_index, name, path, change })
+    }
+}

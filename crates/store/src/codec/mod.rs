@@ -1,0 +1,17 @@
+//! The byte formats of delta payloads and snapshot chunks.
+
+pub mod chunk;
+pub mod delta;
+pub mod name;
+
+/// A payload or chunk that is corrupt, or that does not match the schema. Part of it may have been joined.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct DecodeError(String);
+
+impl DecodeError {
+    #[cold]
+    pub(crate) fn new(message: impl Into<String>) -> DecodeError {
+        DecodeError(message.into())
+    }
+}

@@ -1,0 +1,92 @@
+//! Joining snapshot chunks, with the same staged prefetch as deltas.
+
+use arrayvec::ArrayVec;
+use latchdb_command::{RegionId, RegionSet};
+use latchdb_lattice::{DotSet, Lattice};
+
+use crate::codec::DecodeError;
+use crate::codec::chunk::{ChunkReader, ChunkRecord};
+use crate::codec::name::NameDecoder;
+use crate::keyspace::Target;
+use crate::store::get_dots_mut;
+use crate::table_id::TableId;
+use crate::{GROUP_LENGTH, Store};
+
+#[cold]
+fn reject_record(table: TableId) -> DecodeError {
+    DecodeError::new(format!("snapshot chunk has a record for table {table:?} that does not match the schema"))
+}
+
+impl Store {
+    /// Joins a snapshot chunk into the state. Counter columns and dots are joined only for the `adopted` regions: the
+    /// caller guarantees that the snapshot's frontier dominates its own there, and applies no batch of those regions
+    /// until every chunk is installed. The caller has applied every schema change that the source had.
+    ///
+    /// A key can be partly installed, so the caller raises the finality watermarks only after the last chunk.
+    pub fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
+        let mut reader = ChunkReader::new(chunk)?;
+        let (mut names, mut buffer) = (NameDecoder::new(), Vec::new());
+        while !reader.is_empty() {
+            names.begin_group();
+            let mut records = ArrayVec::<_, GROUP_LENGTH>::new();
+            while !reader.is_empty() && !records.is_full() && names.has_capacity() {
+                let record = reader.read_record(&mut names);
+                records.push(record.ok_or_else(|| DecodeError::new("snapshot chunk is corrupt"))?);
+            }
+            self.install_records(&records, &names, adopted, &mut buffer)?;
+        }
+        Ok(())
+    }
+
+    fn install_records(
+        &mut self,
+        records: &[ChunkRecord<'_>],
+        names: &NameDecoder,
+        adopted: RegionSet,
+        buffer: &mut Vec<u8>,
+    ) -> Result<(), DecodeError> {
+        let mut keys = ArrayVec::<(Target<'_>, &[u8]), GROUP_LENGTH>::new();
+        let mut acknowledgements = ArrayVec::<_, GROUP_LENGTH>::new();
+        for record in records {
+            let name = names.get_name(record.name);
+            match record.table {
+                TableId::Keyspace(index) if (index as usize) < self.keyspaces.len() => {
+                    keys.push((self.keyspaces.locate_name(index, name), record.payload));
+                }
+                TableId::Group(index) if (index as usize) < self.observers.feeds.len() => {
+                    let (feed, key) = (&self.observers.feeds[index as usize], self.keyspaces.hash_name(name));
+                    if !self.keyspaces[feed.get_keyspace_index()].is_retired() {
+                        feed.get_table().prefetch_bucket(key);
+                        acknowledgements.push((index, key));
+                    }
+                }
+                TableId::Dots => {
+                    self.install_dots(name, record.payload, adopted).ok_or_else(|| reject_record(record.table))?;
+                }
+                table => return Err(reject_record(table)),
+            }
+        }
+        self.keyspaces.prefetch_targets(keys.iter().map(|&(target, _)| target));
+        for &(Target { keyspace_index, key }, payload) in &keys {
+            let keyspace = &mut self.keyspaces[keyspace_index as usize];
+            if !keyspace.is_retired() {
+                let outcome = keyspace.join_payload(key, payload, adopted, buffer, &mut self.observers);
+                outcome.ok_or_else(|| reject_record(keyspace.get_table_id()))?;
+            }
+        }
+        for (group_index, key) in acknowledgements {
+            self.observers.acknowledge_event(group_index, key);
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn install_dots(&mut self, name: &[u8], mut payload: &[u8], adopted: RegionSet) -> Option<()> {
+        let &[region] = name else { return None };
+        let dots = DotSet::decode(&mut payload).ok()?;
+        if adopted.contains(RegionId(region)) {
+            get_dots_mut(&mut self.dots, RegionId(region)).join(&dots);
+        }
+        Some(())
+    }
+}

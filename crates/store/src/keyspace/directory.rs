@@ -1,0 +1,173 @@
+//! The keyspaces of a store, by index and by name.
+
+use std::ops::{Deref, DerefMut};
+
+use arrayvec::ArrayVec;
+use hashbrown::HashTable;
+use latchdb_command::{CommandError, quote_bytes};
+use latchdb_lattice::LatticeType;
+use latchdb_schema::Keyspace as Definition;
+
+use super::{Keyspace, Layout};
+use crate::GROUP_LENGTH;
+use crate::table::HashedName;
+
+/// A built-in `slots(1)` keyspace whose values may be 1 MiB. Only privileged requests can name it.
+pub const CATALOG_KEYSPACE: &str = "$catalog";
+pub const CATALOG_INDEX: u32 = 0;
+
+/// A key whose keyspace is known and whose index bucket is being prefetched.
+#[derive(Clone, Copy, Debug)]
+pub struct Target<'a> {
+    pub keyspace_index: u32,
+    pub key: HashedName<'a>,
+}
+
+/// The length and the first 8 bytes of a keyspace's name, which identify a short name without a string comparison.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct NamePrefix {
+    length: usize,
+    word: u64,
+}
+
+impl NamePrefix {
+    fn new(name: &[u8]) -> NamePrefix {
+        NamePrefix {
+            length: name.len(),
+            word: name.iter().take(8).rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        }
+    }
+
+    /// Describes the part of `key` before its first colon.
+    #[inline(always)]
+    fn from_key(key: &[u8]) -> Option<NamePrefix> {
+        const ONES: u64 = u64::MAX / 0xff;
+        if let Some(&bytes) = key.first_chunk() {
+            let word = u64::from_le_bytes(bytes);
+            let difference = word ^ (ONES * u64::from(b':'));
+            // The lowest set bit marks the first zero byte of `difference`.
+            let colons = difference.wrapping_sub(ONES) & !difference & ONES << 7;
+            if colons != 0 {
+                let length = colons.trailing_zeros() as usize / 8;
+                return Some(NamePrefix { length, word: word & ((1 << (8 * length)) - 1) });
+            }
+        }
+        Some(NamePrefix::new(&key[..key.iter().position(|&byte| byte == b':')?]))
+    }
+
+    #[inline(always)]
+    fn compute_hash(self) -> u64 {
+        let product = (self.word ^ self.length as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        product ^ product >> 32
+    }
+}
+
+pub struct Keyspaces {
+    keyspaces: Vec<Keyspace>,
+    indexes: HashTable<(NamePrefix, u32)>,
+    hash_seed: u64,
+}
+
+impl Keyspaces {
+    /// Creates the catalog keyspace.
+    pub fn new(hash_seed: u64) -> Keyspaces {
+        let mut keyspaces = Keyspaces { keyspaces: Vec::new(), indexes: HashTable::new(), hash_seed };
+        keyspaces.add_keyspace(Definition {
+            // The catalog is not part of the schema.
+            index: u32::MAX,
+            name: CATALOG_KEYSPACE.to_owned(),
+            lattice_type: LatticeType::Slots { slot_count: 1 },
+            is_sealable: true,
+            home_region: None,
+            progress_cap: None,
+            is_retired: false,
+            trigger_indexes: Vec::new(),
+        });
+        keyspaces
+    }
+
+    pub fn add_keyspace(&mut self, definition: Definition) {
+        let (prefix, index) = (NamePrefix::new(definition.name.as_bytes()), self.keyspaces.len() as u32);
+        self.indexes.insert_unique(prefix.compute_hash(), (prefix, index), |(prefix, _)| prefix.compute_hash());
+        self.keyspaces.push(Keyspace::new(index, definition));
+    }
+
+    /// Converts an index of the schema, which does not count the catalog.
+    pub fn convert_schema_index(schema_index: u32) -> usize {
+        schema_index as usize + 1
+    }
+
+    #[inline(always)]
+    pub fn hash_name<'a>(&self, name: &'a [u8]) -> HashedName<'a> {
+        HashedName::new(name, self.hash_seed)
+    }
+
+    /// Hashes `name` and starts loading its index bucket. `keyspace_index` must be valid.
+    #[inline(always)]
+    pub fn locate_name<'a>(&self, keyspace_index: u32, name: &'a [u8]) -> Target<'a> {
+        let key = self.hash_name(name);
+        self.keyspaces[keyspace_index as usize].table.prefetch_bucket(key);
+        Target { keyspace_index, key }
+    }
+
+    /// Splits `key` and calls [`locate_name`](Keyspaces::locate_name). [`reject_key`](Keyspaces::reject_key) explains
+    /// a result of `None`.
+    #[inline(always)]
+    pub fn locate_key<'a>(&self, key: &'a [u8], is_privileged: bool) -> Option<Target<'a>> {
+        let (keyspace, name) = self.split_key(key, is_privileged)?;
+        (!name.is_empty() && !keyspace.is_retired()).then(|| self.locate_name(keyspace.index, name))
+    }
+
+    #[inline(always)]
+    fn split_key<'a>(&self, key: &'a [u8], is_privileged: bool) -> Option<(&Keyspace, &'a [u8])> {
+        let prefix = NamePrefix::from_key(key)?;
+        let &(_, index) = self.indexes.find(prefix.compute_hash(), |&(other, index)| {
+            other == prefix
+                && (prefix.length <= 8 || key.starts_with(self.keyspaces[index as usize].definition.name.as_bytes()))
+        })?;
+        (index != CATALOG_INDEX || is_privileged).then(|| (&self.keyspaces[index as usize], &key[prefix.length + 1..]))
+    }
+
+    #[cold]
+    pub fn reject_key(&self, key: &[u8], is_privileged: bool) -> CommandError {
+        let problem = match self.split_key(key, is_privileged).map(|(keyspace, _)| keyspace.check_not_retired()) {
+            Some(Err(error)) => return error,
+            Some(Ok(())) => "has an empty name: expected keyspace:name",
+            None if key.contains(&b':') => "is not in a keyspace of the schema",
+            None => "has no keyspace: expected keyspace:name",
+        };
+        CommandError::new_malformed(format!("key {} {problem}", quote_bytes(key)))
+    }
+
+    /// Loads the entries and values of up to `GROUP_LENGTH` targets into the cache, one dependent level at a time.
+    #[inline(always)]
+    pub fn prefetch_targets<'a>(&self, targets: impl Iterator<Item = Target<'a>>) {
+        let mut cell_targets = ArrayVec::<_, GROUP_LENGTH>::new();
+        for target in targets {
+            let keyspace = &self.keyspaces[target.keyspace_index as usize];
+            keyspace.table.prefetch_entry(target.key);
+            if keyspace.layout == Layout::Cell {
+                cell_targets.push((keyspace, target.key));
+            }
+        }
+        for (keyspace, key) in cell_targets {
+            keyspace.prefetch_cell(key);
+        }
+    }
+}
+
+impl Deref for Keyspaces {
+    type Target = [Keyspace];
+
+    #[inline(always)]
+    fn deref(&self) -> &[Keyspace] {
+        &self.keyspaces
+    }
+}
+
+impl DerefMut for Keyspaces {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut [Keyspace] {
+        &mut self.keyspaces
+    }
+}

@@ -1,0 +1,253 @@
+//! Every change to a key. Each follows one order: give the old state to the scans that need it, stamp and write the
+//! entry, then notify watches and feeds.
+
+use latchdb_command::encoding::Reader;
+use latchdb_command::{Path, RegionSet, Timestamp};
+use latchdb_lattice::{LatticeType, Update, inline_counter};
+
+use super::{Keyspace, Layout, get_cell_index, get_inline_number};
+use crate::Epoch;
+use crate::cell::Cell;
+use crate::feed::Feed;
+use crate::scan::Scans;
+use crate::table::{Entry, EntryId, HashedName};
+use crate::table_id::TableId;
+use crate::watch::{WatchId, Watches};
+
+/// Holds five columns of a typical counter, so that few entries are ever relocated.
+const INITIAL_COUNTER_BYTES: usize = 10;
+
+/// What must learn of a change to a key.
+pub struct Observers {
+    /// The stamp of the changes that are made now.
+    pub epoch: Epoch,
+    /// Increases with every change.
+    pub version: u64,
+    pub scans: Scans,
+    pub watches: Watches,
+    /// Indexed by group.
+    pub feeds: Vec<Feed>,
+}
+
+impl Observers {
+    pub fn add_event(&mut self, group_index: u32, key: HashedName<'_>) {
+        if self.feeds[group_index as usize].add_event(key, self.epoch) {
+            self.watches.trigger_watch(WatchId::new(TableId::Group(group_index), 0));
+        }
+    }
+
+    pub fn acknowledge_event(&mut self, group_index: u32, key: HashedName<'_>) {
+        self.version += u64::from(self.feeds[group_index as usize].acknowledge_event(key, self.epoch));
+    }
+}
+
+impl Keyspace {
+    /// Returns `None`, and changes nothing, if `update` is not valid for the keyspace's type.
+    #[inline(always)]
+    pub fn join_update(
+        &mut self,
+        key: HashedName<'_>,
+        path: Path<'_>,
+        update: &Update<'_>,
+        observers: &mut Observers,
+    ) -> Option<()> {
+        match (self.layout, *update) {
+            (Layout::Counter, Update::Increment { column, amount }) if path.is_root() => {
+                self.add_to_counter(key, column, amount, observers);
+            }
+            (Layout::Max, Update::Max(number)) | (Layout::Min, Update::Min(number)) if path.is_root() => {
+                self.join_number(key, number, observers);
+            }
+            (Layout::Cell, _) => return self.join_cell_update(key, path, update, observers),
+            _ => return None,
+        }
+        Some(())
+    }
+
+    #[inline(never)]
+    fn join_cell_update(
+        &mut self,
+        key: HashedName<'_>,
+        path: Path<'_>,
+        update: &Update<'_>,
+        observers: &mut Observers,
+    ) -> Option<()> {
+        let mut is_valid = true;
+        self.modify_cell(key, observers, |cell, lattice_type| {
+            let result = cell.value.apply_update(lattice_type, path.iter(), update);
+            is_valid = result.is_ok();
+            result == Ok(true)
+        });
+        is_valid.then_some(())
+    }
+
+    /// Returns `None` if the keyspace does not accept `SEAL`.
+    pub fn join_seal(&mut self, key: HashedName<'_>, timestamp: Timestamp, observers: &mut Observers) -> Option<()> {
+        self.accepts_seal().then(|| self.modify_cell(key, observers, |cell, _| cell.close_at(timestamp)))
+    }
+
+    pub fn accepts_seal(&self) -> bool {
+        self.definition.is_sealable && !matches!(self.get_type(), LatticeType::Slots { .. })
+    }
+
+    /// Joins the payload of a snapshot record, or returns `None` if it is corrupt. `buffer` is scratch space.
+    #[inline(always)]
+    pub fn join_payload(
+        &mut self,
+        key: HashedName<'_>,
+        payload: &[u8],
+        adopted: RegionSet,
+        buffer: &mut Vec<u8>,
+        observers: &mut Observers,
+    ) -> Option<()> {
+        match self.layout {
+            Layout::Counter => self.join_counter(key, payload, adopted, buffer, observers),
+            Layout::Max | Layout::Min => self.join_number(key, Reader::new(payload).read_signed()?, observers),
+            Layout::Cell => {
+                let other = Cell::decode(payload, self.get_type())?;
+                if other.get_close_timestamp().is_some() && !self.definition.is_sealable {
+                    return None;
+                }
+                self.modify_cell(key, observers, |cell, lattice_type| cell.join_cell(other, lattice_type, adopted.0));
+            }
+        }
+        Some(())
+    }
+
+    #[inline(always)]
+    fn preserve_inline_entry(&self, id: EntryId, entry: Entry<'_>, observers: &mut Observers) {
+        if observers.scans.is_entry_needed(self, id, entry) {
+            observers.scans.preserve_entry(self, id, entry, None);
+        }
+    }
+
+    #[inline(always)]
+    fn add_to_counter(&mut self, key: HashedName<'_>, column: u8, amount: u64, observers: &mut Observers) {
+        if amount == 0 {
+            return;
+        }
+        let mut id = match self.table.find_entry(key) {
+            Some((id, entry)) => {
+                self.preserve_inline_entry(id, entry, observers);
+                id
+            }
+            None => self.table.insert_entry(key, INITIAL_COUNTER_BYTES, observers.epoch),
+        };
+        while inline_counter::add(self.table.stamp_entry(id, observers.epoch), column, amount).is_none() {
+            id = self.table.relocate_entry(key, id, self.table.get_entry(id).value.len() + 1, observers.epoch);
+        }
+        self.report_change(key, id, observers);
+    }
+
+    #[inline(always)]
+    fn join_counter(
+        &mut self,
+        key: HashedName<'_>,
+        other: &[u8],
+        adopted: RegionSet,
+        joined: &mut Vec<u8>,
+        observers: &mut Observers,
+    ) {
+        let found = self.table.find_entry(key);
+        if !inline_counter::join_columns(found.map_or(&[], |(_, entry)| entry.value), other, adopted.0, joined) {
+            return;
+        }
+        let id = match found {
+            Some((id, entry)) => {
+                self.preserve_inline_entry(id, entry, observers);
+                let is_too_small = entry.value.len() < joined.len();
+                if is_too_small { self.table.relocate_entry(key, id, joined.len(), observers.epoch) } else { id }
+            }
+            None => self.table.insert_entry(key, joined.len().max(INITIAL_COUNTER_BYTES), observers.epoch),
+        };
+        // Columns only grow, so the joined form covers every nonzero byte of the old one.
+        self.table.stamp_entry(id, observers.epoch)[..joined.len()].copy_from_slice(joined);
+        self.report_change(key, id, observers);
+    }
+
+    /// Returns whether the inline `max` or `min` in `entry` has reached `number`.
+    #[inline(always)]
+    pub fn has_reached(&self, entry: Entry<'_>, number: i64) -> bool {
+        if self.layout == Layout::Max { get_inline_number(entry) >= number } else { get_inline_number(entry) <= number }
+    }
+
+    #[inline(always)]
+    fn join_number(&mut self, key: HashedName<'_>, number: i64, observers: &mut Observers) {
+        let id = match self.table.find_entry(key) {
+            Some((_, entry)) if self.has_reached(entry, number) => return,
+            Some((id, entry)) => {
+                self.preserve_inline_entry(id, entry, observers);
+                id
+            }
+            None => self.table.insert_entry(key, size_of::<i64>(), observers.epoch),
+        };
+        self.table.stamp_entry(id, observers.epoch)[..8].copy_from_slice(&number.to_le_bytes());
+        self.report_change(key, id, observers);
+    }
+
+    /// `raise_cell` returns whether it changed the cell.
+    #[inline(always)]
+    fn modify_cell(
+        &mut self,
+        key: HashedName<'_>,
+        observers: &mut Observers,
+        raise_cell: impl FnOnce(&mut Cell, &LatticeType) -> bool,
+    ) {
+        let found = self.table.find_entry(key);
+        let is_needed = found.is_some_and(|(id, entry)| observers.scans.is_entry_needed(self, id, entry));
+        let mut new_cell = Cell::default();
+        let cell = found.map_or(&mut new_cell, |(_, entry)| &mut self.cells[get_cell_index(entry)]);
+        let old_cell = is_needed.then(|| cell.clone());
+        let (old_heap_bytes, old_close_timestamp) = (cell.value.get_heap_size(), cell.get_close_timestamp());
+        if !raise_cell(cell, &self.definition.lattice_type) || cell.is_bottom() {
+            return;
+        }
+        cell.close_if_full(&self.definition.lattice_type);
+        let close_timestamp = cell.get_close_timestamp();
+        self.heap_bytes = self.heap_bytes + cell.value.get_heap_size() - old_heap_bytes;
+        let id = match found {
+            Some((id, entry)) => {
+                if is_needed {
+                    observers.scans.preserve_entry(self, id, entry, old_cell.as_ref());
+                }
+                self.table.stamp_entry(id, observers.epoch);
+                id
+            }
+            None => {
+                let (id, cell_index) = (self.table.insert_entry(key, 4, observers.epoch), self.cells.push(new_cell));
+                self.table.stamp_entry(id, observers.epoch)[..4].copy_from_slice(&cell_index.to_le_bytes());
+                id
+            }
+        };
+        if close_timestamp != old_close_timestamp {
+            if let Some(timestamp) = old_close_timestamp {
+                self.closed_keys.remove(&(timestamp, id));
+            }
+            self.closed_keys.extend(close_timestamp.map(|timestamp| (timestamp, id)));
+        }
+        self.report_change(key, id, observers);
+    }
+
+    #[inline(always)]
+    fn report_change(&self, key: HashedName<'_>, id: EntryId, observers: &mut Observers) {
+        observers.version += 1;
+        self.notify_observers(key, id, observers);
+    }
+
+    /// Triggers the key's watch, and adds an event for every trigger that has fired. A feed ignores repeated events.
+    #[inline(always)]
+    pub fn notify_observers(&self, key: HashedName<'_>, id: EntryId, observers: &mut Observers) {
+        observers.watches.trigger_watch(WatchId::new(self.get_table_id(), key.hash));
+        if !self.triggers.is_empty() {
+            self.fire_triggers(key, id, observers);
+        }
+    }
+
+    #[inline(never)]
+    fn fire_triggers(&self, key: HashedName<'_>, id: EntryId, observers: &mut Observers) {
+        let cell = self.read_entry(self.table.get_entry(id));
+        for trigger in self.triggers.iter().filter(|trigger| self.has_fired(trigger, &cell)) {
+            trigger.group_indexes.iter().for_each(|&group_index| observers.add_event(group_index, key));
+        }
+    }
+}

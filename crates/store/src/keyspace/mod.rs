@@ -1,0 +1,164 @@
+//! The keys of one keyspace, and how their values are stored.
+
+mod directory;
+mod join;
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
+pub use directory::{CATALOG_INDEX, CATALOG_KEYSPACE, Keyspaces, Target};
+pub use join::Observers;
+use latchdb_command::{CommandError, ErrorCode, RegionId, Timestamp};
+use latchdb_lattice::{LatticeType, Max, Min, Value, inline_counter};
+use latchdb_schema::{Keyspace as Definition, Trigger, TriggerCondition};
+
+use crate::Epoch;
+use crate::cell::Cell;
+use crate::table::{Entry, EntryId, HashedName, KeyTable, Slab, prefetch_address};
+use crate::table_id::TableId;
+
+static ABSENT_CELL: Cell = Cell::new(Value::Bottom);
+
+/// What the value bytes of a table entry hold. An entry exists exactly when its key is closed or above bottom.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    /// One varint per region, as in [`inline_counter`].
+    Counter,
+    /// A little-endian `i64`.
+    Max,
+    Min,
+    /// The little-endian index of a [`Cell`]. Such an entry is never relocated.
+    Cell,
+}
+
+pub struct Keyspace {
+    /// The index in deltas and snapshots, which counts the catalog.
+    pub index: u32,
+    pub definition: Definition,
+    pub triggers: Vec<Trigger>,
+    /// `None` if the definition names no home region, or one that has not been added.
+    pub home_region: Option<RegionId>,
+    /// The finality watermark of the keyspace's scope.
+    pub watermark: Timestamp,
+    /// Scans that started in this epoch or earlier still read the keys of a retired keyspace.
+    pub retirement_epoch: Option<Epoch>,
+    pub layout: Layout,
+    pub table: KeyTable,
+    pub cells: Slab<Cell>,
+    /// The heap size of the values in `cells`.
+    pub heap_bytes: usize,
+    /// The closed keys whose finality has not been processed, by close timestamp.
+    pub closed_keys: BTreeSet<(Timestamp, EntryId)>,
+}
+
+#[inline(always)]
+pub fn get_cell_index(entry: Entry<'_>) -> u32 {
+    u32::from_le_bytes(*entry.value.first_chunk().expect("a cell index has 4 bytes"))
+}
+
+#[inline(always)]
+pub fn get_inline_number(entry: Entry<'_>) -> i64 {
+    i64::from_le_bytes(*entry.value.first_chunk().expect("a number has 8 bytes"))
+}
+
+impl Keyspace {
+    pub fn new(index: u32, definition: Definition) -> Keyspace {
+        let layout = match definition.lattice_type {
+            _ if definition.is_sealable => Layout::Cell,
+            LatticeType::Counter => Layout::Counter,
+            LatticeType::Max => Layout::Max,
+            LatticeType::Min => Layout::Min,
+            _ => Layout::Cell,
+        };
+        Keyspace {
+            index,
+            definition,
+            triggers: Vec::new(),
+            home_region: None,
+            watermark: 0,
+            retirement_epoch: None,
+            layout,
+            table: KeyTable::default(),
+            cells: Slab::default(),
+            heap_bytes: 0,
+            closed_keys: BTreeSet::new(),
+        }
+    }
+
+    #[inline(always)]
+    pub fn get_table_id(&self) -> TableId {
+        TableId::Keyspace(self.index)
+    }
+
+    #[inline(always)]
+    pub fn get_type(&self) -> &LatticeType {
+        &self.definition.lattice_type
+    }
+
+    #[inline(always)]
+    pub fn is_retired(&self) -> bool {
+        self.retirement_epoch.is_some()
+    }
+
+    #[inline(always)]
+    pub fn check_not_retired(&self) -> Result<(), CommandError> {
+        if self.is_retired() { Err(self.build_retired_error()) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn build_retired_error(&self) -> CommandError {
+        CommandError::new(ErrorCode::Retired, format!("keyspace {:?} is retired", self.definition.name))
+    }
+
+    /// Returns `keyspace:name`.
+    pub fn format_key(&self, name: &[u8]) -> Vec<u8> {
+        [self.definition.name.as_bytes(), b":", name].concat()
+    }
+
+    /// Returns the state of an entry for queries. An inline counter is presented as a `Max` of its total, which gives
+    /// the same answers without allocating columns.
+    #[inline(always)]
+    pub fn read_entry(&self, entry: Entry<'_>) -> Cow<'_, Cell> {
+        Cow::Owned(Cell::new(match self.layout {
+            Layout::Cell => return Cow::Borrowed(&self.cells[get_cell_index(entry)]),
+            Layout::Counter => Max::new(inline_counter::get_total(entry.value) as i64).into(),
+            Layout::Max => Max::new(get_inline_number(entry)).into(),
+            Layout::Min => Min::new(get_inline_number(entry)).into(),
+        }))
+    }
+
+    /// Calls [`read_entry`](Keyspace::read_entry), or returns an open cell at bottom if `key` is absent.
+    #[inline(always)]
+    pub fn read_key(&self, key: HashedName<'_>) -> Cow<'_, Cell> {
+        self.table.find_entry(key).map_or(Cow::Borrowed(&ABSENT_CELL), |(_, entry)| self.read_entry(entry))
+    }
+
+    /// Follows `KeyTable::prefetch_entry` in a keyspace of cells. Returns the cell, which is not loaded yet.
+    #[inline(always)]
+    pub fn prefetch_cell(&self, key: HashedName<'_>) -> Option<&Cell> {
+        let cell = &self.cells[get_cell_index(self.table.find_entry(key)?.1)];
+        prefetch_address(cell);
+        Some(cell)
+    }
+
+    #[inline]
+    pub fn has_fired(&self, trigger: &Trigger, cell: &Cell) -> bool {
+        let Some(threshold) = trigger.condition.as_threshold() else {
+            return cell.is_final(self.watermark)
+                && matches!(&cell.value, Value::Slots(slots) if slots.has_conflict())
+                    == (trigger.condition == TriggerCondition::Conflict);
+        };
+        self.get_type().resolve_path(trigger.iter_path()).is_ok_and(|target_type| {
+            cell.value.get_path(self.get_type(), trigger.iter_path()).meets_threshold(target_type, &threshold)
+        })
+    }
+
+    /// Returns a closed key that is final, but whose finality has not been processed.
+    pub fn find_unprocessed_key(&self) -> Option<EntryId> {
+        self.closed_keys.first().filter(|(timestamp, _)| *timestamp <= self.watermark).map(|&(_, id)| id)
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.table.get_memory_bytes() + self.cells.get_memory_bytes() + self.heap_bytes
+    }
+}

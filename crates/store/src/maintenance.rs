@@ -1,0 +1,182 @@
+//! Finality, and the work that is deferred so that no call stalls: freezing, backfilling, ranking and freeing.
+
+use std::collections::VecDeque;
+use std::mem::{replace, take};
+
+use latchdb_command::Timestamp;
+use latchdb_lattice::FreezeCursor;
+
+use crate::cell::Cell;
+use crate::feed::Feed;
+use crate::keyspace::get_cell_index;
+use crate::table::{EntryId, KeyTable, Slab};
+use crate::{Epoch, STEP_BUDGET, Store};
+
+const FINALIZE_COST: usize = 100;
+const BACKFILL_COST: usize = 10;
+const EVENT_COST: usize = 100;
+const CELL_RELEASE_COST: usize = 20;
+/// The cost of one step on a large value, or of freeing one block.
+const LARGE_STEP_COST: usize = STEP_BUDGET / 3;
+
+struct Freeze {
+    keyspace_index: usize,
+    cell_index: u32,
+    cursor: FreezeCursor,
+}
+
+/// The evaluation of a new group's trigger on existing keys. A key that changes meanwhile is evaluated by its writer.
+struct Backfill {
+    group_index: u32,
+    cursor: EntryId,
+}
+
+/// The memory of a retired keyspace.
+struct Garbage {
+    table: KeyTable,
+    cells: Slab<Cell>,
+    feeds: Vec<Feed>,
+}
+
+#[derive(Default)]
+pub struct Maintenance {
+    freezes: VecDeque<Freeze>,
+    backfills: VecDeque<Backfill>,
+    /// The indexes of the retired keyspaces that still hold their keys, because a scan may need them.
+    retired_keyspaces: Vec<usize>,
+    garbage: Vec<Garbage>,
+}
+
+impl Maintenance {
+    pub fn add_backfill(&mut self, group_index: u32) {
+        self.backfills.push_back(Backfill { group_index, cursor: 0 });
+    }
+
+    pub fn add_retired_keyspace(&mut self, keyspace_index: usize) {
+        self.retired_keyspaces.push(keyspace_index);
+    }
+
+    pub fn is_backfilling(&self, group_index: u32) -> bool {
+        self.backfills.iter().any(|backfill| backfill.group_index == group_index)
+    }
+}
+
+impl Store {
+    /// Raises the finality watermarks. `regional` is indexed by `RegionId`. A closed key is final once the watermark of
+    /// its scope reaches its close timestamp.
+    ///
+    /// Queries see the result at once. If many keys become final, `run_maintenance` reports the rest of them to their
+    /// watches and feeds.
+    pub fn advance_finality(&mut self, global: Timestamp, regional: &[Timestamp]) {
+        self.global_watermark = self.global_watermark.max(global);
+        self.regional_watermarks.resize(self.regional_watermarks.len().max(regional.len()), 0);
+        self.regional_watermarks.iter_mut().zip(regional).for_each(|(old, &new)| *old = new.max(*old));
+        self.assign_watermarks();
+        let mut budget = STEP_BUDGET;
+        self.finalize_keys(&mut budget);
+    }
+
+    /// Does at most about 300 microseconds of deferred work. Returns whether more remains.
+    pub fn run_maintenance(&mut self) -> bool {
+        let mut budget = STEP_BUDGET;
+        self.finalize_keys(&mut budget);
+        let tasks = [Store::build_ranking, Store::backfill_feed, Store::freeze_value, Store::release_garbage];
+        // Each task does one step in turn, and returns its cost or `None` if it has no work.
+        while budget > 0 {
+            let costs = tasks.iter().filter_map(|run_task| run_task(self));
+            match costs.reduce(|total, cost| total + cost) {
+                Some(cost) => budget = budget.saturating_sub(cost),
+                None => return false,
+            }
+        }
+        true
+    }
+
+    fn finalize_keys(&mut self, budget: &mut usize) {
+        for keyspace_index in 0..self.keyspaces.len() {
+            while *budget > 0
+                && !self.keyspaces[keyspace_index].is_retired()
+                && let Some(id) = self.keyspaces[keyspace_index].find_unprocessed_key()
+            {
+                self.keyspaces[keyspace_index].closed_keys.pop_first();
+                let keyspace = &self.keyspaces[keyspace_index];
+                let entry = keyspace.table.get_entry(id);
+                keyspace.notify_observers(self.keyspaces.hash_name(entry.name), id, &mut self.observers);
+                if keyspace.get_type().is_freezable() {
+                    let (cell_index, cursor) = (get_cell_index(entry), FreezeCursor::default());
+                    self.maintenance.freezes.push_back(Freeze { keyspace_index, cell_index, cursor });
+                }
+                *budget = budget.saturating_sub(FINALIZE_COST);
+            }
+        }
+    }
+
+    fn build_ranking(&mut self) -> Option<usize> {
+        self.rankings.build_next(&mut self.observers.watches).then_some(LARGE_STEP_COST)
+    }
+
+    fn freeze_value(&mut self) -> Option<usize> {
+        let Freeze { keyspace_index, cell_index, cursor } = self.maintenance.freezes.front_mut()?;
+        let keyspace = &mut self.keyspaces[*keyspace_index];
+        let mut cost = FINALIZE_COST;
+        if !keyspace.is_retired() {
+            let value = &mut keyspace.cells[*cell_index].value;
+            let old_heap_bytes = value.get_heap_size();
+            let is_finished = value.freeze_step(&keyspace.definition.lattice_type, cursor);
+            keyspace.heap_bytes = keyspace.heap_bytes + value.get_heap_size() - old_heap_bytes;
+            cost += old_heap_bytes.min(LARGE_STEP_COST);
+            if !is_finished {
+                return Some(cost);
+            }
+        }
+        self.maintenance.freezes.pop_front();
+        Some(cost)
+    }
+
+    fn backfill_feed(&mut self) -> Option<usize> {
+        let Backfill { group_index, cursor } = self.maintenance.backfills.front_mut()?;
+        let trigger_index = self.schema.get_groups()[*group_index as usize].trigger_index;
+        let trigger = &self.schema.get_triggers()[trigger_index as usize];
+        let keyspace = &self.keyspaces[self.observers.feeds[*group_index as usize].get_keyspace_index()];
+        let mut budget = LARGE_STEP_COST;
+        let is_finished = keyspace.is_retired()
+            || keyspace.table.visit_entries(cursor, 0..Epoch::MAX, &mut budget, |entry| {
+                if !keyspace.has_fired(trigger, &keyspace.read_entry(entry)) {
+                    return BACKFILL_COST;
+                }
+                self.observers.add_event(*group_index, self.keyspaces.hash_name(entry.name));
+                EVENT_COST
+            });
+        self.maintenance.backfills.pop_front_if(|_| is_finished);
+        Some(LARGE_STEP_COST - budget + 1)
+    }
+
+    fn release_garbage(&mut self) -> Option<usize> {
+        self.collect_retired_keyspaces();
+        let garbage = self.maintenance.garbage.last_mut()?;
+        if let Some(cell) = garbage.cells.pop() {
+            return Some(CELL_RELEASE_COST + cell.value.get_heap_size() / 16);
+        }
+        if !(garbage.table.release_block() || garbage.feeds.iter_mut().any(Feed::release_part)) {
+            self.maintenance.garbage.pop();
+        }
+        Some(LARGE_STEP_COST)
+    }
+
+    /// Turns the retired keyspaces that no scan needs into garbage.
+    fn collect_retired_keyspaces(&mut self) {
+        self.maintenance.retired_keyspaces.retain(|&keyspace_index| {
+            let keyspace = &mut self.keyspaces[keyspace_index];
+            if self.observers.scans.is_keyspace_needed(keyspace) {
+                return true;
+            }
+            let feeds = self.observers.feeds.iter_mut().filter(|feed| feed.get_keyspace_index() == keyspace_index);
+            let feeds = feeds.map(|feed| replace(feed, Feed::new(keyspace_index))).collect();
+            let (table, cells) = (take(&mut keyspace.table), take(&mut keyspace.cells));
+            self.maintenance.garbage.push(Garbage { table, cells, feeds });
+            keyspace.heap_bytes = 0;
+            keyspace.closed_keys.clear();
+            false
+        });
+    }
+}

@@ -1,0 +1,270 @@
+//! The origin's validation of updates, which decides what enters a delta.
+
+use arrayvec::ArrayVec;
+use latchdb_command::{
+    CommandError, Dot, ErrorCode, Operation, PackedUpdates, RegionId, Update, WriterId, quote_bytes,
+};
+use latchdb_lattice::{self as lattice, Lattice, LatticeType};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::cell::Cell;
+use crate::codec::delta::{Change, DeltaBuilder};
+use crate::feed::EventState;
+use crate::keyspace::{Keyspace, Layout, Target};
+use crate::store::convert_type_error;
+use crate::table::HashedName;
+use crate::{GROUP_LENGTH, Store};
+
+/// What the origin knows when it validates updates.
+pub struct OriginContext<'a> {
+    pub region: RegionId,
+    /// The region of each replica, indexed by `ReplicaId`, to check the issuer of a writer ID.
+    pub replica_regions: &'a [RegionId],
+    /// Whether the stream may carry updates to sealable keyspaces without a home region.
+    pub is_admitted_globally: bool,
+    /// Whether the stream may carry updates to sealable keyspaces whose home is `region`.
+    pub is_admitted_regionally: bool,
+    /// Whether updates that allocate memory are refused with `OVERLOADED`.
+    pub is_memory_exhausted: bool,
+    /// Whether the request comes from the replica itself: it may name `$catalog` and acknowledge inactive groups.
+    pub is_privileged: bool,
+}
+
+/// Why an update is neither in the delta nor already contained in the state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Exception {
+    Rejected(CommandError),
+    /// The key is closed but not final, or the stream is not admitted. The caller submits the update again later.
+    Deferred,
+    /// The keyspace has another home region.
+    Forward(RegionId),
+}
+
+impl From<CommandError> for Exception {
+    fn from(error: CommandError) -> Exception {
+        Exception::Rejected(error)
+    }
+}
+
+#[cold]
+fn reject_update(code: ErrorCode, key: &[u8], problem: &str) -> Exception {
+    CommandError::new(code, format!("key {} {problem}", quote_bytes(key))).into()
+}
+
+#[cold]
+fn reject_writer(writer_id: WriterId) -> Exception {
+    let message =
+        format!("writer_id {} was not issued in this region: retry in its region, or use WRITER", writer_id.0);
+    CommandError::new(ErrorCode::WrongRegion, message).into()
+}
+
+/// The state of one `prepare_updates` call.
+struct Preparation<'a> {
+    store: &'a Store,
+    context: &'a OriginContext<'a>,
+    delta: &'a mut DeltaBuilder,
+    /// This dot and all later ones of its writer are absent, which spares a run all lookups but its first.
+    first_unused_dot: Option<Dot>,
+}
+
+impl Store {
+    /// Validates `updates` against the current state without changing it, and adds to `delta` those that the state does
+    /// not contain. Appends to `exceptions`, in item order, each update that is neither added nor contained.
+    /// Returns whether any update depends on `delta` being committed.
+    pub fn prepare_updates(
+        &mut self,
+        updates: &PackedUpdates,
+        context: &OriginContext<'_>,
+        delta: &mut DeltaBuilder,
+        exceptions: &mut Vec<(u32, Exception)>,
+    ) -> bool {
+        let initial_size = delta.get_size();
+        let mut preparation = Preparation { store: self, context, delta, first_unused_dot: None };
+        let mut remaining_updates = updates.iter();
+        for first_index in (0..updates.get_count()).step_by(GROUP_LENGTH) {
+            let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
+            for update in remaining_updates.by_ref().take(GROUP_LENGTH) {
+                group.push((update, self.keyspaces.locate_key(update.key, context.is_privileged)));
+            }
+            self.keyspaces.prefetch_targets(group.iter().filter_map(|(_, target)| *target));
+            for (index, (update, target)) in (first_index..).zip(&group) {
+                let result = match *target {
+                    Some(target) => preparation.prepare_update(update, target),
+                    None => Err(self.keyspaces.reject_key(update.key, context.is_privileged).into()),
+                };
+                if let Err(exception) = result {
+                    exceptions.push((index, exception));
+                }
+            }
+        }
+        delta.get_size() > initial_size
+    }
+}
+
+impl Preparation<'_> {
+    /// Returns `Ok` if the update is contained in the state or was added to the delta.
+    #[inline(always)]
+    fn prepare_update(&mut self, update: &Update<'_>, target: Target<'_>) -> Result<(), Exception> {
+        let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
+        let mut dot = None;
+        let lattice_update = match update.operation {
+            Operation::Tally { event_id, amount } => {
+                lattice::Update::Tally { event_hash: xxh3_64_with_seed(event_id, self.store.event_seed), amount }
+            }
+            Operation::Increment { amount, dot: increment_dot } => {
+                dot = Some(increment_dot);
+                lattice::Update::Increment { column: self.context.region.0, amount }
+            }
+            Operation::Max(number) => lattice::Update::Max(number),
+            Operation::Min(number) => lattice::Update::Min(number),
+            Operation::Add { member } => lattice::Update::Add { member },
+            Operation::Score { member, score } => lattice::Update::Score { member, score },
+            Operation::Fill { index, value } => lattice::Update::Fill { index, value, timestamp: 0 },
+            Operation::Seal | Operation::FeedAck { .. } if !update.path.is_root() => {
+                return Err(reject_update(ErrorCode::Malformed, update.key, "is sealed and acknowledged without AT"));
+            }
+            Operation::Seal => return self.prepare_seal(update, keyspace, target.key),
+            Operation::FeedAck { trigger, group } => {
+                return self.prepare_acknowledgement(update, target, trigger, group);
+            }
+        };
+        keyspace.get_type().check_update(update.path.iter(), &lattice_update).map_err(convert_type_error)?;
+        self.check_home_region(keyspace)?;
+        let is_contained = match (dot, lattice_update) {
+            (Some(dot), _) => self.is_dot_applied(dot, keyspace)?,
+            (_, lattice::Update::Max(number) | lattice::Update::Min(number)) if keyspace.layout != Layout::Cell => {
+                keyspace.table.find_entry(target.key).is_some_and(|(_, entry)| keyspace.has_reached(entry, number))
+            }
+            _ => {
+                let cell = keyspace.read_key(target.key);
+                cell.value.contains_update(keyspace.get_type(), update.path.iter(), &lattice_update)
+            }
+        };
+        if is_contained {
+            return Ok(());
+        }
+        // An increment of 0 changes no key. It is sent only so that its writer's sequence has no gap.
+        let is_changing_key = !matches!(lattice_update, lattice::Update::Increment { amount: 0, .. });
+        if is_changing_key && (keyspace.definition.is_sealable || self.context.is_memory_exhausted) {
+            self.admit_update(update, keyspace, &keyspace.read_key(target.key))?;
+        }
+        self.delta.put_record(keyspace.index, target.key.name, update.path, &Change::Update(lattice_update), dot);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn check_home_region(&self, keyspace: &Keyspace) -> Result<(), Exception> {
+        match (&keyspace.definition.home_region, keyspace.home_region) {
+            (None, _) => Ok(()),
+            (_, Some(region)) if region == self.context.region => Ok(()),
+            (_, Some(region)) => Err(Exception::Forward(region)),
+            (Some(name), None) => {
+                Err(CommandError::new(ErrorCode::Refused, format!("home region {name:?} has no replicas")).into())
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn is_dot_applied(&mut self, dot: Dot, keyspace: &Keyspace) -> Result<bool, Exception> {
+        // A home region is the only one that applies its keyspace's increments, so it can deduplicate any writer.
+        let issuer_region = self.context.replica_regions.get(usize::from(dot.writer_id.get_issuer().0));
+        if issuer_region != Some(&self.context.region) && keyspace.home_region.is_none() {
+            return Err(reject_writer(dot.writer_id));
+        }
+        if self.first_unused_dot.is_some_and(|first| first.writer_id == dot.writer_id && first.sequence <= dot.sequence)
+        {
+            return Ok(false);
+        }
+        let Some(dots) = self.store.dots.get(usize::from(self.context.region.0)) else { return Ok(false) };
+        if !dots.intersects_run(dot.writer_id.0, dot.sequence..=u64::MAX) {
+            self.first_unused_dot = Some(dot);
+            return Ok(false);
+        }
+        Ok(dots.contains(dot.writer_id.0, dot.sequence))
+    }
+
+    /// Applies the rules of sealing and the memory limit to an update that would change `cell`.
+    fn admit_update(&mut self, update: &Update<'_>, keyspace: &Keyspace, cell: &Cell) -> Result<(), Exception> {
+        let context = self.context;
+        if cell.is_final(keyspace.watermark) {
+            return Err(reject_update(ErrorCode::Sealed, update.key, "is sealed"));
+        }
+        let is_admitted =
+            if keyspace.home_region.is_some() { context.is_admitted_regionally } else { context.is_admitted_globally };
+        // Another origin may have accepted a copy of an update to a closed key, so only the final value can answer it.
+        if keyspace.definition.is_sealable && (!is_admitted || cell.get_close_timestamp().is_some()) {
+            return Err(Exception::Deferred);
+        }
+        if context.is_memory_exhausted && !context.is_privileged && is_allocating(update, keyspace.get_type(), cell) {
+            return Err(reject_update(ErrorCode::Overloaded, update.key, "cannot grow: the memory limit is reached"));
+        }
+        if keyspace.definition.is_sealable {
+            self.delta.mark_sealable();
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn prepare_seal(&mut self, update: &Update<'_>, keyspace: &Keyspace, key: HashedName<'_>) -> Result<(), Exception> {
+        if !keyspace.accepts_seal() {
+            let problem = match keyspace.get_type() {
+                LatticeType::Slots { .. } => {
+                    "closes only when every slot is filled: use FILL, with a value for a forfeit"
+                }
+                _ => "is not in a sealable keyspace",
+            };
+            return Err(reject_update(ErrorCode::WrongType, update.key, problem));
+        }
+        self.check_home_region(keyspace)?;
+        let cell = keyspace.read_key(key);
+        if cell.get_close_timestamp().is_none() {
+            self.admit_update(update, keyspace, &cell)?;
+            self.delta.put_record(keyspace.index, key.name, update.path, &Change::Seal { timestamp: 0 }, None);
+        }
+        Ok(())
+    }
+
+    /// An acknowledgement changes no value, so every region accepts it, whatever the keyspace's home and sealing.
+    #[inline(never)]
+    fn prepare_acknowledgement(
+        &mut self,
+        update: &Update<'_>,
+        Target { keyspace_index, key }: Target<'_>,
+        trigger_name: &str,
+        group_name: &str,
+    ) -> Result<(), Exception> {
+        let (group, keyspace) = self.store.find_group(trigger_name, group_name, self.context.is_privileged)?;
+        let trigger = &self.store.schema.get_triggers()[group.trigger_index as usize];
+        if keyspace.index != keyspace_index {
+            let problem = format!("is not in keyspace {:?} of trigger {trigger_name:?}", keyspace.definition.name);
+            return Err(reject_update(ErrorCode::Malformed, update.key, &problem));
+        }
+        match self.store.observers.feeds[group.index as usize].get_event_state(key) {
+            EventState::Acknowledged => return Ok(()),
+            // Maintenance may not have added the event yet.
+            EventState::Absent if !keyspace.has_fired(trigger, &keyspace.read_key(key)) => {
+                let problem = format!("has not fired trigger {trigger_name:?} at this replica");
+                return Err(reject_update(ErrorCode::Malformed, update.key, &problem));
+            }
+            EventState::Absent | EventState::Pending => {}
+        }
+        self.delta.put_record(
+            keyspace_index,
+            key.name,
+            update.path,
+            &Change::FeedAck { group_index: group.index },
+            None,
+        );
+        Ok(())
+    }
+}
+
+/// Returns whether `update` creates a key, a member or an event, rather than changing a number that exists.
+fn is_allocating(update: &Update<'_>, lattice_type: &LatticeType, cell: &Cell) -> bool {
+    match update.operation {
+        Operation::Increment { .. } | Operation::Max(_) | Operation::Min(_) | Operation::Seal => {
+            cell.value.get_path(lattice_type, update.path.iter()).is_bottom()
+        }
+        _ => true,
+    }
+}

@@ -1,0 +1,86 @@
+//! Thresholds, their monotone combinations, and progress.
+
+use latchdb_command::{Answer, CommandError, Condition, ErrorCode, Path, Threshold};
+use latchdb_lattice as lattice;
+
+use super::{Evaluation, get_watch};
+use crate::keyspace::Target;
+use crate::store::convert_type_error;
+
+/// Ordered so that all-of is the minimum and any-of is the maximum.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    Never,
+    Pending,
+    Yes,
+}
+
+impl Verdict {
+    #[inline(always)]
+    pub fn convert_to_answer(self) -> Result<Answer, CommandError> {
+        match self {
+            Verdict::Never => Err(CommandError::new(ErrorCode::Never, "the final value does not meet the condition")),
+            Verdict::Pending => Ok(Answer::Pending),
+            Verdict::Yes => Ok(Answer::Yes),
+        }
+    }
+}
+
+impl Evaluation<'_> {
+    #[inline(always)]
+    pub(super) fn evaluate_threshold(
+        &mut self,
+        target: Target<'_>,
+        path: Path<'_>,
+        threshold: Threshold<'_>,
+    ) -> Result<Verdict, CommandError> {
+        let threshold = match threshold {
+            Threshold::AtLeast(bound) => lattice::Threshold::AtLeast(bound),
+            Threshold::AtMost(bound) => lattice::Threshold::AtMost(bound),
+            Threshold::Contains(member) => lattice::Threshold::Contains(member),
+        };
+        let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
+        let path_type = keyspace.get_type().resolve_path(path.iter()).map_err(convert_type_error)?;
+        path_type.check_threshold(&threshold).map_err(convert_type_error)?;
+        let cell = keyspace.read_key(target.key);
+        Ok(if cell.value.get_path(keyspace.get_type(), path.iter()).meets_threshold(path_type, &threshold) {
+            Verdict::Yes
+        } else if cell.is_final(keyspace.watermark) {
+            Verdict::Never
+        } else {
+            self.add_watch(get_watch(target));
+            Verdict::Pending
+        })
+    }
+
+    /// Evaluates every operand, so that an invalid one is an error whatever the state of the others.
+    pub(super) fn evaluate_condition(&mut self, condition: &Condition<'_>) -> Result<Verdict, CommandError> {
+        let (operands, identity, combine): (_, _, fn(_, _) -> _) = match *condition {
+            Condition::Threshold { key, path, threshold } => {
+                let keyspaces = &self.store.keyspaces;
+                let target = keyspaces.locate_key(key, self.is_privileged);
+                let target = target.ok_or_else(|| keyspaces.reject_key(key, self.is_privileged))?;
+                return self.evaluate_threshold(target, path, threshold);
+            }
+            Condition::AllOf(ref operands) => (operands, Verdict::Yes, Verdict::min),
+            Condition::AnyOf(ref operands) => (operands, Verdict::Never, Verdict::max),
+        };
+        let watch_count = self.watches.as_ref().map_or(0, |watches| watches.len());
+        let result = operands
+            .iter()
+            .try_fold(identity, |verdict, operand| Ok(combine(verdict, self.evaluate_condition(operand)?)));
+        if let Some(watches) = self.watches.as_mut().filter(|_| result != Ok(Verdict::Pending)) {
+            watches.truncate(watch_count);
+        }
+        result
+    }
+
+    pub(super) fn evaluate_progress(&self, target: Target<'_>, path: Path<'_>) -> Result<Answer, CommandError> {
+        let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
+        let path_type = keyspace.get_type().resolve_path(path.iter()).map_err(convert_type_error)?;
+        let cell = keyspace.read_key(target.key);
+        let value = cell.value.get_path(keyspace.get_type(), path.iter());
+        let progress = value.get_progress(path_type, keyspace.definition.progress_cap).map_err(convert_type_error)?;
+        Ok(Answer::Progress(progress as i64))
+    }
+}

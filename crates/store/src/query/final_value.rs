@@ -1,0 +1,256 @@
+//! Queries on slots and on the exact value of a final key.
+
+use std::sync::Arc;
+
+use latchdb_command::{Answer, CommandError, ErrorCode, FinalValue, Path, quote_bytes};
+use latchdb_lattice::{LatticeType, Ranking, RankingBuilder, Slots, Value};
+
+use super::rankings::count_members;
+use super::{ELEMENT_BYTES, Evaluation, MAX_REPLY_BYTES, get_watch, reject_query};
+use crate::cell::Cell;
+use crate::keyspace::{Keyspace, Target, get_cell_index};
+use crate::store::convert_type_error;
+
+/// The page length without `COUNT`. A slot array is limited only by `MAX_PAGE_BYTES`.
+const DEFAULT_PAGE_LENGTH: usize = 1000;
+/// Holds 64 slot values of the maximum size.
+const MAX_PAGE_BYTES: usize = 5 << 20;
+/// Applies to the members below the entries of one page, which are sorted for each query.
+const MAX_NESTED_MEMBERS: usize = 16 << 10;
+
+/// What is left of the size limits of a page.
+struct PageBudget {
+    bytes: usize,
+    nested_members: usize,
+}
+
+/// One entry of a collection: a member, a field or a slot value, with its nested value if it has one.
+type Item<'a> = (&'a [u8], Option<(&'a Value, &'a LatticeType)>, Option<i64>);
+
+/// Returns the entries of a `set`, `map`, `top` or `record` from index `start` on. A record needs no `ranking`.
+fn iter_items<'a>(
+    value: &'a Value,
+    lattice_type: &'a LatticeType,
+    ranking: &'a Ranking,
+    start: usize,
+) -> Box<dyn Iterator<Item = Item<'a>> + 'a> {
+    let entries = ranking.get_entries().get(start..).unwrap_or_default().iter();
+    match lattice_type {
+        LatticeType::Record(fields) => Box::new(fields.iter().skip(start).map(move |field| {
+            let name = field.name.as_bytes();
+            (name, Some((value.get_path(lattice_type, [name]), &field.lattice_type)), None)
+        })),
+        LatticeType::Map(element) if !element.is_numeric() => Box::new(entries.map(move |entry| {
+            (&*entry.member, Some((value.get_path(lattice_type, [&*entry.member]), &**element)), None)
+        })),
+        _ => Box::new(entries.map(|entry| (&*entry.member, None, Some(entry.score)))),
+    }
+}
+
+fn collect_entries(lattice_type: &LatticeType, entries: Vec<(Vec<u8>, FinalValue)>) -> FinalValue {
+    match lattice_type {
+        LatticeType::Set | LatticeType::Slots { .. } => {
+            FinalValue::List(entries.into_iter().map(|entry| entry.0).collect())
+        }
+        _ => FinalValue::Entries(entries),
+    }
+}
+
+impl PageBudget {
+    /// Returns `None` if the item exceeds the budget.
+    fn convert_item(&mut self, (name, nested, score): Item<'_>) -> Option<(Vec<u8>, FinalValue)> {
+        self.bytes = self.bytes.checked_sub(name.len() + ELEMENT_BYTES)?;
+        let value = match nested {
+            Some((value, lattice_type)) => self.convert_value(value, lattice_type)?,
+            None => score.map_or(FinalValue::Empty, FinalValue::Integer),
+        };
+        Some((name.to_vec(), value))
+    }
+
+    /// Converts a whole value, or returns `None` if it exceeds the budget.
+    fn convert_value(&mut self, value: &Value, lattice_type: &LatticeType) -> Option<FinalValue> {
+        if lattice_type.is_numeric() {
+            return Some(value.get_number(lattice_type).map_or(FinalValue::Empty, FinalValue::Integer));
+        }
+        self.nested_members = self.nested_members.checked_sub(count_members(value))?;
+        let ranking = RankingBuilder::new(value.clone(), lattice_type).finish();
+        let entries = iter_items(value, lattice_type, &ranking, 0).map(|item| self.convert_item(item));
+        Some(collect_entries(lattice_type, entries.collect::<Option<_>>()?))
+    }
+}
+
+fn get_slots(cell: &Cell) -> Option<&Slots> {
+    if let Value::Slots(slots) = &cell.value { Some(slots) } else { None }
+}
+
+impl<'a> Evaluation<'a> {
+    fn get_slots_keyspace(&self, key: &[u8], target: Target<'_>, command: &str) -> Result<&'a Keyspace, CommandError> {
+        let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
+        if matches!(keyspace.get_type(), LatticeType::Slots { .. }) {
+            return Ok(keyspace);
+        }
+        let problem =
+            format!("has type {}, but {command} requires slots(n): {}", keyspace.get_type(), suggest_query(keyspace));
+        Err(reject_query(ErrorCode::WrongType, key, &problem))
+    }
+
+    /// Returns the cell of a final key, or adds the key's watch.
+    fn find_final_cell(&mut self, key: &[u8], target: Target<'_>) -> Result<Option<&'a Cell>, CommandError> {
+        let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
+        if !keyspace.definition.is_sealable {
+            let problem = format!("is not in a sealable keyspace, so it is never final: {}", suggest_query(keyspace));
+            return Err(reject_query(ErrorCode::WrongType, key, &problem));
+        }
+        let cell = keyspace.table.find_entry(target.key).map(|(_, entry)| &keyspace.cells[get_cell_index(entry)]);
+        let final_cell = cell.filter(|cell| cell.is_final(keyspace.watermark));
+        if final_cell.is_none() {
+            self.add_watch(get_watch(target));
+        }
+        Ok(final_cell)
+    }
+
+    /// A final key never reads as pending again, so a ranking that is not ready is an error.
+    fn require_ranking(
+        &mut self,
+        key: &[u8],
+        target: Target<'_>,
+        path: Path<'_>,
+        (value, lattice_type): (&Value, &LatticeType),
+    ) -> Result<Arc<Ranking>, CommandError> {
+        self.rankings.request_ranking(target, path, value, lattice_type).ok_or_else(|| {
+            self.add_watch(get_watch(target));
+            reject_query(ErrorCode::Lagging, key, "is final, but this replica is still sorting its members")
+        })
+    }
+
+    pub(super) fn evaluate_filled(&mut self, key: &[u8], target: Target<'_>) -> Result<Answer, CommandError> {
+        let cell = self.get_slots_keyspace(key, target, "FILLED")?.read_key(target.key);
+        self.check_reply_size()?;
+        let indexes: Vec<u32> = get_slots(&cell).into_iter().flat_map(Slots::iter_filled_indexes).collect();
+        self.reply_bytes += size_of_val(indexes.as_slice());
+        Ok(Answer::Filled(indexes))
+    }
+
+    pub(super) fn evaluate_conflicts(&mut self, key: &[u8], target: Target<'_>) -> Result<Answer, CommandError> {
+        self.get_slots_keyspace(key, target, "CONFLICTS")?;
+        let Some(cell) = self.find_final_cell(key, target)? else { return Ok(Answer::Pending) };
+        self.check_reply_size()?;
+        let mut slots = get_slots(cell).filter(|slots| slots.has_conflict()).map_or(Vec::new(), Slots::list_candidates);
+        self.reply_bytes += slots.len() * ELEMENT_BYTES;
+        slots.retain(|(_, candidates)| candidates.len() > 1);
+        let size: usize = slots.iter().flat_map(|slot| &slot.1).map(|value| value.len() + ELEMENT_BYTES).sum();
+        if size > MAX_REPLY_BYTES {
+            let problem = format!("has {size} bytes of candidates: a reply holds at most {MAX_REPLY_BYTES}");
+            return Err(reject_query(ErrorCode::Malformed, key, &problem));
+        }
+        self.reply_bytes += size;
+        let copy_values = |candidates: Vec<&[u8]>| candidates.into_iter().map(<[u8]>::to_vec).collect();
+        Ok(Answer::Conflicts(slots.into_iter().map(|(index, candidates)| (index, copy_values(candidates))).collect()))
+    }
+
+    pub(super) fn evaluate_rank(
+        &mut self,
+        key: &[u8],
+        target: Target<'_>,
+        path: Path<'_>,
+        member: &[u8],
+    ) -> Result<Answer, CommandError> {
+        let root_type = self.store.keyspaces[target.keyspace_index as usize].get_type();
+        let lattice_type = root_type.resolve_path(path.iter()).map_err(convert_type_error)?;
+        lattice_type.check_ranking().map_err(convert_type_error)?;
+        let Some(cell) = self.find_final_cell(key, target)? else { return Ok(Answer::Pending) };
+        let value = cell.value.get_path(root_type, path.iter());
+        let ranking = self.require_ranking(key, target, path, (value, lattice_type))?;
+        let index = ranking.find_index(member).ok_or_else(|| {
+            reject_query(ErrorCode::Never, key, &format!("is final, and has no member {}", quote_bytes(member)))
+        })?;
+        Ok(Answer::Rank { rank: index as u64 + 1, score: ranking.get_entries()[index].score })
+    }
+
+    /// A cursor is the index of a page's first entry, so it is valid at every replica.
+    pub(super) fn evaluate_final(
+        &mut self,
+        key: &[u8],
+        target: Target<'_>,
+        path: Path<'_>,
+        cursor: Option<u64>,
+        count: Option<u32>,
+    ) -> Result<Answer, CommandError> {
+        let root_type = self.store.keyspaces[target.keyspace_index as usize].get_type();
+        let lattice_type = root_type.resolve_path(path.iter()).map_err(convert_type_error)?;
+        let Some(cell) = self.find_final_cell(key, target)? else { return Ok(Answer::Pending) };
+        let value = cell.value.get_path(root_type, path.iter());
+        let start = usize::try_from(cursor.unwrap_or(0)).unwrap_or(usize::MAX);
+        let count = count.map(|count| count as usize);
+        let (page, next_cursor) = match value {
+            _ if lattice_type.is_numeric() => {
+                (value.get_number(lattice_type).map_or(FinalValue::Empty, FinalValue::Integer), 0)
+            }
+            Value::Slots(slots) if slots.has_conflict() => {
+                return Err(reject_query(ErrorCode::Conflict, key, "has a slot with two values: use CONFLICTS"));
+            }
+            Value::Slots(slots) => {
+                self.check_reply_size()?;
+                let slots = slots.list_candidates();
+                self.reply_bytes += slots.len() * ELEMENT_BYTES;
+                let items = slots.iter().skip(start).map(|(_, candidates)| (candidates[0], None, None));
+                self.build_page(key, lattice_type, items, start, count.unwrap_or(usize::MAX))?
+            }
+            _ => {
+                self.check_reply_size()?;
+                let ranking = self.require_ranking(key, target, path, (value, lattice_type))?;
+                let items = iter_items(value, lattice_type, &ranking, start);
+                self.build_page(key, lattice_type, items, start, count.unwrap_or(DEFAULT_PAGE_LENGTH))?
+            }
+        };
+        Ok(if cursor.is_none() && next_cursor == 0 {
+            Answer::Final(page)
+        } else {
+            Answer::FinalPage { next_cursor, page }
+        })
+    }
+
+    /// Returns up to `count` of `items`, which begin at index `start`, and the next cursor.
+    fn build_page<'i>(
+        &mut self,
+        key: &[u8],
+        lattice_type: &LatticeType,
+        items: impl Iterator<Item = Item<'i>>,
+        start: usize,
+        count: usize,
+    ) -> Result<(FinalValue, u64), CommandError> {
+        let mut budget = PageBudget { bytes: MAX_PAGE_BYTES, nested_members: MAX_NESTED_MEMBERS };
+        let mut items = items.peekable();
+        let mut entries = Vec::new();
+        while entries.len() < count
+            && let Some(entry) = items.peek().and_then(|&item| budget.convert_item(item))
+        {
+            entries.push(entry);
+            items.next();
+        }
+        self.reply_bytes += MAX_PAGE_BYTES - budget.bytes;
+        let next_cursor = match items.peek() {
+            Some((name, ..)) if entries.is_empty() => {
+                let (name, next_cursor) = (quote_bytes(name), start + 1);
+                let problem =
+                    format!("has an entry that exceeds a page: read it with AT {name}, then use CURSOR {next_cursor}");
+                return Err(reject_query(ErrorCode::Malformed, key, &problem));
+            }
+            Some(_) => (start + entries.len()) as u64,
+            None => 0,
+        };
+        Ok((collect_entries(lattice_type, entries), next_cursor))
+    }
+}
+
+/// Names the safe queries for a keyspace.
+fn suggest_query(keyspace: &Keyspace) -> &'static str {
+    match keyspace.get_type() {
+        _ if keyspace.definition.is_sealable => "use FINAL",
+        LatticeType::Min => "use ATMOST",
+        LatticeType::Set | LatticeType::Map(_) => "use ATLEAST or CONTAINS",
+        LatticeType::Record(_) => "use ATLEAST, ATMOST or CONTAINS with AT",
+        LatticeType::Top { .. } => "define the keyspace with sealable = true",
+        _ => "use ATLEAST",
+    }
+}

@@ -1,0 +1,127 @@
+//! Queries. Every answer is either undecided or can never be taken back.
+
+mod condition;
+mod feed;
+mod final_value;
+mod rankings;
+mod report;
+
+use arrayvec::ArrayVec;
+use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries, Query, quote_bytes};
+pub use rankings::Rankings;
+pub use report::{KeyReport, KeyState};
+
+use crate::keyspace::Target;
+use crate::table_id::TableId;
+use crate::watch::WatchId;
+use crate::{GROUP_LENGTH, Store};
+
+/// The approximate size limit of all lists in the answers of one request.
+const MAX_REPLY_BYTES: usize = 16 << 20;
+/// What a list element counts for in a size limit, besides its bytes.
+const ELEMENT_BYTES: usize = 32;
+
+/// The state of one `evaluate_queries` call.
+struct Evaluation<'a> {
+    store: &'a Store,
+    rankings: &'a mut Rankings,
+    is_privileged: bool,
+    watches: Option<&'a mut Vec<WatchId>>,
+    reply_bytes: usize,
+}
+
+#[cold]
+fn reject_query(code: ErrorCode, key: &[u8], problem: &str) -> CommandError {
+    CommandError::new(code, format!("key {} {problem}", quote_bytes(key)))
+}
+
+/// Returns the key of a query that has exactly one.
+#[inline(always)]
+fn get_single_key<'a>(query: &Query<'a>) -> Option<&'a [u8]> {
+    match *query {
+        Query::Condition(Condition::Threshold { key, .. })
+        | Query::Progress { key, .. }
+        | Query::Filled { key }
+        | Query::Final { key, .. }
+        | Query::Rank { key, .. }
+        | Query::Conflicts { key } => Some(key),
+        Query::Condition(_) | Query::Feed { .. } => None,
+    }
+}
+
+fn get_watch(target: Target<'_>) -> WatchId {
+    WatchId::new(TableId::Keyspace(target.keyspace_index), target.key.hash)
+}
+
+impl Store {
+    /// Appends one result per query to `results`. With `watches`, also appends what each undecided query depends on.
+    ///
+    /// A query that needs the rank order of a large final value gets the error `LAGGING` while `run_maintenance` sorts
+    /// it. Its watch is appended too, and is triggered when the order is ready.
+    pub fn evaluate_queries(
+        &mut self,
+        queries: &PackedQueries,
+        is_privileged: bool,
+        results: &mut Vec<Result<Answer, CommandError>>,
+        watches: Option<&mut Vec<WatchId>>,
+    ) {
+        let mut rankings = std::mem::take(&mut self.rankings);
+        rankings.begin_request();
+        let mut evaluation =
+            Evaluation { store: self, rankings: &mut rankings, is_privileged, watches, reply_bytes: 0 };
+        let mut remaining_queries = queries.iter();
+        results.reserve(queries.get_count() as usize);
+        for _ in (0..queries.get_count()).step_by(GROUP_LENGTH) {
+            let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
+            for query in remaining_queries.by_ref().take(GROUP_LENGTH) {
+                let target = get_single_key(&query).and_then(|key| self.keyspaces.locate_key(key, is_privileged));
+                group.push((query, target));
+            }
+            self.keyspaces.prefetch_targets(group.iter().filter_map(|(_, target)| *target));
+            results.extend(group.iter().map(|(query, target)| evaluation.evaluate_query(query, *target)));
+        }
+        self.rankings = rankings;
+    }
+}
+
+impl Evaluation<'_> {
+    /// `target` is the located key of a query that has exactly one, if that key is valid.
+    #[inline(always)]
+    fn evaluate_query(&mut self, query: &Query<'_>, target: Option<Target<'_>>) -> Result<Answer, CommandError> {
+        let require_target = |key| target.ok_or_else(|| self.store.keyspaces.reject_key(key, self.is_privileged));
+        match *query {
+            Query::Condition(Condition::Threshold { key, path, threshold }) => {
+                let target = require_target(key)?;
+                self.evaluate_threshold(target, path, threshold)?.convert_to_answer()
+            }
+            Query::Condition(ref condition) => self.evaluate_condition(condition)?.convert_to_answer(),
+            Query::Progress { key, path } => self.evaluate_progress(require_target(key)?, path),
+            Query::Filled { key } => self.evaluate_filled(key, require_target(key)?),
+            Query::Final { key, path, cursor, count } => {
+                self.evaluate_final(key, require_target(key)?, path, cursor, count)
+            }
+            Query::Rank { key, path, member } => self.evaluate_rank(key, require_target(key)?, path, member),
+            Query::Conflicts { key } => self.evaluate_conflicts(key, require_target(key)?),
+            Query::Feed { trigger, group, shard_index, shard_count, cursor, count } => {
+                let shard = crate::feed::Shard { index: shard_index, count: shard_count };
+                self.evaluate_feed(trigger, group, shard, cursor, count)
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add_watch(&mut self, watch: WatchId) {
+        if let Some(watches) = &mut self.watches {
+            watches.push(watch);
+        }
+    }
+
+    /// Call it before building a list, and add the list's size to `reply_bytes` afterwards.
+    fn check_reply_size(&self) -> Result<(), CommandError> {
+        if self.reply_bytes < MAX_REPLY_BYTES {
+            return Ok(());
+        }
+        let message = format!("the reply exceeds {MAX_REPLY_BYTES} bytes: send this query in another request");
+        Err(CommandError::new(ErrorCode::Overloaded, message))
+    }
+}

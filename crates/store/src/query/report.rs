@@ -1,0 +1,39 @@
+//! The explanation of a key's sealing state, for operators.
+
+use latchdb_command::{CommandError, RegionId, Timestamp};
+use latchdb_lattice::{LatticeType, Value};
+
+use crate::Store;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum KeyState {
+    NotSealable,
+    Open { missing_slots: Vec<u32> },
+    Closed { close_timestamp: Timestamp, home_region: Option<RegionId> },
+    Final,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyReport {
+    pub state: KeyState,
+    pub slot_count: Option<u32>,
+}
+
+impl Store {
+    /// Also describes keys of the catalog.
+    pub fn describe_key(&self, key: &[u8]) -> Result<KeyReport, CommandError> {
+        let target = self.keyspaces.locate_key(key, true).ok_or_else(|| self.keyspaces.reject_key(key, true))?;
+        let keyspace = &self.keyspaces[target.keyspace_index as usize];
+        let cell = keyspace.read_key(target.key);
+        let slot_count =
+            if let LatticeType::Slots { slot_count } = *keyspace.get_type() { Some(slot_count) } else { None };
+        let is_missing = |&index: &u32| !matches!(&cell.value, Value::Slots(slots) if slots.is_filled(index));
+        let state = match cell.get_close_timestamp() {
+            _ if !keyspace.definition.is_sealable => KeyState::NotSealable,
+            _ if cell.is_final(keyspace.watermark) => KeyState::Final,
+            Some(close_timestamp) => KeyState::Closed { close_timestamp, home_region: keyspace.home_region },
+            None => KeyState::Open { missing_slots: (0..slot_count.unwrap_or(0)).filter(is_missing).collect() },
+        };
+        Ok(KeyReport { state, slot_count })
+    }
+}

@@ -1,0 +1,219 @@
+//! Point-in-time scans that run while updates continue.
+//!
+//! A scan starts a new epoch and walks the tables in order. It reports the entries that were stamped before its start
+//! and skips the others. Before a writer changes an entry that a scan would still report, it gives the scan the old
+//! state; the new stamp then makes the walk skip the entry, wherever it is relocated. So each entry is reported once.
+//!
+//! Freezing a final value bypasses this rule. It changes no answer and no digest, so a scan may see either form.
+
+mod digest;
+mod snapshot;
+
+use digest::DigestSink;
+use snapshot::SnapshotSink;
+pub use snapshot::SnapshotStep;
+
+use crate::cell::Cell;
+use crate::feed::{Feed, is_acknowledged};
+use crate::keyspace::{Keyspace, Keyspaces, Layout, get_cell_index};
+use crate::table::{Entry, EntryId};
+use crate::table_id::TableId;
+use crate::{Epoch, STEP_BUDGET, Store};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ScanId(pub u64);
+
+/// The ordinal of a scan that has walked every table.
+const END_ORDINAL: u32 = u32::MAX;
+
+/// Receives the entries of a scan. Each `put` returns its cost in units of `STEP_BUDGET`.
+trait Sink {
+    fn includes_keyspace(&self, keyspace: &Keyspace) -> bool;
+    fn put_inline_entry(&mut self, keyspace: &Keyspace, entry: Entry<'_>) -> usize;
+    fn put_cell(&mut self, keyspace: &Keyspace, name: &[u8], cell: &Cell) -> usize;
+    fn put_acknowledgement(&mut self, group_index: u32, name: &[u8]) -> usize;
+    /// Processes one part of a large value, or returns `None` if there is none.
+    fn process_large_value(&mut self) -> Option<usize>;
+}
+
+#[derive(Clone, Copy)]
+struct Walk {
+    start_epoch: Epoch,
+    since: Epoch,
+    /// The table and the entry to visit next.
+    ordinal: u32,
+    cursor: EntryId,
+}
+
+struct Scan<S> {
+    id: ScanId,
+    walk: Walk,
+    sink: S,
+}
+
+#[derive(Default)]
+pub struct Scans {
+    snapshots: Vec<Scan<SnapshotSink>>,
+    digests: Vec<Scan<DigestSink>>,
+}
+
+impl Walk {
+    #[inline(always)]
+    fn is_entry_needed(&self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) -> bool {
+        (self.since..self.start_epoch).contains(&entry.epoch)
+            && (keyspace.get_table_id().get_ordinal(), id) >= (self.ordinal, self.cursor)
+    }
+
+    fn includes_keyspace(&self, keyspace: &Keyspace) -> bool {
+        keyspace.retirement_epoch.is_none_or(|epoch| epoch >= self.start_epoch)
+    }
+}
+
+impl<S: Sink> Scan<S> {
+    /// Does one step. Returns whether the sink has received and processed everything.
+    fn advance(&mut self, keyspaces: &Keyspaces, feeds: &[Feed]) -> bool {
+        let mut budget = STEP_BUDGET;
+        while budget > 0 {
+            if let Some(cost) = self.sink.process_large_value() {
+                budget = budget.saturating_sub(cost);
+            } else if self.walk.ordinal as usize > 2 * keyspaces.len().max(feeds.len()) {
+                self.walk.ordinal = END_ORDINAL;
+                return true;
+            } else if self.walk_table(keyspaces, feeds, &mut budget) {
+                (self.walk.ordinal, self.walk.cursor) = (self.walk.ordinal + 1, 0);
+            }
+        }
+        false
+    }
+
+    /// Returns whether the end of the current table was reached.
+    fn walk_table(&mut self, keyspaces: &Keyspaces, feeds: &[Feed], budget: &mut usize) -> bool {
+        let Scan { walk, sink, .. } = self;
+        let epochs = walk.since..walk.start_epoch;
+        match TableId::from_ordinal(walk.ordinal) {
+            TableId::Dots => true,
+            TableId::Keyspace(index) => match keyspaces.get(index as usize) {
+                Some(keyspace) if walk.includes_keyspace(keyspace) && sink.includes_keyspace(keyspace) => {
+                    keyspace.table.visit_entries(&mut walk.cursor, epochs, budget, |entry| match keyspace.layout {
+                        Layout::Cell => sink.put_cell(keyspace, entry.name, &keyspace.cells[get_cell_index(entry)]),
+                        _ => sink.put_inline_entry(keyspace, entry),
+                    })
+                }
+                _ => true,
+            },
+            TableId::Group(index) => match feeds.get(index as usize) {
+                Some(feed) if walk.includes_keyspace(&keyspaces[feed.get_keyspace_index()]) => {
+                    feed.get_table().visit_entries(&mut walk.cursor, epochs, budget, |entry| {
+                        if is_acknowledged(entry) { sink.put_acknowledgement(index, entry.name) } else { 0 }
+                    })
+                }
+                _ => true,
+            },
+        }
+    }
+
+    fn preserve_entry(&mut self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>, old_cell: Option<&Cell>) {
+        if self.walk.is_entry_needed(keyspace, id, entry) && self.sink.includes_keyspace(keyspace) {
+            match old_cell {
+                Some(cell) => self.sink.put_cell(keyspace, entry.name, cell),
+                None => self.sink.put_inline_entry(keyspace, entry),
+            };
+        }
+    }
+}
+
+impl Scans {
+    #[inline(always)]
+    fn iter_walks(&self) -> impl Iterator<Item = &Walk> {
+        self.snapshots.iter().map(|scan| &scan.walk).chain(self.digests.iter().map(|scan| &scan.walk))
+    }
+
+    /// Returns whether a change to `entry` must be preceded by [`preserve_entry`](Scans::preserve_entry).
+    #[inline(always)]
+    pub fn is_entry_needed(&self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) -> bool {
+        self.iter_walks().any(|walk| walk.is_entry_needed(keyspace, id, entry))
+    }
+
+    /// `entry` still has its old stamp. `old_cell` is its old state in a keyspace of cells.
+    #[inline(never)]
+    pub fn preserve_entry(&mut self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>, old_cell: Option<&Cell>) {
+        self.snapshots.iter_mut().for_each(|scan| scan.preserve_entry(keyspace, id, entry, old_cell));
+        self.digests.iter_mut().for_each(|scan| scan.preserve_entry(keyspace, id, entry, old_cell));
+    }
+
+    pub fn is_keyspace_needed(&self, keyspace: &Keyspace) -> bool {
+        self.iter_walks().any(|walk| walk.includes_keyspace(keyspace))
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.snapshots.iter().map(|scan| scan.sink.get_memory_bytes()).sum()
+    }
+}
+
+fn find_scan<S>(scans: &mut [Scan<S>], id: ScanId) -> &mut Scan<S> {
+    scans.iter_mut().find(|scan| scan.id == id).unwrap_or_else(|| panic!("{id:?} is not a running scan of this kind"))
+}
+
+impl Store {
+    /// Starts and returns a new epoch. Every later change is stamped with it or a greater one.
+    pub fn advance_epoch(&mut self) -> Epoch {
+        self.observers.epoch = self.observers.epoch.checked_add(1).expect("a process uses fewer than 2^32 epochs");
+        self.observers.epoch
+    }
+
+    fn create_scan<S>(&mut self, since: Epoch, sink: S) -> Scan<S> {
+        let start_epoch = self.advance_epoch();
+        Scan { id: ScanId(start_epoch.into()), walk: Walk { start_epoch, since, ordinal: 0, cursor: 0 }, sink }
+    }
+
+    /// Starts a point-in-time snapshot of the dot tables, and of the keys and feed acknowledgements that changed in
+    /// `since` or later; 0 selects everything. Updates continue meanwhile, and several scans may run at once.
+    pub fn begin_snapshot(&mut self, since: Epoch) -> ScanId {
+        let scan = self.create_scan(since, SnapshotSink::new(&self.dots));
+        self.observers.scans.snapshots.push_mut(scan).id
+    }
+
+    /// Does at most about 300 microseconds of work. `Finished` releases the scan.
+    ///
+    /// # Panics
+    /// If `scan` is not a running snapshot.
+    pub fn poll_snapshot(&mut self, scan: ScanId) -> SnapshotStep {
+        let snapshot = find_scan(&mut self.observers.scans.snapshots, scan);
+        if let Some(chunk) = snapshot.sink.take_chunk(false) {
+            return SnapshotStep::Chunk(chunk);
+        }
+        let is_finished = snapshot.advance(&self.keyspaces, &self.observers.feeds);
+        match snapshot.sink.take_chunk(is_finished) {
+            Some(chunk) => SnapshotStep::Chunk(chunk),
+            None if is_finished => {
+                self.cancel_scan(scan);
+                SnapshotStep::Finished
+            }
+            None => SnapshotStep::InProgress,
+        }
+    }
+
+    /// Starts a point-in-time digest of the keys, values and feed acknowledgements of all user keyspaces. Stores that
+    /// have applied the same batches and schema changes have equal digests, whatever the order and the route.
+    pub fn begin_digest(&mut self) -> ScanId {
+        let scan = self.create_scan(0, DigestSink::new(&self.schema));
+        self.observers.scans.digests.push_mut(scan).id
+    }
+
+    /// Does at most about 300 microseconds of work. `Some` releases the scan.
+    ///
+    /// # Panics
+    /// If `scan` is not a running digest.
+    pub fn poll_digest(&mut self, scan: ScanId) -> Option<u128> {
+        let digest = find_scan(&mut self.observers.scans.digests, scan);
+        let sum = digest.advance(&self.keyspaces, &self.observers.feeds).then(|| digest.sink.get_sum())?;
+        self.cancel_scan(scan);
+        Some(sum)
+    }
+
+    /// Has no effect on a scan that is not running.
+    pub fn cancel_scan(&mut self, scan: ScanId) {
+        self.observers.scans.snapshots.retain(|other| other.id != scan);
+        self.observers.scans.digests.retain(|other| other.id != scan);
+    }
+}

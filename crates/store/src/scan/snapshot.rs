@@ -1,0 +1,117 @@
+//! The encoding of scanned entries as snapshot chunks.
+
+use latchdb_command::Timestamp;
+use latchdb_command::encoding::put_signed;
+use latchdb_lattice::{DotSet, Lattice, Splitter, inline_counter};
+
+use super::Sink;
+use crate::cell::Cell;
+use crate::codec::chunk::ChunkWriter;
+use crate::keyspace::{Keyspace, Layout, get_inline_number};
+use crate::table::Entry;
+use crate::table_id::TableId;
+
+/// A value with a larger heap size is encoded in pieces of about this size.
+const PIECE_BYTES: usize = 16 << 10;
+const RECORD_COST: usize = 5;
+const CELL_COST: usize = 20;
+
+/// The result of one bounded step of a snapshot.
+#[derive(Debug)]
+pub enum SnapshotStep {
+    /// An uncompressed chunk of about 64 KiB, plus at most one slot value. Chunks can be installed in any order.
+    Chunk(Vec<u8>),
+    InProgress,
+    Finished,
+}
+
+/// A copy-on-write clone that is being encoded.
+enum LargeValue {
+    Dots { region: u8, pieces: Splitter<DotSet> },
+    Cell { table: TableId, name: Vec<u8>, close_timestamp: Option<Timestamp>, pieces: Splitter },
+}
+
+pub struct SnapshotSink {
+    writer: ChunkWriter,
+    large_values: Vec<LargeValue>,
+    payload: Vec<u8>,
+}
+
+impl SnapshotSink {
+    /// `dots` is indexed by region.
+    pub fn new(dots: &[DotSet]) -> SnapshotSink {
+        let regions = (0..).zip(dots).filter(|(_, dots)| !dots.is_bottom());
+        let large_values =
+            regions.map(|(region, dots)| LargeValue::Dots { region, pieces: Splitter::new(dots.clone()) }).collect();
+        SnapshotSink { writer: ChunkWriter::default(), large_values, payload: Vec::new() }
+    }
+
+    /// With `is_finished`, also returns the last, incomplete chunk.
+    pub fn take_chunk(&mut self, is_finished: bool) -> Option<Vec<u8>> {
+        if is_finished {
+            self.writer.complete_chunk();
+        }
+        self.writer.take_chunk()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.writer.get_memory_bytes()
+    }
+}
+
+impl Sink for SnapshotSink {
+    fn includes_keyspace(&self, _: &Keyspace) -> bool {
+        true
+    }
+
+    #[inline(always)]
+    fn put_inline_entry(&mut self, keyspace: &Keyspace, entry: Entry<'_>) -> usize {
+        let payload = if keyspace.layout == Layout::Counter {
+            inline_counter::trim_padding(entry.value)
+        } else {
+            self.payload.clear();
+            put_signed(&mut self.payload, get_inline_number(entry));
+            &self.payload
+        };
+        self.writer.put_record(keyspace.get_table_id(), entry.name, payload);
+        RECORD_COST + entry.name.len() / 16
+    }
+
+    fn put_cell(&mut self, keyspace: &Keyspace, name: &[u8], cell: &Cell) -> usize {
+        let (table, close_timestamp) = (keyspace.get_table_id(), cell.get_close_timestamp());
+        if cell.value.get_heap_size() > PIECE_BYTES {
+            let pieces = Splitter::new(cell.value.clone());
+            self.large_values.push(LargeValue::Cell { table, name: name.to_vec(), close_timestamp, pieces });
+            return CELL_COST + PIECE_BYTES;
+        }
+        self.payload.clear();
+        Cell::put_header(close_timestamp, &mut self.payload);
+        cell.value.encode(&mut self.payload);
+        self.writer.put_record(table, name, &self.payload);
+        CELL_COST + (name.len() + self.payload.len()) / 2
+    }
+
+    fn put_acknowledgement(&mut self, group_index: u32, name: &[u8]) -> usize {
+        self.writer.put_record(TableId::Group(group_index), name, &[]);
+        RECORD_COST + name.len() / 16
+    }
+
+    fn process_large_value(&mut self) -> Option<usize> {
+        self.payload.clear();
+        let is_finished = match self.large_values.last_mut()? {
+            LargeValue::Dots { region, pieces } => {
+                pieces.write_next_piece(&mut self.payload, PIECE_BYTES);
+                self.writer.put_record(TableId::Dots, &[*region], &self.payload);
+                pieces.is_finished()
+            }
+            LargeValue::Cell { table, name, close_timestamp, pieces } => {
+                Cell::put_header(*close_timestamp, &mut self.payload);
+                pieces.write_next_piece(&mut self.payload, PIECE_BYTES);
+                self.writer.put_record(*table, name, &self.payload);
+                pieces.is_finished()
+            }
+        };
+        self.large_values.pop_if(|_| is_finished);
+        Some(CELL_COST + self.payload.len())
+    }
+}

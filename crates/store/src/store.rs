@@ -1,0 +1,223 @@
+//! The store, its schema and its statistics. The modules for updates, queries and scans add its other methods.
+
+use latchdb_command::{ClusterId, CommandError, ErrorCode, RegionId, Timestamp};
+use latchdb_lattice::{DotSet, Lattice, TypeError};
+use latchdb_schema::{Group, Schema, SchemaChange, SchemaError};
+
+use crate::feed::Feed;
+use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Observers};
+use crate::maintenance::Maintenance;
+use crate::query::Rankings;
+use crate::table_id::TableId;
+use crate::watch::WatchId;
+
+/// A local, increasing change stamp. Each key records the epoch of its last change. The first epoch is 1.
+pub type Epoch = u32;
+
+/// The number of keys whose cache misses overlap.
+pub const GROUP_LENGTH: usize = 64;
+
+/// The work of one bounded step. A unit is the cost of skipping one table entry, about 3 nanoseconds.
+pub const STEP_BUDGET: usize = 60_000;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StoreStatistics {
+    /// Keys in user keyspaces.
+    pub key_count: u64,
+    pub memory_bytes: u64,
+    /// Keys that are closed and not yet final.
+    pub closed_key_count: u64,
+    pub writer_count: u64,
+    pub applied_update_count: u64,
+}
+
+pub struct Store {
+    pub(crate) schema: Schema,
+    pub(crate) keyspaces: Keyspaces,
+    /// The dots of the applied increments, indexed by the region of their origin.
+    pub(crate) dots: Vec<DotSet>,
+    pub(crate) observers: Observers,
+    pub(crate) rankings: Rankings,
+    pub(crate) maintenance: Maintenance,
+    pub(crate) event_seed: u64,
+    pub(crate) applied_update_count: u64,
+    pub(crate) global_watermark: Timestamp,
+    /// Indexed by region.
+    pub(crate) regional_watermarks: Vec<Timestamp>,
+    region_names: Vec<String>,
+}
+
+#[cold]
+pub fn convert_type_error(error: TypeError) -> CommandError {
+    let code = if error.is_out_of_range() { ErrorCode::Malformed } else { ErrorCode::WrongType };
+    CommandError::new(code, error.to_string())
+}
+
+/// Returns the dots of `region`, which need not have been added: its batches may precede its catalog entry.
+pub fn get_dots_mut(dots: &mut Vec<DotSet>, region: RegionId) -> &mut DotSet {
+    let index = usize::from(region.0);
+    if dots.len() <= index {
+        dots.resize_with(index + 1, DotSet::default);
+    }
+    &mut dots[index]
+}
+
+impl Store {
+    /// `cluster_id` seeds the key table's hash. `event_seed` seeds event hashes and feed event IDs, and survives a
+    /// restore.
+    pub fn new(cluster_id: ClusterId, event_seed: u64) -> Store {
+        let (scans, watches, feeds) = Default::default();
+        Store {
+            schema: Schema::default(),
+            keyspaces: Keyspaces::new(cluster_id.0),
+            dots: Vec::new(),
+            observers: Observers { epoch: 1, version: 0, scans, watches, feeds },
+            rankings: Rankings::default(),
+            maintenance: Maintenance::default(),
+            event_seed,
+            applied_update_count: 0,
+            global_watermark: 0,
+            regional_watermarks: Vec::new(),
+            region_names: Vec::new(),
+        }
+    }
+
+    /// Names the next `RegionId`, for keyspaces with a home region.
+    pub fn add_region(&mut self, name: &str) {
+        self.region_names.push(name.to_owned());
+        self.resolve_home_regions();
+    }
+
+    fn resolve_home_regions(&mut self) {
+        for keyspace in self.keyspaces.iter_mut() {
+            let is_home = |name: &String| keyspace.definition.home_region.as_ref() == Some(name);
+            keyspace.home_region = self.region_names.iter().position(is_home).map(|index| RegionId(index as u8));
+        }
+        self.assign_watermarks();
+    }
+
+    /// Gives each keyspace the finality watermark of its scope.
+    pub(crate) fn assign_watermarks(&mut self) {
+        for keyspace in self.keyspaces.iter_mut() {
+            let regional = keyspace.home_region.and_then(|region| self.regional_watermarks.get(usize::from(region.0)));
+            keyspace.watermark = match keyspace.definition.home_region {
+                Some(_) => regional.copied().unwrap_or(0),
+                None => self.global_watermark,
+            };
+        }
+    }
+
+    pub fn get_schema(&self) -> &Schema {
+        &self.schema
+    }
+
+    /// A trigger that is added to existing keys is evaluated by `run_maintenance`.
+    pub fn apply_schema_change(&mut self, change: &SchemaChange) -> Result<(), SchemaError> {
+        self.schema.apply_change(change)?;
+        match change {
+            SchemaChange::AddKeyspace { .. } => {
+                self.keyspaces.add_keyspace(self.schema.get_keyspaces().last().expect("a keyspace was added").clone());
+                self.resolve_home_regions();
+            }
+            // A trigger has no effect until it has a group.
+            SchemaChange::AddTrigger { .. } => {}
+            SchemaChange::AddGroup { .. } => self.add_feed(),
+            SchemaChange::ActivateGroup { trigger, group } => {
+                let group = self.schema.find_group(trigger, group).expect("the group was activated");
+                self.observers.watches.trigger_table(TableId::Group(group.index));
+            }
+            SchemaChange::RetireKeyspace { keyspace } => {
+                let definition = self.schema.find_keyspace(keyspace.as_bytes()).expect("the keyspace was retired");
+                self.retire_keyspace(Keyspaces::convert_schema_index(definition.index));
+            }
+        }
+        Ok(())
+    }
+
+    /// Creates the feed of the schema's last group.
+    fn add_feed(&mut self) {
+        let group = self.schema.get_groups().last().expect("a group was added");
+        let schema_index = self.schema.get_triggers()[group.trigger_index as usize].keyspace_index;
+        let keyspace = &mut self.keyspaces[Keyspaces::convert_schema_index(schema_index)];
+        keyspace.definition = self.schema.get_keyspaces()[schema_index as usize].clone();
+        keyspace.triggers = self.schema.iter_triggers(&keyspace.definition).cloned().collect();
+        self.observers.feeds.push(Feed::new(keyspace.index as usize));
+        if keyspace.table.get_key_count() > 0 {
+            self.maintenance.add_backfill(group.index);
+        }
+    }
+
+    fn retire_keyspace(&mut self, index: usize) {
+        let keyspace = &mut self.keyspaces[index];
+        if keyspace.is_retired() {
+            return;
+        }
+        keyspace.retirement_epoch = Some(self.observers.epoch);
+        self.observers.version += 1;
+        self.observers.watches.trigger_table(keyspace.get_table_id());
+        for &group_index in keyspace.triggers.iter().flat_map(|trigger| &trigger.group_indexes) {
+            self.observers.watches.trigger_table(TableId::Group(group_index));
+        }
+        self.rankings.remove_keyspace(keyspace.index);
+        self.maintenance.add_retired_keyspace(index);
+    }
+
+    /// Returns a group of a keyspace that is not retired. Without `is_privileged`, the group must be active.
+    pub(crate) fn find_group(
+        &self,
+        trigger: &str,
+        group: &str,
+        is_privileged: bool,
+    ) -> Result<(&Group, &Keyspace), CommandError> {
+        let Some(definition) = self.schema.find_group(trigger, group) else {
+            return Err(CommandError::new_malformed(match self.schema.find_trigger(trigger) {
+                Some(_) => format!("trigger {trigger:?} has no group {group:?}"),
+                None => format!("trigger {trigger:?} is not in the schema"),
+            }));
+        };
+        let keyspace = &self.keyspaces[self.observers.feeds[definition.index as usize].get_keyspace_index()];
+        keyspace.check_not_retired()?;
+        if !definition.is_active && !is_privileged {
+            let message = format!("group {group:?} of trigger {trigger:?} is not active yet");
+            return Err(CommandError::new(ErrorCode::Lagging, message));
+        }
+        Ok((definition, keyspace))
+    }
+
+    /// Registers `watch` until it is triggered or removed. Registering it again has no effect.
+    pub fn add_watch(&mut self, watch: WatchId) {
+        self.observers.watches.add_watch(watch);
+    }
+
+    pub fn remove_watch(&mut self, watch: WatchId) {
+        self.observers.watches.remove_watch(watch);
+    }
+
+    /// Unregisters and returns the watches whose key changed, became final, was ranked or was retired, or whose feed
+    /// gained an event.
+    pub fn take_triggered_watches(&mut self) -> Vec<WatchId> {
+        self.observers.watches.take_triggered()
+    }
+
+    /// Returns a number that increases whenever the digest may have changed.
+    pub fn get_version(&self) -> u64 {
+        self.observers.version
+    }
+
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let live_keyspaces = || self.keyspaces.iter().filter(|keyspace| !keyspace.is_retired());
+        let user_keyspaces = live_keyspaces().filter(|keyspace| keyspace.index != CATALOG_INDEX);
+        let memory_bytes = self.keyspaces.iter().map(Keyspace::get_memory_bytes).sum::<usize>()
+            + self.observers.feeds.iter().map(Feed::get_memory_bytes).sum::<usize>()
+            + self.dots.iter().map(DotSet::get_heap_size).sum::<usize>()
+            + self.observers.scans.get_memory_bytes()
+            + self.rankings.get_memory_bytes();
+        StoreStatistics {
+            key_count: user_keyspaces.map(|keyspace| keyspace.table.get_key_count()).sum(),
+            memory_bytes: memory_bytes as u64,
+            closed_key_count: live_keyspaces().map(|keyspace| keyspace.closed_keys.len() as u64).sum(),
+            writer_count: self.dots.iter().map(|dots| dots.get_writer_count() as u64).sum(),
+            applied_update_count: self.applied_update_count,
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Variable-length entries, stored back to back in blocks.
+//!
+//! An entry is a 4-byte epoch, a 2-byte shape (name length and capacity class), the name, and a zero-padded value
+//! that extends to the next multiple of 8 bytes. Entry boundaries never change, so a scan can pause at any of them.
+
+use std::ops::Range;
+
+use super::EntryId;
+use super::block::{BLOCK_BYTES, Block, prefetch_address};
+use crate::Epoch;
+
+const UNIT_BYTES: usize = 8;
+const BLOCK_UNITS: usize = BLOCK_BYTES / UNIT_BYTES;
+const HEADER_BYTES: usize = 6;
+const NAME_LENGTH_BITS: u32 = 12;
+const INITIAL_BLOCK_BYTES: usize = 256;
+
+const MAX_NAME_BYTES: usize = (1 << NAME_LENGTH_BITS) - 1;
+
+/// The minimum value capacity of each class. The smallest holds a free list link.
+const CLASS_CAPACITIES: [u16; 16] = [4, 8, 10, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512, 768, 1024];
+
+/// The epoch of an entry on a free list.
+const FREE_EPOCH: Epoch = 0;
+const END_OF_LIST: EntryId = EntryId::MAX;
+
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    /// The epoch of the last change.
+    pub epoch: Epoch,
+    pub name: &'a [u8],
+    /// The value and its padding.
+    pub value: &'a [u8],
+}
+
+impl Entry<'_> {
+    #[inline(always)]
+    fn get_size(&self) -> usize {
+        HEADER_BYTES + self.name.len() + self.value.len()
+    }
+}
+
+struct ArenaBlock {
+    bytes: Block<u8>,
+    used_bytes: usize,
+    /// The greatest epoch of any entry, which lets a scan for recent changes skip the block.
+    newest_epoch: Epoch,
+}
+
+#[derive(Default)]
+pub struct Arena {
+    blocks: Vec<ArenaBlock>,
+    /// The first free entry of each size in units. Its value holds the next.
+    free_lists: Vec<EntryId>,
+}
+
+#[inline(always)]
+fn split_id(id: EntryId) -> (usize, usize) {
+    (id as usize / BLOCK_UNITS, id as usize % BLOCK_UNITS * UNIT_BYTES)
+}
+
+/// Returns the offset of the value and the size of an entry.
+#[inline(always)]
+fn decode_shape(shape: u16) -> (usize, usize) {
+    let value_offset = HEADER_BYTES + (usize::from(shape) & MAX_NAME_BYTES);
+    let capacity = usize::from(CLASS_CAPACITIES[usize::from(shape >> NAME_LENGTH_BITS)]);
+    (value_offset, (value_offset + capacity + UNIT_BYTES - 1) & !(UNIT_BYTES - 1))
+}
+
+#[inline(always)]
+fn parse_entry(bytes: &[u8]) -> Entry<'_> {
+    let &[e0, e1, e2, e3, s0, s1] = bytes.first_chunk().expect("an entry starts with a header");
+    let (value_offset, size) = decode_shape(u16::from_le_bytes([s0, s1]));
+    let (head, value) = bytes[..size].split_at(value_offset);
+    Entry { epoch: Epoch::from_le_bytes([e0, e1, e2, e3]), name: &head[HEADER_BYTES..], value }
+}
+
+impl Arena {
+    #[inline(always)]
+    pub fn get_entry(&self, id: EntryId) -> Entry<'_> {
+        let (block_index, offset) = split_id(id);
+        parse_entry(&self.blocks[block_index].bytes[offset..])
+    }
+
+    /// Prefetches the cache lines of an entry whose name has `name_length` bytes and whose value is short.
+    #[inline(always)]
+    pub fn prefetch_entry(&self, id: EntryId, name_length: usize) {
+        let (block_index, offset) = split_id(id);
+        let start = self.blocks[block_index].bytes.as_ptr().wrapping_add(offset);
+        prefetch_address(start);
+        prefetch_address(start.wrapping_add(HEADER_BYTES + name_length + 9));
+    }
+
+    /// Stamps an entry with `epoch`, and returns its value for modification.
+    #[inline(always)]
+    pub fn stamp_entry(&mut self, id: EntryId, epoch: Epoch) -> &mut [u8] {
+        let (block_index, offset) = split_id(id);
+        let block = &mut self.blocks[block_index];
+        block.newest_epoch = block.newest_epoch.max(epoch);
+        let bytes = &mut block.bytes[offset..];
+        let (value_offset, size) = decode_shape(u16::from_le_bytes([bytes[4], bytes[5]]));
+        bytes[..4].copy_from_slice(&epoch.to_le_bytes());
+        &mut bytes[value_offset..size]
+    }
+
+    /// Returns a new entry with a zeroed value of at least `capacity` bytes.
+    #[inline]
+    pub fn allocate_entry(&mut self, name: &[u8], capacity: usize, epoch: Epoch) -> EntryId {
+        assert!(name.len() <= MAX_NAME_BYTES, "name length {} exceeds {MAX_NAME_BYTES}", name.len());
+        let class = CLASS_CAPACITIES.iter().position(|&limit| usize::from(limit) >= capacity);
+        let shape = (class.expect("capacity fits the largest class") << NAME_LENGTH_BITS | name.len()) as u16;
+        let (value_offset, size) = decode_shape(shape);
+        let id = self.reuse_free_entry(size).unwrap_or_else(|| self.append_entry(size));
+        let (block_index, offset) = split_id(id);
+        let block = &mut self.blocks[block_index];
+        block.newest_epoch = block.newest_epoch.max(epoch);
+        let bytes = &mut block.bytes[offset..offset + value_offset];
+        bytes[..4].copy_from_slice(&epoch.to_le_bytes());
+        bytes[4..HEADER_BYTES].copy_from_slice(&shape.to_le_bytes());
+        bytes[HEADER_BYTES..].copy_from_slice(name);
+        id
+    }
+
+    #[inline]
+    fn reuse_free_entry(&mut self, size: usize) -> Option<EntryId> {
+        let id = self.free_lists.get(size / UNIT_BYTES).copied().filter(|&id| id != END_OF_LIST)?;
+        let link = self.get_entry(id).value.first_chunk().expect("every capacity holds a link");
+        self.free_lists[size / UNIT_BYTES] = EntryId::from_le_bytes(*link);
+        let (block_index, offset) = split_id(id);
+        self.blocks[block_index].bytes[offset..offset + size].fill(0);
+        Some(id)
+    }
+
+    #[inline]
+    fn append_entry(&mut self, size: usize) -> EntryId {
+        if self.blocks.last().is_none_or(|block| block.used_bytes + size > block.bytes.len()) {
+            self.add_capacity(size);
+        }
+        let block_index = self.blocks.len() - 1;
+        let block = &mut self.blocks[block_index];
+        block.used_bytes += size;
+        (block_index * BLOCK_UNITS + (block.used_bytes - size) / UNIT_BYTES) as EntryId
+    }
+
+    /// The first block doubles until it is full-size, so that a small table stays small.
+    #[cold]
+    fn add_capacity(&mut self, size: usize) {
+        assert!(self.blocks.len() < EntryId::MAX as usize / BLOCK_UNITS, "a table exceeds 32 GiB of entries");
+        let length = match self.blocks.last_mut() {
+            Some(block) if block.used_bytes + size <= BLOCK_BYTES => {
+                return block.bytes.grow((block.used_bytes + size).next_power_of_two());
+            }
+            Some(_) => BLOCK_BYTES,
+            None => size.next_power_of_two().max(INITIAL_BLOCK_BYTES),
+        };
+        self.blocks.push(ArenaBlock { bytes: Block::new(length), used_bytes: 0, newest_epoch: FREE_EPOCH });
+    }
+
+    pub fn free_entry(&mut self, id: EntryId) {
+        let unit_count = self.get_entry(id).get_size() / UNIT_BYTES;
+        if self.free_lists.len() <= unit_count {
+            self.free_lists.resize(unit_count + 1, END_OF_LIST);
+        }
+        let next = std::mem::replace(&mut self.free_lists[unit_count], id);
+        self.stamp_entry(id, FREE_EPOCH)[..4].copy_from_slice(&next.to_le_bytes());
+    }
+
+    /// Calls `visit` for the entries from `*cursor` on whose epoch is in `epochs`, until `*budget` is spent.
+    /// Each entry costs 1 plus what `visit` returns. Returns whether the end was reached.
+    #[inline]
+    pub fn visit_entries<'a>(
+        &'a self,
+        cursor: &mut EntryId,
+        epochs: Range<Epoch>,
+        budget: &mut usize,
+        mut visit: impl FnMut(Entry<'a>) -> usize,
+    ) -> bool {
+        let epochs = epochs.start.max(FREE_EPOCH + 1)..epochs.end;
+        let (mut block_index, mut offset) = split_id(*cursor);
+        while let Some(block) = self.blocks.get(block_index) {
+            while offset < block.used_bytes && block.newest_epoch >= epochs.start {
+                if *budget == 0 {
+                    *cursor = (block_index * BLOCK_UNITS + offset / UNIT_BYTES) as EntryId;
+                    return false;
+                }
+                let entry = parse_entry(&block.bytes[offset..]);
+                offset += entry.get_size();
+                *budget = budget.saturating_sub(if epochs.contains(&entry.epoch) { 1 + visit(entry) } else { 1 });
+            }
+            (block_index, offset) = (block_index + 1, 0);
+        }
+        true
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.blocks.last().map_or(0, |block| (self.blocks.len() - 1) * BLOCK_BYTES + block.bytes.len())
+    }
+
+    /// Frees a block, and returns whether there was one. The arena is unusable afterwards.
+    pub fn release_block(&mut self) -> bool {
+        self.blocks.pop().is_some()
+    }
+}

@@ -1,0 +1,96 @@
+//! Zero-initialized memory blocks. Full-size blocks are backed by a huge page where the system allows it.
+
+use std::ops::{Deref, DerefMut};
+use std::ptr::NonNull;
+
+use bytemuck::Pod;
+use memmap2::MmapMut;
+
+/// The size of a full block, which is the size of a huge page on x86-64.
+pub const BLOCK_BYTES: usize = 2 << 20;
+
+/// A fixed-length array of `T`.
+pub struct Block<T: Pod> {
+    /// Points into `_owner`, whose memory does not move. Caching it keeps a branch out of every access.
+    elements: NonNull<[T]>,
+    _owner: Owner<T>,
+}
+
+#[expect(dead_code, reason = "the fields only keep the memory allocated")]
+enum Owner<T> {
+    Heap(Vec<T>),
+    Mapping(MmapMut),
+}
+
+// SAFETY: a block exclusively owns the plain data that `elements` points to.
+unsafe impl<T: Pod> Send for Block<T> {}
+// SAFETY: a shared reference to a block gives only read access.
+unsafe impl<T: Pod> Sync for Block<T> {}
+
+impl<T: Pod> Block<T> {
+    /// The number of elements in a full block.
+    pub const FULL_LENGTH: usize = BLOCK_BYTES / size_of::<T>();
+
+    pub fn new(length: usize) -> Block<T> {
+        if length == Self::FULL_LENGTH
+            && let Some(block) = Self::map_huge_page()
+        {
+            return block;
+        }
+        let mut vector = vec![T::zeroed(); length];
+        Block { elements: NonNull::from(vector.as_mut_slice()), _owner: Owner::Heap(vector) }
+    }
+
+    /// Maps twice the size to find an aligned range. The remainder is never touched, so it uses no memory.
+    fn map_huge_page() -> Option<Block<T>> {
+        let mut mapping = MmapMut::map_anon(2 * BLOCK_BYTES).ok()?;
+        // The advice is only an optimization: without it the block uses ordinary pages.
+        #[cfg(target_os = "linux")]
+        let _ = mapping.advise(memmap2::Advice::HugePage);
+        let start = mapping.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        let elements = NonNull::from(bytemuck::cast_slice_mut(&mut mapping[start..start + BLOCK_BYTES]));
+        Some(Block { elements, _owner: Owner::Mapping(mapping) })
+    }
+
+    /// Replaces the block with one of `length` elements that starts with the same content.
+    pub fn grow(&mut self, length: usize) {
+        let mut grown = Block::new(length);
+        grown[..self.len()].copy_from_slice(self);
+        *self = grown;
+    }
+}
+
+impl<T: Pod> Deref for Block<T> {
+    type Target = [T];
+
+    #[inline(always)]
+    fn deref(&self) -> &[T] {
+        // SAFETY: `_owner` keeps the initialized memory alive, and nothing else accesses it.
+        unsafe { self.elements.as_ref() }
+    }
+}
+
+impl<T: Pod> DerefMut for Block<T> {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: as in `deref`; `&mut self` makes the access exclusive.
+        unsafe { self.elements.as_mut() }
+    }
+}
+
+/// Starts loading the cache line at `address`, which need not be valid.
+#[inline(always)]
+pub fn prefetch_address<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: SSE is part of x86-64, and a prefetch never faults.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: a prefetch never faults and changes no register or memory.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+    #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+    let _ = address;
+}

@@ -1,0 +1,210 @@
+//! A hash index from 32-bit tags to arena entries that grows one small segment at a time (extendible hashing).
+//!
+//! The high bits of a tag select a segment through the directory, and the low bits a bucket in that segment. A full
+//! bucket overflows into the next one. Slots keep the whole tag, so growth never reads the arena. Nothing is deleted.
+
+use std::num::NonZeroU32;
+
+use bytemuck::{Pod, Zeroable};
+
+use super::EntryId;
+use super::block::{Block, prefetch_address};
+
+const BUCKET_SLOTS: usize = 8;
+const SEGMENT_BUCKETS: usize = 512;
+const BLOCK_BUCKETS: usize = Block::<Bucket>::FULL_LENGTH;
+
+/// The part of a key's hash that the index stores. Zero marks an empty slot.
+pub type Tag = NonZeroU32;
+
+/// One cache line. Slots fill in order.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct Bucket {
+    tags: [u32; BUCKET_SLOTS],
+    entries: [EntryId; BUCKET_SLOTS],
+}
+
+impl Bucket {
+    /// Returns one bit for each slot that holds `tag`.
+    #[inline(always)]
+    fn match_tag(&self, tag: u32) -> u32 {
+        let [low, high]: [wide::i32x4; 2] = bytemuck::cast(self.tags);
+        let expected = wide::i32x4::splat(tag as i32);
+        low.simd_eq(expected).to_bitmask() | high.simd_eq(expected).to_bitmask() << 4
+    }
+
+    #[inline(always)]
+    fn is_full(&self) -> bool {
+        self.tags[BUCKET_SLOTS - 1] != 0
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Segment {
+    entry_count: u16,
+    /// The number of high tag bits that all entries of the segment share.
+    depth: u8,
+}
+
+pub struct Index {
+    /// The first bucket of the segment for each value of the high `depth` bits of a tag.
+    directory: Vec<u32>,
+    depth: u32,
+    /// The bucket count of a segment, minus 1. Only the sole segment of a small index is below `SEGMENT_BUCKETS`.
+    bucket_mask: usize,
+    segments: Vec<Segment>,
+    blocks: Vec<Block<Bucket>>,
+}
+
+impl Default for Index {
+    fn default() -> Index {
+        let segments = vec![Segment { entry_count: 0, depth: 0 }];
+        Index { directory: vec![0], depth: 0, bucket_mask: 0, segments, blocks: vec![Block::new(1)] }
+    }
+}
+
+impl Index {
+    #[inline(always)]
+    fn get_home_bucket(&self, tag: u32) -> usize {
+        self.directory[self.get_directory_index(tag)] as usize | tag as usize & self.bucket_mask
+    }
+
+    #[inline(always)]
+    fn get_directory_index(&self, tag: u32) -> usize {
+        (u64::from(tag) << self.depth >> 32) as usize
+    }
+
+    #[inline(always)]
+    fn get_next_bucket(&self, number: usize) -> usize {
+        number & !self.bucket_mask | (number + 1) & self.bucket_mask
+    }
+
+    #[inline(always)]
+    fn get_bucket(&self, number: usize) -> &Bucket {
+        &self.blocks[number / BLOCK_BUCKETS][number % BLOCK_BUCKETS]
+    }
+
+    #[inline(always)]
+    fn get_bucket_mut(&mut self, number: usize) -> &mut Bucket {
+        &mut self.blocks[number / BLOCK_BUCKETS][number % BLOCK_BUCKETS]
+    }
+
+    #[inline(always)]
+    pub fn prefetch_bucket(&self, tag: Tag) {
+        prefetch_address(self.get_bucket(self.get_home_bucket(tag.get())));
+    }
+
+    /// Returns the bucket number, the slot index and the entry of the first slot with `tag` that satisfies `is_match`.
+    #[inline(always)]
+    fn find_slot(&self, tag: Tag, mut is_match: impl FnMut(EntryId) -> bool) -> Option<(usize, usize, EntryId)> {
+        let mut number = self.get_home_bucket(tag.get());
+        loop {
+            let bucket = self.get_bucket(number);
+            let mut candidates = bucket.match_tag(tag.get());
+            while candidates != 0 {
+                let slot = candidates.trailing_zeros() as usize % BUCKET_SLOTS;
+                if is_match(bucket.entries[slot]) {
+                    return Some((number, slot, bucket.entries[slot]));
+                }
+                candidates &= candidates - 1;
+            }
+            if !bucket.is_full() {
+                return None;
+            }
+            number = self.get_next_bucket(number);
+        }
+    }
+
+    #[inline(always)]
+    pub fn find_entry(&self, tag: Tag, is_match: impl FnMut(EntryId) -> bool) -> Option<EntryId> {
+        self.find_slot(tag, is_match).map(|(_, _, entry)| entry)
+    }
+
+    pub fn replace_entry(&mut self, tag: Tag, old_entry: EntryId, new_entry: EntryId) {
+        let (number, slot, _) = self.find_slot(tag, |entry| entry == old_entry).expect("old_entry is indexed");
+        self.get_bucket_mut(number).entries[slot] = new_entry;
+    }
+
+    #[inline]
+    pub fn insert_entry(&mut self, tag: Tag, entry: EntryId) {
+        // Above a load of 13/16, probes often leave the prefetched bucket.
+        while usize::from(self.segments[self.get_segment_index(tag.get())].entry_count)
+            >= (self.bucket_mask + 1) * BUCKET_SLOTS * 13 / 16
+        {
+            self.grow_segment(tag.get());
+        }
+        self.fill_slot(tag.get(), entry);
+    }
+
+    #[inline(always)]
+    fn get_segment_index(&self, tag: u32) -> usize {
+        self.get_home_bucket(tag) / SEGMENT_BUCKETS
+    }
+
+    #[inline(always)]
+    fn fill_slot(&mut self, tag: u32, entry: EntryId) {
+        let mut number = self.get_home_bucket(tag);
+        self.segments[number / SEGMENT_BUCKETS].entry_count += 1;
+        while self.get_bucket(number).is_full() {
+            number = self.get_next_bucket(number);
+        }
+        let bucket = self.get_bucket_mut(number);
+        let slot = bucket.match_tag(0).trailing_zeros() as usize % BUCKET_SLOTS;
+        bucket.tags[slot] = tag;
+        bucket.entries[slot] = entry;
+    }
+
+    /// Doubles or splits the segment of `tag`, and redistributes its entries.
+    #[cold]
+    fn grow_segment(&mut self, tag: u32) {
+        let segment_index = self.get_segment_index(tag);
+        let first_bucket = segment_index * SEGMENT_BUCKETS;
+        let buckets =
+            &mut self.blocks[first_bucket / BLOCK_BUCKETS][first_bucket % BLOCK_BUCKETS..][..=self.bucket_mask];
+        let old_buckets = buckets.to_vec();
+        buckets.fill(Bucket::zeroed());
+        self.segments[segment_index].entry_count = 0;
+        if old_buckets.len() < SEGMENT_BUCKETS {
+            self.bucket_mask = 2 * old_buckets.len() - 1;
+            self.blocks[0] = Block::new(2 * old_buckets.len());
+        } else {
+            self.add_sibling_segment(segment_index, tag);
+        }
+        for bucket in &old_buckets {
+            for (&tag, &entry) in bucket.tags.iter().zip(&bucket.entries).take_while(|(tag, _)| **tag != 0) {
+                self.fill_slot(tag, entry);
+            }
+        }
+    }
+
+    /// Assigns the upper half of the directory range of the segment that contains `tag` to a new segment.
+    fn add_sibling_segment(&mut self, segment_index: usize, tag: u32) {
+        let depth = self.segments[segment_index].depth + 1;
+        if u32::from(depth) > self.depth {
+            self.directory = self.directory.iter().flat_map(|&first_bucket| [first_bucket; 2]).collect();
+            self.depth += 1;
+        }
+        let first_bucket = self.segments.len() * SEGMENT_BUCKETS;
+        if first_bucket.is_multiple_of(BLOCK_BUCKETS) {
+            self.blocks.push(Block::new(BLOCK_BUCKETS));
+        } else if first_bucket == self.blocks[0].len() {
+            self.blocks[0].grow(2 * first_bucket);
+        }
+        self.segments[segment_index].depth = depth;
+        self.segments.push(Segment { entry_count: 0, depth });
+        let half_length = 1 << (self.depth - u32::from(depth));
+        let start = self.get_directory_index(tag) & !(2 * half_length - 1) | half_length;
+        self.directory[start..start + half_length].fill(first_bucket as u32);
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        (self.blocks[0].len() + (self.blocks.len() - 1) * BLOCK_BUCKETS) * size_of::<Bucket>()
+            + size_of_val(self.directory.as_slice())
+    }
+
+    /// Frees a block unless only one remains, and returns whether it did. The index is unusable afterwards.
+    pub fn release_block(&mut self) -> bool {
+        self.blocks.len() > 1 && self.blocks.pop().is_some()
+    }
+}

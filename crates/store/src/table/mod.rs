@@ -1,0 +1,140 @@
+//! The key table: a map from names to short byte values, each stamped with the epoch of its last change.
+//!
+//! A lookup touches one index bucket and one arena entry. Callers hide both cache misses by running
+//! `prefetch_bucket`, then `prefetch_entry`, then the lookup, each over a whole group of keys.
+
+mod arena;
+mod block;
+mod index;
+mod slab;
+
+use std::ops::Range;
+
+use arena::Arena;
+pub use arena::Entry;
+pub use block::prefetch_address;
+use index::{Index, Tag};
+pub use slab::Slab;
+
+use crate::Epoch;
+
+/// The position of an entry. Scans visit entries in this order. It changes only when a value outgrows its capacity.
+pub type EntryId = u32;
+
+/// A name with its seeded hash.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HashedName<'a> {
+    pub name: &'a [u8],
+    pub hash: u64,
+}
+
+impl<'a> HashedName<'a> {
+    #[inline(always)]
+    pub fn new(name: &'a [u8], seed: u64) -> HashedName<'a> {
+        HashedName { name, hash: xxhash_rust::xxh3::xxh3_64_with_seed(name, seed) }
+    }
+
+    #[inline(always)]
+    fn get_tag(self) -> Tag {
+        Tag::new(self.hash as u32).unwrap_or(Tag::MIN)
+    }
+}
+
+/// Compares two names, without a library call when they have 8 to 24 bytes.
+#[inline(always)]
+fn is_same_name(left: &[u8], right: &[u8]) -> bool {
+    let length = left.len();
+    if length != right.len() || !(8..=24).contains(&length) {
+        return left == right;
+    }
+    let read_word = |name: &[u8], offset: usize| u64::from_ne_bytes(name[offset..offset + 8].try_into().unwrap());
+    let compare_words = |offset| read_word(left, offset) ^ read_word(right, offset);
+    compare_words(0) | compare_words((length - 8) / 2) | compare_words(length - 8) == 0
+}
+
+#[derive(Default)]
+pub struct KeyTable {
+    index: Index,
+    arena: Arena,
+    key_count: u64,
+}
+
+impl KeyTable {
+    pub fn get_key_count(&self) -> u64 {
+        self.key_count
+    }
+
+    #[inline(always)]
+    pub fn prefetch_bucket(&self, key: HashedName<'_>) {
+        self.index.prefetch_bucket(key.get_tag());
+    }
+
+    #[inline(always)]
+    pub fn prefetch_entry(&self, key: HashedName<'_>) {
+        if let Some(id) = self.index.find_entry(key.get_tag(), |_| true) {
+            self.arena.prefetch_entry(id, key.name.len());
+        }
+    }
+
+    #[inline(always)]
+    pub fn find_entry(&self, key: HashedName<'_>) -> Option<(EntryId, Entry<'_>)> {
+        let mut found = None;
+        self.index.find_entry(key.get_tag(), |id| {
+            let entry = self.arena.get_entry(id);
+            found = is_same_name(entry.name, key.name).then_some((id, entry));
+            found.is_some()
+        });
+        found
+    }
+
+    pub fn get_entry(&self, id: EntryId) -> Entry<'_> {
+        self.arena.get_entry(id)
+    }
+
+    /// Adds `key`, which must be absent, with a zeroed value of at least `capacity` bytes.
+    #[inline]
+    pub fn insert_entry(&mut self, key: HashedName<'_>, capacity: usize, epoch: Epoch) -> EntryId {
+        let id = self.arena.allocate_entry(key.name, capacity, epoch);
+        self.index.insert_entry(key.get_tag(), id);
+        self.key_count += 1;
+        id
+    }
+
+    /// Stamps an entry with `epoch`, and returns its value for modification.
+    #[inline(always)]
+    pub fn stamp_entry(&mut self, id: EntryId, epoch: Epoch) -> &mut [u8] {
+        self.arena.stamp_entry(id, epoch)
+    }
+
+    /// Replaces entry `id` of `key` with a copy whose value is padded to at least `capacity` bytes.
+    #[cold]
+    pub fn relocate_entry(&mut self, key: HashedName<'_>, id: EntryId, capacity: usize, epoch: Epoch) -> EntryId {
+        let new_id = self.arena.allocate_entry(key.name, capacity, epoch);
+        let value = self.arena.get_entry(id).value.to_vec();
+        self.arena.stamp_entry(new_id, epoch)[..value.len()].copy_from_slice(&value);
+        self.index.replace_entry(key.get_tag(), id, new_id);
+        self.arena.free_entry(id);
+        new_id
+    }
+
+    /// See [`Arena::visit_entries`].
+    #[inline]
+    pub fn visit_entries<'a>(
+        &'a self,
+        cursor: &mut EntryId,
+        epochs: Range<Epoch>,
+        budget: &mut usize,
+        visit: impl FnMut(Entry<'a>) -> usize,
+    ) -> bool {
+        self.arena.visit_entries(cursor, epochs, budget, visit)
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.index.get_memory_bytes() + self.arena.get_memory_bytes()
+    }
+
+    /// Frees one block, and returns whether there was one to free. The table may only be dropped afterwards.
+    pub fn release_block(&mut self) -> bool {
+        self.arena.release_block() || self.index.release_block()
+    }
+}

@@ -1,0 +1,33 @@
+//! The numbering of a store's tables, which is the same on every replica.
+
+/// A part of the replicated state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TableId {
+    /// The applied dots of each region.
+    Dots,
+    /// The keys of the keyspace with this index. The catalog is 0, and user keyspaces follow in order of creation.
+    Keyspace(u32),
+    /// The events of the consumer group with this index, in order of creation over all triggers.
+    Group(u32),
+}
+
+impl TableId {
+    /// Returns the position of the table in a scan, which also identifies it in a snapshot chunk.
+    #[inline(always)]
+    pub fn get_ordinal(self) -> u32 {
+        match self {
+            TableId::Dots => 0,
+            TableId::Keyspace(index) => 2 * index + 1,
+            TableId::Group(index) => 2 * index + 2,
+        }
+    }
+
+    #[inline(always)]
+    pub fn from_ordinal(ordinal: u32) -> TableId {
+        match ordinal {
+            0 => TableId::Dots,
+            _ if ordinal % 2 == 1 => TableId::Keyspace(ordinal / 2),
+            _ => TableId::Group(ordinal / 2 - 1),
+        }
+    }
+}
