@@ -33,8 +33,8 @@ pub(crate) enum Claim<'a> {
         trigger: &'a str,
         group: &'a str,
     },
-    /// An update got the error `SEALED`.
-    Closed,
+    /// An update got the error `SEALED`, which reveals that the key is final.
+    LateUpdate,
     Never(&'a Threshold),
     Final(&'a FinalValue),
     /// The key is final without a conflict.
@@ -62,7 +62,7 @@ impl Claim<'_> {
     /// Whether the claim shows that some update took effect.
     pub fn is_informative(&self) -> bool {
         match *self {
-            Claim::Yes(_) => true,
+            Claim::Yes(_) | Claim::LateUpdate => true,
             Claim::Progress(value) => value != 0,
             Claim::Filled(indexes) => !indexes.is_empty(),
             _ => self.is_outcome(),
@@ -91,7 +91,7 @@ impl Claim<'_> {
                 (1..=*capacity as u64).contains(&rank)
             }
             (Claim::Rank { .. }, _) => value_type.get_score_type().is_some(),
-            (Claim::NotFinal | Claim::Unacknowledged { .. } | Claim::Closed | Claim::Sealed, _) => true,
+            (Claim::NotFinal | Claim::Unacknowledged { .. } | Claim::LateUpdate | Claim::Sealed, _) => true,
         }
     }
 }
@@ -214,7 +214,7 @@ impl<'a> ClaimCollector<'a, '_> {
         self.add_claim(record, key, path, Claim::Write { operation, outcome, is_first: false });
         match (outcome, operation) {
             (Outcome::Refused(code) | Outcome::Unknown(code), _) if code == "SEALED" => {
-                self.add_claim(record, key, &[], Claim::Closed);
+                self.add_claim(record, key, &[], Claim::LateUpdate);
             }
             (Outcome::Acknowledged, Operation::FeedAck { trigger, .. }) => {
                 let keyspace = self.schema.find_keyspace_of(key);

@@ -36,9 +36,10 @@ const OUTCOME_PROMISES: Promises = Promises {
 
 pub(super) fn check_all_sessions<'a>(keyspace: &'a Keyspace, claims: &[KeyClaim<'a>], report: &mut Report) {
     let get_session_id = |claim: &KeyClaim| claim.record.get_session().map(|session| session.id);
-    // An update's reply is not a read, so the claims that derive from it are no part of the session.
-    let is_write_or_read =
-        |claim: &KeyClaim| matches!(claim.claim, Claim::Write { .. }) || matches!(claim.record.event, Event::Query(_));
+    // The token of a `FEEDACK` is not documented to cover the firing that it implies.
+    let is_write_or_read = |claim: &KeyClaim| {
+        matches!(claim.claim, Claim::Write { .. } | Claim::LateUpdate) || matches!(claim.record.event, Event::Query(_))
+    };
     let by_session = build_timeline(claims, |claim| get_session_id(claim).filter(|_| is_write_or_read(claim)));
     for session in by_session.chunk_by(|left, right| left.0 == right.0).filter(|session| session.len() > 1) {
         let claims = session.iter().map(|&(_, claim)| claim);

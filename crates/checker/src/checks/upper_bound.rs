@@ -16,7 +16,7 @@ pub(super) fn check_justification<'a>(
 ) -> KeyBound<'a> {
     let writes = build_timeline(claims, |claim| may_take_effect(claim).then(|| claim.record.get_start_us()));
     let answers = build_timeline(claims, |claim| {
-        let needs_check = claim.claim.is_informative() || matches!(claim.claim, Claim::Closed | Claim::Operand { .. });
+        let needs_check = claim.claim.is_informative() || matches!(claim.claim, Claim::Operand { .. });
         needs_check.then(|| claim.record.get_end_us().saturating_add(1))
     });
     let mut sweep = Sweep::new(&writes);
@@ -47,7 +47,7 @@ pub(super) fn may_take_effect(claim: &KeyClaim) -> bool {
 }
 
 fn needs_closure(answer: &KeyClaim) -> bool {
-    answer.claim.is_outcome() || matches!(answer.claim, Claim::Closed)
+    answer.claim.is_outcome() || matches!(answer.claim, Claim::LateUpdate)
 }
 
 fn get_justification_check(answer: &KeyClaim) -> Check {

@@ -129,7 +129,8 @@ impl<'a> KeyBound<'a> {
                         .observe_number(score_type, score, arrival_us);
                 }
             }
-            Claim::Never(_) | Claim::Closed => {}
+            Claim::LateUpdate => self.is_final = true,
+            Claim::Never(_) => {}
             Claim::Undecided(_) | Claim::NotFinal | Claim::Unacknowledged { .. } | Claim::Operand { .. } => {}
         }
     }
@@ -143,7 +144,7 @@ impl<'a> KeyBound<'a> {
             return false;
         }
         match source.claim {
-            Claim::Closed => self.is_closed(),
+            Claim::LateUpdate => self.is_closed(),
             Claim::Yes(threshold) => self.satisfies_threshold(source.path, threshold),
             Claim::Progress(value) => value == 0 || self.satisfies_threshold(source.path, &Threshold::AtLeast(value)),
             Claim::Filled(indexes) => indexes.iter().all(|index| self.slots.contains_key(index)),

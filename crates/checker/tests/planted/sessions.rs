@@ -41,6 +41,8 @@ fn rejects_filled_slot_or_outcome_that_disappears() {
     let with_slot = history.add_query(request.clone(), Answer::Filled(vec![1]));
     with_slot.add_query(request, Answer::Filled(vec![0])).assert_violates(Check::MonotonicReads);
     with_slot.add_final("rounds:a", Answer::Pending).assert_valid();
+    let with_late_update = history.clone().add_refused("rounds:a", build_fill(1, "z"), "SEALED");
+    with_late_update.add_final("rounds:a", Answer::Pending).assert_violates(Check::MonotonicReads);
     let with_outcome = history.add_final("rounds:a", build_list(&["x", "y"]));
     with_outcome.add_final("rounds:a", Answer::Pending).assert_violates(Check::MonotonicReads);
 }

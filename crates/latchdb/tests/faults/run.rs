@@ -12,7 +12,12 @@ use latchdb_workload::{Workload, WorkloadOptions, build_schema};
 pub const BINARY: &str = env!("CARGO_BIN_EXE_latchdb");
 
 /// Small enough that a few seconds of load cause checkpoints, log truncation and state deltas.
-const SMALL_SETTINGS: &[&str] = &[];
+const SMALL_SETTINGS: &[&str] = &[
+    "settings.checkpoint_interval_ms = 500",
+    "settings.log_segment_bytes = 65536",
+    "settings.replication.cache_bytes_per_region = 32768",
+    "settings.replication.state_delta_threshold_bytes = 65536",
+];
 
 /// The number of updates that must be acknowledged in each phase, which shows that the fault did not stop all writes.
 const UPDATES_PER_PHASE: u64 = 200;
