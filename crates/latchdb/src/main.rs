@@ -5,9 +5,12 @@ mod cluster;
 mod connection;
 mod demo;
 mod explain;
+mod init;
 mod schema;
+mod serve;
 mod status;
 mod table;
+mod token;
 
 use std::process::ExitCode;
 
@@ -26,6 +29,12 @@ enum Command {
     Demo(demo::Arguments),
     /// Run a local cluster and inject faults.
     Cluster(cluster::Arguments),
+    /// Create a production cluster: a directory for each replica, certificates and tokens.
+    Init(init::Arguments),
+    /// Run one replica.
+    Serve(serve::Arguments),
+    /// Create an access token and print its secret.
+    Token(token::Arguments),
     /// Print the state of a replica.
     Status(status::Arguments),
     /// Say why a key is pending.
@@ -40,6 +49,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Demo(arguments) => demo::run_command(arguments),
         Command::Cluster(arguments) => cluster::run_command(arguments),
+        Command::Init(arguments) => init::run_command(arguments),
+        Command::Serve(arguments) => serve::run_command(arguments),
+        Command::Token(arguments) => token::run_command(arguments),
         Command::Status(arguments) => status::run_command(arguments),
         Command::Explain(arguments) => explain::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),

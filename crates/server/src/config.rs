@@ -61,8 +61,9 @@ pub struct ClientTlsConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// The maximum number of open connections on each of the RESP and HTTP listeners.
-    pub max_client_connections: NonZeroUsize,
+    pub max_resp_connections: NonZeroUsize,
+    /// Separate from the RESP limit, so that health checks work when that is reached.
+    pub max_http_connections: NonZeroUsize,
     /// The number of socket threads. The default is one less than the available cores, from 1 to 4.
     pub network_threads: Option<NonZeroUsize>,
     /// How long a replica tries to hand over its streams after SIGTERM.
@@ -71,8 +72,12 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Limits {
-        let max_client_connections = const { NonZeroUsize::new(16_384).unwrap() };
-        Limits { max_client_connections, network_threads: None, shutdown_timeout_ms: 10_000 }
+        Limits {
+            max_resp_connections: const { NonZeroUsize::new(14_000).unwrap() },
+            max_http_connections: const { NonZeroUsize::new(4_000).unwrap() },
+            network_threads: None,
+            shutdown_timeout_ms: 10_000,
+        }
     }
 }
 

@@ -15,8 +15,6 @@ pub enum ServerError {
     File { path: PathBuf, reason: String },
     #[error("{0}")]
     InvalidConfiguration(String),
-    #[error("data_directory {} is locked by another process", .0.display())]
-    DataDirectoryLocked(PathBuf),
     #[error("cannot listen on listen.{listener} = {address}: {reason}")]
     Listen { listener: &'static str, address: SocketAddr, reason: io::Error },
     #[error(

@@ -4,8 +4,10 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::Arc;
 
 use latchdb_replica::Genesis;
+use latchdb_storage::{DiskFileSystem, FileSystem};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -26,6 +28,16 @@ pub(crate) fn read_text(path: &Path) -> Result<String, ServerError> {
 
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ServerError> {
     toml::from_str(&read_text(path)?).map_err(|error| ServerError::from_file(path, error))
+}
+
+/// Like `read_toml`, but an error quotes nothing from the file, into which an operator may have pasted a secret.
+pub(crate) fn read_sensitive_toml<T: DeserializeOwned>(path: &Path, expected: &str) -> Result<T, ServerError> {
+    let text = read_text(path)?;
+    toml::from_str(&text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        ServerError::from_file(path, format!("line {line_number} is invalid: expected {expected}"))
+    })
 }
 
 /// Reads a `genesis.json` that `initialize_cluster` wrote.
@@ -67,4 +79,9 @@ pub(crate) fn create_empty_directory(path: &Path) -> Result<(), ServerError> {
 
 pub(crate) fn sync_directory(path: &Path) -> Result<(), ServerError> {
     File::open(path).and_then(|directory| directory.sync_all()).map_err(|error| ServerError::from_file(path, error))
+}
+
+/// Creates the directory if it is absent, and locks it until the result is dropped.
+pub(crate) fn open_data_directory(path: &Path) -> Result<Arc<dyn FileSystem>, ServerError> {
+    Ok(Arc::new(DiskFileSystem::open(path).map_err(ServerError::wrap_system("open data_directory"))?))
 }

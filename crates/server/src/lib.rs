@@ -1,15 +1,29 @@
 //! Sockets, threads and disks around a replica.
+//!
+//! [`initialize_cluster`] writes a directory for each replica, and [`run_server`] runs one of them. A request flows
+//! from `resp` or `http` through `gateway` to the `engine` thread, whose messages to other replicas leave through `peer`.
 
+mod budget;
+mod client_listener;
 mod config;
-mod data_directory;
+mod engine;
 mod error;
 mod files;
+mod gateway;
+mod http;
+mod metrics;
+mod peer;
+mod query_keys;
+mod resp;
 mod security;
+mod server;
 mod setup;
+mod socket;
+mod system;
 
 pub use config::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, ListenConfig, PeerTlsConfig};
-pub use data_directory::DataDirectory;
 pub use error::ServerError;
 pub use files::read_genesis;
-pub use security::{ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile};
+pub use security::{ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile, add_token};
+pub use server::{ServeOptions, run_server};
 pub use setup::{ClusterDirectory, InitOptions, JoinOptions, Topology, TopologyReplica, initialize_cluster};

@@ -1,7 +1,12 @@
 //! TLS, access tokens and rights.
 
+mod credentials;
+mod rights;
 mod tls;
 mod tokens;
 
+pub(crate) use credentials::{Identity, Security};
+pub(crate) use rights::Rights;
 pub(crate) use tls::format_peer_name;
-pub use tokens::{ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile};
+pub(crate) use tokens::compute_sha256;
+pub use tokens::{ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile, add_token};

@@ -1,6 +1,128 @@
 //! TLS configurations for peer and client connections.
 
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier, verify_server_name};
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+use crate::{ClientTlsConfig, PeerTlsConfig, ServerError, files};
+
 /// Returns the DNS name by which a certificate identifies `replica_name` to its peers. It is never resolved.
 pub(crate) fn format_peer_name(replica_name: &str) -> String {
     format!("{replica_name}.replica.latchdb.internal")
+}
+
+/// Mutual TLS 1.3. There is no resumption, so every connection proves a certificate that is valid now.
+pub(crate) struct PeerTls {
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+}
+
+/// A certificate that the cluster's authority has signed.
+pub(crate) struct PeerCertificate(CertificateDer<'static>);
+
+impl PeerTls {
+    /// Fails unless peers would accept the certificate as that of `replica_name`.
+    pub fn load(config: &PeerTlsConfig, replica_name: &str) -> Result<PeerTls, ServerError> {
+        let mut roots = RootCertStore::empty();
+        for certificate in read_certificates(&config.ca_file)? {
+            roots.add(certificate).map_err(|error| ServerError::from_file(&config.ca_file, error))?;
+        }
+        let (chain, key) = (read_certificates(&config.certificate_file)?, read_private_key(&config.private_key_file)?);
+        PeerTls::build(Arc::new(roots), chain, key, replica_name).map_err(|error| {
+            let reason = format!("not usable as the peer certificate of replica {replica_name:?}: {error}");
+            ServerError::from_file(&config.certificate_file, reason)
+        })
+    }
+
+    fn build(
+        roots: Arc<RootCertStore>,
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+        replica_name: &str,
+    ) -> Result<PeerTls, Box<dyn std::error::Error>> {
+        let provider = create_provider();
+        let server_verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let client_verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let (name, now) = (build_server_name(replica_name)?, UnixTime::now());
+        server_verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], now)?;
+        client_verifier.verify_client_cert(&chain[0], &chain[1..], now)?;
+
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(client_verifier)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        server.send_tls13_tickets = 0;
+        let mut client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_webpki_verifier(server_verifier)
+            .with_client_auth_cert(chain, key)?;
+        client.resumption = Resumption::disabled();
+        Ok(PeerTls { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+    }
+
+    pub async fn connect_peer(&self, socket: TcpStream, name: &str) -> io::Result<client::TlsStream<TcpStream>> {
+        self.connector.connect(build_server_name(name)?, socket).await
+    }
+
+    /// The caller must check the name in the certificate.
+    pub async fn accept_peer(&self, socket: TcpStream) -> io::Result<(server::TlsStream<TcpStream>, PeerCertificate)> {
+        let stream = self.acceptor.accept(socket).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first()).cloned();
+        Ok((stream, PeerCertificate(certificate.ok_or_else(|| io::Error::other("the peer sent no certificate"))?)))
+    }
+}
+
+impl PeerCertificate {
+    pub fn verify_name(&self, replica_name: &str) -> Result<(), String> {
+        match (ParsedCertificate::try_from(&self.0), build_server_name(replica_name)) {
+            (Ok(certificate), Ok(name)) if verify_server_name(&certificate, &name).is_ok() => Ok(()),
+            _ => Err(format!("the certificate does not belong to replica {replica_name:?}")),
+        }
+    }
+}
+
+pub(super) fn load_client_tls(config: &ClientTlsConfig) -> Result<Arc<ServerConfig>, ServerError> {
+    let (chain, key) = (read_certificates(&config.certificate_file)?, read_private_key(&config.private_key_file)?);
+    ServerConfig::builder_with_provider(create_provider())
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        .map(Arc::new)
+        .map_err(|error| ServerError::from_file(&config.certificate_file, error))
+}
+
+/// Prefers AES-128-GCM, the cheapest suite on a processor with AES instructions.
+fn create_provider() -> Arc<CryptoProvider> {
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
+fn build_server_name(replica_name: &str) -> io::Result<ServerName<'static>> {
+    ServerName::try_from(format_peer_name(replica_name))
+        .map_err(|_| io::Error::new(io::ErrorKind::InvalidData, format!("name {replica_name:?} is not a DNS label")))
+}
+
+/// Returns at least one certificate. Parser errors are not reported, because they can quote a key in the same file.
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ServerError> {
+    let certificates: Option<Vec<_>> =
+        CertificateDer::pem_slice_iter(&files::read_bytes(path)?).map(Result::ok).collect();
+    certificates
+        .filter(|chain| !chain.is_empty())
+        .ok_or_else(|| ServerError::from_file(path, "expected PEM certificates"))
+}
+
+fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, ServerError> {
+    PrivateKeyDer::from_pem_slice(&files::read_bytes(path)?)
+        .map_err(|_| ServerError::from_file(path, "expected an unencrypted PEM private key"))
 }

@@ -1,9 +1,17 @@
 //! The tokens file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+
+use crate::{ServerError, files};
+
+const TOKENS_FILE_SYNTAX: &str = "[[tokens]] tables with name, sha256 (64 hexadecimal digits) and rights, \
+     a table from keyspace or \"*\" to a list of \"read\", \"write\", \"seal\" and \"admin\"";
 
 /// The key of `TokenEntry::rights` that stands for every keyspace.
 pub const ALL_KEYSPACES: &str = "*";
@@ -17,9 +25,18 @@ pub enum Right {
     Admin,
 }
 
+impl Right {
+    pub const ALL: [Right; 4] = [Right::Read, Right::Write, Right::Seal, Right::Admin];
+
+    pub fn get_name(self) -> &'static str {
+        ["read", "write", "seal", "admin"][self as usize]
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TokensFile {
+    #[serde(default)]
     pub tokens: Vec<TokenEntry>,
 }
 
@@ -38,10 +55,55 @@ pub struct TokenEntry {
 /// The secret of an access token. `Debug` redacts it.
 pub struct TokenSecret(String);
 
+impl TokensFile {
+    pub fn load(path: &Path) -> Result<TokensFile, ServerError> {
+        let file: TokensFile = files::read_sensitive_toml(path, TOKENS_FILE_SYNTAX)?;
+        let mut hashes = HashSet::new();
+        for entry in &file.tokens {
+            entry.validate().map_err(|error| ServerError::from_file(path, error))?;
+            if !hashes.insert(entry.sha256) {
+                return Err(ServerError::from_file(
+                    path,
+                    format!("token {:?} repeats another token's sha256", entry.name),
+                ));
+            }
+        }
+        Ok(file)
+    }
+}
+
+/// Generates a token and appends its entry to the tokens file `path`, whose comments and layout stay.
+pub fn add_token(path: &Path, name: &str, rights: BTreeMap<String, Vec<Right>>) -> Result<TokenSecret, ServerError> {
+    if TokensFile::load(path)?.tokens.iter().any(|entry| entry.name == name) {
+        return Err(ServerError::from_file(path, format!("a token with the name {name:?} exists")));
+    }
+    let (entry, secret) = TokenEntry::generate(name, rights);
+    entry.validate()?;
+    let text = toml::to_string(&TokensFile { tokens: vec![entry] }).expect("a token is serializable");
+    let append = || {
+        let mut file = OpenOptions::new().append(true).open(path)?;
+        file.write_all(format!("\n{text}").as_bytes())?;
+        file.sync_all()
+    };
+    append().map(|()| secret).map_err(|error| ServerError::from_file(path, error))
+}
+
 impl TokenEntry {
     pub fn generate(name: &str, rights: BTreeMap<String, Vec<Right>>) -> (TokenEntry, TokenSecret) {
         let secret = format!("latchdb_{}", hex::encode(rand::random::<[u8; 32]>()));
         (TokenEntry { name: name.to_owned(), sha256: compute_sha256(secret.as_bytes()), rights }, TokenSecret(secret))
+    }
+
+    /// Rejects keys of `rights` that look like a key or a pattern, since they would silently match nothing.
+    fn validate(&self) -> Result<(), ServerError> {
+        let is_invalid = |name: &&String| *name != ALL_KEYSPACES && (name.is_empty() || name.contains([':', '*']));
+        match self.rights.keys().find(is_invalid) {
+            Some(keyspace) => Err(ServerError::InvalidConfiguration(format!(
+                "token {:?} has rights on {keyspace:?}: expected a keyspace name or {ALL_KEYSPACES:?}",
+                self.name
+            ))),
+            None => Ok(()),
+        }
     }
 }
 

@@ -14,7 +14,6 @@ use latchdb_command::ClusterId;
 use latchdb_replica::{Genesis, Settings, initialize_data_directory, validate_genesis};
 
 use super::{Topology, TopologyReplica, authority};
-use crate::data_directory::DataDirectory;
 use crate::files::{self, PUBLIC_MODE, SECRET_MODE};
 use crate::security::{ALL_KEYSPACES, Right, TokenEntry, TokensFile};
 use crate::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, PeerTlsConfig, ServerError};
@@ -30,11 +29,8 @@ const REPLICAS_DIRECTORY: &str = "replicas";
 const SECRETS_DIRECTORY: &str = "secrets";
 const CA_KEY_FILE: &str = "secrets/ca.key";
 
-const INITIAL_TOKENS: [(&str, &[Right]); 3] = [
-    ("admin", &[Right::Read, Right::Write, Right::Seal, Right::Admin]),
-    ("application", &[Right::Read, Right::Write, Right::Seal]),
-    ("monitor", &[]),
-];
+const INITIAL_TOKENS: [(&str, &[Right]); 3] =
+    [("admin", &Right::ALL), ("application", &[Right::Read, Right::Write, Right::Seal]), ("monitor", &[])];
 
 #[derive(Clone, Debug, Default)]
 pub struct InitOptions {
@@ -161,9 +157,9 @@ impl ClusterDirectory {
         if has_join_catalog {
             files::create_file(&path.join(JOIN_CATALOG_FILE), &options.join_catalog, PUBLIC_MODE)?;
         }
-        let data_directory = DataDirectory::lock(&path.join(DATA_DIRECTORY))?;
+        let file_system = files::open_data_directory(&path.join(DATA_DIRECTORY))?;
         if options.is_region_founder {
-            initialize_data_directory(data_directory.get_file_system(), self.genesis.cluster_id, &replica.name)?;
+            initialize_data_directory(file_system, self.genesis.cluster_id, &replica.name)?;
         }
         // The configuration is last, so that an incomplete directory cannot be served.
         files::create_toml_file(&path.join(CONFIG_FILE_NAME), &config)?;

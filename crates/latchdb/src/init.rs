@@ -1,0 +1,49 @@
+//! `latchdb init`: sets up a production cluster.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use latchdb_server::{InitOptions, Topology, initialize_cluster};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// TOML file with one [[replicas]] table per replica
+    #[arg(long, value_name = "FILE")]
+    topology: PathBuf,
+    /// TOML file with the initial keyspaces
+    #[arg(long, value_name = "FILE")]
+    schema: PathBuf,
+    /// Empty or absent directory for the cluster's files
+    #[arg(long, value_name = "DIRECTORY")]
+    output_directory: PathBuf,
+    /// Generate no certificates and no access tokens
+    #[arg(long)]
+    insecure: bool,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let options = InitOptions {
+        topology: Topology::load(&arguments.topology)?,
+        schema: fs::read_to_string(&arguments.schema).with_context(|| arguments.schema.display().to_string())?,
+        is_secure: !arguments.insecure,
+        event_seed: None,
+    };
+    let directory = initialize_cluster(&arguments.output_directory, options)?;
+
+    let genesis = directory.get_genesis();
+    println!("Created cluster {:016x} with {} replicas.\n", genesis.cluster_id.0, genesis.members.len());
+    println!("Move each directory to its machine, and run `latchdb serve --config DIRECTORY` there:");
+    for member in &genesis.members {
+        println!("  {}", directory.get_replica_directory(&member.name).display());
+    }
+    if let Some(ca_path) = directory.get_ca_path() {
+        println!("\nClients need the certificate {} and an access token:", ca_path.display());
+        for (name, rights) in [("application", "read, write, seal"), ("admin", "every right"), ("monitor", "metrics")] {
+            println!("  {} ({rights})", directory.get_token_path(name).display());
+        }
+        println!("Keep the directory of the tokens private: it also holds the key that signs certificates.");
+    }
+    Ok(ExitCode::SUCCESS)
+}

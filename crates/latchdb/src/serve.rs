@@ -1,0 +1,55 @@
+//! `latchdb serve`: runs one replica.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use latchdb_server::{Config, ServeOptions, run_server};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The replica's latchdb.toml, or the directory that holds it
+    #[arg(long, value_name = "PATH")]
+    config: PathBuf,
+    /// Permit a listener beyond loopback without TLS or access tokens
+    #[arg(long)]
+    allow_insecure: bool,
+    /// Format of the log on standard error. RUST_LOG selects the level
+    #[arg(long, value_enum, default_value_t = LogFormat::Text)]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    install_logger(arguments.log_format);
+    install_panic_hook();
+    run_server(&Config::load(&arguments.config)?, ServeOptions { allow_insecure: arguments.allow_insecure })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn install_logger(format: LogFormat) {
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+    // Reporting a failed write would panic, so a full disk or a closed pipe would stop the replica.
+    let builder =
+        tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(std::io::stderr);
+    match format {
+        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+    }
+}
+
+/// A replica with a dead thread or a broken invariant must stop: its peers recover from a crash, not from a wrong answer.
+fn install_panic_hook() {
+    std::panic::set_hook(Box::new(|panic| {
+        let backtrace = std::backtrace::Backtrace::force_capture();
+        tracing::error!(thread = std::thread::current().name(), %backtrace, "{panic}");
+        std::process::abort();
+    }));
+}

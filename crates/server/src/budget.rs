@@ -1,0 +1,58 @@
+//! A limit on bytes that is shared between threads.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+pub(crate) struct ByteBudget {
+    limit_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl ByteBudget {
+    pub fn new(limit_bytes: usize) -> ByteBudget {
+        ByteBudget { limit_bytes, used_bytes: AtomicUsize::new(0) }
+    }
+
+    /// Succeeds while usage is below the limit, so small items cannot starve a large one, and usage exceeds the limit
+    /// by one item at most.
+    pub fn try_acquire(&self, byte_count: usize) -> bool {
+        let add_bytes = |used_bytes| (used_bytes < self.limit_bytes).then_some(used_bytes + byte_count);
+        self.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).is_ok()
+    }
+
+    pub fn release_bytes(&self, byte_count: usize) {
+        self.used_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+    }
+
+    pub fn get_used_bytes(&self) -> usize {
+        self.used_bytes.load(Ordering::Relaxed)
+    }
+}
+
+/// A share of a budget that is returned when it is dropped.
+pub(crate) struct Reservation<'a> {
+    budget: &'a ByteBudget,
+    byte_count: usize,
+}
+
+impl Reservation<'_> {
+    pub fn new(budget: &ByteBudget) -> Reservation<'_> {
+        Reservation { budget, byte_count: 0 }
+    }
+
+    /// Returns `false`, and keeps its size, if the budget has no room to grow.
+    pub fn try_resize(&mut self, byte_count: usize) -> bool {
+        if byte_count < self.byte_count {
+            self.budget.release_bytes(self.byte_count - byte_count);
+        } else if byte_count > self.byte_count && !self.budget.try_acquire(byte_count - self.byte_count) {
+            return false;
+        }
+        self.byte_count = byte_count;
+        true
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        self.try_resize(0);
+    }
+}

@@ -1,0 +1,164 @@
+//! The engine thread.
+
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::time::{Duration, Instant};
+
+use hashbrown::HashMap;
+use latchdb_replica::{
+    CheckpointCommand, CheckpointWorker, Input, LogCommand, LogWorker, Micros, Output, Replica, RequestId,
+};
+
+use super::handle::{Route, TriggerIndex};
+use super::{Completion, EngineHandle, Event, disk};
+use crate::ServerError;
+use crate::metrics::Metrics;
+use crate::peer::PeerSender;
+use crate::system::{minimize_timer_slack, spawn_thread};
+
+struct Driver {
+    replica: Replica,
+    /// The origin of the replica's clock.
+    epoch: Instant,
+    handle: Arc<EngineHandle>,
+    metrics: Arc<Metrics>,
+    peers: PeerSender,
+    log: Sender<Vec<LogCommand>>,
+    checkpoint: Sender<CheckpointCommand>,
+    routes: HashMap<RequestId, Route>,
+    completions: Vec<(RequestId, Completion)>,
+    published_catalog_version: Option<u32>,
+}
+
+/// Starts the three threads, which run until the process exits. On return `peers` knows the members.
+///
+/// The replica must have started at time 0. Its clock runs from this call, so that loading expires no timeout.
+pub(crate) fn start_engine(
+    (replica, log_worker, checkpoint_worker): (Replica, LogWorker, CheckpointWorker),
+    handle: Arc<EngineHandle>,
+    peers: PeerSender,
+    metrics: Arc<Metrics>,
+) -> Result<(), ServerError> {
+    let mut driver = Driver {
+        log: disk::start_log_thread(log_worker, handle.clone(), metrics.clone())?,
+        checkpoint: disk::start_checkpoint_thread(checkpoint_worker, handle.clone())?,
+        replica,
+        epoch: Instant::now(),
+        handle,
+        metrics,
+        peers,
+        routes: HashMap::new(),
+        completions: Vec::new(),
+        published_catalog_version: None,
+    };
+    driver.dispatch_outputs();
+    spawn_thread("engine", move || driver.run_turns())
+}
+
+impl Driver {
+    fn run_turns(mut self) {
+        minimize_timer_slack();
+        let mut events = Vec::new();
+        let mut turn_end = Instant::now();
+        loop {
+            let timeout = self.replica.get_next_deadline().saturating_sub(self.convert_instant(turn_end));
+            self.handle.mailbox.take_all(&mut events, Duration::from_micros(timeout));
+            let turn_start = Instant::now();
+            let now = self.convert_instant(turn_start);
+            for event in events.drain(..) {
+                self.handle_event(now, event);
+            }
+            self.replica.run_turn(now);
+            self.dispatch_outputs();
+            turn_end = Instant::now();
+            self.metrics.engine_turn_seconds.observe((turn_end - turn_start).as_secs_f64());
+        }
+    }
+
+    fn convert_instant(&self, instant: Instant) -> Micros {
+        (instant - self.epoch).as_micros() as Micros
+    }
+
+    fn handle_event(&mut self, now: Micros, event: Event) {
+        match event {
+            Event::Request { id, input, route } => {
+                self.routes.insert(id, route);
+                self.replica.handle_input(now, input);
+            }
+            Event::Cancel(id) => {
+                if self.remove_route(id).is_some() {
+                    self.replica.handle_input(now, Input::CancelRequest { id });
+                }
+            }
+            Event::Messages { source, messages, permit } => {
+                for message in messages {
+                    self.replica.handle_input(now, Input::Message { source, message });
+                }
+                drop(permit);
+            }
+            Event::Input(input) => self.replica.handle_input(now, input),
+        }
+    }
+
+    fn remove_route(&mut self, id: RequestId) -> Option<Route> {
+        let route = self.routes.remove(&id)?;
+        self.handle.budgets[route.kind as usize].release_bytes(route.charged_bytes);
+        Some(route)
+    }
+
+    /// Collects the outputs of a turn before it wakes any thread, so that each consumer makes one system call for all.
+    fn dispatch_outputs(&mut self) {
+        let mut log_commands = Vec::new();
+        let mut is_shutdown_ready = false;
+        while let Some(output) = self.replica.poll_output() {
+            match output {
+                Output::Response { id, response } => self.completions.push((id, Completion::Response(response))),
+                Output::AdminResponse { id, response } => self.completions.push((id, Completion::Admin(response))),
+                Output::Send { destinations, lane, message } => self.peers.queue_message(&destinations, lane, message),
+                Output::Log(command) => log_commands.push(command),
+                Output::Checkpoint(command) => self.checkpoint.send(command).expect("the checkpoint thread is running"),
+                Output::Members(members) => self.peers.set_members(members),
+                Output::ShutdownReady => is_shutdown_ready = true,
+            }
+        }
+        if !log_commands.is_empty() {
+            self.log.send(log_commands).expect("the log thread is running");
+        }
+        self.peers.wake_writers();
+        self.publish_triggers();
+        self.deliver_completions();
+        if is_shutdown_ready {
+            self.handle.shutdown_ready.cancel();
+        }
+    }
+
+    fn publish_triggers(&mut self) {
+        let catalog_version = self.replica.get_catalog_version();
+        if self.published_catalog_version.replace(catalog_version) != Some(catalog_version) {
+            let schema = self.replica.get_schema();
+            let get_keyspace_name = |index: u32| schema.get_keyspaces()[index as usize].name.clone();
+            let keyspace_by_trigger = schema
+                .get_triggers()
+                .iter()
+                .map(|trigger| (trigger.name.clone(), get_keyspace_name(trigger.keyspace_index)))
+                .collect();
+            *self.handle.triggers.write().unwrap() = Arc::new(TriggerIndex { catalog_version, keyspace_by_trigger });
+        }
+    }
+
+    fn deliver_completions(&mut self) {
+        if self.completions.is_empty() {
+            return;
+        }
+        let now = Instant::now();
+        let mut completions = std::mem::take(&mut self.completions);
+        for (id, completion) in completions.drain(..) {
+            if let Some(route) = self.remove_route(id) {
+                self.metrics.request_seconds[route.kind as usize].observe((now - route.submitted_at).as_secs_f64());
+                // The send fails if the client has disconnected.
+                let _ = route.sender.send((id, completion));
+            }
+        }
+        self.completions = completions;
+    }
+}

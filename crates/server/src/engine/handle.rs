@@ -1,0 +1,167 @@
+//! How other threads reach the engine.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, RwLock};
+use std::time::Instant;
+
+use bytes::Bytes;
+use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::{CommandError, ErrorCode, ReplicaId, Request, Response};
+use latchdb_replica::{Input, RequestId};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio_util::sync::CancellationToken;
+
+use super::mailbox::Mailbox;
+use crate::budget::ByteBudget;
+
+/// The bytes of unanswered requests of each `RequestKind`. Waiting queries cannot starve updates or operators.
+const REQUEST_BUDGET_BYTES: [usize; 4] = [256 << 20, 256 << 20, 512 << 20, 64 << 20];
+
+/// An estimate of the memory that an unanswered request uses besides its items.
+pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RequestKind {
+    Updates,
+    Queries,
+    WaitingQueries,
+    Admin,
+}
+
+impl RequestKind {
+    pub const ALL: [RequestKind; 4] =
+        [RequestKind::Updates, RequestKind::Queries, RequestKind::WaitingQueries, RequestKind::Admin];
+
+    /// Returns the kind of `request` and the bytes that it is charged while it is unanswered.
+    pub fn classify_request(request: &Request) -> (RequestKind, usize) {
+        let (kind, byte_count) = match request {
+            Request::Updates(updates) => (RequestKind::Updates, updates.as_bytes().len()),
+            Request::Queries { queries, after, wait_ms } => {
+                let token_bytes = after.as_ref().map_or(0, |token| size_of_val(token.frontier.get_positions()));
+                let kind = if *wait_ms == 0 { RequestKind::Queries } else { RequestKind::WaitingQueries };
+                (kind, queries.as_bytes().len() + token_bytes)
+            }
+        };
+        (kind, byte_count + REQUEST_OVERHEAD_BYTES)
+    }
+
+    pub fn get_name(self) -> &'static str {
+        ["updates", "queries", "waiting_queries", "admin"][self as usize]
+    }
+}
+
+pub(crate) enum Completion {
+    Response(Response),
+    Admin(Result<AdminResponse, CommandError>),
+}
+
+/// Its queue holds at most one item per unanswered request of its owner.
+pub(crate) type ReplySender = mpsc::UnboundedSender<(RequestId, Completion)>;
+
+/// Where the answer to a request goes.
+pub(crate) struct Route {
+    pub sender: ReplySender,
+    pub kind: RequestKind,
+    pub charged_bytes: usize,
+    pub submitted_at: Instant,
+}
+
+pub(crate) enum Event {
+    Request {
+        id: RequestId,
+        input: Input,
+        route: Route,
+    },
+    Cancel(RequestId),
+    /// `permit` is the share of its lane's budget. The engine releases it once the replica has the messages.
+    Messages {
+        source: ReplicaId,
+        messages: Vec<Bytes>,
+        permit: OwnedSemaphorePermit,
+    },
+    Input(Input),
+}
+
+/// The part of the catalog that authorization needs. It is published before any response that reflects it.
+#[derive(Default)]
+pub(crate) struct TriggerIndex {
+    pub catalog_version: u32,
+    pub keyspace_by_trigger: HashMap<String, String>,
+}
+
+pub(crate) struct EngineHandle {
+    pub(super) mailbox: Mailbox<Event>,
+    pub(super) budgets: [ByteBudget; 4],
+    next_request_id: AtomicU64,
+    pub triggers: RwLock<Arc<TriggerIndex>>,
+    /// Cancelled when the replica has handed over its streams.
+    pub shutdown_ready: CancellationToken,
+}
+
+impl EngineHandle {
+    pub fn new() -> EngineHandle {
+        EngineHandle {
+            mailbox: Mailbox::new(),
+            budgets: REQUEST_BUDGET_BYTES.map(ByteBudget::new),
+            next_request_id: AtomicU64::new(1),
+            triggers: RwLock::default(),
+            shutdown_ready: CancellationToken::new(),
+        }
+    }
+
+    pub fn push_event(&self, event: Event) {
+        self.mailbox.push_all([event]);
+    }
+
+    pub fn submit_request(&self, request: Request, sender: &ReplySender) -> Result<RequestId, CommandError> {
+        let (kind, charged_bytes) = RequestKind::classify_request(&request);
+        self.submit_input(kind, charged_bytes, sender, |id| Input::Request { id, request })
+    }
+
+    /// `byte_count` is the size of `request` as the client sent it.
+    pub fn submit_admin(
+        &self,
+        request: AdminRequest,
+        byte_count: usize,
+        sender: &ReplySender,
+    ) -> Result<RequestId, CommandError> {
+        let charged_bytes = byte_count + REQUEST_OVERHEAD_BYTES;
+        self.submit_input(RequestKind::Admin, charged_bytes, sender, |id| Input::Admin { id, request })
+    }
+
+    /// Abandons queries. A request that the replica has already answered is ignored.
+    pub fn cancel_requests(&self, ids: impl IntoIterator<Item = RequestId>) {
+        self.mailbox.push_all(ids.into_iter().map(Event::Cancel));
+    }
+
+    pub fn get_unanswered_bytes(&self, kind: RequestKind) -> usize {
+        self.budgets[kind as usize].get_used_bytes()
+    }
+
+    fn submit_input(
+        &self,
+        kind: RequestKind,
+        charged_bytes: usize,
+        sender: &ReplySender,
+        build_input: impl FnOnce(RequestId) -> Input,
+    ) -> Result<RequestId, CommandError> {
+        if !self.budgets[kind as usize].try_acquire(charged_bytes) {
+            let (name, limit) = (kind.get_name(), REQUEST_BUDGET_BYTES[kind as usize]);
+            let message = format!("unanswered requests of kind {name} exceed {limit} bytes at this replica");
+            return Err(CommandError::new(ErrorCode::Overloaded, message));
+        }
+        let id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let route = Route { sender: sender.clone(), kind, charged_bytes, submitted_at: Instant::now() };
+        self.push_event(Event::Request { id, input: build_input(id), route });
+        Ok(id)
+    }
+
+    /// Stands in for the engine thread in a test.
+    #[cfg(test)]
+    pub fn take_events(&self) -> Vec<Event> {
+        let mut events = Vec::new();
+        self.mailbox.take_all(&mut events, std::time::Duration::ZERO);
+        events
+    }
+}

@@ -1,0 +1,11 @@
+//! The threads that drive a `Replica`: the engine, the log writer and the checkpoint writer.
+
+mod disk;
+mod driver;
+mod handle;
+mod mailbox;
+
+pub(crate) use driver::start_engine;
+pub(crate) use handle::{
+    Completion, EngineHandle, Event, REQUEST_OVERHEAD_BYTES, ReplySender, RequestKind, TriggerIndex,
+};

@@ -1,0 +1,268 @@
+//! The command layer that RESP and HTTP share: authorization, token checks and submission to the engine.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use latchdb_command::admin::{AdminRequest, AdminResponse, Status};
+use latchdb_command::{
+    CommandError, ErrorCode, QueryPacker, Request, Response, ResponseBody, SessionToken, UpdatePacker,
+};
+use latchdb_protocol::{ReplicaIdentity, SessionStart};
+use latchdb_replica::RequestId;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+
+use crate::budget::ByteBudget;
+use crate::engine::{Completion, EngineHandle, ReplySender};
+use crate::metrics::Metrics;
+use crate::security::{Identity, Rights, Security};
+
+/// Bounds the large input and output buffers of all client connections together.
+pub(crate) const CLIENT_BUFFER_BUDGET_BYTES: usize = 1 << 30;
+
+pub(crate) struct Gateway {
+    pub identity: ReplicaIdentity,
+    /// The `SessionToken::issuer` of this process.
+    pub issuer: u64,
+    pub started_at: Instant,
+    pub engine: Arc<EngineHandle>,
+    pub security: Arc<Security>,
+    pub metrics: Arc<Metrics>,
+    pub client_buffers: ByteBudget,
+    /// Cancelled when the replica starts to hand over its streams. It still serves.
+    pub shutdown_started: CancellationToken,
+    /// Cancelled when connections must stop reading, send their last replies, and close.
+    pub draining: CancellationToken,
+}
+
+/// A submitted request. Its response must pass through `restore_denied_items`.
+pub(crate) struct Ticket {
+    pub id: RequestId,
+    /// The items that were removed for lack of a right, in order of index.
+    denied_items: Vec<(u32, CommandError)>,
+    allowed_count: u32,
+    is_update: bool,
+}
+
+/// Cancels a request when its future is dropped.
+struct CancelGuard<'a> {
+    engine: &'a EngineHandle,
+    id: Option<RequestId>,
+}
+
+impl Drop for CancelGuard<'_> {
+    fn drop(&mut self) {
+        if self.id.is_some() {
+            self.engine.cancel_requests(self.id);
+        }
+    }
+}
+
+impl Gateway {
+    pub fn authenticate_client(&self, secret: Option<&[u8]>) -> Result<Identity, CommandError> {
+        let result = self.security.authenticate_client(secret);
+        if result.is_err() && secret.is_some() {
+            self.metrics.failed_authentications.inc();
+        }
+        result
+    }
+
+    /// Converts `session` to the `after` field of a request. Fails for a token from another cluster.
+    pub fn accept_session(&self, session: SessionStart) -> Result<Option<Arc<SessionToken>>, CommandError> {
+        let token = session.into_token();
+        token.as_deref().map_or(Ok(()), |token| self.check_cluster(token)).map(|()| token)
+    }
+
+    fn check_cluster(&self, token: &SessionToken) -> Result<(), CommandError> {
+        if token.cluster_id == self.identity.cluster_id {
+            return Ok(());
+        }
+        let (actual, expected) = (token.cluster_id.0, self.identity.cluster_id.0);
+        Err(CommandError::new_malformed(format!(
+            "session token belongs to another cluster: its cluster_id is {actual:016x}, expected {expected:016x}"
+        )))
+    }
+
+    /// Returns a token that covers `after` and the token of a later response from this process.
+    pub fn join_tokens(&self, after: Option<&SessionToken>, response_token: Arc<SessionToken>) -> Arc<SessionToken> {
+        match after {
+            Some(after) if after.issuer != self.issuer || response_token.issuer != self.issuer => {
+                let mut token = Arc::unwrap_or_clone(response_token);
+                token.join(after);
+                Arc::new(token)
+            }
+            _ => response_token,
+        }
+    }
+
+    /// Submits the items of `request` that `rights` allows. An error applies to every item, and none has any effect.
+    /// A client's token in `request` must come from `accept_session`.
+    pub fn submit_request(
+        &self,
+        rights: &Rights,
+        mut request: Request,
+        sender: &ReplySender,
+    ) -> Result<Ticket, CommandError> {
+        let mut denied_items = Vec::new();
+        let (is_update, allowed_count) = match &mut request {
+            Request::Updates(updates) => {
+                if !rights.allows_all_updates() {
+                    denied_items = list_errors(updates.iter().map(|update| rights.authorize_update(&update)));
+                }
+                if !denied_items.is_empty() {
+                    let mut packer = UpdatePacker::default();
+                    skip_denied_items(updates.iter(), &denied_items).try_for_each(|update| packer.push(&update))?;
+                    *updates = packer.finish();
+                }
+                (true, updates.get_count())
+            }
+            Request::Queries { queries, after, .. } => {
+                if !rights.allows_all_queries() {
+                    let triggers = self.engine.triggers.read().unwrap().clone();
+                    let version = after.as_ref().map_or(0, |token| token.catalog_version);
+                    denied_items =
+                        list_errors(queries.iter().map(|query| rights.authorize_query(&query, &triggers, version)));
+                }
+                if !denied_items.is_empty() {
+                    let mut packer = QueryPacker::default();
+                    skip_denied_items(queries.iter(), &denied_items).try_for_each(|query| packer.push(&query))?;
+                    *queries = packer.finish();
+                }
+                (false, queries.get_count())
+            }
+        };
+        if !denied_items.is_empty() {
+            self.metrics.denied_commands.inc_by(denied_items.len() as u64);
+            if allowed_count == 0 && denied_items.iter().all(|item| item.1 == denied_items[0].1) {
+                return Err(denied_items.swap_remove(0).1);
+            }
+        }
+        Ok(Ticket { id: self.engine.submit_request(request, sender)?, denied_items, allowed_count, is_update })
+    }
+
+    /// `byte_count` is the size of `request` as the client sent it.
+    pub fn submit_admin(
+        &self,
+        rights: &Rights,
+        request: AdminRequest,
+        byte_count: usize,
+        sender: &ReplySender,
+    ) -> Result<RequestId, CommandError> {
+        rights.authorize_admin(&request).inspect_err(|_| drop(self.metrics.denied_commands.inc()))?;
+        self.engine.submit_admin(request, byte_count, sender)
+    }
+
+    /// Submits `request` and waits for its response. Dropping the future cancels a query.
+    pub async fn execute_request(&self, rights: &Rights, request: Request) -> Result<Response, CommandError> {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let is_waiting = matches!(request, Request::Queries { wait_ms: 1.., .. });
+        let ticket = self.submit_request(rights, request, &sender)?;
+        let mut guard = CancelGuard { engine: &self.engine, id: (!ticket.is_update).then_some(ticket.id) };
+        let completion = tokio::select! {
+            biased;
+            completion = receiver.recv() => completion,
+            () = self.draining.cancelled(), if is_waiting => return Err(build_shutdown_error()),
+        };
+        guard.id = None;
+        let Some((_, Completion::Response(response))) = completion else { unreachable!("a request gets a response") };
+        Ok(ticket.restore_denied_items(response))
+    }
+
+    pub async fn execute_admin(
+        &self,
+        rights: &Rights,
+        request: AdminRequest,
+        byte_count: usize,
+    ) -> Result<AdminResponse, CommandError> {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        self.submit_admin(rights, request, byte_count, &sender)?;
+        let Some((_, Completion::Admin(result))) = receiver.recv().await else {
+            unreachable!("a request gets a response")
+        };
+        result
+    }
+
+    /// Returns the status without a digest, which needs no right.
+    pub async fn get_status(&self) -> Result<Status, CommandError> {
+        match self
+            .execute_admin(&Rights::new_unrestricted(), AdminRequest::GetStatus { include_digest: false }, 0)
+            .await?
+        {
+            AdminResponse::Status(status) => Ok(*status),
+            response => unreachable!("GetStatus returned {response:?}"),
+        }
+    }
+}
+
+/// The answer to a waiting query when its connection drains. The client retries at another replica.
+pub(crate) fn build_shutdown_error() -> CommandError {
+    CommandError::new(ErrorCode::Refused, "the replica is shutting down")
+}
+
+pub(crate) fn build_buffer_budget_error() -> CommandError {
+    let message = format!("client buffers exceed {CLIENT_BUFFER_BUDGET_BYTES} bytes at this replica");
+    CommandError::new(ErrorCode::Overloaded, message)
+}
+
+impl Ticket {
+    /// Converts the response to the allowed items into a response to all the items that the client sent.
+    pub fn restore_denied_items(self, mut response: Response) -> Response {
+        if self.denied_items.is_empty() {
+            return response;
+        }
+        let allowed_count = self.allowed_count as usize;
+        response.body = match response.body {
+            ResponseBody::Queries(results) => ResponseBody::Queries(insert_errors(results, self.denied_items)),
+            ResponseBody::Failed(error) if !self.is_update => ResponseBody::Failed(error),
+            body => {
+                let results = insert_errors(list_update_results(body, allowed_count), self.denied_items);
+                ResponseBody::Updates { failures: list_errors(results.into_iter()) }
+            }
+        };
+        response
+    }
+}
+
+/// Expands the response to `update_count` updates into one result each.
+pub(crate) fn list_update_results(body: ResponseBody, update_count: usize) -> Vec<Result<(), CommandError>> {
+    match body {
+        ResponseBody::Updates { failures } => insert_errors(vec![Ok(()); update_count - failures.len()], failures),
+        ResponseBody::Failed(error) => vec![Err(error); update_count],
+        ResponseBody::Queries(_) => unreachable!("updates got the response to queries"),
+    }
+}
+
+fn list_errors(results: impl Iterator<Item = Result<(), CommandError>>) -> Vec<(u32, CommandError)> {
+    (0..).zip(results).filter_map(|(index, result)| Some((index, result.err()?))).collect()
+}
+
+fn skip_denied_items<T>(
+    items: impl Iterator<Item = T>,
+    denied_items: &[(u32, CommandError)],
+) -> impl Iterator<Item = T> {
+    let mut denied_items = denied_items.iter().peekable();
+    (0..)
+        .zip(items)
+        .filter(move |(index, _)| denied_items.next_if(|item| item.0 == *index).is_none())
+        .map(|item| item.1)
+}
+
+/// Returns `results` with each of `errors` inserted so that it ends up at its index.
+pub(crate) fn insert_errors<T>(
+    results: Vec<Result<T, CommandError>>,
+    errors: Vec<(u32, CommandError)>,
+) -> Vec<Result<T, CommandError>> {
+    let mut merged = Vec::with_capacity(results.len() + errors.len());
+    let mut results = results.into_iter();
+    for (index, error) in errors {
+        merged.extend(results.by_ref().take(index as usize - merged.len()));
+        merged.push(Err(error));
+    }
+    merged.extend(results);
+    merged
+}
+
+/// Returns the error that stands for several updates: the first `UNKNOWN`, which demands a retry, else the first.
+pub(crate) fn select_combined_error<'a>(errors: impl Iterator<Item = &'a CommandError>) -> Option<&'a CommandError> {
+    errors.min_by_key(|error| error.code != ErrorCode::Unknown)
+}

@@ -1,0 +1,131 @@
+//! What a request must pass before its handler runs: the cross-site checks, authentication and the body limits.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{FromRequest, FromRequestParts, Request, State};
+use axum::http::request::Parts;
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
+use latchdb_command::{CommandError, ErrorCode, quote_bytes};
+use serde::de::DeserializeOwned;
+
+use super::error::ApiError;
+use crate::budget::Reservation;
+use crate::gateway::{Gateway, build_buffer_budget_error};
+use crate::security::Identity;
+
+const MAX_BODY_BYTES: usize = 4 << 20;
+/// The body size that needs no share of `Gateway::client_buffers`.
+const UNBUDGETED_BODY_BYTES: usize = 64 << 10;
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Rejects requests that a page from another site makes through a browser.
+///
+/// With `requires_loopback_host`, a `Host` that is not loopback is rejected too: it is how a page reaches a listener
+/// without tokens by rebinding its own DNS name, which makes its requests same-origin.
+pub(super) async fn reject_cross_site(
+    State(requires_loopback_host): State<bool>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let mut response = match check_site(request.headers(), requires_loopback_host) {
+        Ok(()) => next.run(request).await,
+        Err(message) => ApiError::from(CommandError::new(ErrorCode::NoPerm, message)).into_response(),
+    };
+    // A cached answer would move a session backward.
+    response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}
+
+fn check_site(headers: &HeaderMap, requires_loopback_host: bool) -> Result<(), String> {
+    let host = get_header(headers, "host").unwrap_or_default();
+    if requires_loopback_host && !host.is_empty() && !is_loopback_host(host) {
+        return Err(format!("Host {} is not a loopback name, and this listener has no tokens", quote_bytes(host)));
+    }
+    if let Some(origin) = get_header(headers, "origin") {
+        let authority = origin.strip_prefix(b"https://").or_else(|| origin.strip_prefix(b"http://"));
+        if !authority.is_some_and(|authority| authority.eq_ignore_ascii_case(host)) {
+            return Err(format!("Origin {} differs from Host {}", quote_bytes(origin), quote_bytes(host)));
+        }
+    }
+    // A link from another site may open a page, whose content that site cannot read.
+    if matches!(get_header(headers, "sec-fetch-site"), Some(b"cross-site" | b"same-site"))
+        && get_header(headers, "sec-fetch-dest") != Some(b"document")
+    {
+        return Err("requests from another site are not accepted".to_owned());
+    }
+    Ok(())
+}
+
+fn is_loopback_host(host: &[u8]) -> bool {
+    Authority::try_from(host).is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost") || name.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
+    })
+}
+
+pub(super) fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a [u8]> {
+    headers.get(name).map(HeaderValue::as_bytes)
+}
+
+impl FromRequestParts<Arc<Gateway>> for Identity {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Identity, ApiError> {
+        let secret = get_header(&parts.headers, "authorization")
+            .and_then(|value| value.split_at_checked("Bearer ".len()))
+            .and_then(|(scheme, secret)| scheme.eq_ignore_ascii_case(b"Bearer ").then_some(secret.trim_ascii()));
+        Ok(gateway.authenticate_client(secret)?)
+    }
+}
+
+/// A parsed JSON body and its size in bytes.
+pub(super) struct JsonBody<T>(pub T, pub usize);
+
+impl<T: DeserializeOwned> FromRequest<Arc<Gateway>> for JsonBody<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<JsonBody<T>, ApiError> {
+        // A browser sends this type to another origin only after a preflight request, which is never granted.
+        let content_type = get_header(request.headers(), "content-type").unwrap_or_default();
+        let media_type = content_type.split(|&byte| byte == b';').next().unwrap_or_default();
+        if !media_type.trim_ascii().eq_ignore_ascii_case(b"application/json") {
+            let message = format!("Content-Type is {}: expected application/json", quote_bytes(content_type));
+            return Err(ApiError::new_malformed(StatusCode::UNSUPPORTED_MEDIA_TYPE, message));
+        }
+        let body = tokio::time::timeout(BODY_TIMEOUT, read_body(request, gateway)).await.map_err(|_| {
+            ApiError::new_malformed(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}"))
+        })??;
+        let mut deserializer = serde_json::Deserializer::from_slice(&body);
+        let value = serde_path_to_error::deserialize(&mut deserializer).map_err(build_body_error)?;
+        deserializer.end().map_err(build_body_error)?;
+        Ok(JsonBody(value, body.len()))
+    }
+}
+
+async fn read_body(request: Request, gateway: &Gateway) -> Result<Vec<u8>, ApiError> {
+    let mut reservation = Reservation::new(&gateway.client_buffers);
+    let (mut chunks, mut body) = (request.into_body().into_data_stream(), Vec::new());
+    while let Some(chunk) = chunks.next().await {
+        body.extend_from_slice(&chunk.map_err(build_body_error)?);
+        if body.len() > MAX_BODY_BYTES {
+            let message = format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes");
+            return Err(ApiError::new_malformed(StatusCode::PAYLOAD_TOO_LARGE, message));
+        }
+        if !reservation.try_resize(body.len().saturating_sub(UNBUDGETED_BODY_BYTES)) {
+            return Err(build_buffer_budget_error().into());
+        }
+    }
+    Ok(body)
+}
+
+fn build_body_error(error: impl std::fmt::Display) -> ApiError {
+    // A deserializer quotes the offending value, which may be large.
+    CommandError::new_malformed(format!("invalid body: {:.400}", error.to_string())).into()
+}

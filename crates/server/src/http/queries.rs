@@ -1,0 +1,328 @@
+//! `POST /v1/queries`.
+
+use std::slice::IterMut;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use latchdb_command::limits::validate_wait_ms;
+use latchdb_command::{
+    Answer, CommandError, Condition, ErrorCode, FeedEvent, FinalValue, Query, QueryPacker, Request, ResponseBody,
+    SessionToken, Threshold, quote_bytes,
+};
+use latchdb_protocol::{DEFAULT_FEED_COUNT, format_feed_cursor, parse_feed_cursor};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::error::{ApiError, ErrorDetail, ErrorReply, add_item_context};
+use super::guard::JsonBody;
+use super::scalars::{ByteString, Integer, pack_path, parse_session};
+use crate::gateway::Gateway;
+use crate::security::{Identity, Rights};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct QueriesRequest {
+    queries: Vec<QueryItem>,
+    /// `new`, or the token of the session's last response.
+    #[schema(required, value_type = String, example = "new")]
+    after: Option<String>,
+    /// How long to wait for every query to be decided.
+    #[serde(default)]
+    wait_ms: u64,
+}
+
+/// `at` lists the segments that descend into a map or record. Each of the `conditions` is `atleast`, `atmost`,
+/// `contains`, `allof` or `anyof`.
+#[derive(Deserialize, ToSchema)]
+#[serde(tag = "command", rename_all = "lowercase", deny_unknown_fields)]
+pub(super) enum QueryItem {
+    AtLeast {
+        key: ByteString,
+        at: Option<Vec<ByteString>>,
+        threshold: Integer,
+    },
+    AtMost {
+        key: ByteString,
+        at: Option<Vec<ByteString>>,
+        threshold: Integer,
+    },
+    Contains {
+        key: ByteString,
+        at: Option<Vec<ByteString>>,
+        member: ByteString,
+    },
+    #[schema(no_recursion)]
+    AllOf {
+        conditions: Vec<QueryItem>,
+    },
+    #[schema(no_recursion)]
+    AnyOf {
+        conditions: Vec<QueryItem>,
+    },
+    Progress {
+        key: ByteString,
+        at: Option<Vec<ByteString>>,
+    },
+    Filled {
+        key: ByteString,
+    },
+    Final {
+        key: ByteString,
+        at: Option<Vec<ByteString>>,
+        cursor: Option<String>,
+        count: Option<u32>,
+    },
+    Rank {
+        key: ByteString,
+        at: Option<Vec<ByteString>>,
+        member: ByteString,
+    },
+    Conflicts {
+        key: ByteString,
+    },
+    Feed {
+        trigger: String,
+        group: String,
+        shard_index: Option<u32>,
+        shard_count: Option<u32>,
+        cursor: Option<String>,
+        count: Option<u32>,
+    },
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct QueriesReply {
+    /// One result per query, in order.
+    results: Vec<QueryResult>,
+    /// Send it as `after` in the session's next request.
+    token: String,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "status", rename_all = "snake_case")]
+enum QueryResult {
+    Yes,
+    /// It never means no.
+    NotYetKnown,
+    /// The key is final, and the condition does not hold or the member is absent.
+    Never,
+    /// The key is final, and a slot holds two values.
+    Conflict,
+    Progress {
+        lower_bound: Integer,
+    },
+    Filled {
+        indexes: Vec<u32>,
+    },
+    /// `next_cursor` is present for a page, and is `0` after the last one.
+    Final {
+        value: Value,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        next_cursor: Option<String>,
+    },
+    Rank {
+        rank: Integer,
+        score: Integer,
+    },
+    Conflicts {
+        slots: Vec<DisputedSlot>,
+    },
+    Feed {
+        cursor: String,
+        events: Vec<Event>,
+    },
+    Error {
+        error: ErrorDetail,
+    },
+}
+
+/// An integer, `null` for a `max` or `min` that was never written, a list, or ordered entries.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum Value {
+    Empty,
+    Integer(Integer),
+    List(Vec<ByteString>),
+    Entries(Vec<Entry>),
+}
+
+#[derive(Serialize, ToSchema)]
+struct Entry {
+    name: ByteString,
+    #[schema(no_recursion)]
+    value: Value,
+}
+
+#[derive(Serialize, ToSchema)]
+struct DisputedSlot {
+    index: u32,
+    candidates: Vec<ByteString>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Event {
+    key: ByteString,
+    /// The same on every replica, for use as an idempotency key.
+    event_id: String,
+}
+
+impl QueryItem {
+    fn pack_into(&self, packer: &mut QueryPacker) -> Result<(), CommandError> {
+        let (mut buffer, mut threshold_buffers) = (Vec::new(), Vec::new());
+        packer.push(&match self {
+            QueryItem::Progress { key, at } => Query::Progress { key: &key.0, path: pack_path(at, &mut buffer) },
+            QueryItem::Filled { key } => Query::Filled { key: &key.0 },
+            QueryItem::Final { key, at, cursor, count } => {
+                let cursor = cursor.as_deref().map(parse_page_cursor).transpose()?;
+                Query::Final { key: &key.0, path: pack_path(at, &mut buffer), cursor, count: *count }
+            }
+            QueryItem::Rank { key, at, member } => {
+                Query::Rank { key: &key.0, path: pack_path(at, &mut buffer), member: &member.0 }
+            }
+            QueryItem::Conflicts { key } => Query::Conflicts { key: &key.0 },
+            QueryItem::Feed { trigger, group, shard_index, shard_count, cursor, count } => {
+                if shard_index.is_some() != shard_count.is_some() {
+                    return Err(CommandError::new_malformed("shard_index and shard_count must be given together"));
+                }
+                buffer = parse_feed_cursor(cursor.as_deref().unwrap_or_default().as_bytes())?;
+                let (shard_index, shard_count) = (shard_index.unwrap_or(0), shard_count.unwrap_or(1));
+                let count = count.unwrap_or(DEFAULT_FEED_COUNT);
+                Query::Feed { trigger, group, shard_index, shard_count, cursor: &buffer, count }
+            }
+            _ => {
+                threshold_buffers.resize(self.count_thresholds(), Vec::new());
+                Query::Condition(self.to_condition(&mut threshold_buffers.iter_mut())?)
+            }
+        })
+    }
+
+    fn count_thresholds(&self) -> usize {
+        match self {
+            QueryItem::AllOf { conditions } | QueryItem::AnyOf { conditions } => {
+                conditions.iter().map(QueryItem::count_thresholds).sum()
+            }
+            _ => 1,
+        }
+    }
+
+    /// Takes one of `path_buffers` for each threshold. The JSON parser bounds the depth of the recursion.
+    fn to_condition<'a>(&'a self, path_buffers: &mut IterMut<'a, Vec<u8>>) -> Result<Condition<'a>, CommandError> {
+        let mut convert_all = |conditions: &'a [QueryItem]| -> Result<Vec<_>, _> {
+            conditions.iter().map(|condition| condition.to_condition(path_buffers)).collect()
+        };
+        let (key, at, threshold) = match self {
+            QueryItem::AtLeast { key, at, threshold } => (key, at, Threshold::AtLeast(threshold.0)),
+            QueryItem::AtMost { key, at, threshold } => (key, at, Threshold::AtMost(threshold.0)),
+            QueryItem::Contains { key, at, member } => (key, at, Threshold::Contains(&member.0)),
+            QueryItem::AllOf { conditions } => return convert_all(conditions).map(Condition::AllOf),
+            QueryItem::AnyOf { conditions } => return convert_all(conditions).map(Condition::AnyOf),
+            _ => {
+                return Err(CommandError::new_malformed(
+                    "a condition must be atleast, atmost, contains, allof or anyof",
+                ));
+            }
+        };
+        let path = pack_path(at, path_buffers.next().expect("there is a buffer for each threshold"));
+        Ok(Condition::Threshold { key: &key.0, path, threshold })
+    }
+}
+
+fn parse_page_cursor(text: &str) -> Result<u64, CommandError> {
+    text.parse().map_err(|_| {
+        CommandError::new_malformed(format!("cursor {} is not \"0\" or a next_cursor", quote_bytes(text.as_bytes())))
+    })
+}
+
+impl From<FinalValue> for Value {
+    fn from(value: FinalValue) -> Value {
+        match value {
+            FinalValue::Empty => Value::Empty,
+            FinalValue::Integer(value) => Value::Integer(Integer(value)),
+            FinalValue::List(elements) => Value::List(elements.into_iter().map(ByteString).collect()),
+            FinalValue::Entries(entries) => {
+                let convert_entry =
+                    |(name, value): (_, FinalValue)| Entry { name: ByteString(name), value: value.into() };
+                Value::Entries(entries.into_iter().map(convert_entry).collect())
+            }
+        }
+    }
+}
+
+impl From<FeedEvent> for Event {
+    fn from(event: FeedEvent) -> Event {
+        Event { key: ByteString(event.key), event_id: event.event_id }
+    }
+}
+
+impl From<Result<Answer, CommandError>> for QueryResult {
+    fn from(result: Result<Answer, CommandError>) -> QueryResult {
+        match result {
+            Ok(Answer::Pending) => QueryResult::NotYetKnown,
+            Ok(Answer::Yes) => QueryResult::Yes,
+            Ok(Answer::Progress(value)) => QueryResult::Progress { lower_bound: Integer(value) },
+            Ok(Answer::Filled(indexes)) => QueryResult::Filled { indexes },
+            Ok(Answer::Final(value)) => QueryResult::Final { value: value.into(), next_cursor: None },
+            Ok(Answer::FinalPage { next_cursor, page }) => {
+                QueryResult::Final { value: page.into(), next_cursor: Some(next_cursor.to_string()) }
+            }
+            Ok(Answer::Rank { rank, score }) => QueryResult::Rank { rank: Integer(rank as i64), score: Integer(score) },
+            Ok(Answer::Conflicts(slots)) => {
+                let convert_slot = |(index, candidates): (_, Vec<_>)| DisputedSlot {
+                    index,
+                    candidates: candidates.into_iter().map(ByteString).collect(),
+                };
+                QueryResult::Conflicts { slots: slots.into_iter().map(convert_slot).collect() }
+            }
+            Ok(Answer::Feed { cursor, events }) => QueryResult::Feed {
+                cursor: format_feed_cursor(&cursor),
+                events: events.into_iter().map(Event::from).collect(),
+            },
+            Err(CommandError { code: ErrorCode::Never, .. }) => QueryResult::Never,
+            Err(CommandError { code: ErrorCode::Conflict, .. }) => QueryResult::Conflict,
+            Err(error) => QueryResult::Error { error: (&error).into() },
+        }
+    }
+}
+
+/// Returns one result per item of `items`, and the session's next token.
+pub(super) async fn execute_queries(
+    gateway: &Gateway,
+    rights: &Rights,
+    items: Vec<QueryItem>,
+    after: Option<Arc<SessionToken>>,
+    wait_ms: u32,
+) -> Result<(Vec<Result<Answer, CommandError>>, Arc<SessionToken>), CommandError> {
+    let mut packer = QueryPacker::default();
+    for (index, item) in items.into_iter().enumerate() {
+        item.pack_into(&mut packer).map_err(|error| add_item_context("queries", index, error))?;
+    }
+    let response =
+        gateway.execute_request(rights, Request::Queries { queries: packer.finish(), after, wait_ms }).await?;
+    match response.body {
+        ResponseBody::Queries(results) => Ok((results, response.token)),
+        ResponseBody::Failed(error) => Err(error),
+        ResponseBody::Updates { .. } => unreachable!("queries got the response to updates"),
+    }
+}
+
+/// Answers queries from a state that covers the session.
+#[utoipa::path(
+    post,
+    path = "/v1/queries",
+    request_body = QueriesRequest,
+    responses(
+        (status = 200, description = "Check the `status` of each result.", body = QueriesReply),
+        (status = "default", description = "No query is answered.", body = ErrorReply),
+    ),
+)]
+pub(super) async fn answer_queries(
+    State(gateway): State<Arc<Gateway>>,
+    identity: Identity,
+    JsonBody(request, _): JsonBody<QueriesRequest>,
+) -> Result<Json<QueriesReply>, ApiError> {
+    let after = parse_session(&gateway, request.after.as_deref())?;
+    let wait_ms = validate_wait_ms(request.wait_ms)?;
+    let (results, token) = execute_queries(&gateway, &identity.rights, request.queries, after, wait_ms).await?;
+    Ok(Json(QueriesReply { results: results.into_iter().map(QueryResult::from).collect(), token: token.format_text() }))
+}

@@ -1,0 +1,143 @@
+//! JSON forms of 64-bit integers, byte strings, paths and session tokens.
+
+use std::fmt;
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use latchdb_command::{CommandError, ErrorCode, Path, SessionToken};
+use latchdb_protocol::SessionStart;
+use serde::de::{self, MapAccess, Unexpected, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::openapi::schema::{ObjectBuilder, OneOfBuilder, Type};
+use utoipa::openapi::{RefOr, Schema};
+use utoipa::{PartialSchema, ToSchema};
+
+use crate::gateway::Gateway;
+
+/// JavaScript rounds integers beyond this magnitude.
+const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
+
+/// A decimal string. Input may also be a JSON integer that no JavaScript client can have rounded.
+#[derive(Clone, Copy)]
+pub(super) struct Integer(pub i64);
+
+impl Integer {
+    pub fn to_unsigned(self, parameter: &str) -> Result<u64, CommandError> {
+        u64::try_from(self.0).map_err(|_| CommandError::new_malformed(format!("{parameter} {} is negative", self.0)))
+    }
+}
+
+impl Serialize for Integer {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Integer {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Integer, D::Error> {
+        deserializer.deserialize_any(IntegerVisitor)
+    }
+}
+
+struct IntegerVisitor;
+
+impl Visitor<'_> for IntegerVisitor {
+    type Value = Integer;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a signed 64-bit integer as a decimal string, or an integer of magnitude below 2^53")
+    }
+
+    fn visit_i64<E: de::Error>(self, value: i64) -> Result<Integer, E> {
+        let is_safe = value.unsigned_abs() <= MAX_SAFE_INTEGER;
+        is_safe.then_some(Integer(value)).ok_or_else(|| E::invalid_value(Unexpected::Signed(value), &self))
+    }
+
+    fn visit_u64<E: de::Error>(self, value: u64) -> Result<Integer, E> {
+        let is_safe = value <= MAX_SAFE_INTEGER;
+        is_safe.then_some(Integer(value as i64)).ok_or_else(|| E::invalid_value(Unexpected::Unsigned(value), &self))
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Integer, E> {
+        text.parse().map(Integer).map_err(|_| E::invalid_value(Unexpected::Str(text), &self))
+    }
+}
+
+impl PartialSchema for Integer {
+    fn schema() -> RefOr<Schema> {
+        let description =
+            "A signed 64-bit integer as a decimal string. A request may also use a JSON integer below 2^53.";
+        ObjectBuilder::new().schema_type(Type::String).pattern(Some("^-?[0-9]+$")).description(Some(description)).into()
+    }
+}
+
+impl ToSchema for Integer {}
+
+/// A string if the bytes are UTF-8, else `{"base64": ".."}`.
+pub(super) struct ByteString(pub Vec<u8>);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Base64Object {
+    base64: String,
+}
+
+impl Serialize for ByteString {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match str::from_utf8(&self.0) {
+            Ok(text) => serializer.serialize_str(text),
+            Err(_) => Base64Object { base64: STANDARD.encode(&self.0) }.serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for ByteString {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<ByteString, D::Error> {
+        deserializer.deserialize_any(ByteStringVisitor)
+    }
+}
+
+struct ByteStringVisitor;
+
+impl<'de> Visitor<'de> for ByteStringVisitor {
+    type Value = ByteString;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a string, or an object with the field base64")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<ByteString, E> {
+        Ok(ByteString(text.into()))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<ByteString, A::Error> {
+        let object = Base64Object::deserialize(de::value::MapAccessDeserializer::new(map))?;
+        STANDARD.decode(object.base64).map(ByteString).map_err(|error| de::Error::custom(format!("base64: {error}")))
+    }
+}
+
+impl PartialSchema for ByteString {
+    fn schema() -> RefOr<Schema> {
+        let build_string = || ObjectBuilder::new().schema_type(Type::String);
+        OneOfBuilder::new()
+            .item(build_string())
+            .item(ObjectBuilder::new().property("base64", build_string()).required("base64"))
+            .description(Some("Bytes: a string if they are UTF-8, else an object with their standard base64 form."))
+            .into()
+    }
+}
+
+impl ToSchema for ByteString {}
+
+/// Packs the `at` field of an update or a query into `buffer`.
+pub(super) fn pack_path<'a>(at: &Option<Vec<ByteString>>, buffer: &'a mut Vec<u8>) -> Path<'a> {
+    Path::pack(at.iter().flatten().map(|segment| &segment.0), buffer)
+}
+
+/// Parses an `after` parameter. Only a query requires it, so an update passes `new` for an absent one.
+pub(super) fn parse_session(gateway: &Gateway, after: Option<&str>) -> Result<Option<Arc<SessionToken>>, CommandError> {
+    const MESSAGE: &str = "a query needs a session: set after to \"new\" or to the token of the last response";
+    let after = after.ok_or_else(|| CommandError::new(ErrorCode::NoSession, MESSAGE))?;
+    gateway.accept_session(SessionStart::parse_text(after.as_bytes())?)
+}

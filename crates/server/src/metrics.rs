@@ -1,0 +1,150 @@
+//! Prometheus metrics: those that the server measures, and those of the replica's `Status`.
+
+use latchdb_command::admin::Status;
+use prometheus_client::encoding::text::{encode_eof, encode_registry};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::engine::{EngineHandle, RequestKind};
+
+const PREFIX: &str = "latchdb";
+const LANE_NAMES: [&str; 3] = ["control", "broadcast", "repair"];
+
+type Label = [(&'static str, &'static str); 1];
+
+#[derive(Clone, Copy)]
+pub(crate) enum Listener {
+    Resp,
+    Http,
+}
+
+pub(crate) struct Metrics {
+    registry: Registry,
+    /// Indexed by `RequestKind`.
+    pub request_seconds: [Histogram; 4],
+    pub engine_turn_seconds: Histogram,
+    pub log_sync_seconds: Histogram,
+    /// Indexed by `Listener`.
+    pub client_connections: [Gauge; 2],
+    pub rejected_client_connections: Counter,
+    pub failed_authentications: Counter,
+    pub denied_commands: Counter,
+    /// Indexed by `Lane`.
+    pub dropped_peer_messages: [Counter; 3],
+    pub failed_peer_connections: Counter,
+    pub rejected_peer_connections: Counter,
+}
+
+impl Metrics {
+    pub fn new() -> Metrics {
+        let mut registry = Registry::with_prefix(PREFIX);
+
+        let requests = Family::<Label, Histogram>::new_with_constructor(create_histogram);
+        registry.register(
+            "request_duration_seconds",
+            "Time from submission to the replica's response",
+            requests.clone(),
+        );
+        let connections = Family::<Label, Gauge>::default();
+        registry.register("client_connections", "Open client connections", connections.clone());
+        let dropped = Family::<Label, Counter>::default();
+        registry.register(
+            "dropped_peer_messages",
+            "Messages dropped from a full or disconnected queue",
+            dropped.clone(),
+        );
+        let (engine_turn_seconds, log_sync_seconds) = (create_histogram(), create_histogram());
+        registry.register("engine_turn_duration_seconds", "Busy time of each engine turn", engine_turn_seconds.clone());
+        registry.register("log_sync_duration_seconds", "Time to write and sync one group", log_sync_seconds.clone());
+        let mut register_counter = |name: &str, help: &str| {
+            let counter = Counter::default();
+            registry.register(name, help, counter.clone());
+            counter
+        };
+
+        Metrics {
+            request_seconds: RequestKind::ALL.map(|kind| requests.get_or_create_owned(&[("kind", kind.get_name())])),
+            engine_turn_seconds,
+            log_sync_seconds,
+            client_connections: ["resp", "http"].map(|name| connections.get_or_create_owned(&[("listener", name)])),
+            rejected_client_connections: register_counter("rejected_client_connections", "Connections over the limit"),
+            failed_authentications: register_counter("failed_authentications", "Access tokens that were not valid"),
+            denied_commands: register_counter("denied_commands", "Commands whose token lacked a right"),
+            dropped_peer_messages: LANE_NAMES.map(|name| dropped.get_or_create_owned(&[("lane", name)])),
+            failed_peer_connections: register_counter("failed_peer_connections", "Outbound connections that failed"),
+            rejected_peer_connections: register_counter("rejected_peer_connections", "Bad handshakes and frames"),
+            registry,
+        }
+    }
+
+    /// Returns all metrics in the OpenMetrics text format.
+    pub fn format_text(&self, status: &Status, engine: &EngineHandle) -> String {
+        let mut text = String::new();
+        encode_registry(&mut text, &self.registry)
+            .and_then(|()| encode_registry(&mut text, &build_status_registry(status, engine)))
+            .and_then(|()| encode_eof(&mut text))
+            .expect("writing to a String cannot fail");
+        text
+    }
+}
+
+/// Has buckets from 25 microseconds to 6.5 seconds.
+fn create_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(25e-6, 2.0, 19))
+}
+
+fn build_status_registry(status: &Status, engine: &EngineHandle) -> Registry {
+    let mut registry = Registry::with_prefix(PREFIX);
+    let unreachable_count = status.members.iter().filter(|member| member.is_reachable == Some(false)).count();
+    let unanswered_bytes: usize = RequestKind::ALL.into_iter().map(|kind| engine.get_unanswered_bytes(kind)).sum();
+    let gauges = [
+        ("serving", "1 if the replica answers queries", status.is_serving.into()),
+        ("ready", "1 if the replica accepts updates to every keyspace", status.is_ready.into()),
+        ("refusing_updates", "1 if the replica refuses updates", status.refusal_reason.is_some().into()),
+        ("safe_to_restart", "1 if a restart would stall nothing", status.restart_blocker.is_none().into()),
+        ("repairing", "1 if the replica is fetching a state delta", status.is_repairing.into()),
+        ("alarms", "Active alarms, which /status describes", status.alarms.len() as u64),
+        ("keys", "Keys in the store", status.key_count),
+        ("closed_keys", "Keys that are closed and not yet final", status.closed_key_count),
+        ("store_memory_bytes", "Memory used by the store", status.memory_bytes),
+        ("log_bytes", "Size of the log", status.log_bytes),
+        ("catalog_version", "Applied schema and membership changes", status.catalog_version.into()),
+        ("waiting_requests", "Queries that wait for an answer or a session token", status.waiting_request_count),
+        ("unanswered_request_bytes", "Size of the requests that have no response yet", unanswered_bytes as u64),
+        ("writers", "Writers in the dot tables", status.writer_count),
+        ("frontier_streams", "Streams in the frontier", status.frontier_stream_count),
+        ("members", "Members of the cluster", status.members.len() as u64),
+        ("unreachable_members", "Probed members that do not respond", unreachable_count as u64),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let lags = [
+        (
+            "seal_lag_seconds",
+            "Lag of the slowest stream that holds seals back",
+            status.seal_blockers.iter().map(|blocker| blocker.lag_ms).max(),
+        ),
+        ("member_lag_seconds", "Lag of the slowest member", status.members.iter().map(|member| member.lag_ms).max()),
+    ];
+    for (name, help, lag_ms) in lags {
+        registry.register(name, help, ConstGauge::new(lag_ms.unwrap_or(0) as f64 / 1e3));
+    }
+    for (name, value) in list_counters(status) {
+        let help = format!("Total of {} since the process started", name.replace('_', " "));
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    registry
+}
+
+/// Returns the name and value of each field of `status.counters`.
+pub(crate) fn list_counters(status: &Status) -> impl Iterator<Item = (String, u64)> {
+    let fields = match serde_json::to_value(&status.counters) {
+        Ok(serde_json::Value::Object(fields)) => fields,
+        _ => unreachable!("counters serialize as an object"),
+    };
+    fields.into_iter().filter_map(|(name, value)| Some((name, value.as_u64()?)))
+}

@@ -1,0 +1,134 @@
+//! The start of a peer connection.
+//!
+//! The dialer sends the cleartext `Preamble`, runs TLS if it is configured, and sends `HELLO_MAGIC`, its genesis hash
+//! and its frames without waiting. The acceptor answers with a verdict: a length byte and the reason for a rejection,
+//! which is empty for an acceptance. A connection therefore carries messages after one round trip, or two with TLS.
+
+use std::io;
+
+use bytes::{Buf, BufMut};
+use latchdb_command::admin::MemberDefinition;
+use latchdb_command::{ClusterId, ReplicaId};
+use latchdb_replica::Lane;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::frame::build_error;
+use super::{LANES, Transport};
+use crate::socket::Stream;
+
+/// Replicas with different wire versions refuse each other's connections.
+pub const WIRE_VERSION: u16 = 1;
+
+const PREAMBLE_MAGIC: &[u8; 4] = b"LTCH";
+const PREAMBLE_BYTES: usize = 24;
+const HELLO_MAGIC: &[u8; 4] = b"GNSS";
+
+#[derive(Clone, Copy)]
+pub(super) struct Preamble {
+    pub wire_version: u16,
+    pub source: ReplicaId,
+    pub destination: ReplicaId,
+    pub lane: Lane,
+    pub cluster_id: ClusterId,
+}
+
+impl Preamble {
+    fn encode(self) -> Vec<u8> {
+        let mut bytes = PREAMBLE_MAGIC.to_vec();
+        bytes.put_u16_le(self.wire_version);
+        bytes.put_u16_le(self.source.0);
+        bytes.put_u16_le(self.destination.0);
+        bytes.put_u8(self.lane as u8);
+        bytes.put_bytes(0, 5);
+        bytes.put_u64_le(self.cluster_id.0);
+        bytes
+    }
+
+    fn decode(bytes: &[u8; PREAMBLE_BYTES]) -> Option<Preamble> {
+        let mut bytes = bytes.strip_prefix(PREAMBLE_MAGIC)?;
+        let wire_version = bytes.get_u16_le();
+        let source = ReplicaId(bytes.get_u16_le());
+        let destination = ReplicaId(bytes.get_u16_le());
+        let lane = *LANES.get(usize::from(bytes.get_u8()))?;
+        bytes.advance(5);
+        Some(Preamble { wire_version, source, destination, lane, cluster_id: ClusterId(bytes.get_u64_le()) })
+    }
+
+    /// Returns the member that the preamble claims as its source.
+    fn find_source(self, transport: &Transport) -> Result<MemberDefinition, String> {
+        let Preamble { wire_version, source, destination, cluster_id, .. } = self;
+        if cluster_id != transport.cluster_id {
+            Err(format!("cluster_id {:016x} belongs to another cluster", cluster_id.0))
+        } else if wire_version != WIRE_VERSION {
+            Err(format!("wire version {wire_version} is not supported: expected {WIRE_VERSION}"))
+        } else if destination != transport.local_id {
+            Err(format!("the address of replica {} leads to replica {}", destination.0, transport.local_id.0))
+        } else {
+            transport.get_member(source).ok_or_else(|| format!("replica {} is not a member", source.0))
+        }
+    }
+}
+
+pub(super) async fn initiate_handshake(
+    mut socket: TcpStream,
+    transport: &Transport,
+    preamble: Preamble,
+    destination_name: &str,
+) -> io::Result<Stream> {
+    socket.write_all(&preamble.encode()).await?;
+    let mut stream: Stream = match &transport.security.get_credentials().peer_tls {
+        Some(tls) => Box::new(tls.connect_peer(socket, destination_name).await?),
+        None => Box::new(socket),
+    };
+    stream.write_all(&[&HELLO_MAGIC[..], &transport.genesis_hash].concat()).await?;
+    stream.flush().await?;
+    Ok(stream)
+}
+
+pub(super) async fn read_verdict(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+    let mut reason = vec![0; reader.read_u8().await?.into()];
+    reader.read_exact(&mut reason).await?;
+    if reason.is_empty() { Ok(()) } else { Err(build_error(format!("rejected: {}", reason.escape_ascii()))) }
+}
+
+/// Returns the stream only if its dialer is the member `source` of this cluster.
+pub(super) async fn accept_handshake(mut socket: TcpStream, transport: &Transport) -> io::Result<(Stream, Preamble)> {
+    let mut bytes = [0; PREAMBLE_BYTES];
+    socket.read_exact(&mut bytes).await?;
+    let preamble = Preamble::decode(&bytes).ok_or_else(|| build_error("not a latchdb peer connection".to_owned()))?;
+    let mut verdict = preamble.find_source(transport);
+
+    let mut stream: Stream = match &transport.security.get_credentials().peer_tls {
+        Some(tls) => match tls.accept_peer(socket).await {
+            Ok((stream, certificate)) => {
+                verdict = verdict.and_then(|member| certificate.verify_name(&member.name).map(|()| member));
+                Box::new(stream)
+            }
+            Err(error) => return Err(build_error(verdict.err().unwrap_or_else(|| format!("TLS failed: {error}")))),
+        },
+        None => Box::new(socket),
+    };
+    let verdict = match verdict {
+        Ok(_) => read_hello(&mut stream, transport).await?,
+        Err(reason) => Err(reason),
+    };
+
+    let reason = verdict.as_ref().err().map_or(&[][..], |reason| &reason.as_bytes()[..reason.len().min(255)]);
+    stream.write_all(&[&[reason.len() as u8], reason].concat()).await?;
+    stream.flush().await?;
+    match verdict {
+        Ok(()) => Ok((stream, preamble)),
+        Err(reason) => Err(build_error(reason)),
+    }
+}
+
+async fn read_hello(stream: &mut Stream, transport: &Transport) -> io::Result<Result<(), String>> {
+    let mut hello = [0; HELLO_MAGIC.len() + 32];
+    stream.read_exact(&mut hello).await?;
+    Ok(match hello.strip_prefix(HELLO_MAGIC) {
+        Some(genesis_hash) if genesis_hash == transport.genesis_hash => Ok(()),
+        Some(_) => Err("the two replicas have different genesis files".to_owned()),
+        None => Err("only one of the two replicas has peer_tls".to_owned()),
+    })
+}

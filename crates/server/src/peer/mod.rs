@@ -1,0 +1,86 @@
+//! The transport between replicas: one lazily dialed, one-way TCP connection per peer and lane.
+//!
+//! Delivery is best effort. A message is dropped when its queue is full or its connection fails.
+
+mod frame;
+mod handshake;
+mod inbound;
+mod outbound;
+mod sender;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use latchdb_command::admin::MemberDefinition;
+use latchdb_command::{ClusterId, ReplicaId};
+use latchdb_replica::{Genesis, Lane};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+pub(crate) use inbound::serve_peers;
+pub(crate) use sender::PeerSender;
+
+use crate::engine::EngineHandle;
+use crate::metrics::Metrics;
+use crate::security::{Security, compute_sha256};
+
+/// The index of a lane is its number on the wire.
+pub(crate) const LANES: [Lane; 3] = [Lane::Control, Lane::Broadcast, Lane::Repair];
+
+/// Bounds the bytes queued for each peer, and the bytes from all peers that wait for the engine.
+fn get_queue_limit(lane: Lane) -> usize {
+    match lane {
+        Lane::Control | Lane::Broadcast => 8 << 20,
+        Lane::Repair => 64 << 20,
+    }
+}
+
+/// State shared by all peer connections.
+pub(crate) struct Transport {
+    cluster_id: ClusterId,
+    genesis_hash: [u8; 32],
+    local_id: ReplicaId,
+    /// Indexed by `ReplicaId`, with `None` for a removed member.
+    members: watch::Sender<Vec<Option<MemberDefinition>>>,
+    engine: Arc<EngineHandle>,
+    security: Arc<Security>,
+    metrics: Arc<Metrics>,
+    /// Once it is cancelled, each writer ends when its queue is empty.
+    shutdown: CancellationToken,
+    writers: TaskTracker,
+}
+
+impl Transport {
+    pub fn new(
+        genesis: &Genesis,
+        local_id: ReplicaId,
+        engine: Arc<EngineHandle>,
+        security: Arc<Security>,
+        metrics: Arc<Metrics>,
+    ) -> Transport {
+        Transport {
+            cluster_id: genesis.cluster_id,
+            genesis_hash: compute_sha256(&postcard::to_stdvec(genesis).expect("a genesis is serializable")),
+            local_id,
+            members: watch::Sender::default(),
+            engine,
+            security,
+            metrics,
+            shutdown: CancellationToken::new(),
+            writers: TaskTracker::new(),
+        }
+    }
+
+    /// Writes the queued messages and closes every outbound connection.
+    pub async fn flush_and_close(&self) {
+        self.shutdown.cancel();
+        self.writers.close();
+        self.writers.wait().await;
+    }
+
+    pub fn get_member(&self, id: ReplicaId) -> Option<MemberDefinition> {
+        self.members.borrow().get(usize::from(id.0))?.clone()
+    }
+}

@@ -1,0 +1,206 @@
+//! The queue and the connection of one lane to one peer.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use latchdb_command::ReplicaId;
+use latchdb_command::admin::MemberDefinition;
+use latchdb_replica::{Input, Lane};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{interval, sleep, timeout};
+
+use super::frame::{Frame, MAX_FRAMES_PER_WRITE, write_frames};
+use super::handshake::{Preamble, WIRE_VERSION, initiate_handshake, read_verdict};
+use super::{Transport, get_queue_limit};
+use crate::budget::ByteBudget;
+use crate::engine::Event;
+use crate::socket::KEEPALIVE_IDLE_TIME;
+
+/// Ends a connection before its retransmission interval grows much beyond a second.
+#[cfg(target_os = "linux")]
+const TCP_USER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The kernel repeats a SYN only after a second or more, so overlapping attempts find a healed link sooner.
+const CONNECT_ATTEMPT_INTERVAL: Duration = Duration::from_millis(400);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// A connection closes after one to two such intervals without a message. That is before the acceptor's keepalive can
+/// expire, so a connection that was idle during a partition is not reset after the heal.
+const IDLE_CHECK_INTERVAL: Duration = KEEPALIVE_IDLE_TIME.checked_div(2).unwrap();
+
+pub(super) struct Link {
+    destination: ReplicaId,
+    pub member: MemberDefinition,
+    lane: Lane,
+    queue: Mutex<Vec<Frame>>,
+    /// Covers the frames in `queue` and those that are being written.
+    budget: ByteBudget,
+    wakeup: Notify,
+}
+
+/// Frames taken from a link's queue. Dropping them, written or not, returns their bytes to its budget.
+struct TakenFrames<'a> {
+    link: &'a Link,
+    frames: Vec<Frame>,
+}
+
+impl Drop for TakenFrames<'_> {
+    fn drop(&mut self) {
+        self.link.budget.release_bytes(self.frames.iter().map(Frame::get_queued_size).sum());
+    }
+}
+
+impl Link {
+    pub fn new(destination: ReplicaId, member: MemberDefinition, lane: Lane) -> Link {
+        let budget = ByteBudget::new(get_queue_limit(lane));
+        Link { destination, member, lane, queue: Mutex::default(), budget, wakeup: Notify::new() }
+    }
+
+    /// Returns the new length of the queue, or `None` if it is full.
+    pub fn push_frame(&self, frame: &Frame) -> Option<usize> {
+        self.budget.try_acquire(frame.get_queued_size()).then(|| {
+            let mut queue = self.queue.lock().unwrap();
+            queue.push(frame.clone());
+            queue.len()
+        })
+    }
+
+    pub fn wake_writer(&self) {
+        self.wakeup.notify_one();
+    }
+
+    fn take_frames(&self) -> TakenFrames<'_> {
+        TakenFrames { link: self, frames: std::mem::take(&mut self.queue.lock().unwrap()) }
+    }
+
+    async fn wait_for_frame(&self) {
+        while self.queue.lock().unwrap().is_empty() {
+            self.wakeup.notified().await;
+        }
+    }
+}
+
+/// Dials whenever the queue is not empty. The queue is kept during an attempt, and discarded when one fails.
+pub(super) async fn run_writer(link: Arc<Link>, transport: Arc<Transport>) {
+    let (peer, lane) = (&link.member.name, link.lane);
+    let mut reconnect_delay = MIN_RECONNECT_DELAY;
+    let mut logged_error = None;
+    loop {
+        tokio::select! {
+            biased;
+            () = link.wait_for_frame() => {}
+            () = transport.shutdown.cancelled() => return,
+        }
+        let mut was_accepted = false;
+        let result = run_connection(&link, &transport, &mut was_accepted).await;
+        if was_accepted {
+            (reconnect_delay, logged_error) = (MIN_RECONNECT_DELAY, None);
+        }
+        let Err(error) = result else { continue };
+
+        transport.metrics.failed_peer_connections.inc();
+        transport.metrics.dropped_peer_messages[lane as usize].inc_by(link.take_frames().frames.len() as u64);
+        // The replica has its own timeouts. It needs to hear only of failures that the peer's machine reported.
+        if error.kind() != io::ErrorKind::TimedOut {
+            transport.engine.push_event(Event::Input(Input::PeerDisconnected { peer: link.destination }));
+        }
+        if logged_error.replace(error.kind()) != Some(error.kind()) {
+            let address = &link.member.peer_address;
+            if error.kind() == io::ErrorKind::InvalidData {
+                tracing::warn!(peer, address, ?lane, %error, "peer handshake failed");
+            } else {
+                tracing::info!(peer, address, ?lane, %error, "peer is disconnected");
+            }
+        }
+        if transport.shutdown.is_cancelled() {
+            return;
+        }
+        sleep(reconnect_delay).await;
+        reconnect_delay = MAX_RECONNECT_DELAY.min(reconnect_delay * 2);
+    }
+}
+
+/// Returns `Ok` after closing a connection that is idle.
+async fn run_connection(link: &Link, transport: &Transport, was_accepted: &mut bool) -> io::Result<()> {
+    let socket = timeout(CONNECT_TIMEOUT, connect_socket(&link.member.peer_address)).await??;
+    let preamble = Preamble {
+        wire_version: WIRE_VERSION,
+        source: transport.local_id,
+        destination: link.destination,
+        lane: link.lane,
+        cluster_id: transport.cluster_id,
+    };
+    let stream =
+        timeout(HANDSHAKE_TIMEOUT, initiate_handshake(socket, transport, preamble, &link.member.name)).await??;
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    let wait_for_failure = async {
+        timeout(HANDSHAKE_TIMEOUT, read_verdict(&mut reader)).await??;
+        *was_accepted = true;
+        tracing::debug!(peer = link.member.name, lane = ?link.lane, "peer is connected");
+        // Nothing follows the verdict, so this read returns when the connection ends.
+        reader.read_u8().await?;
+        Err::<Infallible, _>(io::Error::from(io::ErrorKind::InvalidData))
+    };
+    tokio::select! {
+        biased;
+        Err(error) = wait_for_failure => Err(error),
+        result = write_until_idle(link, transport, &mut writer) => result,
+    }
+}
+
+async fn write_until_idle(
+    link: &Link,
+    transport: &Transport,
+    writer: &mut (impl AsyncWrite + Unpin),
+) -> io::Result<()> {
+    let mut idle_check = std::pin::pin!(sleep(IDLE_CHECK_INTERVAL));
+    let mut shutdown = std::pin::pin!(transport.shutdown.cancelled());
+    let mut has_written = false;
+    loop {
+        tokio::select! {
+            biased;
+            () = link.wait_for_frame() => {
+                for frames in link.take_frames().frames.chunks(MAX_FRAMES_PER_WRITE) {
+                    write_frames(writer, frames).await?;
+                }
+                has_written = true;
+            }
+            () = &mut idle_check => {
+                if !std::mem::take(&mut has_written) {
+                    break;
+                }
+                idle_check.set(sleep(IDLE_CHECK_INTERVAL));
+            }
+            () = &mut shutdown => break,
+        }
+    }
+    writer.shutdown().await
+}
+
+/// Starts attempts at a fixed interval, and returns the result of the first one that ends.
+async fn connect_socket(address: &str) -> io::Result<TcpStream> {
+    let mut attempts = JoinSet::new();
+    let mut attempt_timer = interval(CONNECT_ATTEMPT_INTERVAL);
+    let socket = loop {
+        tokio::select! {
+            biased;
+            Some(result) = attempts.join_next() => break result??,
+            _ = attempt_timer.tick() => drop(attempts.spawn(TcpStream::connect(address.to_owned()))),
+        }
+    };
+    socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    {
+        let socket = socket2::SockRef::from(&socket);
+        socket.set_tcp_user_timeout(Some(TCP_USER_TIMEOUT))?;
+        // BBR keeps its rate on a long link with random loss. The default stays if the kernel does not allow it.
+        let _ = socket.set_tcp_congestion(b"bbr");
+    }
+    Ok(socket)
+}

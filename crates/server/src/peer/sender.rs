@@ -1,0 +1,82 @@
+//! The engine's end of the outbound queues.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use latchdb_command::ReplicaId;
+use latchdb_command::admin::MemberDefinition;
+use latchdb_replica::Lane;
+use tokio::runtime::Handle;
+use tokio::task::AbortHandle;
+
+use super::Transport;
+use super::frame::Frame;
+use super::outbound::{Link, run_writer};
+
+pub(crate) struct PeerSender {
+    transport: Arc<Transport>,
+    runtime: Handle,
+    /// Indexed by `ReplicaId` and lane. A writer starts with its first message.
+    writers: Vec<[Option<Writer>; 3]>,
+    /// The links whose queues have become non-empty since `wake_writers`.
+    links_to_wake: Vec<Arc<Link>>,
+}
+
+struct Writer {
+    link: Arc<Link>,
+    task: AbortHandle,
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl PeerSender {
+    pub fn new(transport: Arc<Transport>, runtime: Handle) -> PeerSender {
+        PeerSender { transport, runtime, writers: Vec::new(), links_to_wake: Vec::new() }
+    }
+
+    /// Closes the connections to and from removed members, and those to a member's previous address.
+    pub fn set_members(&mut self, members: Vec<Option<MemberDefinition>>) {
+        self.writers.resize_with(members.len(), Default::default);
+        for (writers, member) in self.writers.iter_mut().zip(&members) {
+            for writer in writers {
+                writer.take_if(|writer| Some(&writer.link.member) != member.as_ref());
+            }
+        }
+        self.transport.members.send_replace(members);
+    }
+
+    /// Never blocks. The message may stay queued until `wake_writers`.
+    pub fn queue_message(&mut self, destinations: &[ReplicaId], lane: Lane, message: Bytes) {
+        let frame = Frame::new(message);
+        for &destination in destinations {
+            let Some(writers) = self.writers.get_mut(usize::from(destination.0)) else { continue };
+            let writer = match &mut writers[lane as usize] {
+                Some(writer) => writer,
+                slot @ None => {
+                    let Some(member) = self.transport.get_member(destination) else { continue };
+                    let link = Arc::new(Link::new(destination, member, lane));
+                    let task = run_writer(link.clone(), self.transport.clone());
+                    slot.insert(Writer {
+                        link,
+                        task: self.transport.writers.spawn_on(task, &self.runtime).abort_handle(),
+                    })
+                }
+            };
+            match writer.link.push_frame(&frame) {
+                Some(1) => self.links_to_wake.push(writer.link.clone()),
+                Some(_) => {}
+                None => drop(self.transport.metrics.dropped_peer_messages[lane as usize].inc()),
+            }
+        }
+    }
+
+    pub fn wake_writers(&mut self) {
+        for link in self.links_to_wake.drain(..) {
+            link.wake_writer();
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! `BATCH` requests. Each is independent of every other command, and is answered as soon as its response arrives.
+
+use bytes::Bytes;
+use hashbrown::HashMap;
+use latchdb_command::{CommandError, Request};
+use latchdb_protocol::{BatchRequest, FrameError, ServerBatchCodec};
+use latchdb_replica::RequestId;
+
+use super::context::{Context, Submission};
+use crate::engine::{Completion, REQUEST_OVERHEAD_BYTES, RequestKind};
+
+#[derive(Default)]
+pub(super) struct Batches {
+    codec: ServerBatchCodec,
+    unanswered: HashMap<RequestId, Batch>,
+    charged_bytes: usize,
+}
+
+struct Batch {
+    /// The ID that the client chose.
+    batch_id: u64,
+    charged_bytes: usize,
+    /// `None` for an admin request.
+    submission: Option<Submission>,
+}
+
+impl Batches {
+    pub fn is_empty(&self) -> bool {
+        self.unanswered.is_empty()
+    }
+
+    /// Waiting queries are not counted, because they must not stop the connection from reading other commands.
+    pub fn get_charged_bytes(&self) -> usize {
+        self.charged_bytes
+    }
+
+    pub fn submit_batch(&mut self, context: &mut Context<'_>, payload: &[u8]) -> Result<(), FrameError> {
+        let (batch_id, request) = self.codec.decoder.decode_request(Bytes::copy_from_slice(payload))?;
+        match request.and_then(|request| submit_request(context, request, payload.len())) {
+            Ok((id, submission)) => {
+                let charged_bytes = match &submission {
+                    Some(Submission { kind: RequestKind::WaitingQueries, .. }) => 0,
+                    Some(submission) => submission.charged_bytes,
+                    None => payload.len() + REQUEST_OVERHEAD_BYTES,
+                };
+                self.charged_bytes += charged_bytes;
+                self.unanswered.insert(id, Batch { batch_id, charged_bytes, submission });
+            }
+            Err(error) => self.codec.encoder.write_error(&mut context.output, batch_id, &error),
+        }
+        Ok(())
+    }
+
+    /// Writes the reply, or returns `completion` if `id` is not an unanswered batch.
+    pub fn complete_batch(
+        &mut self,
+        context: &mut Context<'_>,
+        id: RequestId,
+        completion: Completion,
+    ) -> Option<Completion> {
+        let Some(Batch { batch_id, charged_bytes, submission }) = self.unanswered.remove(&id) else {
+            return Some(completion);
+        };
+        self.charged_bytes -= charged_bytes;
+        let encoder = &mut self.codec.encoder;
+        match completion {
+            Completion::Response(response) => {
+                let response = context.complete_request(submission.expect("a response answers a request"), response);
+                encoder.write_response(&mut context.output, batch_id, &response);
+            }
+            Completion::Admin(Ok(response)) => encoder.write_admin_response(&mut context.output, batch_id, &response),
+            Completion::Admin(Err(error)) => encoder.write_error(&mut context.output, batch_id, &error),
+        }
+        None
+    }
+
+    /// Answers every waiting query with `error`.
+    pub fn cancel_waiting_queries(&mut self, context: &mut Context<'_>, error: &CommandError) {
+        let is_waiting =
+            |batch: &Batch| matches!(batch.submission, Some(Submission { kind: RequestKind::WaitingQueries, .. }));
+        let mut ids = Vec::new();
+        for (id, batch) in self.unanswered.extract_if(|_, batch| is_waiting(batch)) {
+            self.codec.encoder.write_error(&mut context.output, batch.batch_id, error);
+            ids.push(id);
+        }
+        context.gateway.engine.cancel_requests(ids);
+    }
+}
+
+fn submit_request(
+    context: &Context<'_>,
+    request: BatchRequest,
+    byte_count: usize,
+) -> Result<(RequestId, Option<Submission>), CommandError> {
+    context.get_rights()?;
+    let request = match request {
+        BatchRequest::Admin(request) => return Ok((context.submit_admin(request, byte_count)?, None)),
+        BatchRequest::Updates(updates) => Request::Updates(updates),
+        BatchRequest::Queries { queries, wait_ms, session } => {
+            let after = match session {
+                Some(session) => context.gateway.accept_session(session)?,
+                None => context.session.require_started().map(|()| context.session.get_required_token())?,
+            };
+            Request::Queries { queries, after, wait_ms }
+        }
+    };
+    let submission = context.submit_request(request)?;
+    Ok((submission.ticket.id, Some(submission)))
+}

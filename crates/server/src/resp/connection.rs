@@ -1,0 +1,220 @@
+//! The socket and the buffers of one RESP connection.
+
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{self, Poll};
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use latchdb_command::{CommandError, ErrorCode};
+use latchdb_replica::RequestId;
+use tokio::io::AsyncWrite;
+use tokio::sync::mpsc::{self, UnboundedReceiver};
+use tokio::time::{Sleep, sleep};
+use tokio_util::io::poll_read_buf;
+
+use super::handler::{Handler, Parsers, Stop};
+use crate::budget::Reservation;
+use crate::client_listener::close_stream;
+use crate::engine::Completion;
+use crate::gateway::{Gateway, build_buffer_budget_error, build_shutdown_error};
+use crate::socket::Stream;
+
+/// The read size starts small, so that idle connections use little memory, and grows while reads fill it.
+const MIN_READ_BYTES: usize = 1 << 10;
+const MAX_READ_BYTES: usize = 64 << 10;
+/// An empty buffer with more capacity is freed.
+const MAX_RETAINED_BYTES: usize = 256 << 10;
+/// The memory that a connection may use without a share of `Gateway::client_buffers`.
+const UNBUDGETED_BYTES: usize = 256 << 10;
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a client may accept none of its pending replies.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct Connection<'a> {
+    stream: Stream,
+    handler: Handler<'a>,
+    parsers: Parsers,
+    completions: UnboundedReceiver<(RequestId, Completion)>,
+    input: BytesMut,
+    read_bytes: usize,
+    stop: Stop,
+    /// The client has closed its side. The commands in `input` are still executed.
+    is_input_closed: bool,
+    /// The length of the prefix of the output that the stream has accepted.
+    written_bytes: usize,
+    needs_flush: bool,
+    reservation: Reservation<'a>,
+    authentication_timer: Option<Pin<Box<Sleep>>>,
+    write_timer: Option<Pin<Box<Sleep>>>,
+}
+
+pub(super) async fn serve_connection(stream: Stream, gateway: &Gateway, connection_id: u64) {
+    let (sender, completions) = mpsc::unbounded_channel();
+    let mut connection = Connection {
+        stream,
+        handler: Handler::new(gateway, sender, connection_id),
+        parsers: Parsers::default(),
+        completions,
+        input: BytesMut::new(),
+        read_bytes: MIN_READ_BYTES,
+        stop: Stop::NeedsInput,
+        is_input_closed: false,
+        written_bytes: 0,
+        needs_flush: false,
+        reservation: Reservation::new(&gateway.client_buffers),
+        authentication_timer: None,
+        write_timer: None,
+    };
+    match connection.run_until_closed(gateway).await {
+        Ok(()) => close_stream(connection.stream).await,
+        Err(error) => tracing::debug!(connection_id, %error, "client connection failed"),
+    }
+}
+
+impl Connection<'_> {
+    async fn run_until_closed(&mut self, gateway: &Gateway) -> io::Result<()> {
+        let mut draining = pin!(gateway.draining.cancelled());
+        loop {
+            let consumed_bytes = self.execute_commands(gateway);
+            self.update_reservation()?;
+            if self.handler.context.identity.is_ok() {
+                self.authentication_timer = None;
+            } else if self.authentication_timer.is_none() {
+                self.authentication_timer = Some(Box::pin(sleep(AUTHENTICATION_TIMEOUT)));
+            }
+            if self.is_finished() {
+                return Ok(());
+            }
+            if consumed_bytes >= MAX_READ_BYTES / 2 {
+                // A client that always has input must not delay the sockets of peers and other clients.
+                tokio::task::yield_now().await;
+            }
+            std::future::poll_fn(|task| {
+                if self.stop != Stop::Closing && draining.as_mut().poll(task).is_ready() {
+                    self.stop = Stop::Closing;
+                    return Poll::Ready(Ok(()));
+                }
+                self.poll_events(task)
+            })
+            .await?;
+        }
+    }
+
+    /// Returns the size of the commands that it executed.
+    fn execute_commands(&mut self, gateway: &Gateway) -> usize {
+        let input_length = self.input.len();
+        loop {
+            let input = if self.stop == Stop::Closing { &[][..] } else { &self.input };
+            let (byte_count, stop) = self.handler.handle_input(&mut self.parsers, input);
+            self.input.advance(byte_count);
+            if self.stop != Stop::Closing {
+                self.stop = if self.is_input_closed && stop == Stop::NeedsInput { Stop::Closing } else { stop };
+            }
+            let output_length = self.handler.context.output.len();
+            if self.stop == Stop::Closing || self.is_input_closed {
+                self.handler.cancel_waiting_queries(&if gateway.draining.is_cancelled() {
+                    build_shutdown_error()
+                } else {
+                    CommandError::new(ErrorCode::Refused, "the connection is closing")
+                });
+            }
+            // A query that was just cancelled may have blocked the next command.
+            if self.handler.context.output.len() == output_length {
+                return input_length - self.input.len();
+            }
+        }
+    }
+
+    fn update_reservation(&mut self) -> io::Result<()> {
+        let output = &mut self.handler.context.output;
+        if output.is_empty() && output.capacity() > MAX_RETAINED_BYTES {
+            *output = Vec::new();
+        }
+        if self.input.is_empty() && self.input.try_reclaim(MAX_RETAINED_BYTES + 1) {
+            self.input = BytesMut::new();
+        }
+        let used_bytes = self.input.len() + output.len() + self.handler.get_pipeline_bytes();
+        if self.reservation.try_resize(used_bytes.saturating_sub(UNBUDGETED_BYTES)) {
+            return Ok(());
+        }
+        // No reply is sent, because the client could take it for the outcome of an update that is still in progress.
+        let error = build_buffer_budget_error();
+        tracing::warn!(used_bytes, error = %error.message, "closed a client connection");
+        Err(io::Error::other(error))
+    }
+
+    fn is_finished(&self) -> bool {
+        self.stop == Stop::Closing
+            && self.handler.is_idle()
+            && self.handler.context.output.is_empty()
+            && !self.needs_flush
+    }
+
+    /// Is ready when `execute_commands` has work.
+    fn poll_events(&mut self, task: &mut task::Context<'_>) -> Poll<io::Result<()>> {
+        let output_length = self.handler.context.output.len();
+        self.poll_output(task)?;
+        let has_made_room = self.handler.context.output.len() < output_length;
+        // A large output holds a reservation, and may hold queries back.
+        let depends_on_output =
+            self.stop != Stop::NeedsInput || self.handler.context.output.capacity() > MAX_RETAINED_BYTES;
+        let mut has_work = has_made_room && depends_on_output || self.is_finished();
+
+        while let Poll::Ready(Some((id, completion))) = self.completions.poll_recv(task) {
+            self.handler.handle_completion(id, completion);
+            has_work = true;
+        }
+        has_work |= self.poll_input(task)?.is_ready();
+        for (timer, name) in [(&mut self.authentication_timer, "authentication"), (&mut self.write_timer, "write")] {
+            if timer.as_mut().is_some_and(|timer| timer.as_mut().poll(task).is_ready()) {
+                return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, format!("{name} timeout"))));
+            }
+        }
+        if has_work { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// A blocked connection reads ahead a little, so that it notices a disconnect.
+    fn poll_input(&mut self, task: &mut task::Context<'_>) -> Poll<io::Result<()>> {
+        let has_room = match self.stop {
+            Stop::NeedsInput => true,
+            Stop::Blocked => self.input.len() < MAX_READ_BYTES,
+            Stop::Closing => false,
+        };
+        if !has_room || self.is_input_closed {
+            return Poll::Pending;
+        }
+        self.input.reserve(self.read_bytes);
+        let byte_count = task::ready!(poll_read_buf(Pin::new(&mut self.stream), task, &mut self.input))?;
+        if byte_count >= self.read_bytes {
+            self.read_bytes = MAX_READ_BYTES.min(self.read_bytes * 4);
+        }
+        self.is_input_closed = byte_count == 0;
+        Poll::Ready(Ok(()))
+    }
+
+    /// Writes as much as the stream accepts, and arms `write_timer` if output remains.
+    fn poll_output(&mut self, task: &mut task::Context<'_>) -> io::Result<()> {
+        let output = &mut self.handler.context.output;
+        while self.written_bytes < output.len() {
+            match Pin::new(&mut self.stream).poll_write(task, &output[self.written_bytes..])? {
+                Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Poll::Ready(byte_count) => self.written_bytes += byte_count,
+                Poll::Pending => break,
+            }
+            (self.needs_flush, self.write_timer) = (true, None);
+        }
+        if self.written_bytes > output.len() / 2 {
+            output.drain(..std::mem::take(&mut self.written_bytes));
+        }
+        if self.needs_flush && Pin::new(&mut self.stream).poll_flush(task)?.is_ready() {
+            self.needs_flush = false;
+        }
+        if output.is_empty() && !self.needs_flush {
+            self.write_timer = None;
+        } else if self.write_timer.is_none() {
+            self.write_timer = Some(Box::pin(sleep(WRITE_TIMEOUT)));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,62 @@
+//! The state that all commands of a connection share.
+
+use std::sync::Arc;
+
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::{CommandError, Request, Response, SessionToken};
+use latchdb_protocol::{ReplyWriter, RespVersion};
+use latchdb_replica::RequestId;
+
+use super::session::Session;
+use crate::engine::{ReplySender, RequestKind};
+use crate::gateway::{Gateway, Ticket};
+use crate::security::{Identity, Rights};
+
+pub(super) struct Context<'a> {
+    pub gateway: &'a Gateway,
+    pub sender: ReplySender,
+    /// The error says why the connection is not authenticated.
+    pub identity: Result<Identity, CommandError>,
+    pub session: Session,
+    pub version: RespVersion,
+    /// Replies that are ready to be written.
+    pub output: Vec<u8>,
+}
+
+/// A request that the engine has not answered.
+pub(super) struct Submission {
+    pub ticket: Ticket,
+    pub kind: RequestKind,
+    pub charged_bytes: usize,
+    after: Option<Arc<SessionToken>>,
+}
+
+impl Context<'_> {
+    pub fn get_rights(&self) -> Result<&Rights, CommandError> {
+        self.identity.as_ref().map(|identity| &*identity.rights).map_err(CommandError::clone)
+    }
+
+    pub fn get_writer(&mut self) -> ReplyWriter<'_> {
+        ReplyWriter::new(&mut self.output, self.version)
+    }
+
+    pub fn submit_request(&self, request: Request) -> Result<Submission, CommandError> {
+        let (kind, charged_bytes) = RequestKind::classify_request(&request);
+        let after = match &request {
+            Request::Queries { after, .. } => after.clone(),
+            Request::Updates(_) => None,
+        };
+        let ticket = self.gateway.submit_request(self.get_rights()?, request, &self.sender)?;
+        Ok(Submission { ticket, kind, charged_bytes, after })
+    }
+
+    pub fn submit_admin(&self, request: AdminRequest, byte_count: usize) -> Result<RequestId, CommandError> {
+        self.gateway.submit_admin(self.get_rights()?, request, byte_count, &self.sender)
+    }
+
+    /// Advances the session, and returns the response to the items that the client sent.
+    pub fn complete_request(&mut self, submission: Submission, response: Response) -> Response {
+        self.session.record_response(self.gateway, submission.after.as_ref(), &response);
+        submission.ticket.restore_denied_items(response)
+    }
+}

@@ -1,0 +1,94 @@
+//! The plain commands that share one request, and the conversion of its response to their replies.
+
+use std::sync::Arc;
+
+use latchdb_command::{CommandError, Response, ResponseBody, SessionToken};
+use latchdb_protocol::{ReplyWriter, SessionStart};
+
+use super::context::{Context, Submission};
+use crate::gateway::select_combined_error;
+
+pub(super) struct Group {
+    /// The `AFTER` argument of every command in the group.
+    pub after: Option<SessionStart>,
+    pub state: GroupState,
+    pub item_count: u32,
+    replied_count: u32,
+}
+
+pub(super) enum GroupState {
+    Unsubmitted,
+    Submitted(Submission),
+    /// The token is present for `AFTER`.
+    Answered(ResponseBody, Option<Arc<SessionToken>>),
+}
+
+impl Group {
+    pub fn new(after: Option<SessionStart>) -> Group {
+        Group { after, state: GroupState::Unsubmitted, item_count: 0, replied_count: 0 }
+    }
+
+    pub fn is_answered(&self) -> bool {
+        matches!(self.state, GroupState::Answered(..))
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_answered() && self.replied_count == self.item_count
+    }
+
+    pub fn complete_request(&mut self, context: &mut Context<'_>, response: Response) {
+        let GroupState::Submitted(submission) = std::mem::replace(&mut self.state, GroupState::Unsubmitted) else {
+            unreachable!("only a submitted group gets a response");
+        };
+        let Response { body, token } = context.complete_request(submission, response);
+        let token = self.after.as_ref().map(|after| match (after, &body) {
+            // The answer to a query already covers the token of its request.
+            (SessionStart::New, _) | (_, ResponseBody::Queries(_)) => token,
+            (SessionStart::After(after), _) => context.gateway.join_tokens(Some(after), token),
+        });
+        self.state = GroupState::Answered(body, token);
+    }
+
+    /// Writes a reply for each of the next `count` items. Returns `false` if the group is not answered.
+    pub fn write_items(&mut self, writer: &mut ReplyWriter<'_>, count: u32) -> bool {
+        let GroupState::Answered(body, token) = &self.state else { return false };
+        let (indexes, token) = (self.replied_count..self.replied_count + count, token.as_deref());
+        match body {
+            ResponseBody::Queries(results) => {
+                for result in &results[indexes.start as usize..indexes.end as usize] {
+                    writer.write_result(result.as_ref().map(Some), token);
+                }
+            }
+            ResponseBody::Updates { failures } => {
+                let mut failures = select_failures(failures, self.replied_count, count).iter().peekable();
+                for index in indexes {
+                    let failure = failures.next_if(|failure| failure.0 == index);
+                    writer.write_result(failure.map_or(Ok(None), |failure| Err(&failure.1)), token);
+                }
+            }
+            ResponseBody::Failed(error) => indexes.for_each(|_| writer.write_result(Err(error), token)),
+        }
+        self.replied_count += count;
+        true
+    }
+
+    /// Writes one reply for the next `count` updates. Returns `false` if the group is not answered.
+    pub fn write_combined(&mut self, writer: &mut ReplyWriter<'_>, count: u32) -> bool {
+        let GroupState::Answered(body, token) = &self.state else { return false };
+        let error = match body {
+            ResponseBody::Updates { failures } => select_combined_error(
+                select_failures(failures, self.replied_count, count).iter().map(|failure| &failure.1),
+            ),
+            ResponseBody::Failed(error) => Some(error),
+            ResponseBody::Queries(_) => unreachable!("updates got the response to queries"),
+        };
+        writer.write_result(error.map_or(Ok(None), Err), token.as_deref());
+        self.replied_count += count;
+        true
+    }
+}
+
+fn select_failures(failures: &[(u32, CommandError)], first_index: u32, count: u32) -> &[(u32, CommandError)] {
+    let find_position = |index| failures.partition_point(|failure| failure.0 < index);
+    &failures[find_position(first_index)..find_position(first_index + count)]
+}

@@ -1,0 +1,332 @@
+//! Interprets the commands of one connection, without I/O.
+
+use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::{CommandError, ErrorCode};
+use latchdb_protocol::{
+    Command, CommandParser, ConnectionCommand, MAX_FRAME_BYTES, ReplyWriter, RequestParser, RespVersion, Secret,
+    SessionStart,
+};
+use latchdb_replica::RequestId;
+
+use super::batches::Batches;
+use super::context::Context;
+use super::info::format_info;
+use super::pipeline::Pipeline;
+use super::session::Session;
+use crate::engine::{Completion, ReplySender};
+use crate::gateway::Gateway;
+
+/// Beyond either limit the connection reads no further command. The output limit is generous, because stock clients
+/// send a whole pipeline before they read any reply.
+const MAX_UNANSWERED_BYTES: usize = 8 << 20;
+const MAX_OUTPUT_BYTES: usize = 32 << 20;
+/// Limits both a request and the output until the client has authenticated.
+const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
+
+/// The parsers are apart from the handler, because a command borrows from them.
+#[derive(Default)]
+pub(super) struct Parsers {
+    requests: RequestParser,
+    commands: CommandParser,
+}
+
+/// Why `handle_input` stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stop {
+    /// The rest of the input is an incomplete command.
+    NeedsInput,
+    /// The next command has to wait for a response or for room in the output.
+    Blocked,
+    /// No further command may be read.
+    Closing,
+}
+
+#[derive(Clone, Copy)]
+enum AdminFormat {
+    Json,
+    Writer,
+    Info,
+}
+
+pub(super) struct Handler<'a> {
+    pub context: Context<'a>,
+    connection_id: u64,
+    name: Option<Vec<u8>>,
+    pipeline: Pipeline,
+    batches: Batches,
+    /// An admin request runs alone: after all earlier plain commands, and before all later ones.
+    pending_admin: Option<AdminFormat>,
+}
+
+impl<'a> Handler<'a> {
+    pub fn new(gateway: &'a Gateway, sender: ReplySender, connection_id: u64) -> Handler<'a> {
+        let identity = gateway.authenticate_client(None);
+        let (session, version) = (Session::default(), RespVersion::default());
+        Handler {
+            context: Context { gateway, sender, identity, session, version, output: Vec::new() },
+            connection_id,
+            name: None,
+            pipeline: Pipeline::default(),
+            batches: Batches::default(),
+            pending_admin: None,
+        }
+    }
+
+    /// Whether every command that was read has its reply in the output.
+    pub fn is_idle(&self) -> bool {
+        self.pipeline.is_empty() && self.batches.is_empty() && self.pending_admin.is_none()
+    }
+
+    /// Returns the memory of plain commands that have no reply yet.
+    pub fn get_pipeline_bytes(&self) -> usize {
+        self.pipeline.get_charged_bytes()
+    }
+
+    /// Executes the commands at the start of `input`, and returns their size in bytes.
+    pub fn handle_input(&mut self, parsers: &mut Parsers, input: &[u8]) -> (usize, Stop) {
+        self.refresh_identity();
+        self.advance_pipeline();
+        let (mut offset, mut advanced_offset) = (0, 0);
+        loop {
+            match self.handle_command(parsers, &input[offset..]) {
+                Ok(byte_count) => offset += byte_count,
+                Err(stop) if offset == advanced_offset => return (offset, stop),
+                Err(stop) => {
+                    self.advance_pipeline();
+                    advanced_offset = offset;
+                    // Submitting the open groups may have unblocked the command.
+                    if stop != Stop::Blocked {
+                        return (offset, stop);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Call `handle_input` afterwards, to write the replies and to continue with blocked commands.
+    pub fn handle_completion(&mut self, id: RequestId, completion: Completion) {
+        match self.batches.complete_batch(&mut self.context, id, completion) {
+            None => {}
+            Some(Completion::Response(response)) => self.pipeline.complete_request(&mut self.context, id, response),
+            Some(Completion::Admin(result)) => {
+                let format = self.pending_admin.take().expect("an admin request is pending");
+                self.write_admin_reply(format, result);
+            }
+        }
+    }
+
+    /// Answers with `error` the queries that would keep a closing connection open.
+    pub fn cancel_waiting_queries(&mut self, error: &CommandError) {
+        self.batches.cancel_waiting_queries(&mut self.context, error);
+        while self.pipeline.cancel_waiting_query(&self.context, error) {
+            self.advance_pipeline();
+        }
+    }
+
+    fn push_reply(&mut self, write_reply: impl FnOnce(&mut ReplyWriter<'_>)) {
+        self.pipeline.push_literal(&mut self.context, write_reply);
+    }
+
+    fn refresh_identity(&mut self) {
+        if let Ok(identity) = &mut self.context.identity
+            && let Err(error) = self.context.gateway.security.refresh_identity(identity)
+        {
+            self.context.identity = Err(error);
+        }
+    }
+
+    fn advance_pipeline(&mut self) {
+        self.pipeline.write_replies(&mut self.context.output, self.context.version);
+        self.pipeline.submit_groups(&self.context, self.context.output.len() < MAX_OUTPUT_BYTES);
+        // A group that was refused at submission is answered already.
+        self.pipeline.write_replies(&mut self.context.output, self.context.version);
+    }
+
+    /// Executes the command at the start of `input`, and returns its size in bytes.
+    #[inline]
+    fn handle_command(&mut self, parsers: &mut Parsers, input: &[u8]) -> Result<usize, Stop> {
+        let (max_request_bytes, max_output_bytes) = match self.context.identity {
+            Ok(_) => (MAX_FRAME_BYTES, MAX_OUTPUT_BYTES),
+            Err(_) => (MAX_UNAUTHENTICATED_BYTES, MAX_UNAUTHENTICATED_BYTES),
+        };
+        if input.is_empty() {
+            return Err(Stop::NeedsInput);
+        }
+        if self.pending_admin.is_some()
+            || self.pipeline.get_charged_bytes() + self.batches.get_charged_bytes() >= MAX_UNANSWERED_BYTES
+            || self.context.output.len() >= max_output_bytes
+        {
+            return Err(Stop::Blocked);
+        }
+        parsers.requests.set_max_request_bytes(max_request_bytes);
+        let (mut arguments, byte_count) = match parsers.requests.parse(input) {
+            Ok(Some(request)) => request,
+            Ok(None) => return Err(Stop::NeedsInput),
+            Err(error) => return Err(self.close_with_error(error.into())),
+        };
+        if arguments.is_empty() {
+            return Ok(byte_count);
+        }
+        match parsers.commands.parse(arguments.clone()).and_then(|command| self.execute_command(command, byte_count)) {
+            Ok(None) => {}
+            Ok(Some(stop)) => return Err(stop),
+            Err(error) => {
+                // After a rejected token, queries must not go on in the previous session, which may be behind it.
+                if arguments.next().is_some_and(|name| name.eq_ignore_ascii_case(b"SESSION")) {
+                    self.context.session.end_session();
+                }
+                self.push_reply(|writer| writer.write_error(&error));
+            }
+        }
+        Ok(byte_count)
+    }
+
+    fn close_with_error(&mut self, error: CommandError) -> Stop {
+        self.push_reply(|writer| writer.write_error(&error));
+        Stop::Closing
+    }
+
+    /// An error is the command's reply. With `Stop::Blocked`, the command had no effect and must be repeated.
+    #[inline]
+    fn execute_command(&mut self, command: Command<'_>, byte_count: usize) -> Result<Option<Stop>, CommandError> {
+        use ConnectionCommand::{Auth, Hello, Info, Quit, Reset};
+        if !matches!(command, Command::Batch(_) | Command::Connection(Hello { .. } | Auth(_) | Quit | Reset)) {
+            self.context.get_rights()?;
+        }
+        let is_blocked = match &command {
+            Command::Update { update, .. } => self.pipeline.is_read_pending(update.key),
+            Command::FeedAck { updates, .. } => updates.iter().any(|update| self.pipeline.is_read_pending(update.key)),
+            // These commands read or change state that the replies to earlier commands depend on.
+            Command::Session(_)
+            | Command::Writer
+            | Command::Admin(_)
+            | Command::Connection(Hello { .. } | Auth(_) | Info | Reset) => !self.pipeline.is_empty(),
+            Command::Query { .. } | Command::Batch(_) | Command::Connection(_) => false,
+        };
+        if is_blocked {
+            return Ok(Some(Stop::Blocked));
+        }
+
+        let context = &mut self.context;
+        match command {
+            Command::Update { update, after } => self.pipeline.push_update(context, &update, after, byte_count)?,
+            Command::FeedAck { updates, after } => {
+                self.pipeline.push_combined_updates(context, &updates, after, byte_count)?;
+            }
+            Command::Query { query, wait_ms, after } => {
+                self.pipeline.push_query(context, &query, wait_ms, after, byte_count)?;
+            }
+            Command::Batch(payload) => {
+                if !self.pipeline.is_empty() {
+                    self.advance_pipeline();
+                }
+                if let Err(error) = self.batches.submit_batch(&mut self.context, payload) {
+                    return Ok(Some(self.close_with_error(error.into())));
+                }
+            }
+            Command::Session(start) => self.execute_session(start)?,
+            Command::Writer => self.submit_admin(AdminRequest::CreateWriter, AdminFormat::Writer, byte_count)?,
+            Command::Admin(request) => self.submit_admin(request, AdminFormat::Json, byte_count)?,
+            Command::Connection(command) => return self.execute_connection_command(command),
+        }
+        Ok(None)
+    }
+
+    fn execute_session(&mut self, start: Option<SessionStart>) -> Result<(), CommandError> {
+        let context = &mut self.context;
+        if let Some(start) = start {
+            context.session.start_after(context.gateway, context.gateway.accept_session(start)?);
+            context.get_writer().write_ok();
+        } else {
+            context.session.require_started()?;
+            let text = context.session.get_token(context.gateway).format_text();
+            context.get_writer().write_bulk(text);
+        }
+        Ok(())
+    }
+
+    fn execute_connection_command(&mut self, command: ConnectionCommand<'_>) -> Result<Option<Stop>, CommandError> {
+        let (gateway, connection_id) = (self.context.gateway, self.connection_id);
+        match command {
+            ConnectionCommand::Hello { version, token, name } => {
+                token.map_or(Ok(()), |token| self.authenticate_client(token))?;
+                self.context.get_rights()?;
+                self.context.version = version.unwrap_or(self.context.version);
+                self.name = name.map(<[u8]>::to_vec).or(self.name.take());
+                self.push_reply(|writer| writer.write_hello(connection_id, &gateway.identity));
+            }
+            ConnectionCommand::Auth(token) => {
+                self.authenticate_client(token)?;
+                self.push_reply(|writer| writer.write_ok());
+            }
+            ConnectionCommand::SetName(name) => {
+                self.name = Some(name.to_vec()).filter(|name| !name.is_empty());
+                self.push_reply(|writer| writer.write_ok());
+            }
+            ConnectionCommand::GetName => self.pipeline.push_literal(&mut self.context, |writer| match &self.name {
+                Some(name) => writer.write_bulk(name),
+                None => writer.write_null(),
+            }),
+            ConnectionCommand::GetId => self.push_reply(|writer| writer.write_integer(connection_id as i64)),
+            ConnectionCommand::Ignored => self.push_reply(|writer| writer.write_ok()),
+            ConnectionCommand::Ping(None) => self.push_reply(|writer| writer.write_status("PONG")),
+            ConnectionCommand::Ping(Some(message)) | ConnectionCommand::Echo(message) => {
+                self.push_reply(|writer| writer.write_bulk(message));
+            }
+            ConnectionCommand::Info => {
+                self.submit_admin(AdminRequest::GetStatus { include_digest: false }, AdminFormat::Info, 0)?;
+            }
+            ConnectionCommand::Describe(describe) => self.push_reply(|writer| writer.write_description(describe)),
+            ConnectionCommand::Quit => {
+                self.push_reply(|writer| writer.write_ok());
+                return Ok(Some(Stop::Closing));
+            }
+            ConnectionCommand::Reset => {
+                self.context.identity = gateway.authenticate_client(None);
+                self.context.session.end_session();
+                (self.context.version, self.name) = (RespVersion::default(), None);
+                self.push_reply(|writer| writer.write_status("RESET"));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A failed attempt leaves the connection's identity unchanged, as in Redis.
+    fn authenticate_client(&mut self, token: Secret<'_>) -> Result<(), CommandError> {
+        self.context.identity = Ok(self.context.gateway.authenticate_client(Some(token.0))?);
+        Ok(())
+    }
+
+    fn submit_admin(
+        &mut self,
+        request: AdminRequest,
+        format: AdminFormat,
+        byte_count: usize,
+    ) -> Result<(), CommandError> {
+        self.context.submit_admin(request, byte_count)?;
+        self.pending_admin = Some(format);
+        Ok(())
+    }
+
+    fn write_admin_reply(&mut self, format: AdminFormat, result: Result<AdminResponse, CommandError>) {
+        let gateway = self.context.gateway;
+        let mut writer = self.context.get_writer();
+        match (format, result) {
+            (_, Err(error)) => writer.write_error(&error),
+            (AdminFormat::Info, Ok(AdminResponse::Status(status))) => writer.write_bulk(format_info(&status, gateway)),
+            (AdminFormat::Writer, Ok(AdminResponse::Writer { writer_id, .. })) => {
+                writer.write_integer(writer_id.parse().expect("a writer_id is a decimal number below 2^63"));
+            }
+            (_, Ok(response)) => writer.write_admin_response(&response),
+        }
+    }
+}
+
+impl Drop for Handler<'_> {
+    /// A query without `WAIT` needs no cancellation, because the replica answers it within seconds.
+    fn drop(&mut self) {
+        let error = CommandError::new(ErrorCode::Refused, "the connection is closed");
+        self.batches.cancel_waiting_queries(&mut self.context, &error);
+        self.pipeline.cancel_waiting_query(&self.context, &error);
+    }
+}

@@ -1,0 +1,333 @@
+//! Coalesces plain commands into requests, and writes their replies in order.
+//!
+//! A pipeline behaves as if its commands ran one at a time, while it shares commits between them:
+//!
+//! - Updates are submitted at once and in order.
+//! - A group of queries is submitted when every group with an earlier command is answered. Reads therefore include
+//!   earlier writes and never move backward.
+//! - An update may overtake earlier queries that are not submitted yet, but only if they do not read its key.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+
+use hashbrown::{DefaultHashBuilder, HashMap};
+use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_REQUEST_ITEMS};
+use latchdb_command::{
+    CommandError, PackedQueries, Query, QueryPacker, Request, Response, ResponseBody, Update, UpdatePacker,
+};
+use latchdb_protocol::{ReplyWriter, RespVersion, SessionStart};
+use latchdb_replica::RequestId;
+
+use super::context::Context;
+use super::group::{Group, GroupState};
+use crate::engine::RequestKind;
+use crate::query_keys::visit_keys;
+
+/// Bounds the memory of a response whose answers may each be a page.
+const MAX_LARGE_ANSWERS_PER_GROUP: u32 = 64;
+/// An estimate of the memory that a pending command uses besides its arguments.
+const COMMAND_OVERHEAD_BYTES: usize = 64;
+/// Stands for every key in `Pipeline::unsubmitted_reads`.
+const ANY_KEY: u64 = 0;
+
+/// Numbers the groups of a connection in order of creation.
+type GroupIndex = usize;
+
+#[derive(Clone, Copy)]
+struct QueryGroup {
+    index: GroupIndex,
+    /// Every other group below this index must be answered first.
+    dependency_end: GroupIndex,
+    wait_ms: u32,
+    large_answer_count: u32,
+}
+
+enum PendingReply {
+    /// One reply for each of the next `count` items of `group`.
+    Items {
+        group: GroupIndex,
+        count: u32,
+    },
+    /// One reply for the next `count` updates of `group`.
+    Combined {
+        group: GroupIndex,
+        count: u32,
+    },
+    Literal(Vec<u8>),
+}
+
+#[derive(Default)]
+pub(super) struct Pipeline {
+    groups: VecDeque<Group>,
+    first_group: GroupIndex,
+    group_by_request: HashMap<RequestId, GroupIndex>,
+    /// Each reply with the bytes that it is charged.
+    replies: VecDeque<(PendingReply, usize)>,
+    charged_bytes: usize,
+    updates: UpdatePacker,
+    open_updates: Option<GroupIndex>,
+    queries: QueryPacker,
+    open_queries: Option<QueryGroup>,
+    deferred_queries: VecDeque<(QueryGroup, PackedQueries)>,
+    /// Maps the hash of each key that a query reads to the last such group. It may hold submitted groups too.
+    unsubmitted_reads: HashMap<u64, GroupIndex>,
+    key_hasher: DefaultHashBuilder,
+}
+
+impl Pipeline {
+    pub fn is_empty(&self) -> bool {
+        self.replies.is_empty()
+    }
+
+    pub fn get_charged_bytes(&self) -> usize {
+        self.charged_bytes
+    }
+
+    /// Writes a reply that needs no request, after the replies to all earlier commands.
+    pub fn push_literal(&mut self, context: &mut Context<'_>, write_reply: impl FnOnce(&mut ReplyWriter<'_>)) {
+        if self.replies.is_empty() {
+            return write_reply(&mut context.get_writer());
+        }
+        let mut bytes = Vec::new();
+        write_reply(&mut ReplyWriter::new(&mut bytes, context.version));
+        let byte_count = bytes.len();
+        self.push_reply(PendingReply::Literal(bytes), byte_count);
+    }
+
+    /// Whether an update to `key` has to wait, because an earlier query that is not submitted would see it.
+    #[inline]
+    pub fn is_read_pending(&self, key: &[u8]) -> bool {
+        let Some(first_unsubmitted) = self.deferred_queries.front().map(|front| front.0).or(self.open_queries) else {
+            return false;
+        };
+        [self.key_hasher.hash_one(key), ANY_KEY]
+            .iter()
+            .any(|hash| self.unsubmitted_reads.get(hash).is_some_and(|&group| group >= first_unsubmitted.index))
+    }
+
+    /// `is_read_pending` must be `false` for its key. `byte_count` is the size of the command.
+    #[inline]
+    pub fn push_update(
+        &mut self,
+        context: &Context<'_>,
+        update: &Update<'_>,
+        after: Option<SessionStart>,
+        byte_count: usize,
+    ) -> Result<(), CommandError> {
+        let group = self.open_update_group(context, after)?;
+        self.updates.push(update)?;
+        self.push_item_reply(group, byte_count);
+        Ok(())
+    }
+
+    /// Adds a command whose `updates` take one reply together. An error leaves none of them pending.
+    pub fn push_combined_updates(
+        &mut self,
+        context: &Context<'_>,
+        updates: &[Update<'_>],
+        after: Option<SessionStart>,
+        byte_count: usize,
+    ) -> Result<(), CommandError> {
+        let mut packer = UpdatePacker::default();
+        updates.iter().try_for_each(|update| packer.push(update))?;
+        let count = packer.get_count();
+        if self.updates.get_count() + count > MAX_REQUEST_ITEMS || packer.get_byte_count() > MAX_ITEM_BYTES {
+            self.submit_updates(context);
+        }
+        let group = self.open_update_group(context, after)?;
+        for update in updates {
+            self.updates.push(update).expect("the updates fit an empty packer, and this one has room for them");
+        }
+        self.get_group(group).item_count += count;
+        self.push_reply(PendingReply::Combined { group, count }, byte_count);
+        Ok(())
+    }
+
+    #[inline]
+    pub fn push_query(
+        &mut self,
+        context: &Context<'_>,
+        query: &Query<'_>,
+        wait_ms: u32,
+        after: Option<SessionStart>,
+        byte_count: usize,
+    ) -> Result<(), CommandError> {
+        if after.is_none() {
+            context.session.require_started()?;
+        }
+        let mut open = match self.open_queries {
+            // A request waits for all of its queries, so a query with `WAIT` is alone in its group.
+            Some(open)
+                if wait_ms == 0
+                    && open.wait_ms == 0
+                    && open.large_answer_count < MAX_LARGE_ANSWERS_PER_GROUP
+                    && !self.queries.is_full()
+                    && self.groups[open.index - self.first_group].after == after =>
+            {
+                open
+            }
+            _ => {
+                self.defer_queries();
+                let index = self.create_group(context, after)?;
+                *self.open_queries.insert(QueryGroup { index, dependency_end: index, wait_ms, large_answer_count: 0 })
+            }
+        };
+        self.queries.push(query)?;
+        open.dependency_end = self.first_group + self.groups.len();
+        open.large_answer_count += u32::from(!matches!(query, Query::Condition(_) | Query::Progress { .. }));
+        self.open_queries = Some(open);
+        if matches!(query, Query::Feed { .. }) {
+            self.unsubmitted_reads.insert(ANY_KEY, open.index);
+        }
+        visit_keys(query, &mut |key| {
+            self.unsubmitted_reads.insert(self.key_hasher.hash_one(key), open.index);
+        });
+        self.push_item_reply(open.index, byte_count);
+        Ok(())
+    }
+
+    /// Ends the open groups, and submits what may be submitted. Without `may_submit_queries`, queries stay deferred.
+    pub fn submit_groups(&mut self, context: &Context<'_>, may_submit_queries: bool) {
+        self.submit_updates(context);
+        self.defer_queries();
+        while let Some(&(next, _)) = self.deferred_queries.front().filter(|_| may_submit_queries) {
+            let mut dependencies = (self.first_group..next.dependency_end).zip(&self.groups);
+            if dependencies.any(|(index, group)| index != next.index && !group.is_answered()) {
+                break;
+            }
+            let (_, queries) = self.deferred_queries.pop_front().expect("the queue has a front");
+            let after = match &self.get_group(next.index).after {
+                Some(session) => session.clone().into_token(),
+                None => context.session.get_required_token(),
+            };
+            self.submit_group(context, next.index, Request::Queries { queries, after, wait_ms: next.wait_ms });
+        }
+        match self.deferred_queries.front() {
+            None => self.unsubmitted_reads.clear(),
+            // Pending commands cannot name this many keys, so most entries belong to submitted groups.
+            Some((first, _)) if self.unsubmitted_reads.len() > self.charged_bytes / 8 => {
+                self.unsubmitted_reads.retain(|_, group| *group >= first.index);
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Ignores the response to a request that was cancelled.
+    pub fn complete_request(&mut self, context: &mut Context<'_>, id: RequestId, response: Response) {
+        if let Some(index) = self.group_by_request.remove(&id) {
+            self.get_group(index).complete_request(context, response);
+        }
+    }
+
+    /// Answers the waiting query that is submitted, if there is one, with `error`. Returns whether there was one.
+    pub fn cancel_waiting_query(&mut self, context: &Context<'_>, error: &CommandError) -> bool {
+        let waiting = self.groups.iter_mut().find_map(|group| match &group.state {
+            GroupState::Submitted(submission) if submission.kind == RequestKind::WaitingQueries => {
+                Some((submission.ticket.id, group))
+            }
+            _ => None,
+        });
+        let Some((id, group)) = waiting else { return false };
+        group.state = GroupState::Answered(ResponseBody::Failed(error.clone()), None);
+        self.group_by_request.remove(&id);
+        context.gateway.engine.cancel_requests([id]);
+        true
+    }
+
+    /// Writes replies until one is not answered yet.
+    pub fn write_replies(&mut self, output: &mut Vec<u8>, version: RespVersion) {
+        while let Some((reply, byte_count)) = self.replies.front() {
+            let writer = &mut ReplyWriter::new(output, version);
+            let is_written = match *reply {
+                PendingReply::Items { group, count } => {
+                    self.groups[group - self.first_group].write_items(writer, count)
+                }
+                PendingReply::Combined { group, count } => {
+                    self.groups[group - self.first_group].write_combined(writer, count)
+                }
+                PendingReply::Literal(ref bytes) => {
+                    output.extend_from_slice(bytes);
+                    true
+                }
+            };
+            if !is_written {
+                break;
+            }
+            self.charged_bytes -= byte_count;
+            self.replies.pop_front();
+        }
+        while self.groups.pop_front_if(|group| group.is_finished()).is_some() {
+            self.first_group += 1;
+        }
+    }
+
+    fn get_group(&mut self, index: GroupIndex) -> &mut Group {
+        &mut self.groups[index - self.first_group]
+    }
+
+    fn create_group(&mut self, context: &Context<'_>, after: Option<SessionStart>) -> Result<GroupIndex, CommandError> {
+        after.clone().map(|after| context.gateway.accept_session(after)).transpose()?;
+        self.groups.push_back(Group::new(after));
+        Ok(self.first_group + self.groups.len() - 1)
+    }
+
+    #[inline]
+    fn open_update_group(
+        &mut self,
+        context: &Context<'_>,
+        after: Option<SessionStart>,
+    ) -> Result<GroupIndex, CommandError> {
+        match self.open_updates {
+            Some(index) if !self.updates.is_full() && self.groups[index - self.first_group].after == after => Ok(index),
+            _ => {
+                self.submit_updates(context);
+                let index = self.create_group(context, after)?;
+                Ok(*self.open_updates.insert(index))
+            }
+        }
+    }
+
+    fn submit_updates(&mut self, context: &Context<'_>) {
+        if let Some(index) = self.open_updates.take() {
+            let request = Request::Updates(self.updates.finish());
+            self.submit_group(context, index, request);
+        }
+    }
+
+    fn defer_queries(&mut self) {
+        if let Some(open) = self.open_queries.take() {
+            self.deferred_queries.push_back((open, self.queries.finish()));
+        }
+    }
+
+    fn submit_group(&mut self, context: &Context<'_>, index: GroupIndex, request: Request) {
+        let group = &mut self.groups[index - self.first_group];
+        // A group is empty if its only command exceeded a limit.
+        group.state = match (group.item_count > 0).then(|| context.submit_request(request)) {
+            Some(Ok(submission)) => {
+                self.group_by_request.insert(submission.ticket.id, index);
+                GroupState::Submitted(submission)
+            }
+            Some(Err(error)) => GroupState::Answered(ResponseBody::Failed(error), None),
+            None => GroupState::Answered(ResponseBody::Queries(Vec::new()), None),
+        };
+    }
+
+    #[inline]
+    fn push_item_reply(&mut self, group: GroupIndex, byte_count: usize) {
+        self.get_group(group).item_count += 1;
+        match self.replies.back_mut() {
+            Some((PendingReply::Items { group: last_group, count }, charged_bytes)) if *last_group == group => {
+                *count += 1;
+                *charged_bytes += byte_count + COMMAND_OVERHEAD_BYTES;
+                self.charged_bytes += byte_count + COMMAND_OVERHEAD_BYTES;
+            }
+            _ => self.push_reply(PendingReply::Items { group, count: 1 }, byte_count),
+        }
+    }
+
+    fn push_reply(&mut self, reply: PendingReply, byte_count: usize) {
+        self.charged_bytes += byte_count + COMMAND_OVERHEAD_BYTES;
+        self.replies.push_back((reply, byte_count + COMMAND_OVERHEAD_BYTES));
+    }
+}

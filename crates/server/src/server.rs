@@ -1,0 +1,206 @@
+//! Start-up, signals and shutdown of a replica process.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use latchdb_protocol::ReplicaIdentity;
+use latchdb_replica::{Input, Replica, StartOptions};
+use tokio::runtime::{self, Handle};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use crate::budget::ByteBudget;
+use crate::client_listener::{MAX_CONCURRENT_REJECTIONS, serve_clients};
+use crate::engine::{EngineHandle, Event, start_engine};
+use crate::gateway::{CLIENT_BUFFER_BUDGET_BYTES, Gateway};
+use crate::http::HttpProtocol;
+use crate::metrics::Metrics;
+use crate::peer::{LANES, PeerSender, Transport, serve_peers};
+use crate::resp::RespProtocol;
+use crate::security::Security;
+use crate::socket::BoundSocket;
+use crate::{Config, ServerError, files, system};
+
+/// How long clients get to receive their last replies, and then peers their last messages.
+const CLIENT_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const PEER_DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// Descriptors for files, listeners and members that are added later.
+const RESERVED_DESCRIPTOR_COUNT: usize = 256 + 2 * MAX_CONCURRENT_REJECTIONS;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ServeOptions {
+    /// Permits a listener beyond loopback without TLS or tokens.
+    pub allow_insecure: bool,
+}
+
+/// Runs a replica until SIGTERM or SIGINT. The caller must then exit the process, which ends the replica's threads and
+/// unlocks its data directory. The caller must also make a panic on any thread abort the process.
+pub fn run_server(config: &Config, options: ServeOptions) -> Result<(), ServerError> {
+    match config.check_listener_security() {
+        Err(error) if !options.allow_insecure => return Err(error),
+        Err(_) => tracing::warn!("a listener beyond loopback has no TLS or no tokens"),
+        Ok(()) => {}
+    }
+    let thread_count = config.limits.network_threads.map_or_else(system::choose_network_thread_count, usize::from);
+    let runtime = runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name("network")
+        .enable_all()
+        .build()
+        .map_err(ServerError::wrap_system("start the network threads"))?;
+    let result = runtime.block_on(async {
+        Server::start(config)?.run_until_signal(config).await;
+        Ok(())
+    });
+    // The engine thread may still spawn tasks, and a name lookup may block, so the runtime must not be waited for.
+    runtime.shutdown_background();
+    result
+}
+
+struct Server {
+    gateway: Arc<Gateway>,
+    transport: Arc<Transport>,
+    client_listeners: [JoinHandle<()>; 2],
+    signals: Signals,
+}
+
+struct Signals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl Signals {
+    async fn wait_for_termination(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}
+
+fn register_signal(kind: SignalKind) -> Result<Signal, ServerError> {
+    signal(kind).map_err(ServerError::wrap_system("install a signal handler"))
+}
+
+impl Server {
+    /// Blocks while the replica loads. Until then SIGTERM has its default action, which is safe at any time.
+    fn start(config: &Config) -> Result<Server, ServerError> {
+        let hangup = register_signal(SignalKind::hangup())?;
+        let open_file_limit = system::raise_open_file_limit();
+        let security = Arc::new(Security::load(config)?);
+        let genesis = files::read_genesis(&config.genesis_file)?;
+        let join_catalog = config.join_catalog_file.as_deref().map(files::read_bytes).transpose()?.unwrap_or_default();
+        let file_system = files::open_data_directory(&config.data_directory)?;
+        let resp_socket = BoundSocket::bind("resp", config.listen.resp)?;
+        let http_socket = BoundSocket::bind("http", config.listen.http)?;
+        let peer_socket = BoundSocket::bind("peer", config.listen.peer)?;
+
+        let started_at = Instant::now();
+        let options = StartOptions {
+            genesis: genesis.clone(),
+            name: config.name.clone(),
+            join_catalog,
+            settings: config.settings.clone(),
+            seed: rand::random(),
+            wall_clock: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_micros() as u64),
+        };
+        let parts = Replica::start(options, file_system, 0)?;
+        let signals = Signals {
+            terminate: register_signal(SignalKind::terminate())?,
+            interrupt: register_signal(SignalKind::interrupt())?,
+        };
+
+        let (local_id, issuer) = (parts.0.get_id(), parts.0.get_issuer());
+        let (engine, metrics) = (Arc::new(EngineHandle::new()), Arc::new(Metrics::new()));
+        let transport = Transport::new(&genesis, local_id, engine.clone(), security.clone(), metrics.clone());
+        let transport = Arc::new(transport);
+        let peer_listener = peer_socket.start_listening()?;
+        let (resp_listener, http_listener) = (resp_socket.start_listening()?, http_socket.start_listening()?);
+        start_engine(parts, engine.clone(), PeerSender::new(transport.clone(), Handle::current()), metrics.clone())?;
+        let (region, failure_group) =
+            transport.get_member(local_id).map(|member| (member.region, member.failure_group)).unwrap_or_default();
+        let gateway = Arc::new(Gateway {
+            identity: ReplicaIdentity {
+                cluster_id: genesis.cluster_id,
+                name: config.name.clone(),
+                region,
+                failure_group,
+            },
+            issuer,
+            started_at,
+            engine,
+            security: security.clone(),
+            metrics,
+            client_buffers: ByteBudget::new(CLIENT_BUFFER_BUDGET_BYTES),
+            shutdown_started: CancellationToken::new(),
+            draining: CancellationToken::new(),
+        });
+
+        let [resp_limit, http_limit] = limit_connections(config, open_file_limit, genesis.members.len());
+        let (resp, http) = (RespProtocol::new(gateway.clone()), HttpProtocol::new(gateway.clone(), config.listen.http));
+        tokio::spawn(serve_peers(peer_listener, transport.clone()));
+        tokio::spawn(reload_on_hangup(hangup, security));
+        let client_listeners = [
+            tokio::spawn(serve_clients(resp_listener, resp, gateway.clone(), resp_limit)),
+            tokio::spawn(serve_clients(http_listener, http, gateway.clone(), http_limit)),
+        ];
+        tracing::info!(
+            name = config.name,
+            version = env!("CARGO_PKG_VERSION"),
+            cluster_id = format!("{:016x}", genesis.cluster_id.0),
+            resp = %config.listen.resp,
+            http = %config.listen.http,
+            peer = %config.listen.peer,
+            load_ms = started_at.elapsed().as_millis() as u64,
+            "replica started"
+        );
+        Ok(Server { gateway, transport, client_listeners, signals })
+    }
+
+    async fn run_until_signal(self, config: &Config) {
+        let Server { gateway, transport, client_listeners: [resp_listener, http_listener], mut signals } = self;
+        signals.wait_for_termination().await;
+        tracing::info!("shutting down: handing over streams");
+        let shut_down = async {
+            gateway.shutdown_started.cancel();
+            gateway.engine.push_event(Event::Input(Input::BeginShutdown));
+            let timeout_ms = config.limits.shutdown_timeout_ms;
+            if timeout(Duration::from_millis(timeout_ms), gateway.engine.shutdown_ready.cancelled()).await.is_err() {
+                tracing::warn!(shutdown_timeout_ms = timeout_ms, "streams were not handed over: peers will close them");
+            }
+            gateway.draining.cancel();
+            let _ = timeout(CLIENT_DRAIN_TIMEOUT, async { tokio::join!(resp_listener, http_listener) }).await;
+            let _ = timeout(PEER_DRAIN_TIMEOUT, transport.flush_and_close()).await;
+        };
+        tokio::select! {
+            () = shut_down => tracing::info!("replica stopped"),
+            () = signals.wait_for_termination() => tracing::warn!("second signal: stopping at once"),
+        }
+    }
+}
+
+/// Returns the RESP and HTTP limits, scaled down so that clients cannot use the descriptors that logs and peers need.
+fn limit_connections(config: &Config, open_file_limit: u64, member_count: usize) -> [usize; 2] {
+    let reserved_count = RESERVED_DESCRIPTOR_COUNT + 2 * LANES.len() * member_count;
+    let limits =
+        [config.limits.max_resp_connections, config.limits.max_http_connections].map(|limit| limit.get() as f64);
+    let scale = (open_file_limit.saturating_sub(reserved_count as u64) as f64 / (limits[0] + limits[1])).min(1.0);
+    let [resp_limit, http_limit] = limits.map(|limit| (limit * scale).max(1.0) as usize);
+    if scale < 1.0 {
+        tracing::warn!(open_file_limit, resp_limit, http_limit, "the open-file limit lowers the connection limits");
+    }
+    [resp_limit, http_limit]
+}
+
+async fn reload_on_hangup(mut hangup: Signal, security: Arc<Security>) {
+    while hangup.recv().await.is_some() {
+        let security = security.clone();
+        match tokio::task::spawn_blocking(move || security.reload_credentials()).await {
+            Ok(Ok(())) => tracing::info!("reloaded certificates and tokens"),
+            Ok(Err(error)) => tracing::error!(%error, "reload failed: the previous certificates and tokens stay"),
+            Err(_) => return,
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Listening sockets and byte streams with optional TLS.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::ServerConfig;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_rustls::TlsAcceptor;
+
+use crate::ServerError;
+
+const LISTEN_BACKLOG: u32 = 8192;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const CLIENT_TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const KEEPALIVE_PROBE_COUNT: u32 = 4;
+
+pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for S {}
+
+/// A TCP stream, or TLS over one. A writer must flush it.
+pub(crate) type Stream = Box<dyn ByteStream>;
+
+/// A socket that refuses connections until `start_listening`, so that clients and peers move on while a replica loads.
+pub(crate) struct BoundSocket {
+    listener: &'static str,
+    address: SocketAddr,
+    socket: TcpSocket,
+}
+
+impl BoundSocket {
+    /// `listener` is the name of `address` in the configuration.
+    pub fn bind(listener: &'static str, address: SocketAddr) -> Result<BoundSocket, ServerError> {
+        let bind = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            Ok(BoundSocket { listener, address, socket })
+        };
+        bind().map_err(|reason| ServerError::Listen { listener, address, reason })
+    }
+
+    pub fn start_listening(self) -> Result<TcpListener, ServerError> {
+        let BoundSocket { listener, address, socket } = self;
+        socket.listen(LISTEN_BACKLOG).map_err(|reason| ServerError::Listen { listener, address, reason })
+    }
+}
+
+/// Returns the next connection, with `TCP_NODELAY` and keepalive. It outlasts errors such as a lack of descriptors.
+pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    let keepalive = TcpKeepalive::new()
+        .with_time(KEEPALIVE_IDLE_TIME)
+        .with_interval(KEEPALIVE_INTERVAL)
+        .with_retries(KEEPALIVE_PROBE_COUNT);
+    loop {
+        match listener.accept().await {
+            Ok((socket, address)) => {
+                // These calls fail only if the connection has already been reset.
+                if socket.set_nodelay(true).and_then(|()| SockRef::from(&socket).set_tcp_keepalive(&keepalive)).is_ok()
+                {
+                    return (socket, address);
+                }
+            }
+            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+pub(crate) async fn accept_client_tls(socket: TcpStream, tls: Option<Arc<ServerConfig>>) -> io::Result<Stream> {
+    let Some(tls) = tls else { return Ok(Box::new(socket)) };
+    Ok(Box::new(tokio::time::timeout(CLIENT_TLS_HANDSHAKE_TIMEOUT, TlsAcceptor::from(tls).accept(socket)).await??))
+}
