@@ -28,4 +28,4 @@ pub use latchdb_replication::{Lane, Micros, ReplicationSettings};
 pub use replica::Replica;
 pub use settings::Settings;
 pub use startup::{StartOptions, initialize_data_directory};
-pub use wire::MAX_MESSAGE_BYTES;
+pub use wire::{MAX_MESSAGE_BYTES, describe_message};

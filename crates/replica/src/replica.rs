@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use latchdb_command::admin::{AdminRequest, AdminResponse, Status};
+use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition, Status};
 use latchdb_command::{PackedUpdates, ReplicaId, Request, WriterId};
 use latchdb_replication::{Entry, Micros, Refusal, Replicator};
 use latchdb_schema::Schema;
@@ -105,6 +105,11 @@ impl Replica {
 
     pub fn get_schema(&self) -> &Schema {
         self.node.store.get_schema()
+    }
+
+    /// Returns every member ever added, indexed by `ReplicaId`.
+    pub fn get_members(&self) -> &[MemberDefinition] {
+        self.node.catalog.get_members()
     }
 
     pub fn get_replicator(&self) -> &Replicator {

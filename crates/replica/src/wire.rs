@@ -57,6 +57,14 @@ impl PeerMessage {
     }
 }
 
+/// Formats an encoded peer message for a trace.
+pub fn describe_message(encoded: &[u8]) -> String {
+    match PeerMessage::decode(encoded) {
+        Ok((catalog_version, message)) => format!("catalog {catalog_version} {message:?}"),
+        Err(error) => format!("malformed: {error}"),
+    }
+}
+
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
     let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(0);
     postcard::to_extend(value, Vec::with_capacity(size)).expect("every protocol type can be serialized").into()

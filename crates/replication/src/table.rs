@@ -64,6 +64,11 @@ impl StreamState {
     pub fn get_timestamp(&self) -> Timestamp {
         self.marks[0].timestamp
     }
+
+    /// Returns the timestamp of the last applied batch that is not empty.
+    pub fn get_update_timestamp(&self) -> Timestamp {
+        self.update_timestamp
+    }
 }
 
 /// Whether the table `streams` of a snapshot names only known replicas, and every stream that it refers to.

@@ -1,1 +1,33 @@
-//! Deterministic fault simulation of whole clusters.
+//! Deterministic simulation of whole clusters under faults.
+//!
+//! A *schedule* runs the production replica, log and checkpoint code on in-memory disks in virtual time. Its seed
+//! determines everything: topology, settings, workload and faults. `docs/simulation.md` is the manual.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `scenario` | Draws the parameters of a schedule |
+//! | `simulation` | Runs its phases, and checks progress after faults |
+//! | `cluster` | Drives the replicas, their disks and the network |
+//! | `faults` | Injects and reverts faults |
+//! | `workload` | Runs clients and records their history for `latchdb_checker` |
+//! | `operator` | Changes the schema and the membership |
+//! | `invariants` | Checks the replicas' internal state after every turn |
+//! | `runner` | Runs many schedules in parallel |
+
+mod cluster;
+mod coverage;
+mod faults;
+mod invariants;
+mod operator;
+mod random;
+mod runner;
+mod scenario;
+mod simulation;
+mod time;
+mod violation;
+mod workload;
+
+pub use coverage::Coverage;
+pub use faults::{FAULT_KINDS, FaultKind};
+pub use runner::{CampaignOptions, Outcome, Summary, run_campaign, run_schedule};
+pub use violation::Violation;

@@ -1,0 +1,201 @@
+//! Does for each simulated process what the server's engine, log and checkpoint threads do.
+
+use std::hash::Hasher;
+
+use bytes::Bytes;
+use latchdb_command::ReplicaId;
+use latchdb_replica::{Input, Lane, Output, RequestId, describe_message};
+
+use super::node::Process;
+use super::{Cluster, Event, NodeIndex, Notice, ProcessEvent, Reply};
+use crate::time::Micros;
+use crate::violation::{Violation, ensure};
+
+/// The time that a turn takes when the next one is due at once.
+const TURN_DURATION: Micros = 20;
+/// More turns without an input or a pause mean that the replica spins.
+const MAX_BUSY_TURN_COUNT: u32 = 5_000;
+
+impl Cluster {
+    pub(super) fn get_process(&mut self, node: NodeIndex) -> &mut Process {
+        self.nodes[node].process.as_mut().expect("the caller has checked that the node runs")
+    }
+
+    pub(super) fn schedule_event(&mut self, node: NodeIndex, delay: Micros, event: ProcessEvent) {
+        let start_count = self.nodes[node].start_count;
+        self.queue.push_event(self.now + delay, Event::Process { node, start_count, event });
+    }
+
+    /// Ensures that the process runs a turn within `delay`.
+    pub(super) fn schedule_turn(&mut self, node: NodeIndex, delay: Micros) {
+        let time = self.now + delay;
+        let process = self.get_process(node);
+        if time < process.wake_time {
+            process.wake_time = time;
+            self.schedule_event(node, delay, ProcessEvent::Turn);
+        }
+    }
+
+    pub(super) fn deliver_input(&mut self, node: NodeIndex, input: Input) {
+        let now = self.now;
+        let process = self.get_process(node);
+        if let Some(inputs) = &mut process.paused_inputs {
+            return inputs.push(input);
+        }
+        process.busy_turn_count = 0;
+        process.replica.handle_input(process.clock.get_reading(now), input);
+        let delay = if self.max_turn_delay == 0 { 0 } else { self.random.draw_range(0..=self.max_turn_delay) };
+        self.schedule_turn(node, delay);
+    }
+
+    pub(super) fn handle_arrival(&mut self, source: NodeIndex, destination: NodeIndex, input: Input) {
+        if self.network.is_cut((source, destination)) || self.nodes[destination].process.is_none() {
+            return;
+        }
+        if let Input::Message { message, .. } = &input {
+            self.trace_event(destination, || format!("<- n{source} {}", describe_message(message)));
+        }
+        self.deliver_input(destination, input);
+    }
+
+    pub(super) fn handle_process_event(&mut self, node: NodeIndex, event: ProcessEvent) -> Result<(), Violation> {
+        let now = self.now;
+        let process = self.get_process(node);
+        match event {
+            ProcessEvent::Turn if process.wake_time == now => {
+                process.wake_time = Micros::MAX;
+                if process.paused_inputs.is_none() {
+                    self.run_turn(node)?;
+                }
+            }
+            ProcessEvent::Turn => {}
+            ProcessEvent::WriteLog => {
+                let input = self.write_log(node)?;
+                self.schedule_disk_event(node, ProcessEvent::LogWritten(input));
+            }
+            ProcessEvent::WriteCheckpoint => {
+                let command = process.checkpoint_queue.pop_front().expect("a command was queued");
+                let input = Input::Disk(process.checkpoint_worker.execute(command));
+                self.schedule_disk_event(node, ProcessEvent::CheckpointWritten(input));
+            }
+            ProcessEvent::LogWritten(input) => {
+                process.is_log_busy = false;
+                self.deliver_input(node, input);
+                self.start_disk_work(node);
+            }
+            ProcessEvent::CheckpointWritten(input) => {
+                process.is_checkpoint_busy = false;
+                self.deliver_input(node, input);
+                self.start_disk_work(node);
+            }
+            ProcessEvent::Resume => self.resume_process(node),
+        }
+        Ok(())
+    }
+
+    /// Executes the queued log commands, and returns the event for the replica.
+    pub(super) fn write_log(&mut self, node: NodeIndex) -> Result<Input, Violation> {
+        let commands = std::mem::take(&mut self.get_process(node).log_queue);
+        let written = self.invariants.check_log_commands(node, &commands)?;
+        self.logged_batch_count += written.len() as u64;
+        let event = self.get_process(node).log_worker.execute(commands);
+        self.trace_event(node, || format!("log {written:?}: {event:?}"));
+        self.invariants.record_log_result(node, &written, &event);
+        Ok(Input::Disk(event))
+    }
+
+    /// A write becomes durable at some point within its latency, so each half is scheduled by itself.
+    fn schedule_disk_event(&mut self, node: NodeIndex, event: ProcessEvent) {
+        let delay = self.random.draw_range(1..=self.nodes[node].max_disk_latency / 2);
+        self.schedule_event(node, delay, event);
+    }
+
+    fn start_disk_work(&mut self, node: NodeIndex) {
+        let process = self.get_process(node);
+        if !process.log_queue.is_empty() && !std::mem::replace(&mut process.is_log_busy, true) {
+            self.schedule_disk_event(node, ProcessEvent::WriteLog);
+        }
+        let process = self.get_process(node);
+        if !process.checkpoint_queue.is_empty() && !std::mem::replace(&mut process.is_checkpoint_busy, true) {
+            self.schedule_disk_event(node, ProcessEvent::WriteCheckpoint);
+        }
+    }
+
+    fn run_turn(&mut self, node: NodeIndex) -> Result<(), Violation> {
+        self.turn_count += 1;
+        let now = self.now;
+        let process = self.get_process(node);
+        let reading = process.clock.get_reading(now);
+        process.replica.run_turn(reading);
+        while let Some(output) = self.get_process(node).replica.poll_output() {
+            self.handle_output(node, output)?;
+        }
+        self.start_disk_work(node);
+        self.invariants.check_turn(&mut self.nodes, node)?;
+
+        let process = self.get_process(node);
+        let deadline = process.replica.get_next_deadline();
+        process.busy_turn_count = if deadline <= reading { process.busy_turn_count + 1 } else { 0 };
+        ensure!(process.busy_turn_count < MAX_BUSY_TURN_COUNT, "busy_loop", "n{node} never waits");
+        let delay = process.clock.find_time(deadline).saturating_sub(now).max(TURN_DURATION);
+        self.schedule_turn(node, delay);
+        Ok(())
+    }
+
+    fn handle_output(&mut self, node: NodeIndex, output: Output) -> Result<(), Violation> {
+        match output {
+            Output::Response { id, response } => self.deliver_reply(node, id, Reply::Response(response))?,
+            Output::AdminResponse { id, response } => self.deliver_reply(node, id, Reply::Admin(response))?,
+            Output::Send { destinations, lane, message } => self.send_message(node, &destinations, lane, &message),
+            Output::Log(command) => self.get_process(node).log_queue.push(command),
+            Output::Checkpoint(command) => self.get_process(node).checkpoint_queue.push_back(command),
+            Output::Members(_) => {}
+            Output::ShutdownReady => self.notices.push_back(Notice::ShutdownReady { node }),
+        }
+        Ok(())
+    }
+
+    fn deliver_reply(&mut self, node: NodeIndex, id: RequestId, reply: Reply) -> Result<(), Violation> {
+        self.trace_event(node, || format!("reply {id}: {reply:?}"));
+        let now = self.now;
+        let process = self.get_process(node);
+        // A request may be answered in the turn that follows its cancellation.
+        if let Some(deadline) = process.request_deadlines.remove(&id) {
+            let excess = process.clock.get_reading(now).saturating_sub(deadline);
+            ensure!(excess == 0, "late_reply", "n{node} answered request {id} {excess} us too late: {reply:?}");
+            self.notices.push_back(Notice::Reply { id, reply });
+        }
+        Ok(())
+    }
+
+    fn send_message(&mut self, source: NodeIndex, destinations: &[ReplicaId], lane: Lane, message: &Bytes) {
+        self.fingerprint.write_u64(self.now);
+        self.fingerprint.write(message);
+        self.repair_message_count += u64::from(lane == Lane::Repair);
+        if let Some(watch) = self.send_watch.as_mut().filter(|watch| watch.lane == lane) {
+            watch.remaining_count -= 1;
+            if self.send_watch.take_if(|watch| watch.remaining_count == 0).is_some() {
+                self.notices.push_back(Notice::WatchedSend { node: source });
+            }
+        }
+        for destination in destinations.iter().map(|destination| usize::from(destination.0)) {
+            // A member may be in the catalog before its machine exists.
+            let Some(receiver) = self.nodes.get(destination) else { continue };
+            if receiver.process.is_none() && receiver.is_host_up && self.random.draw_percent(30) {
+                self.send_reset(destination, source);
+            }
+            let delay = self.network.get_delay(self.get_region(source), self.get_region(destination));
+            for time in self.network.route_message(self.now, (source, destination), lane, delay).into_iter().flatten() {
+                let input = Input::Message { source: ReplicaId(source as u16), message: message.clone() };
+                self.queue.push_event(time, Event::Arrival { source, destination, input });
+            }
+        }
+    }
+
+    /// Tells `destination` that its connection to `source` was reset.
+    pub fn send_reset(&mut self, source: NodeIndex, destination: NodeIndex) {
+        let delay = self.network.get_delay(self.get_region(source), self.get_region(destination));
+        let input = Input::PeerDisconnected { peer: ReplicaId(source as u16) };
+        self.queue.push_event(self.now + delay, Event::Arrival { source, destination, input });
+    }
+}

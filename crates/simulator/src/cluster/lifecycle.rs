@@ -1,0 +1,173 @@
+//! Adding machines, and starting, pausing and stopping their processes.
+
+use std::sync::Arc;
+
+use latchdb_command::admin::MemberDefinition;
+use latchdb_replica::{Input, Replica, StartOptions, initialize_data_directory};
+use latchdb_storage::MemoryFileSystem;
+
+use super::node::{Node, Process};
+use super::{Cluster, NodeIndex, Notice, ProcessEvent, Reply};
+use crate::time::{Clock, MILLISECOND, Micros, SECOND};
+use crate::violation::{Violation, violation};
+
+/// The wall clock at virtual time 0, in microseconds since the Unix epoch.
+const WALL_CLOCK_ORIGIN: u64 = 1_800_000_000 * SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StopKind {
+    /// The kernel keeps the unsynced writes and resets the connections.
+    Kill,
+    /// Unsynced writes are dropped or torn, and peers notice nothing.
+    PowerLoss,
+}
+
+impl Cluster {
+    /// Adds machines without processes. Those of a new region get an initialized data directory.
+    pub fn add_nodes(&mut self, definitions: Vec<MemberDefinition>, join_catalog: &[u8]) {
+        let known_region_count = self.region_names.len();
+        for definition in definitions {
+            let region = self.region_names.iter().position(|name| *name == definition.region).unwrap_or_else(|| {
+                self.region_names.push(definition.region.clone());
+                self.region_names.len() - 1
+            });
+            let disk = Arc::new(MemoryFileSystem::new(self.random.draw_u64()));
+            if region >= known_region_count {
+                initialize_data_directory(disk.clone(), self.genesis.cluster_id, &definition.name)
+                    .expect("an empty disk without faults can be initialized");
+            }
+            self.nodes.push(Node {
+                definition,
+                region,
+                join_catalog: join_catalog.to_vec(),
+                disk,
+                max_disk_latency: self.random.draw_logarithmic(100..=5 * MILLISECOND),
+                start_count: 0,
+                process: None,
+                is_host_up: false,
+                is_lost: false,
+            });
+        }
+    }
+
+    /// Starts a process on `node`, whose wall clock is wrong by `wall_clock_error` microseconds.
+    pub fn start_process(&mut self, node: NodeIndex, wall_clock_error: i64) -> Result<(), Violation> {
+        self.trace_event(node, || format!("START wall_clock_error {wall_clock_error}"));
+        let reading = self.random.draw_logarithmic(1..=1_000 * SECOND);
+        let state = &mut self.nodes[node];
+        let options = StartOptions {
+            genesis: self.genesis.clone(),
+            name: state.definition.name.clone(),
+            join_catalog: state.join_catalog.clone(),
+            settings: self.settings.clone(),
+            seed: self.random.draw_seed(),
+            wall_clock: (WALL_CLOCK_ORIGIN + self.now).saturating_add_signed(wall_clock_error),
+        };
+        let started = Replica::start(options, state.disk.clone(), reading)
+            .map_err(|error| violation!("start_failed", "n{node} does not start: {error}"))?;
+        state.process = Some(Box::new(Process::new(started, Clock::new(self.now, reading))));
+        state.start_count += 1;
+        state.is_host_up = true;
+        self.schedule_turn(node, 0);
+        Ok(())
+    }
+
+    /// Stops the process on `node`, if there is one, perhaps in the middle of a write.
+    pub fn stop_process(&mut self, node: NodeIndex, kind: StopKind) -> Result<(), Violation> {
+        self.trace_event(node, || format!("STOP {kind:?}"));
+        let disk = self.nodes[node].disk.clone();
+        if self.nodes[node].process.is_some() {
+            self.record_counters(node);
+            disk.crash_after_operations(Some(self.random.draw_range(0..=4)));
+            if !self.get_process(node).log_queue.is_empty() {
+                self.coverage.count_event("disk.interrupted_write");
+                self.write_log(node)?;
+            }
+            let process = self.get_process(node);
+            if let Some(command) = process.checkpoint_queue.pop_front() {
+                process.checkpoint_worker.execute(command);
+            }
+            // A destructor must not reach the disk, since a killed process runs none.
+            disk.crash_after_operations(Some(0));
+            for id in
+                self.nodes[node].process.take().into_iter().flat_map(|process| process.request_deadlines.into_keys())
+            {
+                self.notices.push_back(Notice::Reply { id, reply: Reply::ConnectionLost });
+            }
+            disk.crash_after_operations(None);
+        }
+        match kind {
+            StopKind::Kill => {
+                Vec::from_iter(self.list_running_nodes()).into_iter().for_each(|peer| self.send_reset(node, peer))
+            }
+            StopKind::PowerLoss => disk.lose_power(),
+        }
+        self.nodes[node].is_host_up = kind == StopKind::Kill;
+        Ok(())
+    }
+
+    /// Adds the totals of the process on `node` to the coverage. Call it once, at the end of the process.
+    fn record_counters(&mut self, node: NodeIndex) {
+        let counters = self.get_process(node).replica.get_status(None).counters;
+        self.coverage.add_count("protocol.checkpoint", counters.checkpoints);
+        self.coverage.add_count("protocol.fetched_batch", counters.fetched_batches);
+        self.coverage.add_count("protocol.state_delta", counters.state_deltas);
+    }
+
+    /// Adds the totals of the running processes and of the whole schedule to the coverage.
+    pub fn record_final_counters(&mut self) {
+        Vec::from_iter(self.list_running_nodes()).into_iter().for_each(|node| self.record_counters(node));
+        self.coverage.add_count("protocol.closed_stream", self.invariants.get_closed_stream_count());
+        self.coverage.add_count("total.turns", self.turn_count);
+        self.coverage.add_count("total.virtual_ms", self.now / MILLISECOND);
+    }
+
+    pub fn begin_shutdown(&mut self, node: NodeIndex) {
+        if self.nodes[node]
+            .process
+            .as_mut()
+            .is_some_and(|process| !std::mem::replace(&mut process.is_shutting_down, true))
+        {
+            self.trace_event(node, || "SHUTDOWN".to_owned());
+            self.deliver_input(node, Input::BeginShutdown);
+        }
+    }
+
+    pub fn is_shutting_down(&self, node: NodeIndex) -> bool {
+        self.nodes[node].process.as_ref().is_some_and(|process| process.is_shutting_down)
+    }
+
+    /// Stops the engine of `node` for `duration`. Its clock and its disk keep running.
+    pub fn pause_process(&mut self, node: NodeIndex, duration: Micros) {
+        let now = self.now;
+        if let Some(process) = self.nodes[node].process.as_mut().filter(|process| process.paused_inputs.is_none()) {
+            process.paused_inputs = Some(Vec::new());
+            process.paused_at = process.clock.get_reading(now);
+            self.schedule_event(node, duration, ProcessEvent::Resume);
+        }
+    }
+
+    pub fn resume_process(&mut self, node: NodeIndex) {
+        let Some(process) = &mut self.nodes[node].process else { return };
+        let Some(inputs) = process.paused_inputs.take() else { return };
+        process.extend_request_deadlines(process.clock.get_reading(self.now) - process.paused_at);
+        self.trace_event(node, || "RESUME".to_owned());
+        inputs.into_iter().for_each(|input| self.deliver_input(node, input));
+        self.schedule_turn(node, 0);
+    }
+
+    pub fn jump_clock(&mut self, node: NodeIndex, distance: Micros) {
+        if let Some(process) = &mut self.nodes[node].process {
+            process.clock.jump_forward(self.now, distance);
+            process.extend_request_deadlines(distance);
+            self.schedule_turn(node, 0);
+        }
+    }
+
+    pub fn set_clock_rate(&mut self, node: NodeIndex, rate_percent: u64) {
+        if let Some(process) = &mut self.nodes[node].process {
+            process.clock.set_rate(self.now, rate_percent);
+            self.schedule_turn(node, 0);
+        }
+    }
+}

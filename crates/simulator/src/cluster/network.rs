@@ -1,0 +1,116 @@
+//! Delay, loss, duplication, reordering and partitions between replicas.
+
+use latchdb_replica::Lane;
+
+use crate::random::Random;
+use crate::time::{MILLISECOND, Micros};
+
+/// The maximum number of nodes in a schedule, including those that join.
+pub const MAX_NODE_COUNT: usize = 40;
+
+/// The maximum number of regions in a schedule, including one that joins.
+const MAX_REGION_COUNT: usize = 6;
+
+/// An index into the nodes of a cluster. It equals the node's `ReplicaId`.
+pub type NodeIndex = usize;
+
+/// A source and a destination.
+pub type Link = (NodeIndex, NodeIndex);
+
+/// What happens to messages on links that are not cut.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Conditions {
+    pub loss_percent: u32,
+    pub duplicate_percent: u32,
+    /// The share of messages that leave their connection's order and take up to `max_reorder_delay` longer.
+    pub reorder_percent: u32,
+    pub max_reorder_delay: Micros,
+}
+
+#[derive(Clone, Copy, Default)]
+struct LinkState {
+    /// The number of active faults that cut the link.
+    cut_count: u32,
+    /// Until then messages are buffered, as by a TCP connection that outlives a short outage.
+    stall_end: Micros,
+    /// The last arrival time on each lane, which keeps a connection in order.
+    last_arrivals: [Micros; 3],
+}
+
+pub struct Network {
+    random: Random,
+    links: Vec<LinkState>,
+    /// One-way delays, indexed by the regions of the source and the destination.
+    region_delays: Vec<Vec<Micros>>,
+    pub conditions: Conditions,
+}
+
+impl Network {
+    pub fn new(mut random: Random) -> Network {
+        let local_delay = random.draw_logarithmic(50..=2 * MILLISECOND);
+        let mut draw_delay =
+            |is_local| if is_local { local_delay } else { random.draw_range(10 * MILLISECOND..=130 * MILLISECOND) };
+        let region_delays =
+            (0..MAX_REGION_COUNT).map(|a| (0..MAX_REGION_COUNT).map(|b| draw_delay(a == b)).collect()).collect();
+        let links = vec![LinkState::default(); MAX_NODE_COUNT * MAX_NODE_COUNT];
+        Network { random, links, region_delays, conditions: Conditions::default() }
+    }
+
+    fn get_link(&mut self, (source, destination): Link) -> &mut LinkState {
+        &mut self.links[source * MAX_NODE_COUNT + destination]
+    }
+
+    pub fn cut_links(&mut self, links: &[Link]) {
+        links.iter().for_each(|&link| self.get_link(link).cut_count += 1);
+    }
+
+    /// Reverts one call of `cut_links`.
+    pub fn restore_links(&mut self, links: &[Link]) {
+        links.iter().for_each(|&link| self.get_link(link).cut_count -= 1);
+    }
+
+    pub fn stall_links(&mut self, links: &[Link], end: Micros) {
+        for &link in links {
+            let state = self.get_link(link);
+            state.stall_end = state.stall_end.max(end);
+        }
+    }
+
+    pub fn is_cut(&self, (source, destination): Link) -> bool {
+        self.links[source * MAX_NODE_COUNT + destination].cut_count > 0
+    }
+
+    pub fn get_delay(&self, source_region: usize, destination_region: usize) -> Micros {
+        self.region_delays[source_region][destination_region]
+    }
+
+    /// Returns the arrival time of each copy of a message that is sent at `now` on a link with a base `delay`.
+    pub fn route_message(&mut self, now: Micros, link: Link, lane: Lane, delay: Micros) -> [Option<Micros>; 2] {
+        let conditions = self.conditions;
+        if self.is_cut(link) || self.random.draw_percent(conditions.loss_percent) {
+            return [None; 2];
+        }
+        let jitter = self.random.draw_range(0..=delay.min(4 * MILLISECOND));
+        let is_reordered = self.random.draw_percent(conditions.reorder_percent);
+        let state = self.get_link(link);
+        let mut arrival = now.max(state.stall_end) + delay + jitter;
+        if is_reordered {
+            arrival += self.random.draw_logarithmic(1..=conditions.max_reorder_delay);
+        } else {
+            arrival = arrival.max(state.last_arrivals[lane as usize]);
+            state.last_arrivals[lane as usize] = arrival;
+        }
+        let is_duplicated = self.random.draw_percent(conditions.duplicate_percent);
+        [Some(arrival), is_duplicated.then(|| arrival + self.random.draw_logarithmic(1..=2_000 * MILLISECOND))]
+    }
+}
+
+/// Returns every link from one of `sources` to one of `destinations`.
+pub fn list_links(sources: &[NodeIndex], destinations: &[NodeIndex]) -> Vec<Link> {
+    sources.iter().flat_map(|&source| destinations.iter().map(move |&destination| (source, destination))).collect()
+}
+
+/// Returns the links between `left` and `right` in both directions.
+pub fn list_two_way_links(left: &[NodeIndex], right: &[NodeIndex]) -> Vec<Link> {
+    [list_links(left, right), list_links(right, left)].concat()
+}

@@ -1,0 +1,82 @@
+//! One simulated machine: its disk, and the replica process that runs on it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use latchdb_command::admin::MemberDefinition;
+use latchdb_replica::{CheckpointCommand, CheckpointWorker, Input, LogCommand, LogWorker, Replica, RequestId};
+use latchdb_storage::MemoryFileSystem;
+
+use crate::invariants::ProcessView;
+use crate::time::{Clock, Micros};
+
+pub struct Node {
+    pub definition: MemberDefinition,
+    pub region: usize,
+    /// What `StartOptions::join_catalog` gets.
+    pub join_catalog: Vec<u8>,
+    pub disk: Arc<MemoryFileSystem>,
+    /// The longest time that one write and sync takes.
+    pub max_disk_latency: Micros,
+    /// Counts process starts. An event for an earlier process is dropped.
+    pub start_count: u32,
+    pub process: Option<Box<Process>>,
+    /// Whether peers get a connection reset while no process runs, as opposed to silence.
+    pub is_host_up: bool,
+    /// Whether the node has left the cluster for good.
+    pub is_lost: bool,
+}
+
+/// A replica with the threads that the server would give it.
+pub struct Process {
+    pub replica: Replica,
+    pub clock: Clock,
+    /// The time of the next scheduled turn.
+    pub wake_time: Micros,
+    /// The number of consecutive turns that had no input and asked for another turn at once.
+    pub busy_turn_count: u32,
+    /// Inputs that arrive during a pause, and `None` while the process runs.
+    pub paused_inputs: Option<Vec<Input>>,
+    /// The reading of `clock` when the last pause began.
+    pub paused_at: Micros,
+    pub is_shutting_down: bool,
+
+    pub log_worker: LogWorker,
+    pub log_queue: Vec<LogCommand>,
+    pub is_log_busy: bool,
+    pub checkpoint_worker: CheckpointWorker,
+    pub checkpoint_queue: VecDeque<CheckpointCommand>,
+    pub is_checkpoint_busy: bool,
+
+    /// The unanswered requests, each with the reading of `clock` by which it must be answered.
+    pub request_deadlines: BTreeMap<RequestId, Micros>,
+    pub view: ProcessView,
+}
+
+impl Process {
+    pub fn new(started: (Replica, LogWorker, CheckpointWorker), clock: Clock) -> Process {
+        let (replica, log_worker, checkpoint_worker) = started;
+        Process {
+            replica,
+            clock,
+            wake_time: Micros::MAX,
+            busy_turn_count: 0,
+            paused_inputs: None,
+            paused_at: 0,
+            is_shutting_down: false,
+            log_worker,
+            log_queue: Vec::new(),
+            is_log_busy: false,
+            checkpoint_worker,
+            checkpoint_queue: VecDeque::new(),
+            is_checkpoint_busy: false,
+            request_deadlines: BTreeMap::new(),
+            view: ProcessView::default(),
+        }
+    }
+
+    /// Excuses the unanswered requests for `duration`, in which the process could not run.
+    pub fn extend_request_deadlines(&mut self, duration: Micros) {
+        self.request_deadlines.values_mut().for_each(|deadline| *deadline += duration);
+    }
+}

@@ -1,0 +1,69 @@
+//! The faults from which a schedule draws its swarm.
+
+macro_rules! define_faults {
+    ($($(#[$comment:meta])* $variant:ident = $name:literal, weight $weight:literal;)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum FaultKind {
+            $($(#[$comment])* $variant,)*
+        }
+
+        /// Each fault with its relative frequency.
+        pub const FAULT_KINDS: &[(FaultKind, u32)] = &[$((FaultKind::$variant, $weight),)*];
+
+        impl FaultKind {
+            /// Returns the name of the coverage counter.
+            pub fn get_name(self) -> &'static str {
+                match self {
+                    $(FaultKind::$variant => concat!("fault.", $name),)*
+                }
+            }
+        }
+    };
+}
+
+define_faults! {
+    Loss = "loss", weight 2;
+    Reordering = "reordering", weight 2;
+    Duplication = "duplication", weight 1;
+    /// A connection reset although both processes run.
+    ConnectionReset = "connection_reset", weight 1;
+    /// Cuts one replica off, in one direction or in both.
+    Isolation = "isolation", weight 3;
+    /// Cuts a random set of directed links, so that reachability is not transitive.
+    LinkCuts = "link_cuts", weight 3;
+    /// Splits the cluster at random, in one direction or in both.
+    Partition = "partition", weight 3;
+    FlappingPartition = "flapping_partition", weight 1;
+    /// Delays all messages across a random split, and then delivers them.
+    Stall = "stall", weight 2;
+    RegionCut = "region_cut", weight 2;
+    AllRegionsCut = "all_regions_cut", weight 1;
+    /// Splits a region so that both halves span two failure groups, and accept writes.
+    RegionSplit = "region_split", weight 2;
+
+    Pause = "pause", weight 2;
+    /// The monotonic clock jumps forward.
+    ClockJump = "clock_jump", weight 1;
+    ClockDrift = "clock_drift", weight 1;
+    /// Restarts a replica with a wall clock that is far ahead or behind.
+    WallClockJump = "wall_clock_jump", weight 1;
+    Kill = "kill", weight 3;
+    CrashLoop = "crash_loop", weight 1;
+    /// A random subset of the machines loses power.
+    PowerLoss = "power_loss", weight 2;
+    /// All machines of a region, or of the cluster, lose power.
+    TotalPowerLoss = "total_power_loss", weight 2;
+    /// Stops or isolates a replica right after one of its next control or broadcast messages.
+    FailureAfterSend = "failure_after_send", weight 3;
+    /// Stops or isolates the source of a fetch or of a state delta.
+    RepairSourceFailure = "repair_source_failure", weight 2;
+    GracefulShutdown = "graceful_shutdown", weight 1;
+
+    SlowDisk = "slow_disk", weight 2;
+    SyncFailure = "sync_failure", weight 1;
+    FullDisk = "full_disk", weight 1;
+    BitFlip = "bit_flip", weight 1;
+    /// Restarts a replica from an earlier copy of its disk.
+    DiskRollback = "disk_rollback", weight 2;
+    DiskWipe = "disk_wipe", weight 2;
+}

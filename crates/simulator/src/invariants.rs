@@ -1,0 +1,231 @@
+//! Invariants of the replicas' internal state, which no client can observe.
+//!
+//! The checks see every record on its way to a log, and the stream table of a replica after each of its turns.
+
+use std::collections::BTreeMap;
+
+use latchdb_command::{Frontier, StreamId};
+use latchdb_replica::{DiskEvent, LogCommand, Replica, Settings};
+use latchdb_replication::{Batch, BatchOutcome, Close, Marks, Record, Scope, StreamState, StreamTable};
+
+use crate::cluster::{MAX_NODE_COUNT, Node, NodeIndex};
+use crate::coverage::Coverage;
+use crate::time::Micros;
+use crate::violation::{Violation, ensure, violation};
+
+/// What may exceed a byte limit: entries that were accepted just below it, and those that progress depends on.
+const LIMIT_SLACK_BYTES: usize = 32 << 10;
+
+/// What the previous check saw of one process.
+#[derive(Default)]
+pub struct ProcessView {
+    table_version: u64,
+    /// Indexed like `StreamTable::get_streams`.
+    sequences: Vec<u64>,
+    /// By scope.
+    lowest_marks: [Marks; 2],
+    digested_position: Option<Position>,
+}
+
+struct StoredBatch {
+    batch: Batch,
+    /// One bit for each node that has synced the batch.
+    synced_nodes: u64,
+}
+
+const _: () = assert!(MAX_NODE_COUNT <= u64::BITS as usize);
+
+/// Everything that any replica has logged or applied of one stream.
+#[derive(Default)]
+struct StreamHistory {
+    batches: BTreeMap<u64, StoredBatch>,
+    applied_count: u64,
+    close: Option<Close>,
+}
+
+impl StreamHistory {
+    fn check_close(&mut self, node: NodeIndex, close: &Close) -> Result<(), Violation> {
+        let first = *self.close.get_or_insert(*close);
+        ensure!(first == *close, "two_closes", "n{node} has {close:?}, but another replica has {first:?}");
+        let applied_count = self.applied_count;
+        ensure!(applied_count <= close.length, "applied_beyond_close", "batch {applied_count} follows {close:?}");
+        Ok(())
+    }
+}
+
+pub struct Invariants {
+    streams: BTreeMap<StreamId, StreamHistory>,
+    /// The first digest that was computed at each catalog version and frontier, with its node.
+    digests: Vec<(Position, u128, NodeIndex)>,
+    max_held_bytes: usize,
+    max_inbox_bytes: usize,
+}
+
+impl Invariants {
+    pub fn new(settings: &Settings) -> Invariants {
+        Invariants {
+            streams: BTreeMap::new(),
+            digests: Vec::new(),
+            max_held_bytes: 2 * settings.replication.log_limit_bytes + LIMIT_SLACK_BYTES,
+            max_inbox_bytes: 2 * settings.replication.inbox_bytes + LIMIT_SLACK_BYTES,
+        }
+    }
+
+    /// Checks the records that `node` is about to write. Returns the positions of their batches.
+    pub fn check_log_commands(
+        &mut self,
+        node: NodeIndex,
+        commands: &[LogCommand],
+    ) -> Result<Vec<(StreamId, u64)>, Violation> {
+        let mut positions = Vec::new();
+        for record in commands.iter().filter_map(LogCommand::get_record) {
+            let batches = match record {
+                Record::Batch { batch, .. } => std::slice::from_ref(batch),
+                Record::Accept { value, .. } => &value.tail,
+                Record::Close(close) => {
+                    self.streams.entry(close.descriptor.stream).or_default().check_close(node, close)?;
+                    continue;
+                }
+                _ => continue,
+            };
+            for batch in batches {
+                let entry = self.streams.entry(batch.stream).or_default().batches.entry(batch.sequence);
+                let first = &entry.or_insert_with(|| StoredBatch { batch: batch.clone(), synced_nodes: 0 }).batch;
+                ensure!(first == batch, "forked_stream", "n{node} logs {batch:?}, but another log has {first:?}");
+                positions.push((batch.stream, batch.sequence));
+            }
+        }
+        Ok(positions)
+    }
+
+    /// `positions` is the result of `check_log_commands` for the commands that `event` completes.
+    pub fn record_log_result(&mut self, node: NodeIndex, positions: &[(StreamId, u64)], event: &DiskEvent) {
+        for (stream, sequence) in positions.iter().filter(|_| event.is_success()) {
+            if let Some(stored) = self.streams.get_mut(stream).and_then(|history| history.batches.get_mut(sequence)) {
+                stored.synced_nodes |= 1 << node;
+            }
+        }
+    }
+
+    /// Checks what `node` has applied since its previous turn.
+    pub fn check_turn(&mut self, nodes: &mut [Node], node: NodeIndex) -> Result<(), Violation> {
+        let process = nodes[node].process.as_mut().expect("the node has just run a turn");
+        if process.view.table_version == process.replica.get_replicator().get_table().get_version() {
+            return Ok(());
+        }
+        let mut view = std::mem::take(&mut process.view);
+        let result = self.check_table(nodes, node, &mut view);
+        nodes[node].process.as_mut().expect("the node has just run a turn").view = view;
+        result
+    }
+
+    fn check_table(&mut self, nodes: &[Node], node: NodeIndex, view: &mut ProcessView) -> Result<(), Violation> {
+        let replica = &nodes[node].process.as_ref().expect("the node has just run a turn").replica;
+        let table = replica.get_replicator().get_table();
+        view.table_version = table.get_version();
+        view.sequences.resize(table.get_streams().len(), 0);
+        for (state, sequence) in table.get_streams().iter().zip(&mut view.sequences) {
+            let previous = std::mem::replace(sequence, state.sequence);
+            ensure!(previous <= state.sequence, "frontier_regressed", "n{node} went from {previous} to {state:?}");
+            if previous < state.sequence {
+                self.check_stream(nodes, node, state)?;
+            }
+        }
+        let region = replica.get_replicator().get_membership().get_region(replica.get_id());
+        for (scope, previous) in Scope::BOTH.into_iter().zip(&mut view.lowest_marks) {
+            let marks = table.get_lowest_marks(scope, region);
+            let is_monotone = marks.timestamp >= previous.timestamp && marks.watermark >= previous.watermark;
+            ensure!(is_monotone, "watermark_regressed", "n{node}, {scope:?}: {previous:?} became {marks:?}");
+            *previous = marks;
+        }
+        Ok(())
+    }
+
+    fn check_stream(&mut self, nodes: &[Node], node: NodeIndex, state: &StreamState) -> Result<(), Violation> {
+        let stream = state.descriptor.stream;
+        let history = self.streams.entry(stream).or_default();
+        let batch_count = state.get_batch_count();
+        for sequence in history.applied_count + 1..=batch_count {
+            let synced_nodes = history.batches.get(&sequence).map_or(0, |stored| stored.synced_nodes);
+            let holders = || (0..nodes.len()).filter(|holder| synced_nodes >> holder & 1 == 1);
+            let mut domains = holders().map(|holder| (nodes[holder].region, &nodes[holder].definition.failure_group));
+            let first_domain = domains.next();
+            if !domains.any(|domain| Some(domain) != first_domain) {
+                let holders = Vec::from_iter(holders());
+                return Err(violation!("single_copy", "n{node} applied {stream:?}:{sequence}, synced by {holders:?}"));
+            }
+        }
+        history.applied_count = history.applied_count.max(batch_count);
+        let logged_timestamp = history.batches.get(&batch_count).map_or(0, |stored| stored.batch.timestamp);
+        ensure!(
+            logged_timestamp == state.get_timestamp(),
+            "forked_stream",
+            "n{node} applied an unlogged batch: {state:?}"
+        );
+        state.close.or(history.close).map_or(Ok(()), |close| history.check_close(node, &close))
+    }
+
+    /// Checks the deadlines, the limits and the digests of all processes.
+    pub fn check_cluster(&mut self, nodes: &mut [Node], now: Micros, coverage: &mut Coverage) -> Result<(), Violation> {
+        let mut positions = Vec::new();
+        for (node, process) in
+            nodes.iter().enumerate().filter_map(|(node, state)| Some((node, state.process.as_ref()?)))
+        {
+            let reading = process.clock.get_reading(now);
+            let overdue = process.request_deadlines.iter().find(|request| *request.1 < reading);
+            if let Some((id, _)) = overdue.filter(|_| process.paused_inputs.is_none()) {
+                return Err(violation!("late_reply", "n{node} has not answered request {id}"));
+            }
+            let replicator = process.replica.get_replicator();
+            let (held_bytes, inbox_bytes) = (replicator.get_held_bytes(), replicator.get_inbox_bytes());
+            ensure!(held_bytes <= self.max_held_bytes, "unbounded_log", "n{node} holds {held_bytes} bytes");
+            ensure!(inbox_bytes <= self.max_inbox_bytes, "unbounded_inbox", "n{node} queues {inbox_bytes} bytes");
+            if process.replica.is_at_frontier() {
+                positions.push((node, get_position(&process.replica)));
+            }
+        }
+        for (node, position) in &positions {
+            if positions.iter().any(|other| other.0 != *node && other.1 == *position) {
+                let process = nodes[*node].process.as_mut().expect("the node has a position");
+                if std::mem::replace(&mut process.view.digested_position, Some(position.clone())).as_ref()
+                    != Some(position)
+                {
+                    self.check_digest(*node, position, process.replica.compute_digest())?;
+                    coverage.count_event("check.digest_at_equal_frontiers");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_digest(&mut self, node: NodeIndex, position: &Position, digest: u128) -> Result<(), Violation> {
+        match self.digests.iter().rfind(|known| known.0 == *position) {
+            None => self.digests.push((position.clone(), digest, node)),
+            Some(known) => {
+                ensure!(known.1 == digest, "digest_mismatch", "n{node} and n{} differ at {position:?}", known.2)
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the position of a batch with updates that was logged, and that is undecided in `table`.
+    pub fn find_undecided_update(&self, table: &StreamTable) -> Option<(StreamId, u64)> {
+        self.streams.iter().find_map(|(&stream, history)| {
+            let (&sequence, _) = history.batches.iter().rfind(|(_, stored)| !stored.batch.payload.is_empty())?;
+            let is_known = table.get_stream(stream).is_some();
+            (is_known && table.get_batch_outcome(stream, sequence) == BatchOutcome::Undecided)
+                .then_some((stream, sequence))
+        })
+    }
+
+    pub fn get_closed_stream_count(&self) -> u64 {
+        self.streams.values().filter(|history| history.close.is_some()).count() as u64
+    }
+}
+
+/// A catalog version and a frontier, which together determine the state.
+pub type Position = (u32, Frontier);
+
+pub fn get_position(replica: &Replica) -> Position {
+    (replica.get_catalog_version(), replica.get_replicator().get_table().get_frontier())
+}

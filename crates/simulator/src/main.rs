@@ -1,0 +1,88 @@
+//! Runs seeded schedules on all cores, or replays one.
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use indicatif::{ProgressBar, ProgressStyle};
+use latchdb_simulator::{CampaignOptions, Summary, run_campaign, run_schedule};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Simulates clusters under faults, and checks every guarantee. Exits with 1 if a schedule fails.
+#[derive(Parser)]
+#[command(name = "latchdb-simulator")]
+struct Arguments {
+    /// Runs only this schedule.
+    #[arg(long, conflicts_with_all = ["first_seed", "count"])]
+    seed: Option<u64>,
+    /// Prints the scenario and every event.
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    /// The number of schedules.
+    #[arg(long, default_value_t = 10_000)]
+    count: u64,
+    /// The number of threads [default: one per core].
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Stops after this many failing schedules.
+    #[arg(long, default_value = "10")]
+    max_failures: NonZeroUsize,
+    /// Starts no schedule after this many seconds.
+    #[arg(long)]
+    time_limit_s: Option<u64>,
+    /// Prints how often each fault, protocol step and check occurred.
+    #[arg(long)]
+    coverage: bool,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    if let Some(seed) = arguments.seed.filter(|_| arguments.trace) {
+        // Puts the log of the replicas between the events that caused it.
+        tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE).without_time().with_ansi(false).init();
+        let violation = run_schedule(seed, true).violation;
+        println!("seed {seed}: {}", violation.as_ref().map_or("passed".to_owned(), ToString::to_string));
+        return ExitCode::from(u8::from(violation.is_some()));
+    }
+    let (first_seed, count) = arguments.seed.map_or((arguments.first_seed, arguments.count), |seed| (seed, 1));
+    let options = CampaignOptions {
+        seeds: first_seed..first_seed.saturating_add(count),
+        thread_count: arguments.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get),
+        max_failure_count: arguments.max_failures.get(),
+        time_limit: arguments.time_limit_s.map(Duration::from_secs),
+    };
+    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} schedules, {eta} left");
+    let progress = ProgressBar::new(count).with_style(style.expect("the template is valid"));
+    let started_at = Instant::now();
+    let summary = run_campaign(&options, |seed, outcome| {
+        progress.inc(1);
+        if let Some(violation) = &outcome.violation {
+            progress.suspend(|| println!("seed {seed}: {violation}"));
+        }
+    });
+    progress.finish_and_clear();
+    print_summary(&summary, started_at.elapsed(), arguments.coverage);
+    ExitCode::from(u8::from(!summary.failures.is_empty()))
+}
+
+fn print_summary(summary: &Summary, elapsed: Duration, is_coverage_shown: bool) {
+    if is_coverage_shown {
+        summary.coverage.list_counts().for_each(|(name, count)| println!("{name:<44} {count:>14}"));
+    }
+    println!(
+        "{} schedules in {:.1} s, {} failed; slowest convergence {} ms, slowest seal after a failure {} ms",
+        summary.schedule_count,
+        elapsed.as_secs_f64(),
+        summary.failures.len(),
+        summary.max_convergence_time / 1_000,
+        summary.max_seal_delay / 1_000,
+    );
+    if let Some((seed, _)) = summary.failures.first() {
+        println!("replay with: --seed {seed} --trace");
+    }
+}

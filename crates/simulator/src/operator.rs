@@ -1,0 +1,214 @@
+//! An operator who changes the schema and the membership while faults are injected.
+
+use std::collections::BTreeMap;
+
+use latchdb_checker::history::{Event, Outcome, Retirement};
+use latchdb_command::ErrorCode;
+use latchdb_command::admin::{AdminRequest, MemberDefinition};
+use latchdb_replica::RequestId;
+
+use crate::cluster::{Cluster, MAX_NODE_COUNT, NodeIndex, Reply, Timer};
+use crate::random::Random;
+use crate::scenario::{HOME_REGION, define_member};
+use crate::time::{MILLISECOND, Micros};
+use crate::violation::{Violation, ensure};
+use crate::workload::Clients;
+use crate::workload::keyspaces::{Keyspace, RIVAL_KEYSPACES};
+
+const MAX_ATTEMPT_COUNT: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OperationKind {
+    AddReplica,
+    AddRegion,
+    /// Two operators give one new keyspace two types at the same time.
+    RaceSchemaChanges,
+    AddFeedGroup,
+    RetireKeyspace,
+}
+
+pub const OPERATION_KINDS: &[OperationKind] = &[
+    OperationKind::AddReplica,
+    OperationKind::AddRegion,
+    OperationKind::RaceSchemaChanges,
+    OperationKind::AddFeedGroup,
+    OperationKind::RetireKeyspace,
+];
+
+/// A request, and what follows from its success.
+#[derive(Clone)]
+pub struct Task {
+    request: AdminRequest,
+    new_keyspace: Option<&'static Keyspace>,
+    attempt_count: u32,
+}
+
+impl Task {
+    fn new(request: AdminRequest) -> Task {
+        Task { request, new_keyspace: None, attempt_count: 0 }
+    }
+}
+
+pub struct Operator {
+    random: Random,
+    /// The unanswered tasks, each with the time at which it was sent.
+    attempts: BTreeMap<RequestId, (Task, Micros)>,
+    /// Whether failed requests are repeated.
+    is_running: bool,
+    /// The number of replicas that the operator has named.
+    member_count: usize,
+    has_added_region: bool,
+    rival_winner: Option<&'static Keyspace>,
+}
+
+impl Operator {
+    pub fn new(random: Random, member_count: usize) -> Operator {
+        let attempts = BTreeMap::new();
+        Operator { random, attempts, is_running: false, member_count, has_added_region: false, rival_winner: None }
+    }
+
+    pub fn is_awaiting(&self, id: RequestId) -> bool {
+        self.attempts.contains_key(&id)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.attempts.is_empty()
+    }
+
+    pub fn set_running(&mut self, is_running: bool) {
+        self.is_running = is_running;
+    }
+
+    /// Schedules an operation of `kind` within `max_delay`.
+    pub fn plan_operation(&mut self, cluster: &mut Cluster, clients: &Clients, kind: OperationKind, max_delay: Micros) {
+        let delay = self.random.draw_range(1..=max_delay);
+        for task in self.create_tasks(cluster, clients, kind) {
+            cluster.set_timer(delay + self.random.draw_logarithmic(1..=100 * MILLISECOND), Timer::Operator(task));
+        }
+    }
+
+    fn create_tasks(&mut self, cluster: &Cluster, clients: &Clients, kind: OperationKind) -> Vec<Task> {
+        let request = match kind {
+            OperationKind::AddReplica => {
+                let sibling = self.random.choose_from(cluster.list_nodes()).expect("a cluster has nodes");
+                let group_index = self.random.draw_index(4);
+                AdminRequest::AddReplicas {
+                    replicas: vec![self.name_member(&cluster.get_definition(sibling).region, group_index)],
+                }
+            }
+            OperationKind::AddRegion if !std::mem::replace(&mut self.has_added_region, true) => {
+                AdminRequest::AddReplicas { replicas: (0..3).map(|index| self.name_member("added", index)).collect() }
+            }
+            OperationKind::AddRegion => return Vec::new(),
+            OperationKind::RaceSchemaChanges => {
+                let create_task = |keyspace: &'static Keyspace| Task {
+                    new_keyspace: Some(keyspace),
+                    ..Task::new(AdminRequest::ApplySchema { schema: keyspace.format_toml(HOME_REGION), backfill: None })
+                };
+                return RIVAL_KEYSPACES.map(create_task).to_vec();
+            }
+            OperationKind::AddFeedGroup => {
+                let candidates = clients.list_keyspaces().filter(|keyspace| !keyspace.triggers.is_empty());
+                let Some(keyspace) = self.random.choose_from(candidates) else { return Vec::new() };
+                let schema = keyspace.format_toml(HOME_REGION).replace("groups = [", "groups = [\"auditor\", ");
+                AdminRequest::ApplySchema { schema, backfill: Some(self.random.draw_percent(50)) }
+            }
+            OperationKind::RetireKeyspace => {
+                let keyspace = self.random.choose_from(clients.list_keyspaces()).expect("a workload has keyspaces");
+                AdminRequest::RetireKeyspace { keyspace: keyspace.name.to_owned() }
+            }
+        };
+        vec![Task::new(request)]
+    }
+
+    fn name_member(&mut self, region: &str, group_index: usize) -> MemberDefinition {
+        self.member_count += 1;
+        assert!(self.member_count <= MAX_NODE_COUNT, "a scenario has at most {MAX_NODE_COUNT} nodes");
+        define_member(self.member_count - 1, region, group_index)
+    }
+
+    /// Removes the lost `nodes` from the cluster.
+    pub fn remove_nodes(&mut self, cluster: &mut Cluster, nodes: &[NodeIndex], is_declared_destroyed: bool) {
+        let names: Vec<_> = nodes.iter().map(|&node| cluster.get_name(node).to_owned()).collect();
+        if is_declared_destroyed {
+            return self.send_task(cluster, Task::new(AdminRequest::DeclareDestroyed { names }));
+        }
+        names.into_iter().for_each(|name| self.send_task(cluster, Task::new(AdminRequest::RemoveReplica { name })));
+    }
+
+    /// Returns the task that adds a replica to the region and the failure group of each of `nodes`.
+    pub fn plan_replacement(&mut self, cluster: &Cluster, nodes: &[NodeIndex]) -> Task {
+        let mut define_replacement = |&node| {
+            let lost = cluster.get_definition(node);
+            MemberDefinition { failure_group: lost.failure_group.clone(), ..self.name_member(&lost.region, 0) }
+        };
+        let replicas = nodes.iter().map(&mut define_replacement).collect();
+        Task::new(AdminRequest::AddReplicas { replicas })
+    }
+
+    pub fn handle_timer(&mut self, cluster: &mut Cluster, task: Task) {
+        if self.is_running {
+            self.send_task(cluster, task);
+        }
+    }
+
+    pub fn send_task(&mut self, cluster: &mut Cluster, task: Task) {
+        let node = self.random.choose_from(cluster.list_running_nodes()).unwrap_or(0);
+        let id = cluster.submit_admin_request(node, task.request.clone());
+        self.attempts.insert(id, (Task { attempt_count: task.attempt_count + 1, ..task }, cluster.get_time()));
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        cluster: &mut Cluster,
+        clients: &mut Clients,
+        id: RequestId,
+        reply: Reply,
+    ) -> Result<(), Violation> {
+        let (task, invoke_us) = self.attempts.remove(&id).expect("the caller has checked `is_awaiting`");
+        let error_code = match reply {
+            Reply::Admin(result) => result.err().map(|error| error.code),
+            Reply::ConnectionRefused => Some(ErrorCode::Refused),
+            Reply::ConnectionLost | Reply::Response(_) => Some(ErrorCode::Unknown),
+        };
+        if let AdminRequest::RetireKeyspace { keyspace } = &task.request {
+            let outcome = match error_code {
+                None => Outcome::Acknowledged,
+                Some(ErrorCode::Unknown) => Outcome::Unknown("UNKNOWN".to_owned()),
+                Some(code) => Outcome::Refused(code.as_str().to_owned()),
+            };
+            let retirement =
+                Retirement { keyspace: keyspace.clone(), invoke_us, complete_us: cluster.get_time(), outcome };
+            clients.history.push(Event::Retirement(retirement));
+        }
+        match error_code {
+            None => self.handle_success(cluster, clients, &task)?,
+            Some(ErrorCode::Unknown | ErrorCode::Refused) if task.attempt_count < MAX_ATTEMPT_COUNT => {
+                cluster
+                    .set_timer(self.random.draw_logarithmic(MILLISECOND..=1_000 * MILLISECOND), Timer::Operator(task));
+            }
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    fn handle_success(&mut self, cluster: &mut Cluster, clients: &mut Clients, task: &Task) -> Result<(), Violation> {
+        cluster.coverage.count_event(match task.request {
+            AdminRequest::AddReplicas { ref replicas } if replicas[0].region == "added" => "operator.region_added",
+            AdminRequest::AddReplicas { .. } => "operator.replica_added",
+            AdminRequest::RetireKeyspace { .. } => "operator.keyspace_retired",
+            AdminRequest::RemoveReplica { .. } => "operator.replica_removed",
+            AdminRequest::DeclareDestroyed { .. } => "operator.declared_destroyed",
+            _ => "operator.schema_applied",
+        });
+        if let Some(keyspace) = task.new_keyspace {
+            match self.rival_winner.replace(keyspace) {
+                None => clients.add_keyspace(keyspace),
+                Some(winner) => {
+                    ensure!(winner == keyspace, "two_types", "both types of {} were applied", keyspace.name)
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,170 @@
+//! Runs the rounds of one schedule, and checks its history.
+
+mod outage;
+mod recovery;
+
+use latchdb_checker::history::Event;
+use latchdb_checker::{Schema, check_events};
+
+use crate::cluster::{Cluster, Notice, Timer};
+use crate::faults::FaultInjector;
+use crate::operator::{OperationKind, Operator};
+use crate::random::Random;
+use crate::runner::Outcome;
+use crate::scenario::{HOME_REGION, Round, Scenario};
+use crate::time::{MILLISECOND, Micros};
+use crate::violation::{Violation, violation};
+use crate::workload::Clients;
+use crate::workload::keyspaces::PROBE_KEYSPACE;
+
+/// The interval between two checks of the whole cluster.
+const POLL_INTERVAL: Micros = 200 * MILLISECOND;
+
+pub struct Simulation {
+    scenario: Scenario,
+    random: Random,
+    cluster: Cluster,
+    clients: Clients,
+    operator: Operator,
+    faults: FaultInjector,
+    max_convergence_time: Micros,
+    max_seal_delay: Micros,
+}
+
+impl Simulation {
+    pub fn new(scenario: Scenario, is_tracing: bool) -> Simulation {
+        let mut random = Random::new(scenario.run_seed);
+        Simulation {
+            cluster: Cluster::new(random.fork(), scenario.genesis.clone(), scenario.settings.clone(), is_tracing),
+            clients: Clients::new(random.fork(), scenario.clients.clone(), &scenario.keyspaces),
+            operator: Operator::new(random.fork(), scenario.genesis.members.len()),
+            faults: FaultInjector::new(random.fork(), scenario.faults.clone()),
+            random,
+            scenario,
+            max_convergence_time: 0,
+            max_seal_delay: 0,
+        }
+    }
+
+    pub fn run(mut self) -> Outcome {
+        let violation = self.run_rounds().and_then(|()| self.check_history()).err();
+        if violation.is_some() {
+            self.trace_replicas();
+        }
+        self.cluster.record_final_counters();
+        Outcome {
+            violation,
+            fingerprint: self.cluster.get_fingerprint(),
+            coverage: self.cluster.coverage,
+            max_convergence_time: self.max_convergence_time,
+            max_seal_delay: self.max_seal_delay,
+        }
+    }
+
+    fn run_rounds(&mut self) -> Result<(), Violation> {
+        self.faults.choose_disk_victims(&self.cluster);
+        self.faults.start_stopped_nodes(&mut self.cluster)?;
+        // No cluster can form without the three initial disks of a region, so none of them is lost before it has.
+        self.faults.allow_disk_loss(!self.scenario.has_faults_at_genesis);
+        if !self.scenario.has_faults_at_genesis {
+            self.wait_until_ready()?;
+        }
+        for (index, round) in self.scenario.rounds.clone().into_iter().enumerate() {
+            self.cluster.trace_phase(|| format!("round {round:?}"));
+            if index > 0 {
+                self.prepare_for_disk_loss()?;
+            }
+            match round {
+                Round::Faults { duration, operations } => self.run_fault_round(duration, &operations)?,
+                Round::Outage { extent, is_replaced } => self.run_outage_round(extent, is_replaced)?,
+                Round::Idle => self.run_idle_round()?,
+            }
+        }
+        Ok(())
+    }
+
+    fn run_fault_round(&mut self, duration: Micros, operations: &[OperationKind]) -> Result<(), Violation> {
+        let cluster = &mut self.cluster;
+        self.clients.history.push(Event::Fault { time_us: cluster.get_time(), description: "fault round".to_owned() });
+        self.operator.set_running(true);
+        operations.iter().for_each(|&kind| self.operator.plan_operation(cluster, &self.clients, kind, duration));
+        self.clients.start_workload(cluster);
+        self.faults.begin_phase(cluster, duration);
+        self.run_for(duration)?;
+
+        self.cluster.trace_phase(|| "heal".to_owned());
+        self.operator.set_running(false);
+        self.clients.stop_workload(&mut self.cluster);
+        self.faults.end_phase(&mut self.cluster)?;
+        self.clients.history.push(Event::Heal { time_us: self.cluster.get_time() });
+        self.wait_until_converged()?;
+        self.run_final_reads()
+    }
+
+    /// Runs for `duration`, and checks the whole cluster at every poll.
+    fn run_for(&mut self, duration: Micros) -> Result<(), Violation> {
+        let end = self.cluster.get_time() + duration;
+        while self.cluster.get_time() < end {
+            self.run_until(end.min(self.cluster.get_time() + POLL_INTERVAL))?;
+            self.cluster.check_periodic_invariants()?;
+            self.start_added_members()?;
+        }
+        Ok(())
+    }
+
+    fn run_until(&mut self, time: Micros) -> Result<(), Violation> {
+        let Simulation { cluster, clients, operator, faults, .. } = self;
+        while let Some(notice) = cluster.advance_to_notice(time)? {
+            match notice {
+                Notice::Timer(Timer::Client(timer)) => clients.handle_timer(cluster, timer),
+                Notice::Timer(Timer::Fault(timer)) => faults.handle_timer(cluster, timer)?,
+                Notice::Timer(Timer::Operator(task)) => operator.handle_timer(cluster, task),
+                Notice::Reply { id, reply } if clients.is_awaiting(id) => clients.handle_reply(cluster, id, reply)?,
+                Notice::Reply { id, reply } if operator.is_awaiting(id) => {
+                    operator.handle_reply(cluster, clients, id, reply)?;
+                }
+                Notice::Reply { .. } => {}
+                Notice::WatchedSend { node } => faults.handle_watched_send(cluster, node)?,
+                Notice::ShutdownReady { node } => faults.handle_shutdown_ready(cluster, node)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Creates and starts the machines of the members that some replica has in its catalog.
+    fn start_added_members(&mut self) -> Result<(), Violation> {
+        let node_count = self.cluster.get_node_count();
+        let mut replicas = self.cluster.list_running_nodes().filter_map(|node| self.cluster.get_replica(node));
+        let Some(replica) =
+            replicas.find(|replica| replica.get_replicator().get_membership().get_member_regions().len() > node_count)
+        else {
+            return Ok(());
+        };
+        let (added, join_catalog) = (replica.get_members()[node_count..].to_vec(), replica.encode_join_catalog());
+        drop(replicas);
+        self.cluster.add_nodes(added, &join_catalog);
+        (node_count..self.cluster.get_node_count()).try_for_each(|node| self.cluster.start_process(node, 0))
+    }
+
+    fn check_history(&mut self) -> Result<(), Violation> {
+        let keyspaces = self.clients.list_keyspaces().chain([PROBE_KEYSPACE]);
+        let text: String = keyspaces.map(|keyspace| keyspace.format_toml(HOME_REGION)).collect();
+        let report = Schema::parse(&text)
+            .and_then(|schema| check_events(&schema, &self.clients.history))
+            .map_err(|error| violation!("invalid_history", "{error}"))?;
+        for counts in &report.counts {
+            self.cluster.coverage.add_count(counts.check.get_name(), counts.observation_count);
+        }
+        report.violations.first().map_or(Ok(()), |first| Err(violation!(first.check.get_name(), "{first}")))
+    }
+
+    fn trace_replicas(&self) {
+        for node in self.cluster.list_running_nodes() {
+            let Some(replica) = self.cluster.get_replica(node) else { continue };
+            self.cluster.trace_event(node, || format!("FINAL {:?}", replica.get_status(None)));
+            for state in replica.get_replicator().get_table().list_active_streams() {
+                self.cluster.trace_event(node, || format!("FINAL {state:?}"));
+            }
+        }
+    }
+}

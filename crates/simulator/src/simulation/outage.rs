@@ -1,0 +1,127 @@
+//! Permanent failures: seals must resume by themselves, and an operator can replace the lost machines.
+
+use latchdb_checker::CONVERGENCE_LIMIT_US;
+use latchdb_checker::history::{Answer, Event, Request};
+
+use super::Simulation;
+use crate::cluster::{NodeIndex, StopKind};
+use crate::scenario::OutageExtent;
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::violation::{Violation, violation};
+use crate::workload::keyspaces::PROBE_KEYSPACE;
+
+/// Seals resume within this time of losing one replica or one failure group.
+const SEAL_RESUMPTION_LIMIT: Micros = 3 * SECOND;
+const PROBE_RETRY_INTERVAL: Micros = 200 * MILLISECOND;
+
+impl Simulation {
+    pub(super) fn run_outage_round(&mut self, extent: OutageExtent, is_replaced: bool) -> Result<(), Violation> {
+        let victims = self.choose_victims(extent);
+        // Beyond one failure group, acknowledged updates survive only if they have left the lost machines.
+        let is_survivable = matches!(extent, OutageExtent::Replica | OutageExtent::FailureGroup);
+        if is_survivable {
+            self.clients.start_workload(&mut self.cluster);
+            let delay = self.random.draw_range(1..=SECOND);
+            self.run_for(delay)?;
+        }
+        self.cluster.trace_phase(|| format!("lose {victims:?}"));
+        let kind = self.random.choose_item(&[StopKind::Kill, StopKind::PowerLoss]);
+        for &victim in &victims {
+            self.cluster.stop_process(victim, kind)?;
+            self.cluster.get_node_mut(victim).is_lost = true;
+        }
+        if is_survivable {
+            self.check_seal_resumption()?;
+        } else {
+            self.clients.start_workload(&mut self.cluster);
+            self.run_for(SEAL_RESUMPTION_LIMIT)?;
+            self.remove_nodes(&victims, true)?;
+        }
+        self.clients.stop_workload(&mut self.cluster);
+        if is_replaced && extent != OutageExtent::Region {
+            self.replace_nodes(&victims)?;
+            if is_survivable {
+                let is_declared_destroyed = self.random.draw_percent(30);
+                self.remove_nodes(&victims, is_declared_destroyed)?;
+            }
+        }
+        self.wait_until_converged()?;
+        self.run_final_reads()
+    }
+
+    fn choose_victims(&mut self, extent: OutageExtent) -> Vec<NodeIndex> {
+        let cluster = &self.cluster;
+        // The first region is the home of some keyspaces, and stays.
+        let candidates =
+            cluster.list_nodes().filter(|&node| extent != OutageExtent::Region || cluster.get_region(node) > 0);
+        let victim = self.random.choose_from(candidates).expect("a region outage requires several regions");
+        let get_group = |node| &cluster.get_definition(node).failure_group;
+        let mut victims = cluster.list_region_nodes(cluster.get_region(victim));
+        let second_group = victims.iter().map(|&node| get_group(node)).find(|&group| group != get_group(victim));
+        victims.retain(|&node| match extent {
+            OutageExtent::Replica => node == victim,
+            OutageExtent::FailureGroup => get_group(node) == get_group(victim),
+            OutageExtent::TwoFailureGroups => {
+                get_group(node) == get_group(victim) || Some(get_group(node)) == second_group
+            }
+            OutageExtent::Region => true,
+        });
+        victims
+    }
+
+    /// Fills a key right after the failure, and expects it to be final at every replica within the limit.
+    fn check_seal_resumption(&mut self) -> Result<(), Violation> {
+        let (failed_at, first_event) = (self.cluster.get_time(), self.clients.history.len());
+        let key = format!("{}:{failed_at}", PROBE_KEYSPACE.name);
+        let replica_count = self.cluster.list_running_nodes().count();
+        self.clients.send_probe_queries(&mut self.cluster, &key, (SEAL_RESUMPTION_LIMIT / MILLISECOND) as u32);
+        while self.cluster.get_time() < failed_at + SEAL_RESUMPTION_LIMIT {
+            self.clients.send_probe_update(&mut self.cluster, &key);
+            self.run_for(PROBE_RETRY_INTERVAL)?;
+            let get_final_time = |event: &Event| match event {
+                Event::Query(query) if matches!(query.answer, Answer::Final(_)) => {
+                    matches!(&query.request, Request::Final { key: read_key, .. } if *read_key == key)
+                        .then_some(query.complete_us)
+                }
+                _ => None,
+            };
+            let final_times: Vec<_> = self.clients.history[first_event..].iter().filter_map(get_final_time).collect();
+            if let Some(last_time) = final_times.get(replica_count - 1) {
+                self.max_seal_delay = self.max_seal_delay.max(last_time - failed_at);
+                self.cluster.coverage.count_event("check.seals_resume_after_outage");
+                return Ok(());
+            }
+        }
+        Err(violation!("seals_stalled", "{key} is not final everywhere {SEAL_RESUMPTION_LIMIT} us after an outage"))
+    }
+
+    /// Repeats the request until every replica has removed `nodes`.
+    fn remove_nodes(&mut self, nodes: &[NodeIndex], is_declared_destroyed: bool) -> Result<(), Violation> {
+        self.wait_until(CONVERGENCE_LIMIT_US, |Simulation { cluster, operator, .. }| {
+            let has_member = |node: &NodeIndex| {
+                let members = cluster.get_replica(*node).map(|replica| replica.get_replicator().get_membership());
+                members.is_some_and(|members| members.list_members().any(|member| nodes.contains(&member.0.into())))
+            };
+            let node = cluster.list_running_nodes().find(has_member)?;
+            operator.remove_nodes(cluster, nodes, is_declared_destroyed);
+            Some(violation!("removal_stalled", "n{node} still has one of {nodes:?} as a member"))
+        })
+        .map(drop)
+    }
+
+    /// Repeats the request until the replacements of `nodes` run.
+    fn replace_nodes(&mut self, nodes: &[NodeIndex]) -> Result<(), Violation> {
+        let node_count = self.cluster.get_node_count();
+        let task = self.operator.plan_replacement(&self.cluster, nodes);
+        self.wait_until(CONVERGENCE_LIMIT_US, |Simulation { cluster, operator, .. }| {
+            if cluster.get_node_count() > node_count {
+                return None;
+            }
+            if operator.is_idle() {
+                operator.send_task(cluster, task.clone());
+            }
+            Some(violation!("replacement_stalled", "no replica could replace {nodes:?}"))
+        })
+        .map(drop)
+    }
+}

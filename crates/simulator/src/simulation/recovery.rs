@@ -1,0 +1,169 @@
+//! The liveness checks: what must happen once faults have ended.
+
+use latchdb_checker::CONVERGENCE_LIMIT_US;
+use latchdb_replica::Replica;
+
+use super::{POLL_INTERVAL, Simulation};
+use crate::invariants::get_position;
+use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::violation::{Violation, violation};
+
+/// How long an idle cluster may take to go quiet, beyond the checkpoints that truncation waits for.
+const QUIET_TIMEOUT: Micros = 15 * SECOND;
+const QUIET_PERIOD: Micros = 3 * SECOND;
+/// With a longer checkpoint interval, no round waits for a checkpoint.
+const MAX_AWAITED_CHECKPOINT_INTERVAL: Micros = 4 * SECOND;
+
+/// Why the cluster has not reached a goal yet.
+type Obstacle = Option<Violation>;
+
+impl Simulation {
+    /// Runs until `find_obstacle` returns `None`, and returns the time that this took. After `timeout`, the obstacle is
+    /// the violation. A replica that joins meanwhile restarts the timeout.
+    pub(super) fn wait_until(
+        &mut self,
+        timeout: Micros,
+        mut find_obstacle: impl FnMut(&mut Simulation) -> Obstacle,
+    ) -> Result<Micros, Violation> {
+        let (mut started_at, mut node_count) = (self.cluster.get_time(), self.cluster.get_node_count());
+        while let Some(obstacle) = find_obstacle(self) {
+            let remaining = (started_at + timeout).saturating_sub(self.cluster.get_time());
+            if remaining == 0 {
+                return Err(obstacle);
+            }
+            self.run_for(POLL_INTERVAL.min(remaining))?;
+            if std::mem::replace(&mut node_count, self.cluster.get_node_count()) != node_count {
+                started_at = self.cluster.get_time();
+            }
+        }
+        Ok(self.cluster.get_time() - started_at)
+    }
+
+    fn list_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.cluster.list_running_nodes().filter_map(|node| self.cluster.get_replica(node))
+    }
+
+    pub(super) fn wait_until_ready(&mut self) -> Result<(), Violation> {
+        self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_unready_replica()).map(drop)
+    }
+
+    fn find_unready_replica(&self) -> Obstacle {
+        let has_all_members = self.cluster.list_nodes().count() == self.cluster.get_node_count();
+        self.list_replicas().find_map(|replica| {
+            let status = replica.get_status(None);
+            let (name, closed_key_count) = (&status.name, status.closed_key_count);
+            if !status.is_ready {
+                Some(violation!("not_ready", "{name}: {}", status.refusal_reason.as_deref().unwrap_or("not admitted")))
+            } else if closed_key_count > 0 {
+                Some(violation!(
+                    "seals_stalled",
+                    "{name} has {closed_key_count} closed keys: {:?}",
+                    status.seal_blockers
+                ))
+            } else if status.is_repairing {
+                Some(violation!("still_repairing", "{name} is repairing"))
+            } else {
+                let blocker = status.restart_blocker.filter(|_| has_all_members)?;
+                Some(violation!("streams_not_replaced", "{name}: {blocker}"))
+            }
+        })
+    }
+
+    /// Heartbeats keep the frontiers apart for a while after the last update, so this compares the last updates.
+    fn find_lagging_replica(&self) -> Obstacle {
+        let get_progress = |replica: &Replica| {
+            let streams = replica.get_replicator().get_table().get_streams().iter();
+            let update_timestamps = streams.fold(0u64, |sum, state| sum.wrapping_add(state.get_update_timestamp()));
+            (replica.get_catalog_version(), update_timestamps, replica.is_at_frontier())
+        };
+        let first = self.list_replicas().next()?;
+        let expected = (get_progress(first).0, get_progress(first).1, true);
+        let other = self.list_replicas().find(|&replica| get_progress(replica) != expected)?;
+        let [first, other] = [first, other].map(|replica| (replica.get_id(), get_position(replica)));
+        Some(violation!("not_converged", "{first:?} differs from {other:?}"))
+    }
+
+    fn find_different_digest(&mut self) -> Obstacle {
+        let nodes = Vec::from_iter(self.cluster.list_running_nodes());
+        let compute_digest = |&node| self.cluster.get_replica_mut(node).map(Replica::compute_digest);
+        let digests: Vec<_> = nodes.iter().map(compute_digest).collect();
+        let index = digests.iter().position(|digest| *digest != digests[0])?;
+        Some(violation!("digest_mismatch", "n{} and n{} have applied the same updates", nodes[0], nodes[index]))
+    }
+
+    fn find_open_request(&self) -> Obstacle {
+        (!self.clients.is_idle() || !self.operator.is_idle()).then(|| violation!("late_reply", "a request is open"))
+    }
+
+    /// Waits until every replica is ready and has the same state, in which every closed key is final.
+    pub(super) fn wait_until_converged(&mut self) -> Result<(), Violation> {
+        let duration = self.wait_until(CONVERGENCE_LIMIT_US, |simulation| {
+            (simulation.find_open_request())
+                .or_else(|| simulation.find_lagging_replica())
+                .or_else(|| simulation.find_unready_replica())
+                .or_else(|| simulation.find_undecided_batch())
+                .or_else(|| simulation.find_different_digest())
+        })?;
+        self.cluster.trace_phase(|| format!("converged in {duration} us"));
+        self.max_convergence_time = self.max_convergence_time.max(duration);
+        Ok(())
+    }
+
+    /// An update that was answered with `UNKNOWN` may still take effect, until its batch is applied or discarded.
+    fn find_undecided_batch(&self) -> Obstacle {
+        let table = self.list_replicas().next()?.get_replicator().get_table();
+        let (stream, sequence) = self.cluster.get_invariants().find_undecided_update(table)?;
+        Some(violation!("stream_not_closed", "batch {sequence} of {stream:?} is neither applied nor discarded"))
+    }
+
+    pub(super) fn run_final_reads(&mut self) -> Result<(), Violation> {
+        self.clients.send_final_reads(&mut self.cluster);
+        self.run_until(self.cluster.get_time() + 10 * MILLISECOND)?;
+        self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_open_request()).map(drop)
+    }
+
+    fn get_checkpoint_interval(&self) -> Option<Micros> {
+        Some(self.scenario.settings.checkpoint_interval_ms * MILLISECOND)
+            .filter(|&interval| interval <= MAX_AWAITED_CHECKPOINT_INTERVAL)
+    }
+
+    /// Lets a replica that lost disk contents checkpoint what it has recovered, after which any replica may be next.
+    pub(super) fn prepare_for_disk_loss(&mut self) -> Result<(), Violation> {
+        if self.faults.has_lost_disk_contents() {
+            // A replica checkpoints within 2 s of catching up, and within two intervals of any other change.
+            self.run_for(2 * self.get_checkpoint_interval().unwrap_or(0).max(SECOND) + SECOND)?;
+        }
+        self.faults.allow_disk_loss(true);
+        self.faults.choose_disk_victims(&self.cluster);
+        Ok(())
+    }
+
+    /// Checks that an idle cluster stops writing and repairing, reaches one frontier, and empties its logs.
+    pub(super) fn run_idle_round(&mut self) -> Result<(), Violation> {
+        let checkpoint_interval = self.get_checkpoint_interval();
+        let (mut activity, mut changed_at) = ((0, 0), 0);
+        self.wait_until(QUIET_TIMEOUT + 6 * checkpoint_interval.unwrap_or(0), |simulation| {
+            let cluster = &simulation.cluster;
+            let current = (cluster.repair_message_count, cluster.logged_batch_count);
+            if std::mem::replace(&mut activity, current) != current {
+                changed_at = cluster.get_time();
+            }
+            if cluster.get_time() < changed_at + QUIET_PERIOD {
+                return Some(violation!("not_quiet", "repair messages and logged batches still rise: {activity:?}"));
+            }
+            let position = get_position(simulation.list_replicas().next()?);
+            simulation.list_replicas().find_map(|replica| {
+                let (id, held_bytes) = (replica.get_id(), replica.get_replicator().get_held_bytes());
+                if get_position(replica) != position {
+                    return Some(violation!("not_converged", "{id:?} is not at {position:?}"));
+                }
+                (checkpoint_interval.is_some()
+                    && held_bytes > 0
+                    && cluster.list_nodes().count() == cluster.get_node_count())
+                .then(|| violation!("log_not_truncated", "{id:?} holds {held_bytes} bytes"))
+            })
+        })?;
+        self.cluster.coverage.count_event("check.idle_cluster_is_quiet");
+        Ok(())
+    }
+}

@@ -1,0 +1,525 @@
+//! Clients that retry, hedge, consume feeds and carry their sessions from replica to replica.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use latchdb_checker::history::{self, Dot, Event, Operation, Outcome, SessionOrder};
+use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::{Answer, CommandError, ErrorCode, Request, Response, ResponseBody, SessionToken};
+use latchdb_replica::RequestId;
+
+use super::generator::{Generator, UpdateItem};
+use super::keyspaces::{FEED_GROUP, Keyspace, PROBE_KEYSPACE};
+use super::translate::{convert_answer, pack_queries, pack_updates};
+use crate::cluster::{Cluster, NodeIndex, Reply, Timer};
+use crate::random::Random;
+use crate::time::{MILLISECOND, Micros};
+use crate::violation::{Violation, ensure, violation};
+
+const MAX_ATTEMPT_COUNT: u32 = 4;
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    pub client_count: usize,
+    /// The longest pause of one client between two bursts of requests.
+    pub max_idle_time: Micros,
+    pub hedge_percent: u32,
+    /// The share of answers after which the client repeats its query, or reads its write, at another replica.
+    pub follow_up_percent: u32,
+}
+
+pub enum ClientTimer {
+    StartBurst { client: usize, phase_number: u32 },
+    SendUpdates { client: usize, items: Vec<UpdateItem>, attempt_number: u32 },
+    Cancel { id: RequestId },
+}
+
+struct Client {
+    region: usize,
+    /// `None` until a replica has issued a writer ID.
+    next_dot: Option<Dot>,
+    token: Option<Arc<SessionToken>>,
+    /// The session's logical clock.
+    step: u64,
+}
+
+#[derive(Clone)]
+struct FeedScan {
+    keyspace: &'static Keyspace,
+    cursor: Vec<u8>,
+}
+
+#[derive(Clone, Default)]
+struct QueryCall {
+    requests: Vec<history::Request>,
+    wait_ms: u32,
+    is_final_read: bool,
+    feed_scan: Option<FeedScan>,
+}
+
+enum Purpose {
+    CreateWriter,
+    Updates { items: Vec<UpdateItem>, attempt_number: u32 },
+    Queries { call: QueryCall, sent_token: Option<Arc<SessionToken>> },
+}
+
+struct Attempt {
+    client: usize,
+    node: NodeIndex,
+    invoke_time: Micros,
+    invoke_step: u64,
+    purpose: Purpose,
+}
+
+pub struct Clients {
+    random: Random,
+    options: ClientOptions,
+    generator: Generator,
+    clients: Vec<Client>,
+    attempts: BTreeMap<RequestId, Attempt>,
+    /// Odd while clients start new requests and retries.
+    phase_number: u32,
+    scan_count: u64,
+    /// The number of generated updates that a final read has covered.
+    verified_item_count: usize,
+    pub history: Vec<Event>,
+}
+
+impl Clients {
+    pub fn new(mut random: Random, options: ClientOptions, keyspaces: &[(&'static Keyspace, u32)]) -> Clients {
+        let mut generator = Generator::new(random.fork());
+        keyspaces.iter().for_each(|&(keyspace, weight)| generator.add_keyspace(keyspace, weight));
+        let clients = (0..options.client_count).map(|_| Client { region: 0, next_dot: None, token: None, step: 0 });
+        Clients {
+            random,
+            generator,
+            clients: clients.collect(),
+            options,
+            attempts: BTreeMap::new(),
+            phase_number: 0,
+            scan_count: 0,
+            verified_item_count: 0,
+            history: Vec::new(),
+        }
+    }
+
+    pub fn add_keyspace(&mut self, keyspace: &'static Keyspace) {
+        self.generator.add_keyspace(keyspace, 4);
+    }
+
+    pub fn list_keyspaces(&self) -> impl Iterator<Item = &'static Keyspace> {
+        self.generator.list_keyspaces()
+    }
+
+    pub fn start_workload(&mut self, cluster: &mut Cluster) {
+        self.phase_number += 1;
+        (0..self.clients.len()).for_each(|client| self.schedule_burst(cluster, client));
+    }
+
+    /// Stops new requests and retries, and disconnects from waiting queries.
+    pub fn stop_workload(&mut self, cluster: &mut Cluster) {
+        self.phase_number += 1;
+        for id in Vec::from_iter(self.attempts.keys().copied()) {
+            self.cancel_query(cluster, id);
+        }
+    }
+
+    fn is_running(&self) -> bool {
+        self.phase_number % 2 == 1
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.attempts.is_empty()
+    }
+
+    pub fn is_awaiting(&self, id: RequestId) -> bool {
+        self.attempts.contains_key(&id)
+    }
+
+    fn schedule_burst(&mut self, cluster: &mut Cluster, client: usize) {
+        let timer = ClientTimer::StartBurst { client, phase_number: self.phase_number };
+        cluster.set_timer(self.random.draw_range(1..=self.options.max_idle_time), Timer::Client(timer));
+    }
+
+    pub fn handle_timer(&mut self, cluster: &mut Cluster, timer: ClientTimer) {
+        match timer {
+            ClientTimer::StartBurst { client, phase_number } if phase_number == self.phase_number => {
+                self.start_burst(cluster, client);
+                self.schedule_burst(cluster, client);
+            }
+            ClientTimer::SendUpdates { client, items, attempt_number } if self.is_running() => {
+                self.send_updates(cluster, client, items, attempt_number);
+            }
+            ClientTimer::Cancel { id } => self.cancel_query(cluster, id),
+            ClientTimer::StartBurst { .. } | ClientTimer::SendUpdates { .. } => {}
+        }
+    }
+
+    fn cancel_query(&mut self, cluster: &mut Cluster, id: RequestId) {
+        if let Some(Attempt { purpose: Purpose::Queries { .. }, .. }) = self.attempts.get(&id) {
+            self.attempts.remove(&id);
+            cluster.cancel_request(id);
+        }
+    }
+
+    /// Sends a few requests within a short time, each to its own replica, so that they race.
+    fn start_burst(&mut self, cluster: &mut Cluster, client: usize) {
+        let Some(mut next_dot) = self.clients[client].next_dot else {
+            let node = self.choose_node(cluster, None);
+            let id = cluster.submit_admin_request(node, AdminRequest::CreateWriter);
+            return self.begin_attempt(cluster, id, client, node, Purpose::CreateWriter);
+        };
+        for _ in 0..self.random.draw_range(1..=3) {
+            let item_count = self.random.draw_logarithmic(1..=4);
+            let items = (0..item_count).map(|_| self.generator.generate_update(&mut next_dot)).collect();
+            let timer = ClientTimer::SendUpdates { client, items, attempt_number: 1 };
+            cluster.set_timer(self.random.draw_logarithmic(10..=50 * MILLISECOND), Timer::Client(timer));
+        }
+        self.clients[client].next_dot = (!self.random.draw_percent(2)).then_some(next_dot);
+        let requests: Vec<_> =
+            (0..self.random.draw_range(0..=3)).filter_map(|_| self.generator.generate_query()).collect();
+        if !requests.is_empty() {
+            let wait_ms = if self.random.draw_percent(50) { self.random.draw_logarithmic(1..=3_000) as u32 } else { 0 };
+            self.send_queries(cluster, client, QueryCall { requests, wait_ms, ..QueryCall::default() });
+        }
+        if self.random.draw_percent(15) {
+            let triggers = self.list_triggers();
+            if let Some(trigger) = self.random.choose_from(triggers) {
+                self.start_feed_scan(cluster, client, trigger, false);
+            }
+        }
+    }
+
+    fn list_triggers(&self) -> Vec<(&'static Keyspace, &'static str)> {
+        let keyspaces = self.list_keyspaces();
+        keyspaces.flat_map(|keyspace| keyspace.triggers.iter().map(move |trigger| (keyspace, trigger.0))).collect()
+    }
+
+    fn start_feed_scan(
+        &mut self,
+        cluster: &mut Cluster,
+        client: usize,
+        (keyspace, trigger): (&'static Keyspace, &str),
+        is_final_read: bool,
+    ) {
+        self.scan_count += 1;
+        let (shard_count, scan_id) = (self.random.draw_range(1..=2) as u32, self.scan_count);
+        let wait_ms = if is_final_read { 0 } else { self.random.choose_item(&[0, 300]) };
+        for shard_index in 0..shard_count {
+            let (trigger, group) = (trigger.to_owned(), FEED_GROUP.to_owned());
+            let requests = vec![history::Request::Feed { trigger, group, shard_index, shard_count, scan_id }];
+            let feed_scan = Some(FeedScan { keyspace, cursor: Vec::new() });
+            self.send_queries(cluster, client, QueryCall { requests, wait_ms, is_final_read, feed_scan });
+        }
+    }
+
+    /// Chooses a running replica if there is one, in `region` if that is given.
+    fn choose_node(&mut self, cluster: &Cluster, region: Option<usize>) -> NodeIndex {
+        let is_in_region = |&node: &NodeIndex| region.is_none_or(|region| cluster.get_region(node) == region);
+        (self.random.choose_from(cluster.list_running_nodes().filter(is_in_region)))
+            .or_else(|| (0..cluster.get_node_count()).find(is_in_region))
+            .expect("every region has a node")
+    }
+
+    fn begin_attempt(&mut self, cluster: &Cluster, id: RequestId, client: usize, node: NodeIndex, purpose: Purpose) {
+        self.clients[client].step += 1;
+        let invoke_step = self.clients[client].step;
+        self.attempts.insert(id, Attempt { client, node, invoke_time: cluster.get_time(), invoke_step, purpose });
+    }
+
+    fn send_updates(&mut self, cluster: &mut Cluster, client: usize, items: Vec<UpdateItem>, attempt_number: u32) {
+        // A few increments go to the wrong region, which must refuse them.
+        let is_bound = items.iter().any(UpdateItem::is_bound_to_region) && !self.random.draw_percent(3);
+        let node = self.choose_node(cluster, is_bound.then_some(self.clients[client].region));
+        if attempt_number == 1 && self.random.draw_percent(self.options.hedge_percent) {
+            cluster.coverage.count_event("client.hedge");
+            let timer = ClientTimer::SendUpdates { client, items: items.clone(), attempt_number: MAX_ATTEMPT_COUNT };
+            cluster.set_timer(self.random.draw_logarithmic(10..=500 * MILLISECOND), Timer::Client(timer));
+        }
+        let id = cluster.submit_request(node, Request::Updates(pack_updates(&items)));
+        for item in &items {
+            cluster.trace_event(node, || format!("request {id}: {} {:?} {:?}", item.key, item.path, item.operation));
+        }
+        self.begin_attempt(cluster, id, client, node, Purpose::Updates { items, attempt_number });
+    }
+
+    fn send_queries(&mut self, cluster: &mut Cluster, client: usize, call: QueryCall) {
+        let node = self.choose_node(cluster, None);
+        let id = self.send_queries_to(cluster, client, node, call);
+        if self.is_running() && self.random.draw_percent(5) {
+            let delay = self.random.draw_logarithmic(100..=1_000 * MILLISECOND);
+            cluster.set_timer(delay, Timer::Client(ClientTimer::Cancel { id }));
+        }
+    }
+
+    fn send_queries_to(&mut self, cluster: &mut Cluster, client: usize, node: NodeIndex, call: QueryCall) -> RequestId {
+        let sent_token = self.clients[client].token.clone();
+        let queries = pack_queries(&call.requests, call.feed_scan.as_ref().map_or(&[], |scan| &scan.cursor));
+        let id = cluster
+            .submit_request(node, Request::Queries { queries, after: sent_token.clone(), wait_ms: call.wait_ms });
+        cluster.trace_event(node, || {
+            format!("request {id}: {:?} wait_ms {} after {sent_token:?}", call.requests, call.wait_ms)
+        });
+        self.begin_attempt(cluster, id, client, node, Purpose::Queries { call, sent_token });
+        id
+    }
+
+    /// Reads back every update since the previous call, and scans every feed. The cluster must have converged.
+    pub fn send_final_reads(&mut self, cluster: &mut Cluster) {
+        let items = &self.generator.get_items()[self.verified_item_count..];
+        self.verified_item_count += items.len();
+        let mut requests = Vec::new();
+        for item in items {
+            let final_query = item.keyspace.is_closable().then(|| item.derive_final_query());
+            for request in final_query.into_iter().chain([item.derive_query()]) {
+                if !requests.contains(&request) {
+                    requests.push(request);
+                }
+            }
+        }
+        if !requests.is_empty() {
+            self.send_queries(cluster, 0, QueryCall { requests, is_final_read: true, ..QueryCall::default() });
+        }
+        for trigger in self.list_triggers() {
+            self.start_feed_scan(cluster, 0, trigger, true);
+        }
+    }
+
+    /// Fills `key`, which is in `PROBE_KEYSPACE`, at any replica.
+    pub fn send_probe_update(&mut self, cluster: &mut Cluster, key: &str) {
+        let operation = Operation::Fill { index: 0, value: "probe".to_owned() };
+        let item = UpdateItem { keyspace: PROBE_KEYSPACE, key: key.to_owned(), path: Vec::new(), operation };
+        self.send_updates(cluster, 0, vec![item], MAX_ATTEMPT_COUNT);
+    }
+
+    /// Waits up to `wait_ms` at every running replica for `key` to become final.
+    pub fn send_probe_queries(&mut self, cluster: &mut Cluster, key: &str, wait_ms: u32) {
+        for node in Vec::from_iter(cluster.list_running_nodes()) {
+            let requests = vec![history::Request::Final { key: key.to_owned(), path: Vec::new() }];
+            self.send_queries_to(cluster, 0, node, QueryCall { requests, wait_ms, ..QueryCall::default() });
+        }
+    }
+
+    pub fn handle_reply(&mut self, cluster: &mut Cluster, id: RequestId, reply: Reply) -> Result<(), Violation> {
+        let attempt = self.attempts.remove(&id).expect("the caller has checked `is_awaiting`");
+        let client = &mut self.clients[attempt.client];
+        client.step += 1;
+        let session =
+            SessionOrder { id: attempt.client as u64, invoke_step: attempt.invoke_step, complete_step: client.step };
+        match (&attempt.purpose, reply) {
+            (Purpose::CreateWriter, Reply::Admin(Ok(AdminResponse::Writer { writer_id, .. }))) => {
+                let writer_id =
+                    writer_id.parse().map_err(|_| violation!("malformed_reply", "writer_id {writer_id:?}"))?;
+                client.next_dot = Some(Dot { writer_id, sequence: 1 });
+                client.region = cluster.get_region(attempt.node);
+            }
+            (Purpose::CreateWriter, _) => {}
+            (Purpose::Updates { items, attempt_number }, reply) => {
+                let outcomes = self.interpret_update_reply(attempt.client, items.len(), reply)?;
+                self.record_updates(cluster, &attempt, session, items, &outcomes);
+                self.follow_updates(cluster, attempt.client, items, &outcomes, *attempt_number);
+            }
+            (Purpose::Queries { call, sent_token }, Reply::Response(response)) => {
+                let results = self.interpret_query_response(attempt.client, call, sent_token.as_deref(), response)?;
+                self.record_queries(cluster, &attempt, session, call, &results);
+                self.follow_queries(cluster, attempt.client, call, &results);
+            }
+            (Purpose::Queries { .. }, _) => {}
+        }
+        Ok(())
+    }
+
+    fn join_token(&mut self, client: usize, reply_token: &SessionToken) {
+        let token = self.clients[client].token.get_or_insert_with(|| Arc::new(reply_token.clone()));
+        Arc::make_mut(token).join(reply_token);
+    }
+
+    /// Returns the error code of each item, or `None` for an acknowledged item.
+    fn interpret_update_reply(
+        &mut self,
+        client: usize,
+        item_count: usize,
+        reply: Reply,
+    ) -> Result<Vec<Option<ErrorCode>>, Violation> {
+        let response = match reply {
+            Reply::Response(response) => response,
+            Reply::ConnectionRefused => return Ok(vec![Some(ErrorCode::Refused); item_count]),
+            Reply::ConnectionLost => return Ok(vec![Some(ErrorCode::Unknown); item_count]),
+            Reply::Admin(response) => return Err(violation!("malformed_reply", "updates got {response:?}")),
+        };
+        match response.body {
+            ResponseBody::Failed(error) => Ok(vec![Some(error.code); item_count]),
+            ResponseBody::Queries(results) => Err(violation!("malformed_reply", "updates got {results:?}")),
+            ResponseBody::Updates { failures } => {
+                let is_ordered = failures.is_sorted_by(|left, right| left.0 < right.0);
+                let is_in_range = failures.last().is_none_or(|failure| (failure.0 as usize) < item_count);
+                ensure!(is_ordered && is_in_range, "malformed_reply", "{item_count} updates got {failures:?}");
+                self.join_token(client, &response.token);
+                let mut outcomes = vec![None; item_count];
+                failures.iter().for_each(|(index, error)| outcomes[*index as usize] = Some(error.code));
+                Ok(outcomes)
+            }
+        }
+    }
+
+    fn record_updates(
+        &mut self,
+        cluster: &mut Cluster,
+        attempt: &Attempt,
+        session: SessionOrder,
+        items: &[UpdateItem],
+        outcomes: &[Option<ErrorCode>],
+    ) {
+        for (item, &error_code) in items.iter().zip(outcomes) {
+            let (outcome, counter) = match error_code {
+                None => (Outcome::Acknowledged, "update.acknowledged"),
+                Some(code @ ErrorCode::Unknown) => (Outcome::Unknown(code.as_str().to_owned()), "update.unknown"),
+                Some(code @ ErrorCode::Sealed) => (Outcome::Refused(code.as_str().to_owned()), "update.sealed"),
+                Some(code) => (Outcome::Refused(code.as_str().to_owned()), "update.refused"),
+            };
+            cluster.coverage.count_event(counter);
+            self.history.push(Event::Update(history::Update {
+                session: Some(session),
+                replica: cluster.get_name(attempt.node).to_owned(),
+                invoke_us: attempt.invoke_time,
+                complete_us: cluster.get_time(),
+                key: item.key.clone(),
+                path: item.path.clone(),
+                operation: item.operation.clone(),
+                outcome,
+            }));
+        }
+    }
+
+    /// Retries the items that may succeed elsewhere, and reads the others back.
+    fn follow_updates(
+        &mut self,
+        cluster: &mut Cluster,
+        client: usize,
+        items: &[UpdateItem],
+        outcomes: &[Option<ErrorCode>],
+        attempt_number: u32,
+    ) {
+        if !self.is_running() {
+            return;
+        }
+        let (mut retried_items, mut call) = (Vec::new(), QueryCall::default());
+        for (item, outcome) in items.iter().zip(outcomes) {
+            match outcome {
+                Some(ErrorCode::Unknown | ErrorCode::Refused | ErrorCode::Overloaded) => {
+                    retried_items.push(item.clone())
+                }
+                None if matches!(item.operation, Operation::FeedAck { .. }) => {}
+                None if item.keyspace.is_closable() && self.random.draw_percent(50) => {
+                    call.requests.push(item.derive_final_query());
+                    call.wait_ms = 2_000;
+                }
+                None => call.requests.push(item.derive_query()),
+                Some(ErrorCode::Sealed) => call.requests.push(item.derive_final_query()),
+                Some(_) => {}
+            }
+        }
+        if !retried_items.is_empty() && attempt_number < MAX_ATTEMPT_COUNT {
+            cluster.coverage.count_event("client.retry");
+            let timer = ClientTimer::SendUpdates { client, items: retried_items, attempt_number: attempt_number + 1 };
+            cluster.set_timer(self.random.draw_logarithmic(MILLISECOND..=1_000 * MILLISECOND), Timer::Client(timer));
+        }
+        if !call.requests.is_empty() && self.random.draw_percent(self.options.follow_up_percent) {
+            self.send_queries(cluster, client, call);
+        }
+    }
+
+    fn interpret_query_response(
+        &mut self,
+        client: usize,
+        call: &QueryCall,
+        sent_token: Option<&SessionToken>,
+        response: Response,
+    ) -> Result<Vec<Result<Answer, CommandError>>, Violation> {
+        match response.body {
+            ResponseBody::Queries(results) if results.len() == call.requests.len() => {
+                match (sent_token, &mut self.clients[client].token) {
+                    (Some(sent_token), Some(token)) => Arc::make_mut(token).advance(sent_token, &response.token),
+                    _ => self.join_token(client, &response.token),
+                }
+                Ok(results)
+            }
+            ResponseBody::Failed(error) => {
+                ensure!(!call.is_final_read, "final_read_failed", "a converged replica answered {error}");
+                Ok(vec![Err(error); call.requests.len()])
+            }
+            body => Err(violation!("malformed_reply", "{} queries got {body:?}", call.requests.len())),
+        }
+    }
+
+    fn record_queries(
+        &mut self,
+        cluster: &mut Cluster,
+        attempt: &Attempt,
+        session: SessionOrder,
+        call: &QueryCall,
+        results: &[Result<Answer, CommandError>],
+    ) {
+        for (request, result) in call.requests.iter().zip(results) {
+            cluster.coverage.count_event(classify_result(result));
+            self.history.push(Event::Query(history::Query {
+                session: Some(session),
+                replica: cluster.get_name(attempt.node).to_owned(),
+                invoke_us: attempt.invoke_time,
+                complete_us: cluster.get_time(),
+                is_final_read: call.is_final_read,
+                request: request.clone(),
+                answer: convert_answer(result),
+            }));
+        }
+    }
+
+    /// Continues a feed scan and acknowledges some of its events, or repeats the queries at another replica.
+    fn follow_queries(
+        &mut self,
+        cluster: &mut Cluster,
+        client: usize,
+        call: &QueryCall,
+        results: &[Result<Answer, CommandError>],
+    ) {
+        match (&call.feed_scan, &call.requests[0], &results[0]) {
+            (Some(scan), history::Request::Feed { trigger, group, .. }, Ok(Answer::Feed { cursor, events }))
+                if !events.is_empty() =>
+            {
+                if self.is_running() && self.random.draw_percent(60) {
+                    let key = String::from_utf8_lossy(&events[0].key).into_owned();
+                    let operation = Operation::FeedAck { trigger: trigger.clone(), group: group.clone() };
+                    let item = UpdateItem { keyspace: scan.keyspace, key, path: Vec::new(), operation };
+                    self.send_updates(cluster, client, vec![item], 1);
+                }
+                if self.is_running() || call.is_final_read {
+                    let feed_scan = Some(FeedScan { keyspace: scan.keyspace, cursor: cursor.clone() });
+                    self.send_queries(cluster, client, QueryCall { feed_scan, ..call.clone() });
+                }
+            }
+            (None, _, Ok(_)) if self.is_running() && self.random.draw_percent(self.options.follow_up_percent) => {
+                self.send_queries(cluster, client, QueryCall { wait_ms: 0, ..call.clone() });
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Returns the coverage counter for `result`.
+fn classify_result(result: &Result<Answer, CommandError>) -> &'static str {
+    match result {
+        Ok(Answer::Pending) => "answer.pending",
+        Ok(Answer::Yes) => "answer.yes",
+        Ok(Answer::Progress(_) | Answer::Filled(_)) => "answer.lower_bound",
+        Ok(Answer::Feed { events, .. }) if events.is_empty() => "answer.empty_feed",
+        Ok(Answer::Feed { .. }) => "answer.feed_events",
+        Ok(_) => "answer.final",
+        Err(error) => match error.code {
+            ErrorCode::Never => "answer.never",
+            ErrorCode::Conflict => "answer.conflict",
+            ErrorCode::Lagging => "answer.lagging",
+            ErrorCode::Retired => "answer.retired",
+            _ => "answer.other_error",
+        },
+    }
+}

@@ -1,0 +1,152 @@
+//! The keyspaces from which a schedule draws its schema.
+
+/// The type at the end of a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Leaf {
+    Tally { cap: Option<u64> },
+    Counter,
+    Max,
+    Min,
+    Set,
+    Top,
+    Slots { slot_count: u32 },
+}
+
+/// In a path of `Keyspace::leaves`, stands for any member of a map.
+pub const ANY_MEMBER: &str = "*";
+
+/// The consumer group of every trigger.
+pub const FEED_GROUP: &str = "payer";
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Keyspace {
+    pub name: &'static str,
+    pub type_text: &'static str,
+    pub leaves: &'static [(&'static [&'static str], Leaf)],
+    /// Whether `SEAL` closes its keys.
+    pub is_sealable: bool,
+    pub has_home_region: bool,
+    /// Whether the definition has a `progress_cap` that no value reaches, so that `PROGRESS` reads exact values.
+    pub has_progress_cap: bool,
+    /// Names and conditions.
+    pub triggers: &'static [(&'static str, &'static str)],
+}
+
+const fn define_keyspace(
+    name: &'static str,
+    type_text: &'static str,
+    leaves: &'static [(&'static [&'static str], Leaf)],
+) -> Keyspace {
+    Keyspace {
+        name,
+        type_text,
+        leaves,
+        is_sealable: false,
+        has_home_region: false,
+        has_progress_cap: false,
+        triggers: &[],
+    }
+}
+
+const COUNTER: &[(&[&str], Leaf)] = &[(&[], Leaf::Counter)];
+const STATISTICS: &[(&[&str], Leaf)] = &[
+    (&[ANY_MEMBER, "kills"], Leaf::Counter),
+    (&[ANY_MEMBER, "best"], Leaf::Max),
+    (&[ANY_MEMBER, "wins"], Leaf::Tally { cap: None }),
+];
+
+/// Each keyspace with its weight in the workload.
+pub const KEYSPACES: &[(&Keyspace, u32)] = &[
+    (
+        &Keyspace {
+            triggers: &[("prize", "at_least = 3")],
+            ..define_keyspace("wins", "tally(5)", &[(&[], Leaf::Tally { cap: Some(5) })])
+        },
+        2,
+    ),
+    (
+        &Keyspace {
+            is_sealable: true,
+            has_progress_cap: true,
+            ..define_keyspace("events", "tally", &[(&[], Leaf::Tally { cap: None })])
+        },
+        1,
+    ),
+    (
+        &Keyspace {
+            has_progress_cap: true,
+            triggers: &[("veteran", "at_least = 300")],
+            ..define_keyspace("shots", "counter", COUNTER)
+        },
+        4,
+    ),
+    (&Keyspace { is_sealable: true, has_progress_cap: true, ..define_keyspace("points", "counter", COUNTER) }, 2),
+    (
+        &Keyspace {
+            is_sealable: true,
+            has_home_region: true,
+            has_progress_cap: true,
+            ..define_keyspace("home_points", "counter", COUNTER)
+        },
+        1,
+    ),
+    (&define_keyspace("best", "max", &[(&[], Leaf::Max)]), 1),
+    (&Keyspace { is_sealable: true, ..define_keyspace("fastest", "min", &[(&[], Leaf::Min)]) }, 1),
+    (&Keyspace { is_sealable: true, ..define_keyspace("badges", "set", &[(&[], Leaf::Set)]) }, 2),
+    (
+        &Keyspace {
+            triggers: &[("round_sealed", "outcome = \"sealed\""), ("round_disputed", "outcome = \"conflict\"")],
+            ..define_keyspace("rounds", "slots(2)", &[(&[], Leaf::Slots { slot_count: 2 })])
+        },
+        4,
+    ),
+    (
+        &Keyspace {
+            has_home_region: true,
+            ..define_keyspace("home_rounds", "slots(2)", &[(&[], Leaf::Slots { slot_count: 2 })])
+        },
+        2,
+    ),
+    (&Keyspace { is_sealable: true, ..define_keyspace("board", "map(max)", &[(&[ANY_MEMBER], Leaf::Max)]) }, 1),
+    (&Keyspace { is_sealable: true, ..define_keyspace("podium", "top(2)", &[(&[], Leaf::Top)]) }, 1),
+    (
+        &Keyspace {
+            is_sealable: true,
+            ..define_keyspace("statistics", "map(record(kills: counter, best: max, wins: tally))", STATISTICS)
+        },
+        1,
+    ),
+];
+
+/// Every schema has this keyspace. The liveness checks use it to time seals.
+pub const PROBE_KEYSPACE: &Keyspace = &define_keyspace("probes", "slots(1)", &[(&[], Leaf::Slots { slot_count: 1 })]);
+
+/// Two definitions of one name, which operators race to apply.
+pub const RIVAL_KEYSPACES: [&Keyspace; 2] = [
+    &Keyspace { has_progress_cap: true, ..define_keyspace("late", "counter", COUNTER) },
+    &Keyspace { is_sealable: true, ..define_keyspace("late", "set", &[(&[], Leaf::Set)]) },
+];
+
+impl Keyspace {
+    /// Whether its keys can become final.
+    pub fn is_closable(&self) -> bool {
+        self.is_sealable || matches!(self.leaves[0].1, Leaf::Slots { .. })
+    }
+
+    pub fn format_toml(&self, home_region: &str) -> String {
+        let mut text = format!("[keyspaces.{}]\ntype = \"{}\"\n", self.name, self.type_text);
+        if self.is_sealable {
+            text += "sealable = true\n";
+        }
+        if self.has_home_region {
+            text += &format!("home_region = \"{home_region}\"\n");
+        }
+        if self.has_progress_cap {
+            text += "progress_cap = 1000000000\n";
+        }
+        for (name, condition) in self.triggers {
+            text += &format!("triggers.{name} = {{ {condition}, groups = [\"{FEED_GROUP}\"] }}\n");
+        }
+        text
+    }
+}

@@ -1,0 +1,8 @@
+//! Simulated clients, and the history of what they sent and received.
+
+mod clients;
+mod generator;
+pub mod keyspaces;
+mod translate;
+
+pub use clients::{ClientOptions, ClientTimer, Clients};
