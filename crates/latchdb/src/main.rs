@@ -1,5 +1,6 @@
 //! The `latchdb` command line. Each subcommand is one module with an `Arguments` type and a `run_command` function.
 
+mod bench;
 mod check;
 mod cluster;
 mod connection;
@@ -43,6 +44,8 @@ enum Command {
     Schema(schema::Arguments),
     /// Check a history against the guarantees, or record one.
     Check(check::Arguments),
+    /// Generate load, measure it and verify the answers.
+    Bench(bench::Arguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -56,6 +59,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Explain(arguments) => explain::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),
         Command::Schema(arguments) => schema::run_command(arguments),
+        Command::Bench(arguments) => bench::run_command(arguments),
     }
 }
 

@@ -1,0 +1,131 @@
+//! The replicas under test, and each generator's share of them.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use serde::Deserialize;
+
+use crate::connection::Credentials;
+use crate::coordination::Group;
+use crate::workload::Lane;
+
+#[derive(Clone, Debug, Args)]
+pub struct ClusterOptions {
+    /// A cluster.json: {"replicas": [{"name", "region", "resp_address"}, ..]}
+    #[arg(long = "cluster", value_name = "FILE")]
+    pub cluster_file: PathBuf,
+    #[command(flatten)]
+    pub credentials: Credentials,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Replica {
+    pub name: String,
+    pub region: String,
+    #[serde(default)]
+    pub failure_group: String,
+    pub resp_address: String,
+}
+
+/// Regions are in order of first appearance in the file, and replicas in file order within their region.
+pub struct Cluster {
+    regions: Vec<Vec<Replica>>,
+}
+
+impl Cluster {
+    pub fn read_file(path: &Path) -> anyhow::Result<Cluster> {
+        #[derive(Deserialize)]
+        struct ClusterFile {
+            replicas: Vec<Replica>,
+        }
+        let read = || {
+            let file: ClusterFile = serde_json::from_slice(&std::fs::read(path)?)?;
+            ensure!(!file.replicas.is_empty(), "it lists no replica");
+            Ok(file.replicas)
+        };
+        let mut regions: Vec<Vec<Replica>> = Vec::new();
+        for replica in read().with_context(|| format!("cannot read --cluster {}", path.display()))? {
+            match regions.iter_mut().find(|region| region[0].region == replica.region) {
+                Some(region) => region.push(replica),
+                None => regions.push(vec![replica]),
+            }
+        }
+        Ok(Cluster { regions })
+    }
+
+    /// Returns the name and the replica count of each region.
+    pub fn list_regions(&self) -> Vec<(String, usize)> {
+        self.regions.iter().map(|replicas| (replicas[0].region.clone(), replicas.len())).collect()
+    }
+
+    pub fn list_lanes(&self) -> Vec<Lane> {
+        Lane::list_all(self.regions.iter().map(Vec::len))
+    }
+
+    pub fn get_replica(&self, lane: Lane) -> &Replica {
+        &self.regions[lane.region][lane.index]
+    }
+
+    /// Returns the replica of `lane`, followed by up to two of its region's replicas in other failure groups.
+    pub fn list_failover_replicas(&self, lane: Lane) -> Vec<&Replica> {
+        let (earlier, later) = self.regions[lane.region].split_at(lane.index);
+        let mut replicas: Vec<&Replica> = Vec::new();
+        for candidate in later.iter().chain(earlier) {
+            let is_new_group = replicas.iter().all(|chosen| chosen.failure_group != candidate.failure_group);
+            if replicas.len() < 3 && (is_new_group || candidate.failure_group.is_empty()) {
+                replicas.push(candidate);
+            }
+        }
+        replicas
+    }
+
+    /// Returns this generator's lanes. Every generator of `group` must call it.
+    pub async fn assign_lanes(&self, group: &mut Group, region: Option<&str>) -> anyhow::Result<Vec<Lane>> {
+        let requested_regions = group.gather_values(region.map(str::to_owned)).await?;
+        Ok(self.divide_lanes(&requested_regions)?.swap_remove(group.index))
+    }
+
+    fn divide_lanes(&self, requested_regions: &[Option<String>]) -> anyhow::Result<Vec<Vec<Lane>>> {
+        let mut shares = Vec::new();
+        for (index, region) in requested_regions.iter().enumerate() {
+            let mut lanes = self.list_lanes();
+            lanes.retain(|&lane| region.as_ref().is_none_or(|region| *region == self.get_replica(lane).region));
+            let count_peers = |generators: &[Option<String>]| generators.iter().filter(|peer| *peer == region).count();
+            let (rank, peer_count) = (count_peers(&requested_regions[..index]), count_peers(requested_regions));
+            let share = &lanes[lanes.len() * rank / peer_count..lanes.len() * (rank + 1) / peer_count];
+            ensure!(!share.is_empty(), "generator {index} has no replica: its --region {region:?} has {}", lanes.len());
+            shares.push(share.to_vec());
+        }
+        let mut assigned = shares.concat();
+        assigned.sort_unstable();
+        ensure!(
+            assigned == self.list_lanes(),
+            "--region must be given to no generator, or to all and for every region"
+        );
+        Ok(shares)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn generators_must_cover_every_replica_once() {
+        let create_region = |region: &str| {
+            let [name, failure_group, resp_address] = Default::default();
+            vec![Replica { name, region: region.to_owned(), failure_group, resp_address }; 3]
+        };
+        let cluster = Cluster { regions: vec![create_region("eu"), create_region("us")] };
+        let count_lanes = |regions: &[Option<&str>]| {
+            let regions = Vec::from_iter(regions.iter().map(|region| region.map(str::to_owned)));
+            cluster.divide_lanes(&regions).ok().map(|shares| Vec::from_iter(shares.iter().map(Vec::len)))
+        };
+        assert_eq!(count_lanes(&[None, None]), Some(vec![3, 3]));
+        assert_eq!(count_lanes(&[Some("us"), Some("eu"), Some("us")]), Some(vec![1, 3, 2]));
+        assert_eq!(count_lanes(&[Some("us")]), None);
+        assert_eq!(count_lanes(&[Some("us"), None]), None);
+        assert_eq!(count_lanes(&[None; 7]), None);
+    }
+}

@@ -1,0 +1,95 @@
+//! What a preload and a run both start from: a group of generators, and connections to this generator's replicas.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use futures::future::try_join_all;
+
+use crate::cluster::{Cluster, ClusterOptions};
+use crate::connection::Connection;
+use crate::coordination::{Group, GroupOptions};
+use crate::history::{History, HistoryOptions};
+use crate::monitor::{Monitor, wait_for_convergence};
+use crate::report::Convergence;
+use crate::workload::{Dataset, Lane};
+
+#[derive(Clone, Debug, Args)]
+pub struct DeploymentOptions {
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+    /// How long to wait for equal digests after the last write, in seconds
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    pub convergence_timeout_s: u64,
+    #[command(flatten)]
+    pub dataset: Dataset,
+    #[command(flatten)]
+    pub group: GroupOptions,
+    #[command(flatten)]
+    pub history: HistoryOptions,
+}
+
+/// One replica that this generator drives and observes.
+pub struct Target {
+    pub lane: Lane,
+    /// Prefers the replica, and hedges and fails over within its region.
+    pub connection: Connection,
+    /// Its connection is pinned to the replica.
+    pub monitor: Arc<Monitor>,
+}
+
+pub struct Deployment {
+    pub group: Group,
+    pub targets: Vec<Arc<Target>>,
+    pub history: Arc<History>,
+    convergence_timeout: Duration,
+}
+
+impl Deployment {
+    pub async fn connect(options: &DeploymentOptions, cluster: &Cluster) -> anyhow::Result<Deployment> {
+        let mut group = Group::join(&options.group).await?;
+        let lanes = cluster.assign_lanes(&mut group, options.group.region.as_deref()).await?;
+        let connect_target = async |lane| {
+            let replicas = cluster.list_failover_replicas(lane);
+            let connection = Connection::connect(&replicas, &options.cluster.credentials).await?;
+            let pinned = Connection::connect_pinned(replicas[0], &options.cluster.credentials).await?;
+            let monitor = Monitor::new(pinned, group.clock.clone()).await;
+            anyhow::Ok(Arc::new(Target { lane, connection, monitor }))
+        };
+        let targets = try_join_all(lanes.into_iter().map(connect_target)).await?;
+        let schema = targets[0].connection.fetch_schema().await.context("cannot read the cluster's schema")?;
+        let history = Arc::new(History::create(&options.history, schema, &group.clock)?);
+        Ok(Deployment {
+            group,
+            targets,
+            history,
+            convergence_timeout: Duration::from_secs(options.convergence_timeout_s),
+        })
+    }
+
+    /// Fails on every generator unless all have the same `parameters`.
+    pub async fn compare_parameters(&mut self, parameters: &impl serde::Serialize) -> anyhow::Result<()> {
+        let all_parameters = self.group.gather_values(serde_json::to_value(parameters)?).await?;
+        for (index, other) in all_parameters.iter().enumerate() {
+            ensure!(
+                *other == all_parameters[0],
+                "generator {index} has {other}, but generator 0 has {}",
+                all_parameters[0]
+            );
+        }
+        Ok(())
+    }
+
+    pub fn list_monitors(&self) -> Vec<Arc<Monitor>> {
+        self.targets.iter().map(|target| target.monitor.clone()).collect()
+    }
+
+    /// See [`wait_for_convergence`].
+    pub async fn wait_for_convergence(&mut self, writes_end_us: u64) -> anyhow::Result<Option<Convergence>> {
+        let monitors = self.list_monitors();
+        let live_monitors = monitors.iter().filter(|monitor| !monitor.is_down());
+        self.history.record_quiescence(live_monitors.map(|monitor| monitor.connection.name.clone()).collect());
+        wait_for_convergence(&mut self.group, &monitors, &self.history, writes_end_us, self.convergence_timeout).await
+    }
+}

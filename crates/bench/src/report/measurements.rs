@@ -1,0 +1,149 @@
+//! Latencies and counts, in total and over time.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::latency::Latencies;
+use crate::workload::Workload;
+
+/// A longer run has intervals of several seconds, which bounds the size of a result file.
+const MAX_INTERVAL_COUNT: u64 = 600;
+
+/// Every latency counts from the scheduled time of an update or query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Metric {
+    Acknowledgement,
+    /// One sample for each probe and live replica.
+    Threshold,
+    /// `Threshold` minus the one-way delay from the deciding update's region to the replica's.
+    ThresholdExcess,
+    /// One sample for each probe: that of its slowest live replica.
+    SlowestThreshold,
+    SlowestThresholdExcess,
+    Sealed,
+    SlowestSealed,
+    HomeSealed,
+    SlowestHomeSealed,
+    Query,
+    /// How long after the end of its send interval a request was submitted. It shows an overloaded generator.
+    GeneratorDelay,
+}
+
+impl Metric {
+    pub const TIMELINE: [Metric; 3] = [Metric::Acknowledgement, Metric::ThresholdExcess, Metric::Sealed];
+}
+
+/// Counts include the warm-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Count {
+    AcknowledgedUpdates,
+    RefusedUpdates,
+    UnknownUpdates,
+    /// Dropped by the generator, because too many of the replica's requests were unanswered.
+    UnsentUpdates,
+    VerifiedAnswers,
+    VerifiedFeedEvents,
+    /// Probes and rounds that are not timed at a replica, because that replica was down.
+    ObservationsAtDownReplicas,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Interval {
+    /// By the time of the reply.
+    pub acknowledged_count: u64,
+    pub answered_query_count: u64,
+    /// By the scheduled time, in the order of [`Metric::TIMELINE`].
+    pub latencies: [Latencies<1>; 3],
+}
+
+/// Times are relative to the start of the warm-up.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Measurements {
+    warmup_us: u64,
+    end_us: u64,
+    pub(super) interval_s: u64,
+    /// Replies that arrived during the measured time.
+    pub(super) acknowledged_count: u64,
+    pub(super) answered_query_count: u64,
+    pub(super) latencies: BTreeMap<Metric, Latencies>,
+    pub(super) counts: BTreeMap<Count, u64>,
+    /// The number of updates and queries that failed with each error code.
+    pub(super) errors: BTreeMap<String, u64>,
+    pub(super) timeline: Vec<Interval>,
+}
+
+impl Measurements {
+    pub fn new(workload: &Workload) -> Measurements {
+        let total_s = workload.warmup_s + workload.duration_s;
+        let interval_s = total_s.div_ceil(MAX_INTERVAL_COUNT);
+        Measurements {
+            warmup_us: workload.get_warmup_us(),
+            end_us: workload.get_end_us(),
+            interval_s,
+            timeline: vec![Interval::default(); total_s.div_ceil(interval_s) as usize],
+            ..Measurements::default()
+        }
+    }
+
+    /// Records `count` samples. A `latency_us` of `None` is a miss.
+    pub fn record_latency(&mut self, metric: Metric, scheduled_us: u64, latency_us: Option<u64>, count: u64) {
+        if scheduled_us >= self.warmup_us {
+            self.latencies.entry(metric).or_default().record_samples(latency_us, count);
+        }
+        if let Some(index) = Metric::TIMELINE.iter().position(|&candidate| candidate == metric)
+            && let Some(interval) = self.find_interval(scheduled_us)
+        {
+            interval.latencies[index].record_samples(latency_us, count);
+        }
+    }
+
+    pub fn record_replies(&mut self, time_us: u64, acknowledged_count: u64, answered_query_count: u64) {
+        self.add_count(Count::AcknowledgedUpdates, acknowledged_count);
+        if (self.warmup_us..self.end_us).contains(&time_us) {
+            self.acknowledged_count += acknowledged_count;
+            self.answered_query_count += answered_query_count;
+        }
+        if let Some(interval) = self.find_interval(time_us) {
+            interval.acknowledged_count += acknowledged_count;
+            interval.answered_query_count += answered_query_count;
+        }
+    }
+
+    pub fn record_errors(&mut self, code: &str, count: u64) {
+        match self.errors.get_mut(code) {
+            Some(total) => *total += count,
+            None => drop(self.errors.insert(code.to_owned(), count)),
+        }
+    }
+
+    pub fn add_count(&mut self, name: Count, count: u64) {
+        *self.counts.entry(name).or_default() += count;
+    }
+
+    pub fn get_count(&self, name: Count) -> u64 {
+        self.counts.get(&name).copied().unwrap_or(0)
+    }
+
+    /// Both must measure the same workload.
+    pub fn merge_measurements(&mut self, other: &Measurements) {
+        self.acknowledged_count += other.acknowledged_count;
+        self.answered_query_count += other.answered_query_count;
+        for (&metric, latencies) in &other.latencies {
+            self.latencies.entry(metric).or_default().merge_samples(latencies);
+        }
+        other.counts.iter().for_each(|(&name, &count)| self.add_count(name, count));
+        other.errors.iter().for_each(|(code, &count)| self.record_errors(code, count));
+        for (interval, other) in self.timeline.iter_mut().zip(&other.timeline) {
+            interval.acknowledged_count += other.acknowledged_count;
+            interval.answered_query_count += other.answered_query_count;
+            interval.latencies.iter_mut().zip(&other.latencies).for_each(|(ours, theirs)| ours.merge_samples(theirs));
+        }
+    }
+
+    fn find_interval(&mut self, time_us: u64) -> Option<&mut Interval> {
+        self.timeline.get_mut((time_us / (self.interval_s * 1_000_000)) as usize)
+    }
+}

@@ -1,0 +1,10 @@
+//! What each generator measures, and the report that merges and verifies it.
+
+mod format;
+mod measurements;
+mod result;
+mod summary;
+
+pub use measurements::{Count, Measurements, Metric};
+pub use result::{Convergence, GeneratorResult, RESULT_FORMAT_VERSION, ReplicaUsage, write_json_file};
+pub use summary::{Report, TimelineRow};

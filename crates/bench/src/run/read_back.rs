@@ -1,0 +1,59 @@
+//! Reads the exact values of sampled cells while nothing writes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use futures::future::try_join_all;
+
+use super::context::Context;
+use crate::connection::Connection;
+use crate::model::ReadBack;
+use crate::monitor::Monitor;
+use crate::value_search::ValueSearch;
+use crate::workload::{Cell, KeyNamer, UpdateBuffer};
+
+pub(super) async fn read_values(connection: &Connection, namer: &KeyNamer, cells: &[Cell]) -> anyhow::Result<Vec<u64>> {
+    let mut search = ValueSearch::new(cells);
+    while let Some(thresholds) = search.list_thresholds() {
+        let answers = connection.check_thresholds(namer, &thresholds, Duration::ZERO).await;
+        search.apply_answers(&answers.with_context(|| format!("cannot read back from {}", connection.name))?);
+    }
+    Ok(search.into_values())
+}
+
+/// Reads from every live replica. The cluster must have converged.
+pub(super) async fn read_final_values(
+    context: &Context,
+    monitors: &[Arc<Monitor>],
+    read_back: &mut ReadBack,
+) -> anyhow::Result<()> {
+    let cells = ReadBack::list_cells(&context.schedule);
+    let read_replica = async |monitor: &Arc<Monitor>| {
+        record_final_reads(context, &monitor.connection).await?;
+        anyhow::Ok((monitor.connection.name.clone(), read_values(&monitor.connection, &context.namer, &cells).await?))
+    };
+    for (replica, values) in
+        try_join_all(monitors.iter().filter(|monitor| !monitor.is_down()).map(read_replica)).await?
+    {
+        read_back.add_values(replica, values);
+    }
+    Ok(())
+}
+
+/// Adds to the history, for each of its cells, the two queries that establish the exact value.
+async fn record_final_reads(context: &Context, connection: &Connection) -> anyhow::Result<()> {
+    let cells = context.history.list_written_cells();
+    let values = read_values(connection, &context.namer, &cells).await?;
+    let pairs = cells.into_iter().zip(values).flat_map(|(cell, value)| [(cell, value), (cell, value + 1)]);
+    let thresholds =
+        Vec::from_iter(pairs.filter(|&(cell, threshold)| (1..=cell.family.get_cap()).contains(&threshold)));
+    let request = connection
+        .send_queries(Connection::pack_thresholds(&context.namer, thresholds.iter().copied()), Duration::ZERO);
+    let (answers, call) = context.history.time_call(connection, request).await;
+    let mut buffer = UpdateBuffer::default();
+    for ((cell, threshold), answer) in thresholds.into_iter().zip(answers) {
+        call.record_query(&context.namer.build_threshold_query(cell, threshold, &mut buffer), &answer, true);
+    }
+    Ok(())
+}

@@ -1,0 +1,261 @@
+//! Every update of a run, by lane and time.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::random::mix_bits;
+use super::{Arrivals, Cell, Family, Popularity, SLOT_COUNT, Series, SeriesKind, SplitMix, Workload};
+
+const REMOTE_PLAYER_PERCENT: f64 = 10.0;
+const REDELIVERY_PERCENT: f64 = 2.0;
+const MAX_REDELIVERY_DELAY_US: u64 = 1_000_000;
+const MAX_REDELIVERY_SEARCH: u64 = 1_000;
+const MAX_INCREMENT: u64 = 4;
+/// A score is the elapsed time in milliseconds plus a random part below this, so most scores raise their key.
+const SCORE_SPREAD: u64 = 1_000;
+
+/// The updates and queries that are submitted to one replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Lane {
+    pub region: usize,
+    /// The index of the replica within its region.
+    pub index: usize,
+}
+
+impl Lane {
+    /// Returns the lanes of regions with these replica counts, in order.
+    pub fn list_all(replica_counts: impl Iterator<Item = usize>) -> Vec<Lane> {
+        let list_region = |(region, count)| (0..count).map(move |index| Lane { region, index });
+        replica_counts.enumerate().flat_map(list_region).collect()
+    }
+}
+
+/// A workload, and its position among the runs on one dataset.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    pub workload: Workload,
+    /// Makes event IDs and the names of new keys unique.
+    pub run_number: u64,
+    /// No score of the preload or of an earlier run is higher.
+    pub score_base: u32,
+}
+
+impl Plan {
+    /// Returns a bound on the scores of this run.
+    pub fn get_score_limit(&self) -> u32 {
+        self.score_base.saturating_add((self.workload.get_end_us() / 1_000 + SCORE_SPREAD) as u32)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    Players,
+    Series(SeriesKind),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Write {
+    /// `event` and `is_redelivery` matter only in a tally.
+    Number {
+        cell: Cell,
+        amount: u32,
+        event: u64,
+        is_redelivery: bool,
+    },
+    Step {
+        kind: SeriesKind,
+        number: u64,
+        step: u8,
+    },
+}
+
+/// A lane has at most one update for each `source` and `block`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScheduledUpdate {
+    pub time_us: u64,
+    pub source: Source,
+    pub block: u64,
+    pub write: Write,
+}
+
+pub struct Schedule {
+    pub plan: Plan,
+    /// In the order of [`SeriesKind::ALL`].
+    pub series: [Series; 3],
+    seed: u64,
+    player_arrivals: Vec<Arrivals>,
+    /// In the order of [`Family::ALL`].
+    popularities: [Popularity; 5],
+    cumulative_rates: [u64; 5],
+}
+
+impl Schedule {
+    pub fn new(plan: Plan) -> Schedule {
+        let workload = &plan.workload;
+        let seed = SplitMix::new(workload.seed, plan.run_number).draw_bits();
+        let mut total_rate = 0;
+        let cumulative_rates = workload.family_rates.map(|rate| {
+            total_rate += rate;
+            total_rate
+        });
+        let player_arrivals = (workload.regions.iter()).map(|region| {
+            Arrivals::new(total_rate as f64 * region.load_share as f64 / 1e6, region.replica_count, seed)
+        });
+        let region_count = workload.regions.len() as u64;
+        let popularities = Family::ALL.map(|family| {
+            Popularity::new(workload.distribution, workload.dataset.count_players(family) / region_count)
+        });
+        let series = SeriesKind::ALL.map(|kind| {
+            let key_rate = match kind {
+                SeriesKind::Probe => workload.probe_rate as f64,
+                SeriesKind::Round => workload.fill_rate as f64 / f64::from(SLOT_COUNT),
+                SeriesKind::HomeRound => workload.home_round_rate as f64,
+            };
+            let is_member = |lane: &Lane| kind != SeriesKind::HomeRound || Some(lane.region) == workload.home_region;
+            let lanes = list_lanes(workload).into_iter().filter(is_member).collect();
+            Series::new(kind, key_rate, workload.probe_rate, lanes, mix_bits(seed) ^ kind as u64)
+        });
+        Schedule { series, seed, player_arrivals: player_arrivals.collect(), popularities, cumulative_rates, plan }
+    }
+
+    pub fn list_lanes(&self) -> Vec<Lane> {
+        list_lanes(&self.plan.workload)
+    }
+
+    pub fn get_series(&self, kind: SeriesKind) -> &Series {
+        &self.series[kind as usize]
+    }
+
+    /// Appends the updates of `lane` during `window_us` to `updates`.
+    pub fn append_updates(&self, lane: Lane, window_us: Range<u64>, updates: &mut Vec<ScheduledUpdate>) {
+        let arrivals = self.player_arrivals[lane.region];
+        updates.extend(arrivals.list_arrivals(lane.index, window_us.clone()).map(|(block, index)| {
+            let write = self.compute_player_write(lane.region, index);
+            ScheduledUpdate { time_us: arrivals.get_time_us(index), source: Source::Players, block, write }
+        }));
+        for series in &self.series {
+            let Ok(lane_index) = series.lanes.binary_search(&lane) else { continue };
+            updates.extend(series.arrivals.list_arrivals(lane_index, window_us.clone()).filter_map(
+                |(block, index)| {
+                    let (number, step) = series.find_step(index)?;
+                    let write = Write::Step { kind: series.kind, number, step: step as u8 };
+                    let time_us = series.arrivals.get_time_us(index);
+                    Some(ScheduledUpdate { time_us, source: Source::Series(series.kind), block, write })
+                },
+            ));
+        }
+    }
+
+    /// Returns the arrivals of the threshold queries in `region`.
+    pub fn get_query_arrivals(&self, region: usize) -> Arrivals {
+        let workload = &self.plan.workload;
+        let rate = workload.query_rate as f64 * workload.regions[region].load_share as f64 / 1e6;
+        Arrivals::new(rate, workload.regions[region].replica_count, self.seed)
+    }
+
+    /// Returns the cell of query `index` in `region`, and a generator for its threshold.
+    pub fn compute_query(&self, region: usize, index: u64) -> (Cell, SplitMix) {
+        let mut random = SplitMix::new(!self.seed, self.identify_arrival(region, index));
+        let family = [Family::Wins, Family::Shots, Family::Best][random.draw_below(3) as usize];
+        (self.draw_cell(family, region, &mut random), random)
+    }
+
+    /// Returns the distinct cells of `draw_count` random updates, so popular and rare cells are both represented.
+    pub fn sample_cells(&self, draw_count: u64) -> Vec<Cell> {
+        let mut random = SplitMix::new(self.seed, u64::MAX);
+        let mut cells = Vec::new();
+        for (region, arrivals) in self.player_arrivals.iter().enumerate().cycle().take(draw_count as usize) {
+            let arrival_count = arrivals.count_before(self.plan.workload.get_end_us());
+            if arrival_count > 0
+                && let Write::Number { cell, .. } = self.compute_player_write(region, random.draw_below(arrival_count))
+            {
+                cells.push(cell);
+            }
+        }
+        cells.sort_unstable();
+        cells.dedup();
+        cells
+    }
+
+    fn compute_player_write(&self, region: usize, index: u64) -> Write {
+        let (family, is_redelivery, mut random) = self.classify_arrival(region, index);
+        if is_redelivery && let Some((region, index)) = self.find_earlier_win(region, index, random.clone()) {
+            let (family, _, mut random) = self.classify_arrival(region, index);
+            return self.draw_write(family, region, index, true, &mut random);
+        }
+        self.draw_write(family, region, index, false, &mut random)
+    }
+
+    /// Returns the family of an arrival, whether it is meant to be a redelivery, and the rest of its random sequence.
+    fn classify_arrival(&self, region: usize, index: u64) -> (Family, bool, SplitMix) {
+        let mut random = SplitMix::new(self.seed, self.identify_arrival(region, index));
+        let position = random.draw_below(self.cumulative_rates[4]);
+        let family = Family::ALL[self.cumulative_rates[..4].iter().filter(|&&rate| rate <= position).count()];
+        (family, family == Family::Wins && random.draw_percent() < REDELIVERY_PERCENT, random)
+    }
+
+    /// Returns an earlier first delivery of a tally event, half of the time from a random region.
+    fn find_earlier_win(&self, region: usize, index: u64, mut random: SplitMix) -> Option<(usize, u64)> {
+        let time_us = self.player_arrivals[region].get_time_us(index);
+        let earlier_us = time_us.checked_sub(1 + random.draw_below(MAX_REDELIVERY_DELAY_US))?;
+        let is_local = random.draw_below(2) == 0;
+        let region = if is_local { region } else { random.draw_below(self.player_arrivals.len() as u64) as usize };
+        let end = self.player_arrivals[region].count_before(earlier_us);
+        (end.saturating_sub(MAX_REDELIVERY_SEARCH)..end)
+            .rfind(|&index| matches!(self.classify_arrival(region, index), (Family::Wins, false, _)))
+            .map(|index| (region, index))
+    }
+
+    fn draw_write(
+        &self,
+        family: Family,
+        region: usize,
+        index: u64,
+        is_redelivery: bool,
+        random: &mut SplitMix,
+    ) -> Write {
+        let arrival_id = self.identify_arrival(region, index);
+        let new_key_percent = f64::from(self.plan.workload.new_key_percent);
+        let cell = match family {
+            Family::HotCounter => Cell { family, player: 0 },
+            _ if new_key_percent > 0.0 && family != Family::Board && random.draw_percent() < new_key_percent => {
+                Cell::new_unique(family, self.plan.run_number, arrival_id)
+            }
+            _ => self.draw_cell(family, region, random),
+        };
+        let amount = match family {
+            Family::Wins => 1,
+            Family::Shots | Family::HotCounter => 1 + random.draw_below(MAX_INCREMENT) as u32,
+            Family::Best | Family::Board => {
+                let elapsed_ms = self.player_arrivals[region].get_time_us(index) / 1_000;
+                self.plan.score_base.saturating_add((elapsed_ms + random.draw_below(SCORE_SPREAD)) as u32)
+            }
+        };
+        Write::Number {
+            cell,
+            amount,
+            event: (self.plan.run_number + 1) << Cell::UNIQUE_BITS | arrival_id,
+            is_redelivery,
+        }
+    }
+
+    /// Player `p` lives in region `p % region_count`, where its rank is `p / region_count`.
+    fn draw_cell(&self, family: Family, region: usize, random: &mut SplitMix) -> Cell {
+        let region_count = self.player_arrivals.len() as u64;
+        let mut player_region = region as u64;
+        if random.draw_percent() < REMOTE_PLAYER_PERCENT {
+            player_region = (player_region + 1 + random.draw_below(region_count - 1)) % region_count;
+        }
+        Cell { family, player: self.popularities[family as usize].draw_rank(random) * region_count + player_region }
+    }
+
+    fn identify_arrival(&self, region: usize, index: u64) -> u64 {
+        index * self.player_arrivals.len() as u64 + region as u64
+    }
+}
+
+fn list_lanes(workload: &Workload) -> Vec<Lane> {
+    Lane::list_all(workload.regions.iter().map(|region| region.replica_count))
+}
