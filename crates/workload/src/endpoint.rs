@@ -1,20 +1,23 @@
-//! Sends requests through the client library, and returns replies as history types.
+//! Sends requests through the client library or as plain commands, and returns replies as history types.
 
 use std::time::Duration;
 
 use latchdb_checker::history::{Answer, Operation, Outcome, Query, Request};
 use latchdb_client::{AdminRequest, AdminResponse, Client, ClientOptions, CommandError, QueryPacker, UpdateBatch};
 use latchdb_command::admin::Status;
+use redis::Cmd;
 
 use crate::convert::{convert_answer, convert_outcome, with_query, with_update};
 use crate::generator::PlannedUpdate;
 use crate::log::HistoryLog;
+use crate::plain::PlainConnections;
+use crate::plain_syntax::{decode_answer, encode_query, encode_update};
 use crate::{WorkloadError, WorkloadOptions};
 
 /// The text form of an empty session.
 pub(crate) const NEW_TOKEN: &str = "new";
-/// The error code of a request that the workload abandoned.
-const TIMEOUT_CODE: &str = "TIMEOUT";
+/// The error code of a request that the workload abandoned, or whose connection failed.
+const NO_REPLY_CODE: &str = "NOREPLY";
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the retries of a failover client, so that its own timeouts occur during faults.
 const FAILOVER_REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -25,7 +28,12 @@ pub(crate) struct Endpoint {
     pub region: String,
     address: String,
     client: Client,
+    /// Replaces `client` for updates, and for queries other than `FEED`.
+    plain: Option<PlainConnections>,
 }
+
+/// The answers and the new token, or the error code of the whole request.
+type QueryResult = Result<(Vec<Answer>, String), &'static str>;
 
 pub(crate) struct QueryBatch<'a> {
     pub requests: &'a [Request],
@@ -39,8 +47,8 @@ pub(crate) struct QueryReply {
     pub queries: Vec<Query>,
     /// The cursor of the last feed page.
     pub feed_cursor: Option<Vec<u8>>,
-    /// `None` if the request failed as a whole.
-    pub token: Option<String>,
+    /// Replaces the token that was sent.
+    pub token: String,
 }
 
 impl Endpoint {
@@ -50,7 +58,8 @@ impl Endpoint {
         address: &str,
     ) -> Result<(Endpoint, Vec<String>), WorkloadError> {
         let client = connect_client(options, ClientOptions::new_pinned(address)).await?;
-        let mut endpoint = Endpoint { name: String::new(), region: String::new(), address: address.to_owned(), client };
+        let mut endpoint =
+            Endpoint { name: String::new(), region: String::new(), address: address.to_owned(), client, plain: None };
         let status = endpoint.fetch_status(false, DISCOVERY_TIMEOUT).await.map_err(|cause| WorkloadError::Cluster {
             action: "read a replica's status",
             cause: format!("{address}: {cause}"),
@@ -77,49 +86,52 @@ impl Endpoint {
             region: region.to_owned(),
             address: replicas[0].address.clone(),
             client,
+            plain: None,
         })
+    }
+
+    /// Returns an endpoint that sends plain commands to the same replica. With TLS, it keeps using `BATCH`.
+    pub fn to_plain(&self, options: &WorkloadOptions) -> Endpoint {
+        let ClientOptions { tls, auth_token, .. } = &options.client_options;
+        Endpoint {
+            name: format!("{} (plain)", self.name),
+            region: self.region.clone(),
+            address: self.address.clone(),
+            client: self.client.clone(),
+            plain: tls.is_none().then(|| PlainConnections::new(&self.address, auth_token.clone())),
+        }
     }
 
     /// Returns the outcomes, and a token that covers them. The client assigns a dot to an increment without one.
     pub async fn send_updates(&self, updates: &[PlannedUpdate], timeout: Duration) -> (Vec<Outcome>, String) {
-        let mut batch = UpdateBatch::default();
-        for planned in updates {
-            let result = with_update(planned, |update| match planned.operation {
-                Operation::Increment { amount, dot: None } => batch.push_increment(update.key, update.path, amount),
-                _ => batch.push(update),
-            });
-            result.expect("the workload's updates are within the limits");
-        }
-        let session = self.client.create_session();
-        let outcomes = match tokio::time::timeout(timeout, session.submit_updates(batch)).await {
-            Ok(outcome) => (0..updates.len() as u32).map(|index| convert_outcome(outcome.get_outcome(index))).collect(),
-            Err(_) => vec![Outcome::Unknown(TIMEOUT_CODE.to_owned()); updates.len()],
+        let exchange = async {
+            match &self.plain {
+                Some(plain) => self.send_plain_updates(plain, updates).await,
+                None => Some(self.send_packed_updates(updates).await),
+            }
         };
-        (outcomes, session.export_session())
+        let reply = tokio::time::timeout(timeout, exchange).await.ok().flatten();
+        reply.unwrap_or_else(|| (vec![Outcome::Unknown(NO_REPLY_CODE.to_owned()); updates.len()], NEW_TOKEN.to_owned()))
     }
 
     pub async fn send_queries(&self, log: &HistoryLog, batch: QueryBatch<'_>, timeout: Duration) -> QueryReply {
-        let mut packer = QueryPacker::default();
-        for request in batch.requests {
-            with_query(request, batch.feed_cursor, |query| packer.push(query))
-                .expect("the workload's queries are within the limits");
-        }
-        let session = self.import_session(batch.token);
-        let invoke_us = log.get_time_us();
-        let result = tokio::time::timeout(timeout, session.submit_queries(packer.finish(), batch.wait)).await;
-        let complete_us = log.get_time_us();
-
-        let (mut feed_cursor, mut token) = (None, None);
-        let repeat_error = |code: &str| vec![Answer::Error(code.to_owned()); batch.requests.len()];
-        let answers = match result {
-            Err(_) => repeat_error(TIMEOUT_CODE),
-            Ok(Err(error)) => repeat_error(error.code.as_str()),
-            Ok(Ok(results)) => {
-                token = Some(session.export_session());
-                results.into_iter().map(|result| convert_answer(result, &mut feed_cursor)).collect()
+        let mut feed_cursor = None;
+        let exchange = async {
+            let encode_all =
+                || batch.requests.iter().map(|request| encode_query(request, batch.wait.as_millis() as u64)).collect();
+            match self.plain.as_ref().and_then(|plain| Some(plain).zip(encode_all())) {
+                Some((plain, commands)) => self.send_plain_queries(plain, commands, &batch).await,
+                None => self.send_packed_queries(&batch, &mut feed_cursor).await,
             }
         };
-        assert_eq!(answers.len(), batch.requests.len(), "the client must return one answer for each query");
+        let invoke_us = log.get_time_us();
+        let result = tokio::time::timeout(timeout, exchange).await.unwrap_or(Err(NO_REPLY_CODE));
+        let complete_us = log.get_time_us();
+
+        let (answers, token) = result.unwrap_or_else(|code| {
+            (vec![Answer::Error(code.to_owned()); batch.requests.len()], batch.token.to_owned())
+        });
+        assert_eq!(answers.len(), batch.requests.len(), "each query must get one answer");
         let queries = batch.requests.iter().cloned().zip(answers).map(|(request, answer)| {
             let replica = self.name.clone();
             Query { session: None, replica, invoke_us, complete_us, is_final_read: false, request, answer }
@@ -129,7 +141,7 @@ impl Endpoint {
 
     pub async fn send_admin(&self, request: AdminRequest, timeout: Duration) -> Result<AdminResponse, String> {
         let result = tokio::time::timeout(timeout, self.client.send_admin_request(request)).await;
-        result.map_err(|_| TIMEOUT_CODE.to_owned())?.map_err(|error: CommandError| error.to_string())
+        result.map_err(|_| NO_REPLY_CODE.to_owned())?.map_err(|error: CommandError| error.to_string())
     }
 
     pub async fn fetch_status(&self, include_digest: bool, timeout: Duration) -> Result<Status, String> {
@@ -139,15 +151,73 @@ impl Endpoint {
         }
     }
 
-    /// Returns a token that covers `left` and `right`.
-    pub fn join_tokens(&self, left: &str, right: &str) -> String {
-        let session = self.import_session(left);
-        session.join_session(right).expect("the client must accept a token that it exported");
+    /// Returns a token that covers `first` and `others`.
+    pub fn join_tokens(&self, first: &str, others: &[String]) -> String {
+        let session = self.import_session(first);
+        for other in others {
+            session.join_session(other).unwrap_or_else(|error| panic!("the client rejects token {other:?}: {error}"));
+        }
         session.export_session()
     }
 
+    async fn send_packed_updates(&self, updates: &[PlannedUpdate]) -> (Vec<Outcome>, String) {
+        let mut batch = UpdateBatch::default();
+        for planned in updates {
+            let result = with_update(planned, |update| match planned.operation {
+                Operation::Increment { amount, dot: None } => batch.push_increment(update.key, update.path, amount),
+                _ => batch.push(update),
+            });
+            result.expect("the workload's updates are within the limits");
+        }
+        let session = self.client.create_session();
+        let outcome = session.submit_updates(batch).await;
+        let outcomes = (0..updates.len() as u32).map(|index| convert_outcome(outcome.get_outcome(index)));
+        (outcomes.collect(), session.export_session())
+    }
+
+    async fn send_plain_updates(
+        &self,
+        plain: &PlainConnections,
+        updates: &[PlannedUpdate],
+    ) -> Option<(Vec<Outcome>, String)> {
+        let reply = plain.send_pipeline(updates.iter().map(encode_update).collect(), NEW_TOKEN).await?;
+        let outcomes = reply.results.into_iter().map(|result| match result {
+            Ok(_) => Outcome::Acknowledged,
+            Err(code) if code == "UNKNOWN" => Outcome::Unknown(code),
+            Err(code) => Outcome::Refused(code),
+        });
+        Some((outcomes.collect(), self.join_tokens(NEW_TOKEN, &reply.tokens)))
+    }
+
+    async fn send_packed_queries(&self, batch: &QueryBatch<'_>, feed_cursor: &mut Option<Vec<u8>>) -> QueryResult {
+        let mut packer = QueryPacker::default();
+        for request in batch.requests {
+            let result = with_query(request, batch.feed_cursor, |query| packer.push(query));
+            result.expect("the workload's queries are within the limits");
+        }
+        let session = self.import_session(batch.token);
+        let results = session.submit_queries(packer.finish(), batch.wait).await.map_err(|error| error.code.as_str())?;
+        Ok((results.into_iter().map(|result| convert_answer(result, feed_cursor)).collect(), session.export_session()))
+    }
+
+    async fn send_plain_queries(
+        &self,
+        plain: &PlainConnections,
+        commands: Vec<Cmd>,
+        batch: &QueryBatch<'_>,
+    ) -> QueryResult {
+        let reply = plain.send_pipeline(commands, batch.token).await.ok_or(NO_REPLY_CODE)?;
+        let answers = batch.requests.iter().zip(reply.results).map(|(request, result)| match result {
+            Ok(value) => decode_answer(request, value.clone()).unwrap_or_else(|| panic!("{request:?} got {value:?}")),
+            Err(code) => Answer::from_error_code(&code),
+        });
+        // Each returned token is documented to cover the one that was sent.
+        let token = reply.tokens.split_first().map(|(first, others)| self.join_tokens(first, others));
+        Ok((answers.collect(), token.unwrap_or_else(|| batch.token.to_owned())))
+    }
+
     fn import_session(&self, token: &str) -> Client {
-        self.client.import_session(token).expect("the client must accept a token that it exported")
+        self.client.import_session(token).unwrap_or_else(|error| panic!("the client rejects token {token:?}: {error}"))
     }
 }
 

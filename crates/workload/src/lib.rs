@@ -11,6 +11,8 @@ mod final_reads;
 mod generator;
 mod log;
 mod options;
+mod plain;
+mod plain_syntax;
 mod recorder;
 mod scan;
 mod schema;

@@ -21,6 +21,7 @@ pub(crate) struct Recorder {
     pub options: WorkloadOptions,
     /// One for each replica.
     pub endpoints: Vec<Endpoint>,
+    pub plain_endpoints: Vec<Endpoint>,
     /// One for each region.
     pub failover_endpoints: Vec<Endpoint>,
     pub log: HistoryLog,
@@ -45,9 +46,10 @@ impl Recorder {
     ) -> Recorder {
         let next_id = AtomicU64::new(u64::from(options.recorder_index) << ID_BITS);
         Recorder {
-            options,
+            plain_endpoints: endpoints.iter().map(|endpoint| endpoint.to_plain(&options)).collect(),
             endpoints,
             failover_endpoints,
+            options,
             log,
             is_stopping: AtomicBool::new(false),
             next_id,

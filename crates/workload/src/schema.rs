@@ -1,5 +1,7 @@
 //! The workload's keyspaces and feeds.
 
+use latchdb_checker::history::FinalValue;
+
 const TEMPLATE: &str = include_str!("schema.toml");
 
 /// Every trigger, without the run's prefix, and its groups.
@@ -19,4 +21,14 @@ pub(crate) const FEEDS: &[(&str, &str)] = &[
 pub fn build_schema(run_name: &str, home_region: &str) -> String {
     let (_comment, keyspaces) = TEMPLATE.split_once("\n\n").expect("the template starts with a comment");
     keyspaces.replace("HOME", home_region).replace("RUN", run_name)
+}
+
+/// What an empty RESP array means as the final value of `key`, at a path that ends with `last_segment`.
+pub(crate) fn get_empty_value(key: &str, last_segment: Option<&str>) -> FinalValue {
+    let keyspace = key.split(['_', ':']).nth(1).unwrap_or_default();
+    match (keyspace, last_segment) {
+        ("best" | "laps", _) | ("board", Some(_)) | (_, Some("lap")) => FinalValue::Empty,
+        ("badges", _) | (_, Some("badges")) => FinalValue::List(Vec::new()),
+        _ => FinalValue::Entries(Vec::new()),
+    }
 }

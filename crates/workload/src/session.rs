@@ -50,8 +50,11 @@ impl<'a> Session<'a> {
         let id = recorder.allocate_id();
         let mut rng = ChaCha8Rng::seed_from_u64(recorder.options.seed);
         rng.set_stream(u64::from(recorder.options.recorder_index) << u32::BITS | u64::from(session_index));
-        let is_failover = session_index % 4 == 3;
-        let endpoints = if is_failover { &recorder.failover_endpoints } else { &recorder.endpoints };
+        let (endpoints, is_failover) = match session_index % 4 {
+            0 | 1 => (&recorder.endpoints, false),
+            2 => (&recorder.plain_endpoints, false),
+            _ => (&recorder.failover_endpoints, true),
+        };
         Session {
             scan: start_scan(recorder, FEEDS[session_index as usize % FEEDS.len()], rng.random_range(1..=3)),
             endpoint_index: rng.random_range(0..endpoints.len()),
@@ -154,7 +157,7 @@ impl<'a> Session<'a> {
             .map(|&index| send_recorded_updates(recorder, &endpoints[index], session, updates, timeout));
         let mut are_settled = vec![false; updates.len()];
         for (outcomes, token) in join_all(attempts).await {
-            self.token = endpoints[0].join_tokens(&self.token, &token);
+            self.token = endpoints[0].join_tokens(&self.token, &[token]);
             for (is_settled, outcome) in are_settled.iter_mut().zip(outcomes) {
                 *is_settled |= match outcome {
                     Outcome::Acknowledged => true,
@@ -212,17 +215,17 @@ impl<'a> Session<'a> {
     async fn send_query_batch(&mut self, requests: &[Request], feed_cursor: &[u8], wait: Duration) -> QueryReply {
         let (session, timeout) = (self.begin_step(), self.choose_timeout());
         let batch = QueryBatch { requests, feed_cursor, token: &self.token, wait };
-        let mut reply = self.endpoints[self.endpoint_index].send_queries(&self.recorder.log, batch, timeout).await;
+        let reply = self.endpoints[self.endpoint_index].send_queries(&self.recorder.log, batch, timeout).await;
         for query in &reply.queries {
             self.recorder.log.append_event(&Event::Query(Query { session, ..query.clone() }));
         }
-        match reply.token.take() {
-            Some(token) => self.token = token,
+        self.token = reply.token.clone();
+        if reply.queries.iter().all(|query| matches!(query.answer, Answer::Error(_))) {
+            self.endpoint_index = self.choose_endpoint();
             // During a partition, no replica may be able to serve this token.
-            None if self.rng.random_bool(0.3) => {
-                (self.id, self.token) = (self.recorder.allocate_id(), NEW_TOKEN.to_owned())
+            if self.rng.random_bool(0.3) {
+                (self.id, self.token) = (self.recorder.allocate_id(), NEW_TOKEN.to_owned());
             }
-            None => self.endpoint_index = self.choose_endpoint(),
         }
         reply
     }
