@@ -102,21 +102,23 @@ impl Workload {
     ///
     /// After a `WorkloadError::Cluster`, the file is complete and can be checked.
     pub async fn finish_recording(mut self) -> Result<(), WorkloadError> {
+        // A session's last query can take seconds, which must not postpone the deadline. Its last update does.
+        let quiesce_us = self.recorder.log.get_time_us();
         self.stop_sessions().await;
-        let result = self.observe_convergence().await;
+        let result = self.observe_convergence(quiesce_us).await;
         let path = self.recorder.options.history_path.clone();
         self.recorder.log.close_file().map_err(|cause| WorkloadError::History { path, cause })?;
         result
     }
 
-    async fn observe_convergence(&self) -> Result<(), WorkloadError> {
+    async fn observe_convergence(&self, quiesce_us: u64) -> Result<(), WorkloadError> {
         let recorder = &*self.recorder;
         let replicas = recorder.endpoints.iter().map(|endpoint| endpoint.name.clone()).collect();
         let has_other_recorders = recorder.options.recorder_count > 1;
         if has_other_recorders {
             announce_phase(recorder, "stopped").await?;
         }
-        recorder.log.append_event(&Event::Quiesce { time_us: recorder.log.get_time_us(), replicas });
+        recorder.log.append_event(&Event::Quiesce { time_us: quiesce_us, replicas });
         if has_other_recorders {
             wait_for_recorders(recorder, "stopped").await?;
         }
