@@ -18,12 +18,10 @@ use crate::metrics::Metrics;
 use crate::security::{Identity, Rights, Security};
 
 /// Bounds the large input and output buffers of all client connections together.
-pub(crate) const CLIENT_BUFFER_BUDGET_BYTES: usize = 1 << 30;
+const CLIENT_BUFFER_BUDGET_BYTES: usize = 1 << 30;
 
 pub(crate) struct Gateway {
     pub identity: ReplicaIdentity,
-    /// The `SessionToken::issuer` of this process.
-    pub issuer: u64,
     pub started_at: Instant,
     pub engine: Arc<EngineHandle>,
     pub security: Arc<Security>,
@@ -59,6 +57,24 @@ impl Drop for CancelGuard<'_> {
 }
 
 impl Gateway {
+    pub fn new(
+        identity: ReplicaIdentity,
+        engine: Arc<EngineHandle>,
+        security: Arc<Security>,
+        metrics: Arc<Metrics>,
+    ) -> Gateway {
+        Gateway {
+            identity,
+            started_at: Instant::now(),
+            engine,
+            security,
+            metrics,
+            client_buffers: ByteBudget::new(CLIENT_BUFFER_BUDGET_BYTES),
+            shutdown_started: CancellationToken::new(),
+            draining: CancellationToken::new(),
+        }
+    }
+
     pub fn authenticate_client(&self, secret: Option<&[u8]>) -> Result<Identity, CommandError> {
         let result = self.security.authenticate_client(secret);
         if result.is_err() && secret.is_some() {
@@ -81,18 +97,6 @@ impl Gateway {
         Err(CommandError::new_malformed(format!(
             "session token belongs to another cluster: its cluster_id is {actual:016x}, expected {expected:016x}"
         )))
-    }
-
-    /// Returns a token that covers `after` and the token of a later response from this process.
-    pub fn join_tokens(&self, after: Option<&SessionToken>, response_token: Arc<SessionToken>) -> Arc<SessionToken> {
-        match after {
-            Some(after) if after.issuer != self.issuer || response_token.issuer != self.issuer => {
-                let mut token = Arc::unwrap_or_clone(response_token);
-                token.join(after);
-                Arc::new(token)
-            }
-            _ => response_token,
-        }
     }
 
     /// Submits the items of `request` that `rights` allows. An error applies to every item, and none has any effect.
@@ -148,7 +152,9 @@ impl Gateway {
         byte_count: usize,
         sender: &ReplySender,
     ) -> Result<RequestId, CommandError> {
-        rights.authorize_admin(&request).inspect_err(|_| drop(self.metrics.denied_commands.inc()))?;
+        rights.authorize_admin(&request).inspect_err(|_| {
+            self.metrics.denied_commands.inc();
+        })?;
         self.engine.submit_admin(request, byte_count, sender)
     }
 
@@ -191,6 +197,18 @@ impl Gateway {
             AdminResponse::Status(status) => Ok(*status),
             response => unreachable!("GetStatus returned {response:?}"),
         }
+    }
+}
+
+/// Returns a token that covers `after` and `response_token`, which describes a later state if their issuers are equal.
+pub(crate) fn join_tokens(after: Option<&SessionToken>, response_token: Arc<SessionToken>) -> Arc<SessionToken> {
+    match after {
+        Some(after) if after.issuer != response_token.issuer && !response_token.covers(after) => {
+            let mut token = Arc::unwrap_or_clone(response_token);
+            token.join(after);
+            Arc::new(token)
+        }
+        _ => response_token,
     }
 }
 
@@ -248,7 +266,7 @@ fn skip_denied_items<T>(
 }
 
 /// Returns `results` with each of `errors` inserted so that it ends up at its index.
-pub(crate) fn insert_errors<T>(
+fn insert_errors<T>(
     results: Vec<Result<T, CommandError>>,
     errors: Vec<(u32, CommandError)>,
 ) -> Vec<Result<T, CommandError>> {

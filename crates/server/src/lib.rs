@@ -20,6 +20,8 @@ mod server;
 mod setup;
 mod socket;
 mod system;
+#[cfg(test)]
+mod testing;
 
 pub use config::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, ListenConfig, PeerTlsConfig};
 pub use error::ServerError;

@@ -9,12 +9,10 @@ use tokio::runtime::{self, Handle};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 
-use crate::budget::ByteBudget;
 use crate::client_listener::{MAX_CONCURRENT_REJECTIONS, serve_clients};
 use crate::engine::{EngineHandle, Event, start_engine};
-use crate::gateway::{CLIENT_BUFFER_BUDGET_BYTES, Gateway};
+use crate::gateway::Gateway;
 use crate::http::HttpProtocol;
 use crate::metrics::Metrics;
 use crate::peer::{LANES, PeerSender, Transport, serve_peers};
@@ -112,7 +110,7 @@ impl Server {
             interrupt: register_signal(SignalKind::interrupt())?,
         };
 
-        let (local_id, issuer) = (parts.0.get_id(), parts.0.get_issuer());
+        let local_id = parts.0.get_id();
         let (engine, metrics) = (Arc::new(EngineHandle::new()), Arc::new(Metrics::new()));
         let transport = Transport::new(&genesis, local_id, engine.clone(), security.clone(), metrics.clone());
         let transport = Arc::new(transport);
@@ -121,22 +119,9 @@ impl Server {
         start_engine(parts, engine.clone(), PeerSender::new(transport.clone(), Handle::current()), metrics.clone())?;
         let (region, failure_group) =
             transport.get_member(local_id).map(|member| (member.region, member.failure_group)).unwrap_or_default();
-        let gateway = Arc::new(Gateway {
-            identity: ReplicaIdentity {
-                cluster_id: genesis.cluster_id,
-                name: config.name.clone(),
-                region,
-                failure_group,
-            },
-            issuer,
-            started_at,
-            engine,
-            security: security.clone(),
-            metrics,
-            client_buffers: ByteBudget::new(CLIENT_BUFFER_BUDGET_BYTES),
-            shutdown_started: CancellationToken::new(),
-            draining: CancellationToken::new(),
-        });
+        let identity =
+            ReplicaIdentity { cluster_id: genesis.cluster_id, name: config.name.clone(), region, failure_group };
+        let gateway = Arc::new(Gateway::new(identity, engine, security.clone(), metrics));
 
         let [resp_limit, http_limit] = limit_connections(config, open_file_limit, genesis.members.len());
         let (resp, http) = (RespProtocol::new(gateway.clone()), HttpProtocol::new(gateway.clone(), config.listen.http));

@@ -46,6 +46,11 @@ impl BoundSocket {
         bind().map_err(|reason| ServerError::Listen { listener, address, reason })
     }
 
+    #[cfg(test)]
+    pub fn get_local_address(&self) -> SocketAddr {
+        self.socket.local_addr().unwrap()
+    }
+
     pub fn start_listening(self) -> Result<TcpListener, ServerError> {
         let BoundSocket { listener, address, socket } = self;
         socket.listen(LISTEN_BACKLOG).map_err(|reason| ServerError::Listen { listener, address, reason })

@@ -8,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::HeaderMap;
 use axum::response::IntoResponse;
 use axum::response::sse::{self, Sse};
-use futures_util::{StreamExt, stream};
+use futures::{StreamExt, stream};
 use latchdb_command::{Answer, CommandError, SessionToken};
 use latchdb_protocol::format_feed_cursor;
 use serde::{Deserialize, Serialize};

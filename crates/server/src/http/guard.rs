@@ -10,7 +10,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use futures_util::StreamExt;
+use futures::StreamExt;
 use latchdb_command::{CommandError, ErrorCode, quote_bytes};
 use serde::de::DeserializeOwned;
 

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 use super::error::{ApiError, ErrorDetail, ErrorReply, add_item_context, get_status_code};
 use super::guard::JsonBody;
 use super::scalars::{ByteString, Integer, pack_path, parse_session};
-use crate::gateway::{Gateway, list_update_results, select_combined_error};
+use crate::gateway::{Gateway, join_tokens, list_update_results, select_combined_error};
 use crate::security::Identity;
 
 #[derive(Deserialize, ToSchema)]
@@ -121,7 +121,7 @@ pub(super) async fn apply_updates(
     };
     let reply = UpdatesReply {
         results: results.iter().map(convert_result).collect(),
-        token: gateway.join_tokens(after.as_deref(), response.token).format_text(),
+        token: join_tokens(after.as_deref(), response.token).format_text(),
         error: error.map(ErrorDetail::from),
     };
     Ok((error.map_or(StatusCode::OK, |error| get_status_code(error.code)), Json(reply)))

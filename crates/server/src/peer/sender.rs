@@ -69,7 +69,9 @@ impl PeerSender {
             match writer.link.push_frame(&frame) {
                 Some(1) => self.links_to_wake.push(writer.link.clone()),
                 Some(_) => {}
-                None => drop(self.transport.metrics.dropped_peer_messages[lane as usize].inc()),
+                None => {
+                    self.transport.metrics.dropped_peer_messages[lane as usize].inc();
+                }
             }
         }
     }

@@ -1,1 +1,268 @@
+//! Transports that talk over loopback sockets, with the test in the role of both engines.
 
+use std::time::Duration;
+
+use bytes::Bytes;
+use latchdb_replica::Input;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+
+use super::handshake::{Preamble, WIRE_VERSION, initiate_handshake, read_verdict};
+use super::*;
+use crate::Config;
+use crate::engine::Event;
+use crate::socket::{BoundSocket, Stream};
+use crate::testing::TestDeployment;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const DIALER: ReplicaId = ReplicaId(0);
+const ACCEPTOR: ReplicaId = ReplicaId(1);
+
+struct Endpoint {
+    transport: Arc<Transport>,
+    sender: PeerSender,
+}
+
+impl Endpoint {
+    fn new(genesis: &Genesis, config: &Config, id: ReplicaId) -> Endpoint {
+        let (engine, security) = (Arc::new(EngineHandle::new()), Arc::new(Security::load(config).unwrap()));
+        let transport = Arc::new(Transport::new(genesis, id, engine, security, Arc::new(Metrics::new())));
+        Endpoint { sender: PeerSender::new(transport.clone(), Handle::current()), transport }
+    }
+
+    fn send_message(&mut self, lane: Lane, message: impl Into<Bytes>) {
+        self.sender.queue_message(&[ACCEPTOR], lane, message.into());
+        self.sender.wake_writers();
+    }
+
+    async fn wait_for_events(&self) -> Vec<Event> {
+        let poll_events = async {
+            loop {
+                match self.transport.engine.take_events() {
+                    events if events.is_empty() => tokio::time::sleep(Duration::from_millis(1)).await,
+                    events => return events,
+                }
+            }
+        };
+        tokio::time::timeout(TIMEOUT, poll_events).await.expect("no event arrived")
+    }
+
+    async fn receive_messages(&self, message_count: usize) -> Vec<Bytes> {
+        let mut received = Vec::new();
+        while received.len() < message_count {
+            for event in self.wait_for_events().await {
+                let Event::Messages { source: DIALER, messages, .. } = event else { panic!("expected messages") };
+                received.extend(messages);
+            }
+        }
+        received
+    }
+}
+
+/// Two members of one cluster. The acceptor's port is bound, and refuses connections until `start_acceptor`.
+struct Fixture {
+    deployment: TestDeployment,
+    members: Vec<Option<MemberDefinition>>,
+    dialer: Endpoint,
+    acceptor: Endpoint,
+    socket: Option<BoundSocket>,
+}
+
+impl Fixture {
+    fn new(is_secure: bool) -> Fixture {
+        let deployment = TestDeployment::create(is_secure);
+        let socket = BoundSocket::bind("peer", ([127, 0, 0, 1], 0).into()).unwrap();
+        let genesis = deployment.directory.get_genesis();
+        let peer_address = socket.get_local_address().to_string();
+        let members: Vec<_> = genesis
+            .members
+            .iter()
+            .map(|member| Some(MemberDefinition { peer_address: peer_address.clone(), ..member.clone() }))
+            .collect();
+        let [dialer, acceptor] = [DIALER, ACCEPTOR].map(|id| {
+            let mut endpoint = Endpoint::new(genesis, &deployment.load_config(id.0), id);
+            endpoint.sender.set_members(members.clone());
+            endpoint
+        });
+        Fixture { deployment, members, dialer, acceptor, socket: Some(socket) }
+    }
+
+    fn start_listening(&mut self) -> TcpListener {
+        self.socket.take().unwrap().start_listening().unwrap()
+    }
+
+    fn start_acceptor(&mut self) {
+        tokio::spawn(serve_peers(self.start_listening(), self.acceptor.transport.clone()));
+    }
+
+    fn get_preamble(&self) -> Preamble {
+        let cluster_id = self.dialer.transport.cluster_id;
+        Preamble { wire_version: WIRE_VERSION, source: DIALER, destination: ACCEPTOR, lane: Lane::Control, cluster_id }
+    }
+
+    async fn connect_socket(&self) -> TcpStream {
+        TcpStream::connect(&self.members[1].as_ref().unwrap().peer_address).await.unwrap()
+    }
+
+    async fn run_handshake(&self, dialer: &Endpoint, preamble: Preamble) -> std::io::Result<Stream> {
+        let mut stream = initiate_handshake(self.connect_socket().await, &dialer.transport, preamble, "eu-1").await?;
+        read_verdict(&mut stream).await.map(|()| stream)
+    }
+
+    async fn assert_rejected(&self, dialer: &Endpoint, preamble: Preamble, expected_reason: &str) {
+        let error = self.run_handshake(dialer, preamble).await.err().expect("the handshake succeeded").to_string();
+        assert!(error.contains(expected_reason), "expected {expected_reason:?} in {error:?}");
+    }
+}
+
+async fn assert_closed(mut stream: impl AsyncReadExt + Unpin) {
+    let result = tokio::time::timeout(TIMEOUT, stream.read_u8()).await.expect("the connection stayed open");
+    assert!(result.is_err(), "the acceptor sent a byte");
+}
+
+#[tokio::test]
+async fn delivers_messages_of_every_size_in_order() {
+    for is_secure in [false, true] {
+        let mut fixture = Fixture::new(is_secure);
+        fixture.start_acceptor();
+        let lengths = (0..2000).chain([70_000, 3 << 20, 1]);
+        let expected: Vec<Bytes> = lengths.map(|length| vec![length as u8; length].into()).collect();
+        for lane in LANES {
+            expected.iter().for_each(|message| fixture.dialer.send_message(lane, message.clone()));
+            assert!(fixture.acceptor.receive_messages(expected.len()).await == expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn reports_a_refusal_and_discards_the_queue_and_reconnects() {
+    let mut fixture = Fixture::new(false);
+    fixture.dialer.send_message(Lane::Control, "discarded");
+    let events = fixture.dialer.wait_for_events().await;
+    assert!(matches!(events[..], [Event::Input(Input::PeerDisconnected { peer: ACCEPTOR })]));
+
+    fixture.start_acceptor();
+    fixture.dialer.send_message(Lane::Control, "delivered");
+    assert_eq!(fixture.acceptor.receive_messages(1).await, ["delivered"]);
+}
+
+#[tokio::test]
+async fn reports_a_peer_that_closes_an_idle_connection() {
+    let mut fixture = Fixture::new(false);
+    fixture.start_acceptor();
+    fixture.dialer.send_message(Lane::Control, "first");
+    fixture.acceptor.receive_messages(1).await;
+
+    fixture.members[usize::from(DIALER.0)] = None;
+    fixture.acceptor.sender.set_members(fixture.members.clone());
+    let events = fixture.dialer.wait_for_events().await;
+    assert!(matches!(events[..], [Event::Input(Input::PeerDisconnected { peer: ACCEPTOR })]));
+    fixture.assert_rejected(&fixture.dialer, fixture.get_preamble(), "replica 0 is not a member").await;
+}
+
+#[tokio::test]
+async fn drops_messages_beyond_the_queue_limit_of_one_lane_only() {
+    let mut fixture = Fixture::new(false);
+    fixture.start_acceptor();
+    // The writer cannot run before the next await.
+    let message = Bytes::from(vec![0; 1 << 20]);
+    (0..20).for_each(|_| fixture.dialer.send_message(Lane::Broadcast, message.clone()));
+    fixture.dialer.send_message(Lane::Control, message.clone());
+    let dropped_counts = fixture.dialer.transport.metrics.dropped_peer_messages.each_ref().map(|counter| counter.get());
+    assert_eq!(dropped_counts, [0, 12, 0]);
+    assert_eq!(fixture.acceptor.receive_messages(9).await.len(), 9);
+
+    fixture.dialer.send_message(Lane::Broadcast, "after the queue has drained");
+    assert_eq!(fixture.acceptor.receive_messages(1).await, ["after the queue has drained"]);
+}
+
+#[tokio::test]
+async fn redials_when_a_handshake_gets_no_verdict() {
+    let mut fixture = Fixture::new(false);
+    let listener = fixture.start_listening();
+    fixture.dialer.send_message(Lane::Control, "lost");
+    let _stalled_connection = listener.accept().await.unwrap();
+    tokio::spawn(serve_peers(listener, fixture.acceptor.transport.clone()));
+    let send_probes = async {
+        loop {
+            fixture.dialer.send_message(Lane::Control, "probe");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        () = send_probes => {}
+        messages = fixture.acceptor.receive_messages(1) => assert_eq!(messages[0], "probe"),
+    }
+}
+
+#[tokio::test]
+async fn rejects_a_wrong_cluster_version_member_or_genesis() {
+    for is_secure in [false, true] {
+        let mut fixture = Fixture::new(is_secure);
+        fixture.start_acceptor();
+        let valid = fixture.get_preamble();
+        for (preamble, reason) in [
+            (Preamble { cluster_id: ClusterId(7), ..valid }, "belongs to another cluster"),
+            (Preamble { wire_version: 99, ..valid }, "wire version 99"),
+            (Preamble { source: ReplicaId(3), ..valid }, "replica 3 is not a member"),
+            (Preamble { destination: ReplicaId(2), ..valid }, "leads to replica 1"),
+        ] {
+            fixture.assert_rejected(&fixture.dialer, preamble, reason).await;
+        }
+        let genesis = Genesis { schema: "# edited".to_owned(), ..fixture.deployment.directory.get_genesis().clone() };
+        let dialer = Endpoint::new(&genesis, &fixture.deployment.load_config(0), DIALER);
+        fixture.assert_rejected(&dialer, valid, "different genesis files").await;
+        assert!(fixture.run_handshake(&fixture.dialer, valid).await.is_ok());
+    }
+}
+
+#[tokio::test]
+async fn binds_each_certificate_to_one_replica_of_one_cluster() {
+    let mut fixture = Fixture::new(true);
+    fixture.start_acceptor();
+    let (genesis, valid) = (fixture.deployment.directory.get_genesis(), fixture.get_preamble());
+    let preamble = Preamble { source: ReplicaId(2), ..valid };
+    fixture.assert_rejected(&fixture.dialer, preamble, r#"does not belong to replica \"eu-2\""#).await;
+
+    let socket = fixture.connect_socket().await;
+    let error = initiate_handshake(socket, &fixture.dialer.transport, valid, "eu-2").await.err().unwrap();
+    assert!(error.to_string().contains("not valid for name"), "{error}");
+
+    // This dialer trusts both authorities, so only the acceptor can refuse.
+    let other_deployment = TestDeployment::create(true);
+    let config = other_deployment.load_config(0);
+    let ca_file = &config.peer_tls.as_ref().unwrap().ca_file;
+    let authorities = [ca_file, &fixture.deployment.directory.get_ca_path().unwrap()].map(std::fs::read);
+    std::fs::write(ca_file, authorities.map(Result::unwrap).concat()).unwrap();
+    fixture.assert_rejected(&Endpoint::new(genesis, &config, DIALER), valid, "UnknownCA").await;
+
+    let cleartext_dialer = Endpoint::new(genesis, &Config { peer_tls: None, ..config }, DIALER);
+    assert!(fixture.run_handshake(&cleartext_dialer, valid).await.is_err());
+    assert!(fixture.acceptor.transport.engine.take_events().is_empty());
+}
+
+#[tokio::test]
+async fn closes_the_older_connection_of_a_lane() {
+    let mut fixture = Fixture::new(false);
+    fixture.start_acceptor();
+    let stale_stream = fixture.run_handshake(&fixture.dialer, fixture.get_preamble()).await.unwrap();
+    fixture.dialer.send_message(Lane::Control, "on the new connection");
+    assert_closed(stale_stream).await;
+    assert_eq!(fixture.acceptor.receive_messages(1).await, ["on the new connection"]);
+}
+
+#[tokio::test]
+async fn closes_a_connection_with_a_bad_preamble_or_checksum() {
+    let mut fixture = Fixture::new(false);
+    fixture.start_acceptor();
+    let mut socket = fixture.connect_socket().await;
+    socket.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
+    assert_closed(socket).await;
+
+    let mut stream = fixture.run_handshake(&fixture.dialer, fixture.get_preamble()).await.unwrap();
+    stream.write_all(&[0; 8]).await.unwrap();
+    assert_closed(stream).await;
+    assert_eq!(fixture.acceptor.transport.metrics.rejected_peer_connections.get(), 2);
+    assert!(fixture.acceptor.transport.engine.take_events().is_empty());
+}

@@ -56,7 +56,7 @@ impl Context<'_> {
 
     /// Advances the session, and returns the response to the items that the client sent.
     pub fn complete_request(&mut self, submission: Submission, response: Response) -> Response {
-        self.session.record_response(self.gateway, submission.after.as_ref(), &response);
+        self.session.record_response(submission.after.as_ref(), &response);
         submission.ticket.restore_denied_items(response)
     }
 }

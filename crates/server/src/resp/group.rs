@@ -6,7 +6,7 @@ use latchdb_command::{CommandError, Response, ResponseBody, SessionToken};
 use latchdb_protocol::{ReplyWriter, SessionStart};
 
 use super::context::{Context, Submission};
-use crate::gateway::select_combined_error;
+use crate::gateway::{join_tokens, select_combined_error};
 
 pub(super) struct Group {
     /// The `AFTER` argument of every command in the group.
@@ -44,7 +44,7 @@ impl Group {
         let token = self.after.as_ref().map(|after| match (after, &body) {
             // The answer to a query already covers the token of its request.
             (SessionStart::New, _) | (_, ResponseBody::Queries(_)) => token,
-            (SessionStart::After(after), _) => context.gateway.join_tokens(Some(after), token),
+            (SessionStart::After(after), _) => join_tokens(Some(after), token),
         });
         self.state = GroupState::Answered(body, token);
     }

@@ -235,11 +235,11 @@ impl<'a> Handler<'a> {
     fn execute_session(&mut self, start: Option<SessionStart>) -> Result<(), CommandError> {
         let context = &mut self.context;
         if let Some(start) = start {
-            context.session.start_after(context.gateway, context.gateway.accept_session(start)?);
+            context.session.start_after(context.gateway.accept_session(start)?);
             context.get_writer().write_ok();
         } else {
             context.session.require_started()?;
-            let text = context.session.get_token(context.gateway).format_text();
+            let text = context.session.get_token(context.gateway.identity.cluster_id).format_text();
             context.get_writer().write_bulk(text);
         }
         Ok(())

@@ -2,32 +2,26 @@
 
 use std::sync::Arc;
 
-use latchdb_command::{CommandError, ErrorCode, Response, ResponseBody, SessionToken};
+use latchdb_command::{ClusterId, CommandError, ErrorCode, Response, ResponseBody, SessionToken};
 
-use crate::gateway::Gateway;
+use crate::gateway::join_tokens;
 
 /// Covers every response on its connection, including those from before `SESSION`.
 ///
-/// The state of this process never moves backward. A token that it issued therefore replaces the previous one without
-/// a join, and is never sent back to the engine.
+/// The token of a response describes the state of this process, which never moves backward. It therefore replaces the
+/// previous one without a join, and is never sent back to the engine.
 #[derive(Default)]
 pub(super) struct Session {
     is_started: bool,
-    /// The newest token that this process issued.
+    /// The token of the newest response.
     local: Option<Arc<SessionToken>>,
-    /// What this process may not cover yet: the client's token, and the tokens of forwarded updates.
-    foreign: Option<Arc<SessionToken>>,
-    /// The part of `foreign` that comes from this connection's own updates. A new session keeps it.
-    forwarded: Option<Arc<SessionToken>>,
+    /// The token that the client gave, until this process has answered a query after it.
+    imported: Option<Arc<SessionToken>>,
 }
 
 impl Session {
-    pub fn start_after(&mut self, gateway: &Gateway, token: Option<Arc<SessionToken>>) {
-        self.is_started = true;
-        self.foreign = match self.forwarded.clone() {
-            Some(forwarded) => Some(gateway.join_tokens(token.as_deref(), forwarded)),
-            None => token,
-        };
+    pub fn start_after(&mut self, token: Option<Arc<SessionToken>>) {
+        (self.is_started, self.imported) = (true, token);
     }
 
     /// Makes later queries fail until the next `start_after`.
@@ -43,33 +37,22 @@ impl Session {
 
     /// Returns the `after` field for a query of this session.
     pub fn get_required_token(&self) -> Option<Arc<SessionToken>> {
-        self.foreign.clone()
+        self.imported.clone()
     }
 
-    pub fn get_token(&self, gateway: &Gateway) -> Arc<SessionToken> {
-        match (&self.local, &self.foreign) {
-            (Some(local), foreign) => gateway.join_tokens(foreign.as_deref(), local.clone()),
-            (None, Some(foreign)) => foreign.clone(),
-            (None, None) => {
-                Arc::new(SessionToken { cluster_id: gateway.identity.cluster_id, ..SessionToken::default() })
-            }
+    pub fn get_token(&self, cluster_id: ClusterId) -> Arc<SessionToken> {
+        match (&self.local, &self.imported) {
+            (Some(local), imported) => join_tokens(imported.as_deref(), local.clone()),
+            (None, Some(imported)) => imported.clone(),
+            (None, None) => Arc::new(SessionToken { cluster_id, ..SessionToken::default() }),
         }
     }
 
     /// Call it in the order of arrival. `sent` is the `after` field of the request.
-    pub fn record_response(&mut self, gateway: &Gateway, sent: Option<&Arc<SessionToken>>, response: &Response) {
-        if matches!(response.body, ResponseBody::Failed(_)) {
-            return;
+    pub fn record_response(&mut self, sent: Option<&Arc<SessionToken>>, response: &Response) {
+        if let (Some(sent), ResponseBody::Queries(_)) = (sent, &response.body) {
+            self.imported.take_if(|imported| Arc::ptr_eq(sent, imported));
         }
-        if sent.zip(self.foreign.as_ref()).is_some_and(|(sent, foreign)| Arc::ptr_eq(sent, foreign)) {
-            (self.foreign, self.forwarded) = (None, None);
-        }
-        if response.token.issuer == gateway.issuer {
-            self.local = Some(response.token.clone());
-        } else {
-            for token in [&mut self.foreign, &mut self.forwarded] {
-                *token = Some(gateway.join_tokens(token.as_deref(), response.token.clone()));
-            }
-        }
+        self.local = Some(response.token.clone());
     }
 }

@@ -1,1 +1,270 @@
+//! A connection's handler against a model engine that answers its requests in any order.
 
+use std::collections::HashMap;
+
+use latchdb_command::{
+    Answer, ClusterId, ErrorCode, Frontier, Operation, Query, Request, Response, ResponseBody, SessionToken, StreamId,
+};
+use latchdb_protocol::ReplicaIdentity;
+use latchdb_replica::{Input, RequestId};
+use proptest::prelude::*;
+
+use super::handler::{Handler, Parsers, Stop};
+use super::*;
+use crate::engine::{Completion, EngineHandle, Event};
+use crate::metrics::Metrics;
+use crate::security::Security;
+use crate::testing::TestDeployment;
+
+const CLUSTER_ID: ClusterId = ClusterId(1);
+const ISSUER: u64 = 5;
+
+/// A connection to a store of `max` values. An update with a negative value is refused.
+struct Harness<'a> {
+    handler: Handler<'a>,
+    parsers: Parsers,
+    input: Vec<u8>,
+    unanswered: Vec<(RequestId, Request)>,
+    cancelled: Vec<RequestId>,
+    request_count: usize,
+    values: HashMap<Vec<u8>, i64>,
+}
+
+fn create_gateway() -> Gateway {
+    let security = Arc::new(Security::load(&TestDeployment::create(false).load_config(0)).unwrap());
+    let identity = ReplicaIdentity { cluster_id: CLUSTER_ID, ..ReplicaIdentity::default() };
+    Gateway::new(identity, Arc::new(EngineHandle::new()), security, Arc::new(Metrics::new()))
+}
+
+fn build_token(issuer: u64, stream: u64) -> SessionToken {
+    let frontier = Frontier::from(vec![(StreamId(stream), 1)]);
+    SessionToken { cluster_id: CLUSTER_ID, issuer, catalog_version: 0, frontier }
+}
+
+impl Harness<'_> {
+    fn new(gateway: &Gateway) -> Harness<'_> {
+        Harness {
+            handler: Handler::new(gateway, tokio::sync::mpsc::unbounded_channel().0, 1),
+            parsers: Parsers::default(),
+            input: Vec::new(),
+            unanswered: Vec::new(),
+            cancelled: Vec::new(),
+            request_count: 0,
+            values: HashMap::new(),
+        }
+    }
+
+    fn send_input(&mut self, text: &str) -> Stop {
+        self.input.extend(text.as_bytes());
+        let (byte_count, stop) = self.handler.handle_input(&mut self.parsers, &self.input);
+        self.input.drain(..byte_count);
+        for event in self.handler.context.gateway.engine.take_events() {
+            match event {
+                Event::Request { id, input: Input::Request { request, .. }, .. } => {
+                    self.request_count += 1;
+                    self.unanswered.push((id, request));
+                }
+                Event::Cancel(id) => self.cancelled.push(id),
+                _ => panic!("expected a request"),
+            }
+        }
+        stop
+    }
+
+    /// Like the replica, it evaluates a query without `WAIT` before it applies any later update.
+    fn answer_request(&mut self, choice: usize) {
+        let first_query = self.unanswered.iter().position(|(_, request)| matches!(request, Request::Queries { .. }));
+        let (id, request) =
+            self.unanswered.remove(choice % first_query.map_or(self.unanswered.len(), |index| index + 1));
+        let body = match request {
+            Request::Updates(updates) => {
+                let mut failures = Vec::new();
+                for (index, update) in (0..).zip(updates.iter()) {
+                    match update.operation {
+                        Operation::Max(value @ 0..) => {
+                            let entry = self.values.entry(update.key.to_vec()).or_default();
+                            *entry = value.max(*entry);
+                        }
+                        Operation::FeedAck { .. } if update.key == b"fired" => {}
+                        Operation::FeedAck { .. } if update.key == b"unknown" => {
+                            failures.push((index, CommandError::new(ErrorCode::Unknown, "model")));
+                        }
+                        _ => failures.push((index, CommandError::new(ErrorCode::Refused, "model"))),
+                    }
+                }
+                ResponseBody::Updates { failures }
+            }
+            Request::Queries { queries, .. } => {
+                let answer_query = |query| {
+                    let Query::Progress { key, .. } = query else { return Ok(Answer::Pending) };
+                    Ok(Answer::Progress(self.values.get(key).copied().unwrap_or(0)))
+                };
+                ResponseBody::Queries(queries.iter().map(answer_query).collect())
+            }
+        };
+        self.send_response(id, body);
+    }
+
+    fn send_response(&mut self, id: RequestId, body: ResponseBody) {
+        let response = Response { body, token: Arc::new(build_token(ISSUER, 1)) };
+        self.handler.handle_completion(id, Completion::Response(response));
+        self.send_input("");
+    }
+
+    /// Answers every request, and returns the replies since the last call.
+    fn take_replies(&mut self) -> String {
+        while !self.unanswered.is_empty() {
+            self.answer_request(0);
+        }
+        assert!(self.handler.is_idle() && self.input.is_empty(), "the connection is stuck");
+        String::from_utf8(std::mem::take(&mut self.handler.context.output)).unwrap()
+    }
+
+    fn get_required_token(&self) -> Option<SessionToken> {
+        let [(_, Request::Queries { after, .. })] = &self.unanswered[..] else { panic!("expected one query") };
+        after.as_deref().cloned()
+    }
+}
+
+fn generate_command() -> impl Strategy<Value = String> {
+    let after = || prop_oneof![4 => Just(""), 1 => Just(" AFTER new")];
+    prop_oneof![
+        8 => (0..4, -5..100, after()).prop_map(|(key, value, after)| format!("MAX k{key} {value}{after}\r\n")),
+        8 => (0..4, after()).prop_map(|(key, after)| format!("PROGRESS k{key}{after}\r\n")),
+        3 => prop::sample::select(vec![
+            "PING\r\n",
+            "\r\n",
+            "GET k0\r\n",
+            "SESSION NEW\r\n",
+            "SESSION damaged\r\n",
+            "HELLO 3\r\n",
+            "ATLEAST k0 1\r\n",
+            "ATLEAST k0 1 WAIT 10\r\n",
+            "FEED t g\r\n",
+            "FEED t g COUNT 0\r\n",
+            "TALLY k0 \"\"\r\n",
+            "FEEDACK t g fired fired\r\n",
+            "FEEDACK t g fired refused unknown\r\n",
+        ])
+        .prop_map(str::to_owned),
+    ]
+}
+
+#[test]
+fn pipeline_replies_as_if_commands_ran_one_at_a_time() {
+    let gateway = create_gateway();
+    let steps = prop::collection::vec((1..120usize, prop::collection::vec(any::<usize>(), 0..3)), 1..20);
+    proptest!(ProptestConfig::with_cases(2000), |(commands in prop::collection::vec(generate_command(), 1..60), steps in steps)| {
+        let script = format!("SESSION NEW\r\n{}", commands.concat());
+        let mut sequential = Harness::new(&gateway);
+        let mut expected = String::new();
+        for command in script.split_inclusive('\n') {
+            sequential.send_input(command);
+            expected += &sequential.take_replies();
+        }
+
+        let mut pipelined = Harness::new(&gateway);
+        let mut remainder = script.as_str();
+        for (read_size, choices) in steps.iter().cycle() {
+            if remainder.is_empty() {
+                break;
+            }
+            let chunk;
+            (chunk, remainder) = remainder.split_at(remainder.len().min(*read_size));
+            pipelined.send_input(chunk);
+            for &choice in choices {
+                if !pipelined.unanswered.is_empty() {
+                    pipelined.answer_request(choice);
+                }
+            }
+        }
+        prop_assert_eq!(pipelined.take_replies(), expected);
+    });
+}
+
+#[test]
+fn coalesces_alternating_updates_and_queries_into_two_requests() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    harness.send_input("SESSION NEW\r\n");
+    harness.send_input(
+        &(0..500).map(|index| format!("MAX k{index} {index}\r\nPROGRESS k{index}\r\n")).collect::<String>(),
+    );
+    let expected: String = (0..500).map(|index| format!("+OK\r\n:{index}\r\n")).collect();
+    assert_eq!(harness.take_replies(), format!("+OK\r\n{expected}"));
+    assert_eq!(harness.request_count, 2);
+}
+
+#[test]
+fn holds_a_query_back_behind_a_waiting_query() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    harness.send_input("SESSION NEW\r\nATLEAST k 9 WAIT 1000\r\nPROGRESS k\r\n");
+    assert_eq!(harness.unanswered.len(), 1);
+    harness.values.insert(b"k".to_vec(), 9);
+    assert!(harness.take_replies().ends_with(":9\r\n"));
+}
+
+#[test]
+fn sends_an_imported_token_until_a_query_is_answered_after_it() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    let imported = build_token(6, 2);
+    harness.send_input(&format!("SESSION {}\r\nMAX k 1\r\nSESSION\r\n", imported.format_text()));
+    let token = SessionToken::parse_text(harness.take_replies().lines().last().unwrap()).unwrap();
+    assert!(token.covers(&imported) && token.covers(&build_token(ISSUER, 1)) && token.issuer == 0);
+
+    harness.send_input("PROGRESS k\r\n");
+    assert_eq!(harness.get_required_token().as_ref(), Some(&imported));
+    let (id, _) = harness.unanswered.remove(0);
+    harness.send_response(id, ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, "model")));
+    harness.send_input("PROGRESS k\r\n");
+    assert_eq!(harness.get_required_token(), Some(imported));
+    assert_eq!(harness.take_replies(), "-LAGGING model\r\n:1\r\n");
+    harness.send_input("PROGRESS k\r\n");
+    assert_eq!(harness.get_required_token(), None);
+}
+
+#[test]
+fn joins_the_after_token_into_the_reply_to_an_update() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    let after = build_token(6, 2);
+    harness.send_input(&format!("MAX k 1 AFTER {}\r\n", after.format_text()));
+    let token = SessionToken::parse_text(harness.take_replies().lines().last().unwrap()).unwrap();
+    assert!(token.covers(&after) && token.covers(&build_token(ISSUER, 1)) && token.issuer == 0);
+}
+
+#[test]
+fn rejects_a_token_from_another_cluster_and_ends_the_session() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    let text = SessionToken { cluster_id: ClusterId(2), ..build_token(6, 2) }.format_text();
+    harness.send_input(&format!(
+        "SESSION NEW\r\nMAX k 1 AFTER {text}\r\nPROGRESS k AFTER {text}\r\nSESSION {text}\r\nPROGRESS k\r\n"
+    ));
+    let replies = harness.take_replies();
+    assert_eq!(replies.matches("-ERR session token belongs to another cluster").count(), 3, "{replies}");
+    assert!(replies.lines().last().unwrap().starts_with("-NOSESSION"), "{replies}");
+    assert_eq!(harness.request_count, 0);
+}
+
+#[test]
+fn stops_reading_while_too_many_commands_are_unanswered() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    assert_eq!(harness.send_input(&"MAX k 1\r\n".repeat(300_000)), Stop::Blocked);
+    assert!(harness.handler.get_pipeline_bytes() < 9 << 20 && !harness.input.is_empty());
+    assert!(harness.take_replies() == "+OK\r\n".repeat(300_000));
+}
+
+#[test]
+fn cancels_waiting_queries_and_ignores_their_late_responses() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    harness.send_input("ATLEAST k 1 WAIT 1000 AFTER new\r\nATLEAST k 2 WAIT 1000 AFTER new\r\nPING\r\n");
+    harness.handler.cancel_waiting_queries(&CommandError::new(ErrorCode::Refused, "closing"));
+    harness.send_input("");
+    assert_eq!(harness.cancelled, harness.unanswered.iter().map(|request| request.0).collect::<Vec<_>>());
+    assert_eq!(harness.take_replies(), "-REFUSED closing\r\n-REFUSED closing\r\n+PONG\r\n");
+}
