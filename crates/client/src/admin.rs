@@ -4,12 +4,12 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
-use latchdb_command::{CommandError, ErrorCode, Response, ResponseBody};
+use latchdb_command::{CommandError, ErrorCode};
 use latchdb_protocol::{BatchReply, BatchRequest};
 use tokio::time::Instant;
 
 use crate::Client;
-use crate::transport::{AttemptResult, LatencyClass, Pool, RetrySchedule, Route};
+use crate::transport::{LatencyClass, Pool, RetrySchedule, Route, build_unexpected_reply_error, extract_error};
 
 impl Client {
     /// Sends `request` to the preferred replica, and to others if that fails. To ask one replica, use a pinned client.
@@ -51,19 +51,4 @@ pub(crate) async fn exchange_admin_request(
     })
     .await;
     last_result
-}
-
-/// Returns the error of an attempt that did not get the kind of reply that its request expects.
-pub(crate) fn extract_error(result: AttemptResult) -> CommandError {
-    match result {
-        Err(error)
-        | Ok(BatchReply::Error(error) | BatchReply::Response(Response { body: ResponseBody::Failed(error), .. })) => {
-            error
-        }
-        Ok(_) => build_unexpected_reply_error(),
-    }
-}
-
-pub(crate) fn build_unexpected_reply_error() -> CommandError {
-    CommandError::new(ErrorCode::Unknown, "the replica's reply does not match the request")
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use latchdb_command::{Answer, CommandError, FeedEvent, Operation, Path, Query, Update};
 use latchdb_protocol::DEFAULT_FEED_COUNT;
 
-use crate::admin::build_unexpected_reply_error;
+use crate::transport::build_unexpected_reply_error;
 use crate::{Client, UpdateBatch};
 
 #[derive(Clone, Debug, PartialEq, Eq)]

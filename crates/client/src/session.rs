@@ -8,12 +8,15 @@ use crate::batcher::Batcher;
 use crate::query::QueryResults;
 use crate::transport::lock_mutex;
 
+const MAX_RETIRED_STREAMS: usize = 32;
+
 #[derive(Default)]
 struct TokenState {
     /// Covers every result that has been returned to a caller. `None` until there is one.
     token: Option<Arc<SessionToken>>,
     /// The last argument of `join_token`. The callers of one batch all join the same token.
     last_joined_token: Option<Arc<SessionToken>>,
+    is_compacting: bool,
 }
 
 #[derive(Default)]
@@ -28,12 +31,28 @@ impl Session {
         lock_mutex(&self.state).token.clone()
     }
 
-    pub(crate) fn join_token(&self, other: &Arc<SessionToken>) {
+    /// Returns `false` if `other` is the token that was joined last.
+    pub(crate) fn join_token(&self, other: &Arc<SessionToken>) -> bool {
         let mut state = lock_mutex(&self.state);
-        if !state.last_joined_token.as_ref().is_some_and(|last| Arc::ptr_eq(last, other)) {
+        let is_new = !state.last_joined_token.as_ref().is_some_and(|last| Arc::ptr_eq(last, other));
+        if is_new {
             state.last_joined_token = Some(other.clone());
             join_optional_token(&mut state.token, other);
         }
+        is_new
+    }
+
+    /// Returns `true` if the session has many more streams than `reply`, and no other compaction is running. The caller
+    /// then sends a query, and calls `end_compaction`.
+    pub(crate) fn begin_compaction(&self, reply: &SessionToken) -> bool {
+        let count_streams = |token: &SessionToken| token.frontier.get_positions().len();
+        let mut state = lock_mutex(&self.state);
+        let is_due = state.token.as_deref().map_or(0, count_streams) > count_streams(reply) + MAX_RETIRED_STREAMS;
+        is_due && !std::mem::replace(&mut state.is_compacting, true)
+    }
+
+    pub(crate) fn end_compaction(&self) {
+        lock_mutex(&self.state).is_compacting = false;
     }
 
     /// Records `reply`, which answered a query that was sent when the session's token was `sent`.

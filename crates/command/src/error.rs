@@ -52,6 +52,11 @@ impl ErrorCode {
         matches!(self, Refused | Unknown | Lagging | WrongRegion | Overloaded)
     }
 
+    /// Whether the error is an answer about a key's state, which the session's token must therefore cover.
+    pub fn reveals_state(self) -> bool {
+        matches!(self, ErrorCode::Never | ErrorCode::Sealed | ErrorCode::Conflict | ErrorCode::Retired)
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             ErrorCode::Refused => "REFUSED",

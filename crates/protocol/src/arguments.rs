@@ -18,7 +18,7 @@ pub struct Arguments<'a> {
 impl<'a> Iterator for Arguments<'a> {
     type Item = &'a [u8];
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<&'a [u8]> {
         let span = self.spans.split_off_first()?;
         Some(&self.bytes[span.start as usize..span.end as usize])
@@ -97,16 +97,27 @@ impl<'a> Arguments<'a> {
 
 #[inline(always)]
 fn parse_decimal(digits: &[u8]) -> Option<u64> {
-    /// No number with this many digits overflows a `u64`.
-    const MAX_UNCHECKED_DIGITS: usize = 19;
-    let (head, tail) = digits.split_at(digits.len().min(MAX_UNCHECKED_DIGITS));
-    let parse_digit = |byte: &u8| byte.is_ascii_digit().then(|| u64::from(byte - b'0'));
-    let value = head.iter().try_fold(0, |value, byte| Some(value * 10 + parse_digit(byte)?))?;
-    match tail {
-        [] => (!head.is_empty()).then_some(value),
-        [byte] => value.checked_mul(10)?.checked_add(parse_digit(byte)?),
-        _ => None,
+    let (head, chunks) = digits.as_rchunks::<8>();
+    let mut value =
+        head.iter().try_fold(0, |value, byte| byte.is_ascii_digit().then(|| value * 10 + u64::from(byte - b'0')))?;
+    for &chunk in chunks {
+        value = value.checked_mul(100_000_000)?.checked_add(parse_eight_digits(chunk)?)?;
     }
+    (!digits.is_empty()).then_some(value)
+}
+
+/// Converts all digits at once, by combining adjacent digits, then pairs, then groups of four.
+#[inline(always)]
+fn parse_eight_digits(digits: [u8; 8]) -> Option<u64> {
+    const EVERY_BYTE: u64 = u64::MAX / 0xff;
+    let digits = u64::from_le_bytes(digits) ^ (u64::from(b'0') * EVERY_BYTE);
+    // A byte is now at most 9 exactly if it was a digit, and only then does adding 6 leave its high nibble clear.
+    if (digits | digits.wrapping_add(6 * EVERY_BYTE)) & (0xf0 * EVERY_BYTE) != 0 {
+        return None;
+    }
+    let pairs = (digits * 10 + (digits >> 8)) & 0x00ff_00ff_00ff_00ff;
+    let groups = (pairs * 100 + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
+    Some((groups & 0xffff) * 10_000 + (groups >> 32))
 }
 
 /// A command or subcommand name in upper case. A name that is longer than any known one becomes empty.
@@ -142,4 +153,12 @@ pub(crate) fn build_value_error(parameter: &str, value: &[u8], expected: &str) -
 #[cold]
 fn build_unexpected_error(argument: &[u8]) -> CommandError {
     CommandError::new_malformed(format!("unexpected or repeated argument {}", quote_bytes(argument)))
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn decimal_parser_agrees_with_the_standard_library(text in "[0-9]{0,21}|1844674407370955161[0-9]|[0-9]{0,12}[^+][0-9]{0,12}") {
+        proptest::prop_assert_eq!(parse_decimal(text.as_bytes()), text.parse().ok());
+    }
 }

@@ -20,7 +20,7 @@ pub struct CommandParser {
 }
 
 impl CommandParser {
-    #[inline]
+    #[inline(always)]
     pub fn parse<'a>(&'a mut self, mut arguments: Arguments<'a>) -> Result<Command<'a>, CommandError> {
         let original_name = arguments.take_bytes("command name")?;
         let name = UpperCaseName::new(original_name);

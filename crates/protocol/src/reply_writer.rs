@@ -1,7 +1,7 @@
 //! Writes RESP2 and RESP3 replies.
 
 use latchdb_command::admin::AdminResponse;
-use latchdb_command::{Answer, CommandError, ErrorCode, FinalValue, SessionToken};
+use latchdb_command::{Answer, CommandError, FinalValue, SessionToken};
 
 use crate::frame::{put_bulk, put_header};
 use crate::{COMMANDS, CommandDescription, Describe, ReplicaIdentity, RespVersion, format_feed_cursor};
@@ -89,14 +89,13 @@ impl<'a> ReplyWriter<'a> {
     }
 
     fn write_result_with_token(&mut self, result: Result<Option<&Answer>, &CommandError>, token: &SessionToken) {
-        use ErrorCode::{Conflict, Never, Retired, Sealed};
         match result {
             Ok(_) => {
                 self.write_array_header(2);
                 self.write_result(result, None);
                 self.write_bulk(token.format_text());
             }
-            Err(CommandError { code: code @ (Never | Conflict | Sealed | Retired), message }) => {
+            Err(CommandError { code, message }) if code.reveals_state() => {
                 self.write_line(b'-', &[code.as_str(), " ", message, "; token ", &token.format_text()]);
             }
             Err(error) => self.write_error(error),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use latchdb_command::{Answer, CommandError, Condition, ErrorCode, FinalValue, Query, Threshold};
 
-use crate::admin::build_unexpected_reply_error;
+use crate::transport::build_unexpected_reply_error;
 use crate::{Client, DisputedSlot, FinalPage, Finality, Outcome, Rank, Target, Verdict};
 
 /// A method with `wait` returns as soon as its answer is decided, or after `wait` with the undecided answer.

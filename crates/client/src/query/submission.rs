@@ -1,17 +1,19 @@
 //! Sends queries with the session's token, and advances the token with their answers.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
-use latchdb_command::limits::validate_wait_ms;
-use latchdb_command::{Answer, CommandError, PackedQueries, Query, QueryPacker, Response, ResponseBody};
+use latchdb_command::limits::{MAX_WAIT_MS, validate_wait_ms};
+use latchdb_command::{Answer, CommandError, PackedQueries, Query, QueryPacker, Response, ResponseBody, SessionToken};
 use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
 use tokio::time::Instant;
 
 use crate::Client;
-use crate::admin::{build_unexpected_reply_error, extract_error};
 use crate::batcher::Batch;
-use crate::transport::{LatencyClass, RetrySchedule};
+use crate::transport::{
+    LatencyClass, RetrySchedule, Route, build_unexpected_reply_error, extract_error, find_failure_token,
+};
 
 /// One result per query, or an error that applies to all of them.
 pub(crate) type QueryResults = Result<Vec<Result<Answer, CommandError>>, CommandError>;
@@ -60,32 +62,52 @@ impl Client {
     }
 
     async fn run_queries(&self, queries: PackedQueries, wait: Duration) -> QueryResults {
+        let pool = &self.shared.pool;
         let wait_end = Instant::now() + wait;
-        let mut schedule = RetrySchedule::new(&self.shared.pool, wait);
+        let mut schedule = RetrySchedule::new(pool, wait);
+        // A lagging replica holds a waiting query for its whole wait. So while other replicas are left to try, one that
+        // is not known to cover the session first gets a probe: the same queries with no wait, which can be hedged.
+        let mut probes_left = if wait.is_zero() { 0 } else { pool.get_options().addresses.len() - 1 };
         loop {
-            let results = self.run_query_round(&queries, wait_end, &mut schedule).await;
-            if !results.as_ref().is_err_and(|error| error.code.is_transient()) || !schedule.wait_for_retry().await {
+            let results = match pool.select_route(&mut schedule, |_| true).await {
+                Ok(route) if probes_left > 0 && !route.is_known_to_cover(self.session.get_token().as_deref()) => {
+                    probes_left -= 1;
+                    match self.exchange_queries(route, &queries, Duration::ZERO, schedule.deadline).await {
+                        Ok(results) if results.iter().flatten().any(Answer::is_undecided) => {
+                            probes_left = 0;
+                            schedule.forget_attempts();
+                            continue;
+                        }
+                        results => results,
+                    }
+                }
+                Ok(route) => {
+                    let remaining_wait = wait_end.saturating_duration_since(Instant::now());
+                    self.exchange_queries(route, &queries, remaining_wait, schedule.deadline).await
+                }
+                Err(error) => Err(error),
+            };
+            if !is_retryable(&results) || !schedule.wait_for_retry().await {
                 return results;
             }
         }
     }
 
-    async fn run_query_round(
+    async fn exchange_queries(
         &self,
+        route: Route,
         queries: &PackedQueries,
-        wait_end: Instant,
-        schedule: &mut RetrySchedule<'_>,
+        wait: Duration,
+        deadline: Instant,
     ) -> QueryResults {
-        let pool = &self.shared.pool;
-        let route = pool.select_route(schedule, |_| true).await?;
         let sent_token = self.session.get_token();
         let session = Some(sent_token.clone().map_or(SessionStart::New, SessionStart::After));
-        let wait_ms = wait_end.saturating_duration_since(Instant::now()).as_micros().div_ceil(1000) as u32;
+        let wait_ms = wait.as_micros().div_ceil(1000).min(MAX_WAIT_MS.into()) as u32;
         let request = BatchRequest::Queries { queries: queries.clone(), wait_ms, session };
         // The latency of a waiting query says nothing about its replica, so it is not hedged.
         let class = (wait_ms == 0).then_some(LatencyClass::Read);
         let mut last_results = Err(build_unexpected_reply_error());
-        pool.run_exchange(route, &request, class, schedule.deadline, |result| {
+        let handle_result = |result| {
             last_results = match result {
                 Ok(BatchReply::Response(Response { body: ResponseBody::Queries(results), token }))
                     if results.len() == queries.get_count() as usize =>
@@ -93,12 +115,35 @@ impl Client {
                     self.session.advance_token(sent_token.as_ref(), &token);
                     Ok(results)
                 }
-                result => Err(extract_error(result)),
+                result => {
+                    if let Some(token) = find_failure_token(&result) {
+                        self.session.join_token(token);
+                    }
+                    Err(extract_error(result))
+                }
             };
-            let is_retryable = last_results.as_ref().is_err_and(|error| error.code.is_transient());
-            if is_retryable { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })
-        .await;
+            if is_retryable(&last_results) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        self.shared.pool.run_exchange(route, &request, class, deadline, handle_result).await;
         last_results
     }
+
+    /// Joins the token of a reply to an update.
+    ///
+    /// Only the reply to a query can remove retired streams from a token. A session that only writes therefore sends an
+    /// empty query from time to time, in the background.
+    pub(crate) fn record_update_token(&self, token: &Arc<SessionToken>) {
+        if self.session.join_token(token) && self.session.begin_compaction(token) {
+            let client = self.clone();
+            tokio::spawn(async move {
+                // After a failure the token is still correct, and the next join starts another compaction.
+                let _ = client.run_queries(PackedQueries::default(), Duration::ZERO).await;
+                client.session.end_compaction();
+            });
+        }
+    }
+}
+
+fn is_retryable(results: &QueryResults) -> bool {
+    results.as_ref().is_err_and(|error| error.code.is_transient())
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use latchdb_command::{CommandError, ErrorCode, Response, ResponseBody};
+use latchdb_command::{CommandError, ErrorCode, Response, ResponseBody, SessionToken};
 use latchdb_protocol::{
     BatchReply, BatchReplyDecoder, BatchRequest, BatchRequestEncoder, ReplicaIdentity, Reply, SessionStart,
     parse_reply, write_request,
@@ -17,9 +17,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
+use super::attempt::has_transient_failure;
 use super::handshake::Socket;
 use super::health::Health;
-use super::{LatencyClass, lock_mutex};
+use super::{AttemptResult, LatencyClass, lock_mutex};
 
 const READ_BUFFER_BYTES: usize = 16 << 10;
 const MAX_RETAINED_OUTPUT_BYTES: usize = 1 << 20;
@@ -28,9 +29,6 @@ const MAX_OUTPUT_BYTES: usize = 64 << 20;
 const MAX_PENDING_REQUESTS: usize = 1 << 20;
 /// `silence_timeout` is measured in this many timer ticks, so that a pause of this process does not count as silence.
 const SILENCE_TICKS: u32 = 8;
-
-/// A request that never left this process fails with `REFUSED`, and one that lost its reply with `UNKNOWN`.
-pub(crate) type AttemptResult = Result<BatchReply, CommandError>;
 
 struct PendingRequest {
     reply_sender: oneshot::Sender<AttemptResult>,
@@ -49,6 +47,13 @@ struct State {
     /// The token issuer at the other end, or 0 until it has answered a query. A socket never changes its process.
     process_id: u64,
     health: Health,
+}
+
+impl State {
+    /// Whether the process is known to serve `token` at once. Its state never moves backward, so it need not be sent.
+    fn is_known_to_cover(&self, token: Option<&SessionToken>) -> bool {
+        self.process_id != 0 && token.is_none_or(|token| token.issuer == self.process_id)
+    }
 }
 
 pub(crate) struct Connection {
@@ -71,6 +76,10 @@ impl Connection {
             health,
         };
         Connection { identity, state: Mutex::new(state), output_ready: Notify::new(), has_received: false.into() }
+    }
+
+    pub(super) fn is_known_to_cover(&self, token: Option<&SessionToken>) -> bool {
+        lock_mutex(&self.state).is_known_to_cover(token)
     }
 
     pub(super) fn access_health<T>(&self, access: impl FnOnce(&mut Health) -> T) -> T {
@@ -97,9 +106,8 @@ impl Connection {
         let request_id = state.next_request_id;
         state.next_request_id += 1;
         let request = match request {
-            // The process's state covers the token and never moves backward, so the token need not be sent.
             BatchRequest::Queries { queries, wait_ms, session: Some(SessionStart::After(token)) }
-                if token.issuer != 0 && token.issuer == state.process_id =>
+                if state.is_known_to_cover(Some(token)) =>
             {
                 &BatchRequest::Queries { queries: queries.clone(), wait_ms: *wait_ms, session: Some(SessionStart::New) }
             }
@@ -178,7 +186,7 @@ impl Connection {
         let mut state = lock_mutex(&self.state);
         let request = (state.pending_requests.remove(&request_id))
             .ok_or_else(|| io::Error::other(format!("reply to unknown request_id {request_id}")))?;
-        // An update's token may come from the replica that it was forwarded to, so only a query identifies the process.
+        // Only an answered query shows that the process has caught up since it started.
         if let BatchReply::Response(Response { body: ResponseBody::Queries(_), token }) = &reply {
             state.process_id = token.issuer;
         }
@@ -207,17 +215,5 @@ impl Connection {
             }
         }
         Err(io::Error::new(io::ErrorKind::TimedOut, format!("no reply within silence_timeout {silence_timeout:?}")))
-    }
-}
-
-fn has_transient_failure(reply: &BatchReply) -> bool {
-    match reply {
-        BatchReply::Error(error) | BatchReply::Response(Response { body: ResponseBody::Failed(error), .. }) => {
-            error.code.is_transient()
-        }
-        BatchReply::Response(Response { body: ResponseBody::Updates { failures }, .. }) => {
-            failures.iter().any(|(_, error)| error.code.is_transient())
-        }
-        _ => false,
     }
 }

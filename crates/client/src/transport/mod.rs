@@ -1,5 +1,6 @@
 //! Delivers requests to replicas: connections, replica selection, hedging and retry pacing.
 
+mod attempt;
 mod connection;
 mod endpoint;
 mod exchange;
@@ -9,7 +10,7 @@ mod hedge_budget;
 mod pool;
 mod retry;
 
-pub(crate) use connection::AttemptResult;
+pub(crate) use attempt::{AttemptResult, build_unexpected_reply_error, extract_error, find_failure_token};
 pub use handshake::ConnectError;
 pub(crate) use health::LatencyClass;
 pub use pool::Statistics;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use latchdb_command::{ClusterId, CommandError, ErrorCode};
+use latchdb_command::{ClusterId, CommandError, ErrorCode, SessionToken};
 use latchdb_protocol::ReplicaIdentity;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -20,9 +20,10 @@ const PREFERENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long one attempt waits for a connection when there is none. It spans a reconnect delay.
 const CONNECTION_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Totals since the client connected.
+/// Totals since the client connected, and its current number of connections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
+    pub connection_count: usize,
     /// `BATCH` requests, counting retries and not hedges.
     pub request_count: u64,
     pub retry_count: u64,
@@ -39,6 +40,10 @@ pub(crate) struct Route {
 impl Route {
     pub(crate) fn get_identity(&self) -> &ReplicaIdentity {
         &self.connection.identity
+    }
+
+    pub(crate) fn is_known_to_cover(&self, token: Option<&SessionToken>) -> bool {
+        self.connection.is_known_to_cover(token)
     }
 }
 
@@ -95,6 +100,7 @@ impl Pool {
 
     pub(crate) fn get_statistics(&self) -> Statistics {
         Statistics {
+            connection_count: list_routes(&lock_mutex(&self.endpoints.states)).count(),
             request_count: self.request_count.load(Ordering::Relaxed),
             retry_count: self.retry_count.load(Ordering::Relaxed),
             hedge_count: self.hedge_count.load(Ordering::Relaxed),

@@ -32,6 +32,11 @@ impl<'a> RetrySchedule<'a> {
         self.attempted_indexes.push(address_index);
     }
 
+    /// Lets the next attempt use the preferred replica again.
+    pub(crate) fn forget_attempts(&mut self) {
+        self.attempted_indexes.clear();
+    }
+
     pub(super) fn count_attempts(&self, address_index: usize) -> usize {
         self.attempted_indexes.iter().filter(|&&index| index == address_index).count()
     }

@@ -104,7 +104,7 @@ impl Client {
     /// Must run before the caller sees `outcome`, so that the caller's next query includes it.
     fn observe_outcome(&self, outcome: &BatchOutcome) {
         if let Some(token) = &outcome.token {
-            self.session.join_token(token);
+            self.record_update_token(token);
         }
     }
 }

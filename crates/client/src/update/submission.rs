@@ -16,10 +16,9 @@ use tokio::time::Instant;
 
 use super::batch::{DotSource, ItemHistory, pack_selection, repack_update};
 use super::writers::Writer;
-use crate::admin::extract_error;
 use crate::client::Shared;
 use crate::session::join_optional_token;
-use crate::transport::{AttemptResult, LatencyClass, RetrySchedule, Route};
+use crate::transport::{AttemptResult, LatencyClass, RetrySchedule, Route, extract_error, find_failure_token};
 use crate::{BatchOutcome, UpdateBatch, UpdateFailure};
 
 #[derive(Clone)]
@@ -166,7 +165,7 @@ impl Submission {
                 if failures.last().is_none_or(|failure| (failure.0 as usize) < indexes.len()) =>
             {
                 // The token of a replica that only refused would tie the session to that replica's state for nothing.
-                if failures.len() < indexes.len() || failures.iter().any(|failure| !failure.1.code.is_transient()) {
+                if failures.len() < indexes.len() || failures.iter().any(|failure| failure.1.code.reveals_state()) {
                     join_optional_token(&mut self.token, &token);
                 }
                 let mut failures = failures.into_iter().peekable();
@@ -178,6 +177,9 @@ impl Submission {
                 }
             }
             result => {
+                if let Some(token) = find_failure_token(&result) {
+                    join_optional_token(&mut self.token, token);
+                }
                 let error = Arc::new(extract_error(result));
                 indexes.iter().for_each(|&index| self.record_failure(index, &error));
             }

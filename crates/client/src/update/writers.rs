@@ -12,8 +12,8 @@ use latchdb_command::limits::MAX_AMOUNT;
 use latchdb_command::{CommandError, ErrorCode, WriterId};
 use tokio::time::Instant;
 
-use crate::admin::{build_unexpected_reply_error, exchange_admin_request};
-use crate::transport::{LatencyClass, Pool, Route, lock_mutex};
+use crate::admin::exchange_admin_request;
+use crate::transport::{LatencyClass, Pool, Route, build_unexpected_reply_error, lock_mutex};
 
 /// An unknown keyspace causes at most one schema request in this interval.
 const SCHEMA_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -103,7 +103,9 @@ impl WriterRegistry {
             };
             if fetch_guard.is_none() {
                 let guard = tokio::time::timeout_at(deadline, self.fetch_lock.lock()).await;
-                fetch_guard = Some(guard.map_err(|_| CommandError::new(ErrorCode::Refused, "timed out"))?);
+                fetch_guard = Some(
+                    guard.map_err(|_| CommandError::new(ErrorCode::Refused, "no writer_id within request_timeout"))?,
+                );
                 continue;
             }
             let send_request =

@@ -1,0 +1,78 @@
+//! Connecting, heartbeats and operator requests.
+
+use std::time::Duration;
+
+use latchdb_client::*;
+use latchdb_command::ClusterId;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpListener;
+
+use crate::mock::*;
+
+#[tokio::test]
+async fn connect_explains_why_no_address_works() {
+    assert!(matches!(Client::connect(ClientOptions::new([""; 0])).await, Err(ConnectError::InvalidOptions(_))));
+    assert!(TlsOptions::from_ca_pem(b"not a certificate").is_err());
+    for (reply, expected) in
+        [("-NOAUTH invalid token\r\n", "rejected the connection: NOAUTH"), ("HTTP/1.1 400", "RESP port")]
+    {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let options =
+            ClientOptions { connect_timeout: LONG_TIMEOUT, ..ClientOptions::new([listener.local_addr().unwrap()]) };
+        let send_reply = async {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            socket.write_all(reply.as_bytes()).await.unwrap();
+            socket
+        };
+        let error = tokio::join!(Client::connect(options), send_reply).0.unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn replica_of_another_cluster_is_never_used() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    let client = connect_client(&replicas, |options| options.max_retry_count = 0).await;
+    replicas[0].access_state(|state| state.identity.cluster_id = ClusterId(2));
+    replicas[0].set_reaction(Reaction::Disconnect);
+    assert!(matches!(client.raise_max("best:a", 1).await, UpdateOutcome::Unknown { .. }));
+    replicas[0].set_reaction(Reaction::Succeed);
+    loop {
+        let UpdateOutcome::Refused(error) = client.raise_max("best:a", 1).await else { panic!("expected a refusal") };
+        if error.message.contains("belongs to cluster 0000000000000002") {
+            break;
+        }
+    }
+    assert_eq!(replicas[0].list_requests().len(), 1);
+}
+
+#[tokio::test]
+async fn waiting_query_stays_on_a_replica_until_it_stops_answering_pings() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    let silence_timeout = Duration::from_secs(1);
+    let client = connect_client(&replicas, |options| options.silence_timeout = silence_timeout).await;
+    assert_eq!(client.check_at_least("wins:a", 0, Duration::ZERO).await, Ok(Verdict::Yes));
+    replicas[0].set_reaction(Reaction::Hold);
+    let query = tokio::spawn(async move { client.check_at_least("wins:a", 1, LONG_TIMEOUT).await });
+    tokio::time::sleep(2 * silence_timeout).await;
+    assert!(replicas[1].list_requests().is_empty());
+    replicas[0].access_state(|state| state.is_ping_ignored = true);
+    assert_eq!(query.await.unwrap(), Ok(Verdict::Yes));
+}
+
+#[tokio::test]
+async fn admin_change_is_not_repeated_after_an_unknown_outcome() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    replicas[0].set_reaction(fail_with(ErrorCode::Unknown));
+    let client = connect_client(&replicas, |options| options.max_retry_count = 2).await;
+    assert!(client.send_admin_request(AdminRequest::RemoveReplica { name: "eu-3".into() }).await.is_err());
+    assert_eq!(replicas[0].list_requests().len(), 1);
+    assert!(client.send_admin_request(AdminRequest::GetStatus { include_digest: false }).await.is_err());
+    assert_eq!(replicas[0].list_requests().len(), 4);
+}
+
+#[test]
+fn debug_output_omits_the_access_token() {
+    let options = ClientOptions { auth_token: Some("hunter2".into()), ..ClientOptions::new(["replica:7000"]) };
+    assert!(!format!("{options:?}").contains("hunter2"));
+}

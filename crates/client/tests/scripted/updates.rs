@@ -1,0 +1,251 @@
+//! Outcomes, dots, retries, hedging, batching and backpressure.
+
+use std::time::Duration;
+
+use latchdb_client::*;
+use latchdb_command::ResponseBody;
+use latchdb_protocol::BatchRequest;
+use tokio::task::JoinSet;
+
+use crate::mock::*;
+
+fn build_increments(keys: &[&str]) -> UpdateBatch {
+    let mut batch = UpdateBatch::default();
+    keys.iter().for_each(|key| batch.push_increment(key.as_bytes(), Path::ROOT, 1).unwrap());
+    batch
+}
+
+fn fail_items(failures: &[(u32, ErrorCode)]) -> Reaction {
+    let failures = failures.iter().map(|&(index, code)| (index, CommandError::new(code, "scripted"))).collect();
+    Reaction::Respond(ResponseBody::Updates { failures })
+}
+
+fn spawn_increment(client: &Client) -> tokio::task::JoinHandle<UpdateOutcome> {
+    let client = client.clone();
+    tokio::spawn(async move { client.increment_counter("shots:a", 1).await })
+}
+
+#[tokio::test]
+async fn outcome_is_refused_only_if_every_attempt_was_refused() {
+    use ErrorCode::*;
+    for (first, second, expected) in [
+        (fail_with(Refused), Reaction::Succeed, Ok(())),
+        (Reaction::Disconnect, Reaction::Succeed, Ok(())),
+        (fail_with(Refused), fail_with(Overloaded), Err(Overloaded)),
+        (fail_with(Refused), fail_with(Sealed), Err(Sealed)),
+        (fail_with(WrongType), Reaction::Succeed, Err(WrongType)),
+        (fail_with(Unknown), fail_with(Refused), Err(Unknown)),
+        (fail_items(&[(0, Unknown)]), fail_with(Sealed), Err(Unknown)),
+        (Reaction::Disconnect, fail_with(Refused), Err(Unknown)),
+        (fail_items(&[(1, Refused)]), fail_with(Refused), Err(Unknown)),
+    ] {
+        let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+        replicas[0].set_reaction(first);
+        replicas[1].set_reaction(second);
+        let client = connect_client(&replicas, |options| options.max_retry_count = 1).await;
+        let outcome = client.tally_event("wins:a", "match-1", 1).await;
+        assert_eq!(matches!(outcome, UpdateOutcome::Unknown { .. }), expected == Err(Unknown), "{outcome:?}");
+        assert_eq!(outcome.into_result().map_err(|error| error.code), expected);
+    }
+}
+
+#[tokio::test]
+async fn retry_carries_only_the_retryable_items_with_their_dots() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    replicas[0].set_reaction(fail_items(&[
+        (0, ErrorCode::WrongType),
+        (2, ErrorCode::Unknown),
+        (4, ErrorCode::Refused),
+    ]));
+    replicas[1].set_reaction(fail_items(&[(1, ErrorCode::Sealed)]));
+    let outcome = connect_client(&replicas, |_| {}).await.submit_updates(build_increments(&["shots:a"; 5])).await;
+    let dots = replicas[0].list_dots();
+    assert_eq!(replicas[1].list_dots(), [dots[2], dots[4]]);
+    assert_eq!(list_dots(outcome.get_updates()), dots);
+    let failures = outcome.get_failures().iter().map(|failure| (failure.index, failure.is_unknown, failure.error.code));
+    assert!(failures.eq([(0, false, ErrorCode::WrongType), (4, false, ErrorCode::Sealed)]));
+    assert!(outcome.get_outcome(2).is_acknowledged() && outcome.build_retry().is_none());
+}
+
+#[tokio::test]
+async fn unknown_increment_stays_in_its_region_while_other_updates_fail_over() {
+    let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
+    replicas[0].set_reaction(fail_with(ErrorCode::Unknown));
+    let client = connect_client(&replicas, |_| {}).await;
+    let mut batch = build_increments(&["shots:a"]);
+    batch.push(&Update { key: b"best:a", path: Path::ROOT, operation: Operation::Max(5) }).unwrap();
+    let outcome = client.submit_updates(batch).await;
+    assert!(outcome.get_outcome(1).is_acknowledged());
+
+    replicas[0].set_reaction(fail_with(ErrorCode::Refused));
+    let outcome = client.submit_updates(outcome.build_retry().unwrap()).await;
+    let UpdateOutcome::Unknown { retry, .. } = outcome.get_outcome(0) else { panic!("expected unknown: {outcome:?}") };
+    replicas[0].set_reaction(Reaction::Succeed);
+    client.submit_updates(*retry).await.into_result().unwrap();
+
+    let mut dots = replicas[0].list_dots();
+    dots.dedup();
+    assert_eq!((dots.len(), replicas[1].list_dots()), (1, Vec::new()));
+}
+
+#[tokio::test]
+async fn refused_increment_takes_a_new_writer_in_another_region_and_leaves_no_gap() {
+    let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
+    replicas[0].set_reaction(fail_with(ErrorCode::Refused));
+    let client = connect_client(&replicas, |_| {}).await;
+    client.submit_updates(build_increments(&["shots:a"; 2])).await.into_result().unwrap();
+    let list_run = |replica: &MockReplica, count| {
+        let writer_id = replica.access_state(|state| state.writer_ids[0]);
+        (1..=count).map(|sequence| Dot { writer_id, sequence }).collect::<Vec<_>>()
+    };
+    assert_eq!(replicas[1].list_dots(), list_run(&replicas[1], 2));
+
+    replicas[0].set_reaction(Reaction::Succeed);
+    replicas[1].set_reaction(fail_with(ErrorCode::Refused));
+    let outcome = client.submit_updates(build_increments(&["shots:b"; 3])).await;
+    assert_eq!((list_dots(outcome.get_updates()), outcome.get_failures()), (list_run(&replicas[0], 3), &[][..]));
+}
+
+#[tokio::test]
+async fn dot_of_an_unknown_increment_is_never_reused() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    replicas[0].set_reaction(fail_items(&[(0, ErrorCode::Unknown), (1, ErrorCode::Refused)]));
+    let client = connect_client(&replicas, |options| options.max_retry_count = 0).await;
+    assert!(client.submit_updates(build_increments(&["shots:a"; 2])).await.into_result().is_err());
+    replicas[0].set_reaction(Reaction::Succeed);
+    client.submit_updates(build_increments(&["shots:b"; 2])).await.into_result().unwrap();
+    assert!(replicas[0].list_dots().iter().map(|dot| dot.sequence).eq([1, 2, 2, 3]));
+}
+
+#[tokio::test]
+async fn home_region_keyspace_has_its_own_writer_and_run() {
+    let replicas = start_replicas(["us-a-1"]).await;
+    let batch = build_increments(&["shots:a", "shots_eu:a", "undefined:a", "shots_eu:b"]);
+    connect_client(&replicas, |_| {}).await.submit_updates(batch).await.into_result().unwrap();
+    let writer_ids = replicas[0].access_state(|state| state.writer_ids.clone());
+    let expected =
+        [(0, 1), (1, 1), (0, 2), (1, 2)].map(|(index, sequence)| Dot { writer_id: writer_ids[index], sequence });
+    assert_eq!(replicas[0].list_dots(), expected);
+}
+
+#[tokio::test]
+async fn full_batch_of_alternating_writers_fits_one_request() {
+    let replicas = start_replicas(["us-a-1"]).await;
+    let keys = ["shots", "shots_eu"].map(|keyspace| format!("{keyspace}:{}", "k".repeat(40)));
+    let mut batch = UpdateBatch::default();
+    while batch.push_increment(keys[batch.get_count() as usize % 2].as_bytes(), Path::ROOT, 1).is_ok() {}
+    let count = batch.get_count();
+    connect_client(&replicas, |_| {}).await.submit_updates(batch).await.into_result().unwrap();
+    assert!(replicas[0].list_updates().iter().map(PackedUpdates::get_count).eq([count]));
+}
+
+#[tokio::test]
+async fn hedge_goes_to_another_failure_group_of_the_region_with_the_same_dot() {
+    let replicas = start_replicas(["eu-a-1", "us-b-1", "eu-a-2", "eu-b-1"]).await;
+    replicas.iter().for_each(|replica| replica.set_reaction(Reaction::Hold));
+    replicas[3].set_reaction(Reaction::Succeed);
+    let client = connect_client(&replicas, |options| {
+        (options.is_hedging_enabled, options.min_hedge_delay) = (true, Duration::from_secs(1));
+    })
+    .await;
+    assert!(client.increment_counter("shots:a", 1).await.is_acknowledged());
+    assert_eq!(replicas[0].list_dots(), replicas[3].list_dots());
+    assert_eq!(replicas.each_ref().map(|replica| replica.list_requests().len()), [1, 0, 0, 1]);
+}
+
+#[tokio::test]
+async fn later_requests_avoid_a_stalled_replica() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    replicas[0].set_reaction(Reaction::Hold);
+    let client = connect_client(&replicas, |options| {
+        (options.is_hedging_enabled, options.min_hedge_delay) = (true, Duration::from_secs(1));
+    })
+    .await;
+    for value in 0..3 {
+        assert!(client.raise_max("best:a", value).await.is_acknowledged());
+    }
+    assert_eq!((replicas[0].list_requests().len(), client.get_statistics().hedge_count), (1, 1));
+}
+
+#[tokio::test]
+async fn refused_hedge_does_not_decide_while_the_first_attempt_is_in_flight() {
+    for (first_reaction, expected) in [(Reaction::Succeed, Ok(())), (Reaction::Disconnect, Err(ErrorCode::Unknown))] {
+        let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+        replicas[0].set_reaction(Reaction::Hold);
+        replicas[1].set_reaction(fail_with(ErrorCode::Sealed));
+        let client = connect_client(&replicas, |options| options.is_hedging_enabled = true).await;
+        let update = tokio::spawn(async move { client.tally_event("wins:a", "match-1", 1).await });
+        replicas[1].wait_for_requests(1).await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        replicas[0].set_reaction(first_reaction);
+        assert_eq!(update.await.unwrap().into_result().map_err(|error| error.code), expected);
+    }
+}
+
+#[tokio::test]
+async fn update_without_a_reply_is_unknown_at_the_request_timeout() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    replicas[0].set_reaction(Reaction::Hold);
+    let client = connect_client(&replicas, |options| options.request_timeout = Duration::from_millis(200)).await;
+    assert!(matches!(client.raise_max("best:a", 1).await, UpdateOutcome::Unknown { .. }));
+}
+
+#[tokio::test]
+async fn concurrent_calls_share_requests_and_get_their_own_outcomes() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    replicas[0].set_script(|request| {
+        let BatchRequest::Updates(updates) = request else { panic!("expected updates") };
+        let odd_items = (0..)
+            .zip(updates.iter())
+            .filter(|item| matches!(item.1.operation, Operation::Max(value) if value % 2 == 1));
+        fail_items(&odd_items.map(|item| (item.0, ErrorCode::Sealed)).collect::<Vec<_>>())
+    });
+    let client = connect_client(&replicas, |_| {}).await;
+    let oversized_key = "k".repeat(2000);
+    let calls: JoinSet<_> = (0..1000)
+        .map(|value| {
+            let (client, key) = (client.clone(), if value == 500 { oversized_key.clone() } else { "best:a".into() });
+            async move { (value, client.raise_max(&key, value).await.into_result().map_err(|error| error.code)) }
+        })
+        .collect();
+    for (value, result) in calls.join_all().await {
+        let expected = if value == 500 {
+            Err(ErrorCode::Malformed)
+        } else if value % 2 == 1 {
+            Err(ErrorCode::Sealed)
+        } else {
+            Ok(())
+        };
+        assert_eq!(result, expected, "value {value}");
+    }
+    assert!(replicas[0].list_requests().len() < 100);
+}
+
+#[tokio::test]
+async fn cancelled_call_does_not_affect_the_others_in_its_batch() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    replicas[0].set_reaction(Reaction::Hold);
+    let client = connect_client(&replicas, |_| {}).await;
+    let [first, second] = [(); 2].map(|()| spawn_increment(&client));
+    wait_until(|| replicas[0].list_dots().len() == 2).await;
+    first.abort();
+    replicas[0].set_reaction(Reaction::Succeed);
+    assert!(second.await.unwrap().is_acknowledged());
+}
+
+#[tokio::test]
+async fn calls_wait_while_max_pending_bytes_are_in_use() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    replicas[0].set_reaction(Reaction::Hold);
+    // One increment of this key weighs 71 bytes.
+    let client = connect_client(&replicas, |options| options.max_pending_bytes = 10 * 71).await;
+    let calls = [(); 100].map(|()| spawn_increment(&client));
+    wait_until(|| replicas[0].list_dots().len() >= 10).await;
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    assert_eq!(replicas[0].list_dots().len(), 10);
+    replicas[0].set_reaction(Reaction::Succeed);
+    for call in calls {
+        assert!(call.await.unwrap().is_acknowledged());
+    }
+    client.submit_updates(build_increments(&["shots:a"; 1000])).await.into_result().unwrap();
+}
