@@ -67,6 +67,13 @@ impl FailureDetector {
         }
     }
 
+    /// Discards the status of `replica`, which describes a process that has ended, and probes for the new one.
+    pub fn handle_restart(&mut self, replica: ReplicaId, now: Micros) {
+        if let Some(peer) = self.peers.get_mut(&replica) {
+            *peer = Peer { confirmed_at: now, lease: peer.lease, ..Peer::default() };
+        }
+    }
+
     /// Excuses the peers for `duration`, in which this process did not run.
     pub fn handle_local_stall(&mut self, duration: Micros, now: Micros) {
         for peer in self.peers.values_mut().filter(|peer| peer.live_until + duration > now) {

@@ -200,7 +200,8 @@ impl HeldStreams {
             || context.table.get_close(stream).is_some()
             || self.streams.get(&stream).is_some_and(HeldStream::is_fenced)
         {
-            return context.outbox.send_message(origin, Message::Fenced { stream });
+            let incarnation = context.status.incarnation;
+            return context.outbox.send_message(origin, Message::Fenced { stream, incarnation });
         }
         let is_full = self.get_byte_count(|_| true) > context.settings.log_limit_bytes;
         if !context.status.can_vote || (is_full && origin != context.replica) {

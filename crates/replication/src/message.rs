@@ -90,9 +90,10 @@ pub enum Message {
         stream: StreamId,
         sequence: u64,
     },
-    /// The holder stores no more batches of `stream`.
+    /// The holder, whose process is `incarnation`, stores no more batches of `stream`.
     Fenced {
         stream: StreamId,
+        incarnation: u64,
     },
 
     /// Committed entries for a peer in the same region. `commit` stands for batches that the peer mirrors.

@@ -144,6 +144,19 @@ impl Origin {
         }
     }
 
+    /// Handles the refusal of the process `sender` to store a batch of `stream`.
+    pub fn handle_fenced(&mut self, context: &mut Context, held: &HeldStreams, stream: StreamId, sender: Holder) {
+        let Some(own) = self.get_descriptor().filter(|own| own.stream == stream) else { return };
+        let Some(holder) = own.find_holder(sender.replica).map(|index| own.holders[index]) else { return };
+        if holder == sender {
+            self.abandon_stream(context);
+            self.maintain_stream(context, held);
+        } else if context.is_running(holder) {
+            // A stream opened now would name the old process again, and be refused in turn.
+            context.detector.handle_restart(sender.replica, context.now);
+        }
+    }
+
     /// Whether a batch appended now could be committed.
     pub fn has_mirror(&self, context: &Context) -> bool {
         self.get_descriptor().is_some_and(|own| own.holders[1..].iter().any(|&mirror| context.is_running(mirror)))

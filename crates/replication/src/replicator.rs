@@ -12,7 +12,7 @@ use crate::clock::{HybridClock, Micros};
 use crate::closer::Closer;
 use crate::context::{Context, MILLISECOND, SECOND};
 use crate::detector::{FailureDetector, send_probes};
-use crate::entry::{Batch, Descriptor, Entry};
+use crate::entry::{Batch, Descriptor, Entry, Holder};
 use crate::holder::{HeldStreams, Record};
 use crate::inbox::Inbox;
 use crate::membership::Membership;
@@ -268,16 +268,8 @@ impl Replicator {
                     self.broadcaster.publish_entry(Entry::Batch(batch));
                 }
             }
-            Message::Fenced { stream } => {
-                // A restarted mirror refuses batches too. `maintain_stream` replaces it if it can.
-                let is_fenced_by = |own: Descriptor| {
-                    own.stream == stream
-                        && own.holders.iter().any(|&holder| holder.replica == source && context.is_running(holder))
-                };
-                if self.origin.get_descriptor().is_some_and(is_fenced_by) {
-                    self.origin.abandon_stream(context);
-                    self.origin.maintain_stream(context, &self.held);
-                }
+            Message::Fenced { stream, incarnation } => {
+                self.origin.handle_fenced(context, &self.held, stream, Holder { replica: source, incarnation });
             }
             Message::Frame { entries, commit } => {
                 for entry in entries {
