@@ -8,6 +8,7 @@ use latchdb_command::{Frontier, RegionSet, ReplicaId};
 
 use crate::clock::Micros;
 use crate::context::{Context, MILLISECOND, SECOND};
+use crate::message::Message;
 use crate::repair::build_gossip;
 
 const REQUEST_INTERVAL: Micros = 200 * MILLISECOND;
@@ -83,8 +84,9 @@ impl CatchUp {
         };
         if context.now >= self.next_request_at && !unheard.is_empty() {
             self.next_request_at = context.now + REQUEST_INTERVAL;
-            let request = build_gossip(context, Some(context.status.incarnation), None);
-            context.outbox.multicast_message(unheard, request);
+            let mut request = build_gossip(context);
+            request.reply_request = Some(context.status.incarnation);
+            context.outbox.multicast_message(unheard, Message::Gossip(request));
         }
         self.matched
             .extend(self.targets.extract_if(.., |_, frontier| context.table.dominates(frontier)).map(|(peer, _)| peer));

@@ -35,6 +35,7 @@ impl Inbox {
 
     pub fn set_paused_regions(&mut self, regions: RegionSet, held: &HeldStreams) {
         self.paused = regions;
+        self.blocked.clear();
         let streams: Vec<StreamId> =
             self.queues.keys().copied().chain(held.list_streams().map(|(stream, _)| stream)).collect();
         streams.into_iter().for_each(|stream| self.schedule_stream(stream));
@@ -93,15 +94,9 @@ impl Inbox {
         self.queues.get(&stream)?.entries.get(&sequence)
     }
 
-    /// Returns, for each blocked stream, the stream whose `Close` it waits for.
-    pub fn list_dependencies(&self, context: &Context, held: &HeldStreams) -> Vec<(StreamId, StreamId)> {
-        let find_dependency = |&stream: &StreamId| {
-            let sequence = context.table.get_sequence(stream) + 1;
-            let entry =
-                self.get_entry(stream, sequence).cloned().or_else(|| held.get_committed_entry(stream, sequence))?;
-            Some((stream, context.table.find_missing_dependency(&entry)?))
-        };
-        self.blocked.iter().filter_map(find_dependency).collect()
+    /// Whether the next entry of some stream waits for the `Close` of another.
+    pub fn is_blocked(&self) -> bool {
+        !self.blocked.is_empty()
     }
 
     /// Removes and returns an entry that is next in its stream. The caller applies it before calling again.

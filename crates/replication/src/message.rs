@@ -62,6 +62,8 @@ pub struct Gossip {
     pub frontier: Frontier,
     pub region_bytes: Vec<u64>,
     pub removed: Vec<ReplicaId>,
+    /// Whether an entry waits for a retired stream. It asks for gossip in return, which names such streams too.
+    pub is_blocked: bool,
     /// Asks for gossip in return, with `reply_to` set to this incarnation of the sender.
     pub reply_request: Option<u64>,
     pub reply_to: Option<u64>,

@@ -64,19 +64,31 @@ pub(crate) struct Repairer {
     gossip_count: u64,
 }
 
-pub(crate) fn build_gossip(context: &Context, reply_request: Option<u64>, reply_to: Option<u64>) -> Message {
-    Message::Gossip(Box::new(Gossip {
+pub(crate) fn build_gossip(context: &Context) -> Box<Gossip> {
+    Box::new(Gossip {
         frontier: context.table.get_frontier(),
         region_bytes: context.table.get_region_bytes().to_vec(),
         removed: context.membership.list_removed(),
-        reply_request,
-        reply_to,
-    }))
+        is_blocked: false,
+        reply_request: None,
+        reply_to: None,
+    })
+}
+
+/// Answers `request` with a frontier that also names each retired stream that the requester lacks. Found only through
+/// the batches that retired them, those streams would cost a round trip for each link of their chain.
+pub(crate) fn build_gossip_reply(context: &Context, request: &Gossip) -> Box<Gossip> {
+    let mut reply = build_gossip(context);
+    let known = context.table.expand_frontier(&request.frontier);
+    let positions = context.table.get_streams().iter().map(|state| (state.descriptor.stream, state.sequence));
+    reply.frontier.join(&positions.filter(|&(stream, sequence)| sequence > known.get_sequence(stream)).collect());
+    reply.reply_to = request.reply_request;
+    reply
 }
 
 impl Repairer {
     /// Gossips to one peer in the region, and every other time to one relay as well.
-    pub fn send_gossip(&mut self, context: &mut Context, relays: &[ReplicaId]) {
+    pub fn send_gossip(&mut self, context: &mut Context, relays: &[ReplicaId], is_blocked: bool) {
         if context.now < self.next_gossip_at {
             return;
         }
@@ -88,8 +100,9 @@ impl Repairer {
         if self.gossip_count.is_multiple_of(2) {
             destinations.extend(remote.into_iter().choose(&mut context.random));
         }
-        let gossip = build_gossip(context, None, None);
-        context.outbox.multicast_message(destinations, gossip);
+        let mut gossip = build_gossip(context);
+        gossip.is_blocked = is_blocked;
+        context.outbox.multicast_message(destinations, Message::Gossip(gossip));
     }
 
     pub fn record_progress(&mut self, now: Micros, peer: ReplicaId, region_bytes: Vec<u64>) {
@@ -122,16 +135,6 @@ impl Repairer {
     /// Notes that this replica is a relay of `stream`, and may fetch from its region at once.
     pub fn mark_relayed(&mut self, stream: StreamId) {
         self.gaps.entry(stream).and_modify(|gap| gap.is_relayed_here = true);
-    }
-
-    /// Notes that `stream` has a `Close`, which the holders of the stream `dependent` have applied.
-    pub fn record_dependency(&mut self, context: &Context, dependent: StreamId, stream: StreamId, received: u64) {
-        let known = self.gaps.get(&dependent).map(|gap| gap.suppliers.iter().map(|known| known.0).collect::<Vec<_>>());
-        for supplier in known.unwrap_or_default().into_iter().chain([dependent.get_origin()]) {
-            if supplier != context.replica {
-                self.record_supplier(context, stream, received + 1, supplier);
-            }
-        }
     }
 
     /// Returns the regions in which this replica is so far behind that it needs a state delta.

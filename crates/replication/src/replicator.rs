@@ -19,7 +19,7 @@ use crate::membership::Membership;
 use crate::message::{Gossip, Message, PeerStatus};
 use crate::origin::{Origin, Refusal};
 use crate::outbox::{Outbox, Output, SyncTicket};
-use crate::repair::{FetchReply, PeerProgress, Repairer, build_gossip};
+use crate::repair::{FetchReply, PeerProgress, Repairer, build_gossip_reply};
 use crate::report::ReplicationCounters;
 use crate::settings::ReplicationSettings;
 use crate::table::{StreamState, StreamTable};
@@ -366,13 +366,13 @@ impl Replicator {
     fn handle_gossip(&mut self, source: ReplicaId, gossip: Gossip) {
         self.remove_members(&gossip.removed);
         self.handle_frontier(source, &gossip.frontier);
+        if gossip.reply_request.is_some() || gossip.is_blocked {
+            let reply = build_gossip_reply(&self.context, &gossip);
+            self.context.outbox.send_message(source, Message::Gossip(reply));
+        }
         self.repairer.record_progress(self.context.now, source, gossip.region_bytes);
         if gossip.reply_to == Some(self.context.status.incarnation) {
             self.catch_up.record_frontier(&self.context, source, gossip.frontier);
-        }
-        if gossip.reply_request.is_some() {
-            let reply = build_gossip(&self.context, None, gossip.reply_request);
-            self.context.outbox.send_message(source, reply);
         }
     }
 
@@ -557,11 +557,7 @@ impl Replicator {
             self.broadcaster.prune_closed_streams(context);
         }
 
-        self.repairer.send_gossip(context, &relays);
-        for (dependent, stream) in self.inbox.list_dependencies(context, &self.held) {
-            let received = self.inbox.get_received_sequence(context, &self.held, stream);
-            self.repairer.record_dependency(context, dependent, stream, received);
-        }
+        self.repairer.send_gossip(context, &relays, self.inbox.is_blocked());
         self.repairer.run_timers(context, &mut self.inbox, &self.held);
         let has_unclosed_streams = self.closer.list_open_streams().any(|open| !context.is_running(open.holders[0]));
         self.catch_up.run_timers(context, &relays, has_unclosed_streams);
