@@ -70,9 +70,9 @@ impl Checkpointer {
         }
         if self.due_at.is_none() {
             self.due_at = Some(node.draw_deadline(node.settings.checkpoint_interval_ms * MILLISECOND));
-            if node.replicator.get_held_bytes() > node.settings.replication.log_limit_bytes / 3 {
-                self.request_checkpoint(node);
-            }
+        }
+        if node.replicator.is_checkpoint_urgent() {
+            self.request_checkpoint(node);
         }
         let log_growth = node.counters.log_bytes_written - self.checkpointed_log_bytes;
         if self.due_at <= Some(node.now) || log_growth >= node.settings.checkpoint_log_bytes {

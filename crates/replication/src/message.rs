@@ -155,8 +155,10 @@ pub enum Message {
         descriptor: Option<Descriptor>,
     },
 
+    /// With `is_urgent`, the sender's log is filling up, and the receiver checkpoints soon.
     QueryCheckpoint {
         round: u64,
+        is_urgent: bool,
     },
     /// The frontier of the sender's checkpoint, over the streams of its region.
     ReportCheckpoint {

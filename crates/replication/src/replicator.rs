@@ -227,6 +227,11 @@ impl Replicator {
         self.truncator.record_checkpoint(&self.context, frontier);
     }
 
+    /// Whether the protocol is waiting for a checkpoint of this replica.
+    pub fn is_checkpoint_urgent(&self) -> bool {
+        self.truncator.is_checkpoint_urgent(&self.context, &self.held)
+    }
+
     /// `source` has the same members as this replica, or fewer.
     pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
         if !self.context.membership.is_valid_message(&message) {
@@ -329,9 +334,9 @@ impl Replicator {
                 entries.into_iter().for_each(|entry| self.receive_entry(source, entry));
                 self.repairer.handle_fetched(&mut self.context, &mut self.inbox, &mut self.held, reply);
             }
-            Message::QueryCheckpoint { round } => {
+            Message::QueryCheckpoint { round, is_urgent } => {
                 if self.catch_up.is_voter() {
-                    self.truncator.handle_query(context, source, round);
+                    self.truncator.handle_query(context, source, round, is_urgent);
                 }
             }
             Message::ReportCheckpoint { round, frontier } => self.truncator.handle_report(source, round, frontier),

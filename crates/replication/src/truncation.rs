@@ -40,6 +40,8 @@ pub(crate) struct Truncator {
     round_ends_at: Micros,
     reports: BTreeMap<ReplicaId, Frontier>,
     pending: Option<Pending>,
+    /// Until then, a peer's log is waiting for this replica's checkpoints.
+    urgent_until: Micros,
 }
 
 impl Truncator {
@@ -48,7 +50,15 @@ impl Truncator {
         self.checkpoint = frontier;
     }
 
-    pub fn handle_query(&self, context: &mut Context, source: ReplicaId, round: u64) {
+    /// Whether a log in this region is filling up.
+    pub fn is_checkpoint_urgent(&self, context: &Context, held: &HeldStreams) -> bool {
+        context.now < self.urgent_until || is_log_filling(context, held)
+    }
+
+    pub fn handle_query(&mut self, context: &mut Context, source: ReplicaId, round: u64, is_urgent: bool) {
+        if is_urgent {
+            self.urgent_until = context.now + ROUND_INTERVAL;
+        }
         context.outbox.send_message(source, Message::ReportCheckpoint { round, frontier: self.checkpoint.clone() });
     }
 
@@ -69,8 +79,9 @@ impl Truncator {
         let members = context.membership.get_region_members(context.region).to_vec();
         self.round = context.random.random();
         self.round_ends_at = context.now + ROUND_INTERVAL.max(ROUND_INTERVAL_PER_MEMBER * members.len() as u64);
-        if held.has_truncatable_records(context, &context.table.expand_frontier(&self.checkpoint)) {
-            context.outbox.multicast_message(members, Message::QueryCheckpoint { round: self.round });
+        let is_urgent = is_log_filling(context, held);
+        if is_urgent || held.has_truncatable_records(context, &context.table.expand_frontier(&self.checkpoint)) {
+            context.outbox.multicast_message(members, Message::QueryCheckpoint { round: self.round, is_urgent });
         }
     }
 
@@ -98,6 +109,11 @@ impl Truncator {
     }
 }
 
+/// An origin refuses updates when its own batches fill a third of the log limit, so truncation hurries before that.
+fn is_log_filling(context: &Context, held: &HeldStreams) -> bool {
+    held.get_byte_count(|_| true) > context.settings.log_limit_bytes / 4
+}
+
 /// A quorum is a majority that includes this replica and spans two failure groups.
 fn is_quorum(context: &Context, is_included: impl Fn(ReplicaId) -> bool) -> bool {
     let own_group = context.membership.get_failure_group(context.replica);
@@ -116,7 +132,7 @@ fn find_checkpointed_frontier(
     reports: &BTreeMap<ReplicaId, Frontier>,
 ) -> Frontier {
     let mut included: Vec<ReplicaId> = reports.keys().copied().collect();
-    if held.get_byte_count(|_| true) > context.settings.log_limit_bytes / 4 {
+    if is_log_filling(context, held) {
         let sum_positions = |member: &ReplicaId| {
             held.list_streams().map(|(stream, _)| reports[member].get_sequence(stream)).sum::<u64>()
         };
