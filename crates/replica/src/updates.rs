@@ -3,6 +3,7 @@
 //! A request starts as one *part*. Validation may split off parts that wait for finality or go to a home region. The
 //! response leaves when every part is resolved.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
@@ -25,6 +26,10 @@ const DEFERRAL_RETRY_INTERVAL: Micros = 5 * MILLISECOND;
 const ADMISSION_TIMEOUT: Micros = SECOND;
 /// An update that has waited this long for a batch is shed, which bounds the latency under overload.
 const QUEUE_TIMEOUT: Micros = SECOND;
+const NOT_ON_TWO_DISKS: CommandError = CommandError {
+    code: ErrorCode::Unknown,
+    message: Cow::Borrowed("the update has not reached two disks yet; retry the same update"),
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Requester {
@@ -241,10 +246,17 @@ impl UpdatePipeline {
         }
         if let Some(refusal) = node.replicator.find_refusal() {
             let error = describe_refusal(refusal);
-            while let Some(part) = self.dequeue_part(|_| true) {
-                self.open.fail_part(node, &part, &error);
+            self.queue_bytes = 0;
+            for part in std::mem::take(&mut self.queue) {
+                // Only a catalog change can give the region a second failure group again.
+                if part.is_privileged && refusal == Refusal::SingleFailureGroup {
+                    self.enqueue_part(part);
+                } else {
+                    self.open.fail_part(node, &part, &error);
+                }
             }
-        } else if node.replicator.get_append_time().is_some_and(|time| time <= node.now) {
+        }
+        if !self.queue.is_empty() && node.replicator.get_append_time().is_some_and(|time| time <= node.now) {
             self.append_batch(node);
         }
     }
@@ -264,7 +276,15 @@ impl UpdatePipeline {
             match node.replicator.get_table().get_batch_outcome(batch.stream, batch.sequence) {
                 BatchOutcome::Undecided => index += 1,
                 BatchOutcome::Applied => {
-                    self.pending.remove(index).parts.iter().for_each(|part| self.open.resolve_part(node, part, []))
+                    // A forced close also commits batches that only the surviving failure group stores.
+                    let is_single_copy = node.replicator.has_single_failure_group();
+                    for part in self.pending.remove(index).parts {
+                        if is_single_copy && !part.is_privileged {
+                            self.open.fail_part(node, &part, &NOT_ON_TWO_DISKS);
+                        } else {
+                            self.open.resolve_part(node, &part, []);
+                        }
+                    }
                 }
                 BatchOutcome::Discarded => {
                     for part in self.pending.remove(index).parts {
@@ -356,13 +376,11 @@ impl UpdatePipeline {
         for part in self.deferred.extract_if(.., |part| now >= part.received_at + timeout) {
             self.open.fail_part(node, &part, &error);
         }
-        let error =
-            CommandError::new(ErrorCode::Unknown, "the update has not reached two disks yet; retry the same update");
         for batch in &mut self.pending {
             batch
                 .parts
                 .extract_if(.., |part| now >= part.received_at + REQUEST_TIMEOUT)
-                .for_each(|part| self.open.fail_part(node, &part, &error));
+                .for_each(|part| self.open.fail_part(node, &part, &NOT_ON_TWO_DISKS));
         }
         self.pending.retain(|batch| !batch.parts.is_empty());
         let error = CommandError::new(ErrorCode::Overloaded, "the update waited too long for a batch");

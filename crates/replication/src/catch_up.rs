@@ -94,9 +94,8 @@ impl CatchUp {
         let own_group = context.membership.get_failure_group(context.replica);
         let is_witness =
             |&peer: &ReplicaId| context.is_local(peer) && context.membership.get_failure_group(peer) != own_group;
-        let is_alone = context.membership.list_failure_groups(context.region).len() < 2;
         if !is_waiting_for_peers
-            && (is_alone || self.matched.iter().any(is_witness))
+            && (context.has_single_failure_group() || self.matched.iter().any(is_witness))
             && !self.targets.keys().any(|&peer| context.is_live(peer))
         {
             self.caught_up_at.get_or_insert(context.now);

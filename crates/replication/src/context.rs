@@ -45,6 +45,12 @@ impl Context {
         self.membership.get_region_members(self.region).iter().copied().filter(|&peer| peer != self.replica)
     }
 
+    /// Whether the other failure groups of this region are destroyed, so that no update can reach two of them.
+    pub fn has_single_failure_group(&self) -> bool {
+        let own_group = self.membership.get_failure_group(self.replica);
+        self.list_local_peers().all(|peer| self.membership.get_failure_group(peer) == own_group)
+    }
+
     /// Returns the status of `replica` if messages flow both ways.
     pub fn get_live_status(&self, replica: ReplicaId) -> Option<PeerStatus> {
         if replica == self.replica {

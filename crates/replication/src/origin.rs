@@ -36,6 +36,8 @@ pub enum Refusal {
     CatchingUp,
     #[error("no replica in another failure group of this region is reachable")]
     NoMirror,
+    #[error("this region has only one failure group left; add replicas in other failure groups")]
+    SingleFailureGroup,
     #[error("this replica reaches only a minority of its region, which has written minority_backlog_bytes")]
     MinorityBacklog,
     #[error("the untruncated log has reached log_limit_bytes")]
@@ -44,6 +46,9 @@ pub enum Refusal {
 
 struct OwnStream {
     descriptor: Descriptor,
+    /// Whether the region had one failure group when the stream opened. Such a stream commits on the origin's disk
+    /// alone, and carries only heartbeats and the catalog changes that give the region new replicas.
+    is_unmirrored: bool,
     uncommitted: VecDeque<Batch>,
     committed: u64,
     /// The synced sequence of each holder.
@@ -84,6 +89,10 @@ impl Origin {
         self.current.as_ref().map(|own| own.descriptor)
     }
 
+    pub fn is_unmirrored(&self) -> bool {
+        self.current.as_ref().is_some_and(|own| own.is_unmirrored)
+    }
+
     pub fn has_uncommitted_batches(&self) -> bool {
         self.current.as_ref().is_some_and(|own| !own.uncommitted.is_empty())
     }
@@ -110,6 +119,7 @@ impl Origin {
         self.next_admission_request_at = context.now + ADMISSION_RETRY_INTERVAL;
         self.current = Some(OwnStream {
             descriptor,
+            is_unmirrored: context.has_single_failure_group(),
             uncommitted: VecDeque::new(),
             committed: 0,
             acknowledged: [0; 3],
@@ -129,6 +139,12 @@ impl Origin {
             self.abandon_stream(context);
         }
         if !context.status.can_vote || context.status.is_leaving {
+            return;
+        }
+        if context.has_single_failure_group() {
+            if !self.is_unmirrored() {
+                self.open_stream(context, 0);
+            }
             return;
         }
         let rate_mirrors = |mirrors: &[Holder]| {
@@ -234,7 +250,8 @@ impl Origin {
         let Some(own) = self.current.as_mut().filter(|own| own.descriptor.stream == stream) else { return Vec::new() };
         let Some(index) = own.descriptor.find_holder(source) else { return Vec::new() };
         own.acknowledged[index] = own.acknowledged[index].max(sequence);
-        let durable = own.acknowledged[0].min(own.acknowledged[1].max(own.acknowledged[2]));
+        let mirrored = if own.is_unmirrored { u64::MAX } else { own.acknowledged[1].max(own.acknowledged[2]) };
+        let durable = own.acknowledged[0].min(mirrored);
         if durable <= own.committed {
             return Vec::new();
         }

@@ -177,6 +177,10 @@ impl Replicator {
         self.inbox.has_work()
     }
 
+    pub fn has_single_failure_group(&self) -> bool {
+        self.context.has_single_failure_group()
+    }
+
     pub fn is_fetching(&self) -> bool {
         self.repairer.is_fetching()
     }
@@ -460,6 +464,8 @@ impl Replicator {
             Some(Refusal::Leaving)
         } else if !self.catch_up.is_serving() || self.is_own_region_paused() {
             Some(Refusal::CatchingUp)
+        } else if self.origin.is_unmirrored() {
+            Some(Refusal::SingleFailureGroup)
         } else if !self.origin.has_mirror(context) {
             Some(Refusal::NoMirror)
         } else if self.is_minority_backlog_full() {

@@ -150,7 +150,14 @@ impl Invariants {
             let holders = || (0..nodes.len()).filter(|holder| synced_nodes >> holder & 1 == 1);
             let mut domains = holders().map(|holder| (nodes[holder].region, &nodes[holder].definition.failure_group));
             let first_domain = domains.next();
-            if !domains.any(|domain| Some(domain) != first_domain) {
+            let lost_holder_count = state
+                .descriptor
+                .holders
+                .iter()
+                .filter(|holder| nodes.get(usize::from(holder.replica.0)).is_some_and(|state| state.is_lost))
+                .count();
+            // An operator who declares two holders destroyed accepts the remaining copy.
+            if !domains.any(|domain| Some(domain) != first_domain) && lost_holder_count < 2 {
                 let holders = Vec::from_iter(holders());
                 return Err(violation!("single_copy", "n{node} applied {stream:?}:{sequence}, synced by {holders:?}"));
             }
