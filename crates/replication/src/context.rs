@@ -1,6 +1,6 @@
 //! The state that every part of the protocol reads.
 
-use latchdb_command::{RegionId, ReplicaId, Timestamp};
+use latchdb_command::{Frontier, RegionId, ReplicaId, Timestamp};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -26,6 +26,10 @@ pub(crate) struct Context {
     pub settings: ReplicationSettings,
     pub membership: Membership,
     pub table: StreamTable,
+    /// The frontier of this replica's checkpoint.
+    pub checkpoint: Frontier,
+    /// Until then, a peer is waiting for this replica's next checkpoint.
+    pub checkpoint_urgent_until: Micros,
     pub detector: FailureDetector,
     pub outbox: Outbox,
     pub random: ChaCha8Rng,
@@ -83,6 +87,10 @@ impl Context {
     pub fn get_batch_interval(&self) -> Micros {
         let cluster_size = self.membership.get_member_regions().len() as u64;
         self.settings.batch_interval_us.unwrap_or((15 * cluster_size).clamp(200, 4000))
+    }
+
+    pub fn request_checkpoint(&mut self) {
+        self.checkpoint_urgent_until = self.now + 2 * self.settings.timer_interval_ms * MILLISECOND;
     }
 
     /// Returns a time between `delay` and twice `delay` from now.

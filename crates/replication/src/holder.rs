@@ -73,14 +73,14 @@ impl HeldStream {
         self.promised.round > 0 || self.close.is_some()
     }
 
-    /// Returns the consecutive stored batches after the committed ones.
-    fn list_tail(&self) -> impl Iterator<Item = &Batch> {
-        let stored = self.batches.range(self.committed + 1..).zip(self.committed + 1..);
+    /// Returns the consecutive stored batches that follow `sequence`.
+    fn list_batches_after(&self, sequence: u64) -> impl Iterator<Item = &Batch> {
+        let stored = self.batches.range(sequence + 1..).zip(sequence + 1..);
         stored.take_while(|((sequence, _), expected)| **sequence == *expected).map(|((_, batch), _)| batch)
     }
 
     fn get_length(&self) -> u64 {
-        self.committed + self.list_tail().count() as u64
+        self.committed + self.list_batches_after(self.committed).count() as u64
     }
 
     fn insert_batch(&mut self, batch: Batch) {
@@ -251,14 +251,26 @@ impl HeldStreams {
         }
         let stream = descriptor.stream;
         self.write_record(context, Record::Promise { descriptor, ballot, is_forced });
-        self.raise_committed(stream, context.table.get_sequence(stream));
+        let applied = context.table.get_sequence(stream);
+        self.raise_committed(stream, applied);
         let held = &self.streams[&stream];
+        let (length, tail) = if is_forced {
+            // No other copy may exist, so the promise covers only what this disk could supply after a restart.
+            let checkpointed = context.checkpoint.get_sequence(stream);
+            let length = checkpointed + held.list_batches_after(checkpointed).count() as u64;
+            if length < applied {
+                return context.request_checkpoint();
+            }
+            (length, held.list_batches_after(applied).cloned().collect())
+        } else {
+            (held.get_length(), held.list_batches_after(held.committed).cloned().collect())
+        };
         let promise = Promise {
             stream,
             ballot,
             is_certain: descriptor.holders.contains(&context.get_identity()),
-            length: held.get_length(),
-            tail: held.list_tail().cloned().collect(),
+            length,
+            tail,
             accepted: held.accepted.clone(),
         };
         context.outbox.send_after_sync(ballot.proposer.replica, Message::Promise(Box::new(promise)));

@@ -91,6 +91,8 @@ impl Replicator {
             settings: options.settings,
             table: StreamTable::new(&options.membership, options.initial_region_count),
             membership: options.membership,
+            checkpoint: Frontier::default(),
+            checkpoint_urgent_until: 0,
             detector: FailureDetector::default(),
             outbox: Outbox::new(options.replica),
             random,
@@ -198,6 +200,8 @@ impl Replicator {
     pub fn remove_members(&mut self, replicas: &[ReplicaId]) {
         if replicas.iter().filter(|&&replica| self.context.membership.remove_member(replica)).count() > 0 {
             self.broadcaster.update_membership(&self.context);
+            // This replica may now have one of the last copies of what the removed ones stored.
+            self.context.request_checkpoint();
             self.context.outbox.write_record(Record::Removed(self.context.membership.list_removed()));
             self.context.outbox.push_output(Output::MembershipChanged);
         }
@@ -228,12 +232,12 @@ impl Replicator {
 
     /// Reports that a checkpoint at `frontier` is on disk.
     pub fn handle_checkpoint(&mut self, frontier: Frontier) {
-        self.truncator.record_checkpoint(&self.context, frontier);
+        self.context.checkpoint = frontier;
     }
 
     /// Whether the protocol is waiting for a checkpoint of this replica.
     pub fn is_checkpoint_urgent(&self) -> bool {
-        self.truncator.is_checkpoint_urgent(&self.context, &self.held)
+        self.context.now < self.context.checkpoint_urgent_until
     }
 
     /// `source` has the same members as this replica, or fewer.
@@ -340,7 +344,7 @@ impl Replicator {
             }
             Message::QueryCheckpoint { round, is_urgent } => {
                 if self.catch_up.is_voter() {
-                    self.truncator.handle_query(context, source, round, is_urgent);
+                    Truncator::handle_query(context, source, round, is_urgent);
                 }
             }
             Message::ReportCheckpoint { round, frontier } => self.truncator.handle_report(source, round, frontier),

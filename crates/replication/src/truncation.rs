@@ -34,32 +34,19 @@ struct Pending {
 
 #[derive(Default)]
 pub(crate) struct Truncator {
-    /// The frontier of this replica's checkpoint, over the streams of its region.
-    checkpoint: Frontier,
     round: u64,
     round_ends_at: Micros,
     reports: BTreeMap<ReplicaId, Frontier>,
     pending: Option<Pending>,
-    /// Until then, a peer's log is waiting for this replica's checkpoints.
-    urgent_until: Micros,
 }
 
 impl Truncator {
-    pub fn record_checkpoint(&mut self, context: &Context, mut frontier: Frontier) {
-        frontier.retain(|stream, _| context.is_local(stream.get_origin()));
-        self.checkpoint = frontier;
-    }
-
-    /// Whether a log in this region is filling up.
-    pub fn is_checkpoint_urgent(&self, context: &Context, held: &HeldStreams) -> bool {
-        context.now < self.urgent_until || is_log_filling(context, held)
-    }
-
-    pub fn handle_query(&mut self, context: &mut Context, source: ReplicaId, round: u64, is_urgent: bool) {
+    pub fn handle_query(context: &mut Context, source: ReplicaId, round: u64, is_urgent: bool) {
         if is_urgent {
-            self.urgent_until = context.now + ROUND_INTERVAL;
+            context.request_checkpoint();
         }
-        context.outbox.send_message(source, Message::ReportCheckpoint { round, frontier: self.checkpoint.clone() });
+        let frontier = get_regional_checkpoint(context);
+        context.outbox.send_message(source, Message::ReportCheckpoint { round, frontier });
     }
 
     pub fn handle_report(&mut self, source: ReplicaId, round: u64, frontier: Frontier) {
@@ -80,7 +67,9 @@ impl Truncator {
         self.round = context.random.random();
         self.round_ends_at = context.now + ROUND_INTERVAL.max(ROUND_INTERVAL_PER_MEMBER * members.len() as u64);
         let is_urgent = is_log_filling(context, held);
-        if is_urgent || held.has_truncatable_records(context, &context.table.expand_frontier(&self.checkpoint)) {
+        if is_urgent
+            || held.has_truncatable_records(context, &context.table.expand_frontier(&get_regional_checkpoint(context)))
+        {
             context.outbox.multicast_message(members, Message::QueryCheckpoint { round: self.round, is_urgent });
         }
     }
@@ -107,6 +96,13 @@ impl Truncator {
         self.pending = Some(Pending { frontier: find_checkpointed_frontier(context, held, &expanded), required: None })
             .filter(|pending| held.has_truncatable_records(context, &pending.frontier));
     }
+}
+
+/// Returns the frontier of this replica's checkpoint, over the streams of its region.
+fn get_regional_checkpoint(context: &Context) -> Frontier {
+    let mut frontier = context.checkpoint.clone();
+    frontier.retain(|stream, _| context.is_local(stream.get_origin()));
+    frontier
 }
 
 /// An origin refuses updates when its own batches fill a third of the log limit, so truncation hurries before that.

@@ -129,7 +129,7 @@ impl Simulation {
 
     /// Lets a replica that lost disk contents checkpoint what it has recovered, after which any replica may be next.
     pub(super) fn prepare_for_disk_loss(&mut self) -> Result<(), Violation> {
-        if self.faults.has_lost_disk_contents() {
+        if self.faults.has_lost_disk_contents() || self.cluster.list_nodes().count() < self.cluster.get_node_count() {
             // A replica checkpoints within 2 s of catching up, and within two intervals of any other change.
             self.run_for(2 * self.get_checkpoint_interval().unwrap_or(0).max(SECOND) + SECOND)?;
         }
