@@ -69,8 +69,9 @@ impl Inbox {
         if self.byte_count < limit || sequence == applied + 1 {
             self.byte_count += entry.get_size();
             self.byte_count -= queue.entries.insert(sequence, entry).map_or(0, |replaced| replaced.get_size());
-            self.schedule_stream(stream);
         }
+        // A `Close` that does not fit here may still be in the log, and commits the batches before it.
+        self.schedule_stream(stream);
     }
 
     /// Returns the sequence up to which `stream` is applied, queued, or committed in the local log.

@@ -333,6 +333,7 @@ impl Replicator {
             Message::Gossip(gossip) => self.handle_gossip(source, *gossip),
             Message::Fetch { stream, first, last, committed, max_bytes } => {
                 self.held.raise_committed(stream, committed);
+                self.inbox.schedule_stream(stream);
                 let reply = self.build_fetch_reply(stream, first, last, max_bytes as usize);
                 self.context.outbox.send_message(source, reply);
             }
