@@ -57,8 +57,10 @@ impl Forwarder {
         if let Some(part) = self.sent.remove(&id) {
             failures.retain(|failure| failure.0 < part.updates.get_count());
             failures.dedup_by_key(|failure| failure.0);
-            let is_any_acknowledged = failures.len() < part.updates.get_count() as usize;
-            let frontier = if is_any_acknowledged { frontier } else { Frontier::default() };
+            // `SEALED` reveals that the key is final, so the session's next query must not read it as pending.
+            let reveals_state = failures.len() < part.updates.get_count() as usize
+                || failures.iter().any(|failure| failure.1.code == ErrorCode::Sealed);
+            let frontier = if reveals_state { frontier } else { Frontier::default() };
             self.answered.push(AnsweredPart { part, failures, frontier });
         }
     }
