@@ -23,6 +23,8 @@ impl Simulation {
             self.clients.start_workload(&mut self.cluster);
             let delay = self.random.draw_range(1..=SECOND);
             self.run_for(delay)?;
+        } else {
+            self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_different_position())?;
         }
         self.cluster.trace_phase(|| format!("lose {victims:?}"));
         let kind = self.random.choose_item(&[StopKind::Kill, StopKind::PowerLoss]);

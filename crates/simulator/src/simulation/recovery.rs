@@ -83,6 +83,12 @@ impl Simulation {
         Some(violation!("not_converged", "{first:?} differs from {other:?}"))
     }
 
+    pub(super) fn find_different_position(&self) -> Obstacle {
+        let position = get_position(self.list_replicas().next()?);
+        let other = self.list_replicas().find(|replica| get_position(replica) != position)?;
+        Some(violation!("not_converged", "{:?} is not at {position:?}", other.get_id()))
+    }
+
     fn find_different_digest(&mut self) -> Obstacle {
         let nodes = Vec::from_iter(self.cluster.list_running_nodes());
         let compute_digest = |&node| self.cluster.get_replica_mut(node).map(Replica::compute_digest);
@@ -151,16 +157,13 @@ impl Simulation {
             if cluster.get_time() < changed_at + QUIET_PERIOD {
                 return Some(violation!("not_quiet", "repair messages and logged batches still rise: {activity:?}"));
             }
-            let position = get_position(simulation.list_replicas().next()?);
-            simulation.list_replicas().find_map(|replica| {
-                let (id, held_bytes) = (replica.get_id(), replica.get_replicator().get_held_bytes());
-                if get_position(replica) != position {
-                    return Some(violation!("not_converged", "{id:?} is not at {position:?}"));
-                }
-                (checkpoint_interval.is_some()
-                    && held_bytes > 0
-                    && cluster.list_nodes().count() == cluster.get_node_count())
-                .then(|| violation!("log_not_truncated", "{id:?} holds {held_bytes} bytes"))
+            let expects_truncation =
+                checkpoint_interval.is_some() && cluster.list_nodes().count() == cluster.get_node_count();
+            simulation.find_different_position().or_else(|| {
+                let is_holding =
+                    |replica: &&Replica| expects_truncation && replica.get_replicator().get_held_bytes() > 0;
+                let replica = simulation.list_replicas().find(is_holding)?;
+                Some(violation!("log_not_truncated", "{:?} still holds batches", replica.get_id()))
             })
         })?;
         self.cluster.coverage.count_event("check.idle_cluster_is_quiet");

@@ -322,7 +322,7 @@ impl Clients {
             (Purpose::Queries { call, sent_token }, Reply::Response(response)) => {
                 let results = self.interpret_query_response(attempt.client, call, sent_token.as_deref(), response)?;
                 self.record_queries(cluster, &attempt, session, call, &results);
-                self.follow_queries(cluster, attempt.client, call, &results);
+                self.follow_queries(cluster, &attempt, call, &results);
             }
             (Purpose::Queries { .. }, _) => {}
         }
@@ -347,6 +347,7 @@ impl Clients {
             Reply::ConnectionLost => return Ok(vec![Some(ErrorCode::Unknown); item_count]),
             Reply::Admin(response) => return Err(violation!("malformed_reply", "updates got {response:?}")),
         };
+        self.join_token(client, &response.token);
         match response.body {
             ResponseBody::Failed(error) => Ok(vec![Some(error.code); item_count]),
             ResponseBody::Queries(results) => Err(violation!("malformed_reply", "updates got {results:?}")),
@@ -354,7 +355,6 @@ impl Clients {
                 let is_ordered = failures.is_sorted_by(|left, right| left.0 < right.0);
                 let is_in_range = failures.last().is_none_or(|failure| (failure.0 as usize) < item_count);
                 ensure!(is_ordered && is_in_range, "malformed_reply", "{item_count} updates got {failures:?}");
-                self.join_token(client, &response.token);
                 let mut outcomes = vec![None; item_count];
                 failures.iter().for_each(|(index, error)| outcomes[*index as usize] = Some(error.code));
                 Ok(outcomes)
@@ -478,7 +478,7 @@ impl Clients {
     fn follow_queries(
         &mut self,
         cluster: &mut Cluster,
-        client: usize,
+        &Attempt { client, node, .. }: &Attempt,
         call: &QueryCall,
         results: &[Result<Answer, CommandError>],
     ) {
@@ -494,7 +494,9 @@ impl Clients {
                 }
                 if self.is_running() || call.is_final_read {
                     let feed_scan = Some(FeedScan { keyspace: scan.keyspace, cursor: cursor.clone() });
-                    self.send_queries(cluster, client, QueryCall { feed_scan, ..call.clone() });
+                    // A cursor restarts at another replica, so a scan that always moves would never end.
+                    let node = if self.random.draw_percent(10) { self.choose_node(cluster, None) } else { node };
+                    self.send_queries_to(cluster, client, node, QueryCall { feed_scan, ..call.clone() });
                 }
             }
             (None, _, Ok(_)) if self.is_running() && self.random.draw_percent(self.options.follow_up_percent) => {
