@@ -12,6 +12,9 @@ use crate::{Check, Report, Schema};
 /// A member's rank and score, or `None` for an absent member.
 pub(crate) type Position = Option<(u64, i64)>;
 
+/// The threshold that only an unwritten `max` fails.
+static HAS_VALUE: Threshold = Threshold::AtLeast(i64::MIN);
+
 /// What one event says about the value at one path of one key.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Claim<'a> {
@@ -75,7 +78,8 @@ impl Claim<'_> {
             (Claim::Yes(threshold) | Claim::Undecided(threshold) | Claim::Never(threshold), _)
             | (Claim::Operand { threshold, .. }, _) => is_monotone(threshold, value_type),
             (Claim::Progress(value), _) => {
-                get_progress_cap(keyspace, value_type).is_some_and(|cap| (0..=cap).contains(&value))
+                let minimum = if matches!(value_type, Type::Max) { i64::MIN } else { 0 };
+                get_progress_cap(keyspace, value_type).is_some_and(|cap| (minimum..=cap).contains(&value))
             }
             (Claim::Filled(indexes), Type::Slots(_)) => indexes.is_sorted_by(|left, right| left < right),
             (Claim::Conflict, Type::Slots(_)) => true,
@@ -237,6 +241,8 @@ impl<'a> ClaimCollector<'a, '_> {
                 _ => return self.report_wrong_answer_kind(record),
             },
             (Request::Progress { key, path }, Answer::Progress(value)) => (key, &path[..], Claim::Progress(*value)),
+            (Request::Progress { key, path }, Answer::Pending) => (key, &path[..], Claim::Undecided(&HAS_VALUE)),
+            (Request::Progress { key, path }, Answer::Never) => (key, &path[..], Claim::Never(&HAS_VALUE)),
             (Request::Filled { key }, Answer::Filled(indexes)) => (key, root, Claim::Filled(indexes)),
             (Request::Final { key, path }, Answer::Final(value)) => (key, &path[..], Claim::Final(value)),
             (Request::Final { key, path }, Answer::Conflict) => (key, &path[..], Claim::Conflict),

@@ -107,7 +107,7 @@ pub enum Condition<'a> {
 pub enum Query<'a> {
     /// Answers `Yes`, `Pending` or the error `NEVER`.
     Condition(Condition<'a>),
-    /// Answers `Progress`.
+    /// Answers `Progress`. A `max` without a value answers `Pending`, or the error `NEVER` once it is final.
     Progress { key: &'a [u8], path: Path<'a> },
     /// Answers `Filled`.
     Filled { key: &'a [u8] },

@@ -31,3 +31,9 @@ pub trait Lattice: Clone + Default + Eq {
 pub(crate) const fn get_arc_size<T>() -> usize {
     2 * size_of::<usize>() + size_of::<T>()
 }
+
+#[inline]
+pub(crate) fn get_address_range<T>(elements: &[T]) -> std::ops::Range<*const u8> {
+    let range = elements.as_ptr_range();
+    range.start.cast()..range.end.cast()
+}

@@ -37,7 +37,7 @@
 //! # Large values
 //!
 //! Cloning is copy-on-write and takes bounded time, so a clone serves as a snapshot. [`Splitter`], [`Digester`],
-//! [`RankingBuilder`] and [`Value::freeze_step`] process a value of any size in bounded steps.
+//! [`RankingBuilder`], [`Releaser`] and [`Value::freeze_step`] process a value of any size in bounded steps.
 
 #![forbid(unsafe_code)]
 
@@ -57,6 +57,7 @@ pub use dynamic::lattice_type::{Field, LatticeType};
 pub use dynamic::parse::ParseTypeError;
 pub use dynamic::ranking::{Ranking, RankingBuilder};
 pub use dynamic::record::Record;
+pub use dynamic::release::Releaser;
 pub use dynamic::value::Value;
 pub use lattice::{Lattice, MAX_TOTAL};
 pub use member::Member;

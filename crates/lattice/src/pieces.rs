@@ -122,6 +122,10 @@ impl<T: Split> Splitter<T> {
         true
     }
 
+    pub fn into_value(self) -> T {
+        self.value
+    }
+
     /// Returns whether the last piece has been written.
     pub fn is_finished(&self) -> bool {
         self.is_finished

@@ -4,9 +4,10 @@
 //! and lets a walk resume from a hash. A small trie is one `Vec`. See `journal/large-values.md` for the alternatives.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
-use crate::lattice::get_arc_size;
+use crate::lattice::{get_address_range, get_arc_size};
 use crate::pieces::{PieceWriter, Position};
 
 const BRANCH_BITS: u32 = 4;
@@ -49,14 +50,19 @@ fn get_child_index(hash: u64, depth_bits: u32) -> usize {
     (hash << depth_bits >> (u64::BITS - BRANCH_BITS)) as usize
 }
 
+/// Hashes are uniform, so interpolation lands within a few entries of the result, in adjacent cache lines.
+#[inline]
+fn estimate_index(entry_count: usize, depth_bits: u32, hash: u64) -> usize {
+    ((u128::from(hash.unbounded_shl(depth_bits)) * entry_count as u128) >> u64::BITS) as usize
+}
+
 /// Returns the index of the entry, or the index at which to insert it.
 #[inline]
 fn search_leaf<E: Entry>(entries: &[E], depth_bits: u32, hash: u64, key: &[u8]) -> Result<usize, usize> {
     if depth_bits == u64::BITS {
         return entries.binary_search_by(|entry| entry.get_key().cmp(key));
     }
-    // Hashes are uniform, so interpolation starts within a few entries of the result and touches adjacent cache lines.
-    let mut index = ((u128::from(hash << depth_bits) * entries.len() as u128) >> u64::BITS) as usize;
+    let mut index = estimate_index(entries.len(), depth_bits, hash);
     while index > 0 && entries[index - 1].get_hash() >= hash {
         index -= 1;
     }
@@ -92,6 +98,19 @@ impl<E: Entry> Node<E> {
         }
     }
 
+    /// Detaches a leaf that no clone shares. Returns no entries once the node is empty.
+    fn release_leaf(&mut self) -> Vec<E> {
+        let entries = match self {
+            Node::Leaf(entries) => return std::mem::take(entries),
+            Node::Branch(children) => Arc::get_mut(children)
+                .and_then(|children| children.iter_mut().map(Node::release_leaf).find(|entries| !entries.is_empty())),
+        };
+        entries.unwrap_or_else(|| {
+            *self = Node::Leaf(Vec::new());
+            Vec::new()
+        })
+    }
+
     #[cold]
     fn split_leaf(&mut self, depth_bits: u32) {
         let mut entries = std::mem::take(self.get_entries_mut()).into_iter();
@@ -119,18 +138,36 @@ impl<E: Entry> Trie<E> {
         self.heap_size
     }
 
+    /// Returns the entries of the leaf for `hash`, and its `depth_bits`.
     #[inline]
-    pub fn get(&self, hash: u64, key: &[u8]) -> Option<&E> {
+    fn find_leaf(&self, hash: u64) -> (&[E], u32) {
         let (mut node, mut depth_bits) = (&self.root, 0);
         loop {
             match node {
                 Node::Branch(children) => node = &children[get_child_index(hash, depth_bits)],
-                Node::Leaf(entries) => {
-                    return search_leaf(entries, depth_bits, hash, key).ok().map(|index| &entries[index]);
-                }
+                Node::Leaf(entries) => return (entries, depth_bits),
             }
             depth_bits += BRANCH_BITS;
         }
+    }
+
+    #[inline]
+    pub fn get(&self, hash: u64, key: &[u8]) -> Option<&E> {
+        let (entries, depth_bits) = self.find_leaf(hash);
+        search_leaf(entries, depth_bits, hash, key).ok().map(|index| &entries[index])
+    }
+
+    /// Returns the memory that a search for `hash` probably reads in its leaf, without reading it.
+    #[inline]
+    pub fn get_search_range(&self, hash: u64) -> Range<*const u8> {
+        let (entries, depth_bits) = self.find_leaf(hash);
+        let index = estimate_index(entries.len(), depth_bits, hash);
+        get_address_range(&entries[index.saturating_sub(3)..entries.len().min(index + 3)])
+    }
+
+    /// Removes the entries of one leaf, or returns `None` if only clones hold more. The trie may only be dropped after.
+    pub fn release_leaf(&mut self) -> Option<Vec<E>> {
+        Some(self.root.release_leaf()).filter(|entries| !entries.is_empty())
     }
 
     /// Calls `update_entry` with the entry, if present. If absent, the entry that `update_entry` returns is inserted.

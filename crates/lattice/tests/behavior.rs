@@ -162,9 +162,15 @@ fn rejects_threshold_that_is_not_monotone_or_not_reachable() {
 #[test]
 fn progress_requires_known_top_and_stops_there() {
     let value = build_map(&parse_type("map(max)"), 7, Update::Max);
-    assert_eq!([5, 9].map(|cap| value.get_progress(&parse_type("map(max)"), Some(cap))), [Ok(5), Ok(7)]);
+    assert_eq!([5, 9].map(|cap| value.get_progress(&parse_type("map(max)"), Some(cap))), [Ok(Some(5)), Ok(Some(7))]);
     assert!(value.get_progress(&parse_type("map(max)"), None).is_err());
-    assert_eq!(Value::Bottom.get_progress(&parse_type("tally(3)"), None), Ok(0));
+    assert_eq!(Value::Bottom.get_progress(&parse_type("tally(3)"), None), Ok(Some(0)));
+}
+
+#[test]
+fn progress_of_max_never_exceeds_its_value() {
+    assert_eq!(Value::Bottom.get_progress(&LatticeType::Max, Some(10)), Ok(None));
+    assert_eq!(Value::from(latchdb_lattice::Max::new(-4)).get_progress(&LatticeType::Max, Some(10)), Ok(Some(-4)));
 }
 
 #[test]

@@ -4,6 +4,9 @@ use latchdb_command::Timestamp;
 use latchdb_command::encoding::{Reader, put_varint};
 use latchdb_lattice::{Lattice, LatticeType, Value};
 
+/// The cost of one `Releaser::poll`, in units of `STEP_BUDGET`.
+pub const RELEASE_COST: usize = 300;
+
 /// The close timestamp of a key that is not closed.
 const OPEN: Timestamp = Timestamp::MAX;
 

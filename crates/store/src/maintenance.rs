@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::mem::{replace, take};
 
 use latchdb_command::Timestamp;
-use latchdb_lattice::FreezeCursor;
+use latchdb_lattice::{FreezeCursor, Releaser};
 
-use crate::cell::Cell;
+use crate::cell::{Cell, RELEASE_COST};
 use crate::feed::Feed;
 use crate::keyspace::get_cell_index;
 use crate::table::{EntryId, KeyTable, Slab};
@@ -45,6 +45,7 @@ pub struct Maintenance {
     /// The indexes of the retired keyspaces that still hold their keys, because a scan may need them.
     retired_keyspaces: Vec<usize>,
     garbage: Vec<Garbage>,
+    releaser: Releaser,
 }
 
 impl Maintenance {
@@ -153,9 +154,13 @@ impl Store {
 
     fn release_garbage(&mut self) -> Option<usize> {
         self.collect_retired_keyspaces();
+        if self.maintenance.releaser.poll() {
+            return Some(RELEASE_COST);
+        }
         let garbage = self.maintenance.garbage.last_mut()?;
         if let Some(cell) = garbage.cells.pop() {
-            return Some(CELL_RELEASE_COST + cell.value.get_heap_size() / 16);
+            self.maintenance.releaser.push(cell.value);
+            return Some(CELL_RELEASE_COST);
         }
         if !(garbage.table.release_block() || garbage.feeds.iter_mut().any(Feed::release_part)) {
             self.maintenance.garbage.pop();

@@ -91,7 +91,7 @@ impl<'a> KeyBound<'a> {
             Claim::Write { .. } => self.join_write(source, true),
             Claim::Yes(threshold) if Bound::default().satisfies_threshold(value_type, threshold) => {}
             Claim::Yes(Threshold::Contains(member)) => _ = self.root.insert_descendant(path).insert_member(member),
-            Claim::Progress(0) => {}
+            Claim::Progress(0) if !matches!(value_type, Type::Max) => {}
             Claim::Yes(&(Threshold::AtLeast(value) | Threshold::AtMost(value))) | Claim::Progress(value) => {
                 self.root.insert_descendant(path).observe_number(value_type, value, arrival_us);
             }
@@ -146,7 +146,8 @@ impl<'a> KeyBound<'a> {
         match source.claim {
             Claim::LateUpdate => self.is_closed(),
             Claim::Yes(threshold) => self.satisfies_threshold(source.path, threshold),
-            Claim::Progress(value) => value == 0 || self.satisfies_threshold(source.path, &Threshold::AtLeast(value)),
+            Claim::Progress(0) if !matches!(value_type, Type::Max) => true,
+            Claim::Progress(value) => self.satisfies_threshold(source.path, &Threshold::AtLeast(value)),
             Claim::Filled(indexes) => indexes.iter().all(|index| self.slots.contains_key(index)),
             Claim::Final(FinalValue::List(values)) if matches!(value_type, Type::Slots(_)) => {
                 (0..).zip(values).all(|(index, value)| has_value(index, value))

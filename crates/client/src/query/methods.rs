@@ -47,11 +47,13 @@ impl Client {
         }
     }
 
-    /// Returns a lower bound of a value that has a cap. It is for display: the true value may be higher.
+    /// Returns a lower bound of a value that has a cap. It is for display: the true value may be higher. A `max`
+    /// that has no value yet gives `i64::MIN`.
     pub async fn get_progress(&self, target: impl Into<Target<'_>>) -> Result<i64, CommandError> {
         let target = target.into();
         match self.submit_query(&Query::Progress { key: target.key, path: target.get_path() }, Duration::ZERO).await {
             Ok(Answer::Progress(lower_bound)) => Ok(lower_bound),
+            Ok(Answer::Pending) => Ok(i64::MIN),
             other => reject_answer(other),
         }
     }

@@ -46,6 +46,10 @@ impl Digester {
         Digester { value, state: DigestState::new(as_frozen) }
     }
 
+    pub fn into_value(self) -> Value {
+        self.value
+    }
+
     /// Hashes about 8 KiB of the value. Returns the digest once all of it is hashed.
     pub fn poll(&mut self) -> Option<u128> {
         self.state.hash_next_piece(&self.value)

@@ -9,4 +9,5 @@ pub mod parse;
 mod query;
 pub mod ranking;
 pub mod record;
+pub mod release;
 pub mod value;

@@ -26,6 +26,17 @@ impl Value {
         })
     }
 
+    /// Returns memory that an access through `first_segment`, or to a small tally, is about to read. A caller with many
+    /// accesses can prefetch it, so that their cache misses overlap. It may be empty.
+    #[inline]
+    pub fn get_prefetch_range(&self, first_segment: Option<&[u8]>) -> std::ops::Range<*const u8> {
+        match (self, first_segment) {
+            (Value::Tally(tally), _) => tally.get_search_range(),
+            (Value::Map(map), Some(member)) => map.get_search_range(member),
+            _ => Default::default(),
+        }
+    }
+
     /// Returns whether `self` is known to account for the valid `update`, so that applying it is unnecessary.
     ///
     /// The timestamp of a `Fill` is ignored. No value contains a positive `Increment`, and a frozen tally contains no
@@ -89,9 +100,13 @@ impl Value {
         }
     }
 
-    /// Returns the quantity that `AtLeast` compares, clamped to the range from 0 to the type's top. The top is the
-    /// lesser of a tally's cap and `progress_cap`; it is an error to have neither.
-    pub fn get_progress(&self, lattice_type: &LatticeType, progress_cap: Option<u64>) -> Result<u64, TypeError> {
+    /// Returns the lesser of the quantity that `AtLeast` compares and the type's top, or `None` for a bottom `max`. The
+    /// top is the lesser of a tally's cap and `progress_cap`; it is an error to have neither.
+    pub fn get_progress(
+        &self,
+        lattice_type: &LatticeType,
+        progress_cap: Option<u64>,
+    ) -> Result<Option<i64>, TypeError> {
         if lattice_type.check_threshold(&Threshold::AtLeast(0)).is_err() {
             return Err(lattice_type.reject_query("PROGRESS"));
         }
@@ -99,7 +114,7 @@ impl Value {
             let alternative = "it has no known top; use ATLEAST, or a keyspace with tally(cap) or a progress_cap";
             return Err(lattice_type.reject_operation("PROGRESS", alternative));
         }
-        let magnitude = self.get_magnitude(lattice_type).unwrap_or(0).max(0) as u64;
-        Ok(magnitude.min(progress_cap.unwrap_or(MAX_TOTAL)))
+        let top = progress_cap.unwrap_or(MAX_TOTAL).min(MAX_TOTAL) as i64;
+        Ok(self.get_magnitude(lattice_type).map(|magnitude| magnitude.min(top)))
     }
 }

@@ -33,6 +33,10 @@ impl Record {
         is_changed
     }
 
+    pub(crate) fn get_values(&self) -> &[Value] {
+        &self.values
+    }
+
     pub(crate) fn join_columns(&mut self, other: &Record, fields: &[Field], column_mask: u32) -> bool {
         // Descending order allocates at most once.
         other.values.iter().zip(fields).enumerate().rev().fold(false, |is_changed, (index, (other_value, field))| {

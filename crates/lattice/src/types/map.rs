@@ -1,5 +1,6 @@
 //! A map from byte strings to lattices.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::codec::write_bytes;
@@ -79,6 +80,16 @@ impl<V: Lattice> Map<V> {
             }
         });
         is_changed
+    }
+
+    #[inline]
+    pub(crate) fn get_search_range(&self, member: &[u8]) -> Range<*const u8> {
+        self.entries.get_search_range(hash_member(member))
+    }
+
+    /// Calls [`Trie::release_leaf`], and returns the values of the leaf.
+    pub(crate) fn release_leaf(&mut self) -> Option<impl Iterator<Item = V> + use<V>> {
+        Some(Arc::get_mut(&mut self.entries)?.release_leaf()?.into_iter().map(|entry| entry.value))
     }
 
     /// Joins `other` into `self`, with `join_values` as the join of each member's values.

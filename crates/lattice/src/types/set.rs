@@ -61,6 +61,11 @@ impl Set {
         self.0.iter_from(start).map(|(position, member, _)| (position, member))
     }
 
+    /// Calls [`Map::release_leaf`], and returns whether there was a leaf.
+    pub(crate) fn release_leaf(&mut self) -> bool {
+        self.0.release_leaf().is_some()
+    }
+
     pub(crate) fn decode(input: &mut &[u8]) -> Result<Set, DecodeError> {
         let mut set = Set::default();
         read_list(input, |input| read_bytes(input).map(|member| _ = set.insert(member)))?;

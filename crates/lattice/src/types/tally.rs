@@ -1,10 +1,11 @@
 //! A sum that counts each event once.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::counter::add_amount;
 use crate::codec::{DecodeError, read_bounded, read_list, read_slice, read_u64, read_varint, write_varint};
-use crate::lattice::get_arc_size;
+use crate::lattice::{get_address_range, get_arc_size};
 use crate::pieces::{PieceWriter, Position, Split};
 use crate::trie::{Entry, Trie};
 use crate::{Lattice, MAX_TOTAL};
@@ -173,6 +174,19 @@ impl Tally {
             self.0 = State::Frozen(self.get_total());
         }
         has_events
+    }
+
+    /// Returns the memory of the events of a small tally.
+    #[inline]
+    pub(crate) fn get_search_range(&self) -> Range<*const u8> {
+        get_address_range(if let State::Small(hashes) = &self.0 { hashes } else { &[] })
+    }
+
+    /// Calls [`Trie::release_leaf`], and returns whether there was a leaf.
+    pub(crate) fn release_leaf(&mut self) -> bool {
+        let State::Large(events) = &mut self.0 else { return false };
+        Arc::get_mut(events)
+            .is_some_and(|events| events.unit.release_leaf().is_some() || events.weighted.release_leaf().is_some())
     }
 
     fn has_events(&self) -> bool {

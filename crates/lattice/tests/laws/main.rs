@@ -60,7 +60,7 @@ fn check_updates(lattice_type: &LatticeType, history: &[Seed]) {
 }
 
 /// Returns the answer to each query that `probes` define, as a number that must not fall when the value grows.
-fn evaluate_queries(lattice_type: &LatticeType, value: &Value, probes: &[Seed]) -> Vec<u64> {
+fn evaluate_queries(lattice_type: &LatticeType, value: &Value, probes: &[Seed]) -> Vec<Option<i64>> {
     let mut answers = Vec::new();
     for probe in probes.iter().take(12) {
         let (path, _) = probe.build_path(lattice_type);
@@ -68,8 +68,9 @@ fn evaluate_queries(lattice_type: &LatticeType, value: &Value, probes: &[Seed]) 
             let target_type = lattice_type.resolve_path(prefix.clone()).unwrap();
             let target = value.get_path(lattice_type, prefix);
             let thresholds = probe.list_thresholds();
-            answers
-                .extend(thresholds.iter().map(|threshold| u64::from(target.meets_threshold(target_type, threshold))));
+            answers.extend(
+                thresholds.iter().map(|threshold| Some(i64::from(target.meets_threshold(target_type, threshold)))),
+            );
             answers.extend(target.get_progress(target_type, Some(1000)).ok());
         }
     }

@@ -75,12 +75,16 @@ impl Evaluation<'_> {
         result
     }
 
-    pub(super) fn evaluate_progress(&self, target: Target<'_>, path: Path<'_>) -> Result<Answer, CommandError> {
+    pub(super) fn evaluate_progress(&mut self, target: Target<'_>, path: Path<'_>) -> Result<Answer, CommandError> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         let path_type = keyspace.get_type().resolve_path(path.iter()).map_err(convert_type_error)?;
         let cell = keyspace.read_key(target.key);
         let value = cell.value.get_path(keyspace.get_type(), path.iter());
         let progress = value.get_progress(path_type, keyspace.definition.progress_cap).map_err(convert_type_error)?;
-        Ok(Answer::Progress(progress as i64))
+        match progress {
+            Some(lower_bound) => Ok(Answer::Progress(lower_bound)),
+            // A `max` without a value has no lower bound, and meets no threshold.
+            None => self.evaluate_threshold(target, path, Threshold::AtLeast(i64::MIN))?.convert_to_answer(),
+        }
     }
 }

@@ -3,12 +3,12 @@
 //! It covers names, values and whether a key is closed, but no index, timestamp or dot. A closed key is hashed as if it
 //! were frozen, so the digest depends neither on the watermarks nor on the progress of maintenance.
 
-use latchdb_lattice::{Digester, inline_counter};
+use latchdb_lattice::{Digester, Releaser, inline_counter};
 use latchdb_schema::Schema;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::Sink;
-use crate::cell::Cell;
+use crate::cell::{Cell, RELEASE_COST};
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Layout};
 use crate::table::Entry;
 
@@ -24,6 +24,7 @@ pub struct DigestSink {
     group_seeds: Vec<u64>,
     /// Copy-on-write clones that are being hashed, with the seeds of their keys.
     large_values: Vec<(u64, Digester)>,
+    releaser: Releaser,
 }
 
 impl DigestSink {
@@ -37,6 +38,7 @@ impl DigestSink {
             keyspace_seeds: [0].into_iter().chain(keyspace_seeds).collect(),
             group_seeds: group_seeds.collect(),
             large_values: Vec::new(),
+            releaser: Releaser::default(),
         }
     }
 
@@ -85,9 +87,12 @@ impl Sink for DigestSink {
     }
 
     fn process_large_value(&mut self) -> Option<usize> {
+        if self.releaser.poll() {
+            return Some(RELEASE_COST);
+        }
         let (seed, digester) = self.large_values.last_mut()?;
         if let (seed, Some(digest)) = (*seed, digester.poll()) {
-            self.large_values.pop();
+            self.releaser.push(self.large_values.pop()?.1.into_value());
             self.add_hash(seed, &digest.to_le_bytes());
         }
         Some(LARGE_VALUE_BYTES)

@@ -2,10 +2,10 @@
 
 use latchdb_command::Timestamp;
 use latchdb_command::encoding::put_signed;
-use latchdb_lattice::{DotSet, Lattice, Splitter, inline_counter};
+use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, inline_counter};
 
 use super::Sink;
-use crate::cell::Cell;
+use crate::cell::{Cell, RELEASE_COST};
 use crate::codec::chunk::ChunkWriter;
 use crate::keyspace::{Keyspace, Layout, get_inline_number};
 use crate::table::Entry;
@@ -35,6 +35,7 @@ pub struct SnapshotSink {
     writer: ChunkWriter,
     large_values: Vec<LargeValue>,
     payload: Vec<u8>,
+    releaser: Releaser,
 }
 
 impl SnapshotSink {
@@ -43,7 +44,12 @@ impl SnapshotSink {
         let regions = (0..).zip(dots).filter(|(_, dots)| !dots.is_bottom());
         let large_values =
             regions.map(|(region, dots)| LargeValue::Dots { region, pieces: Splitter::new(dots.clone()) }).collect();
-        SnapshotSink { writer: ChunkWriter::default(), large_values, payload: Vec::new() }
+        SnapshotSink {
+            writer: ChunkWriter::default(),
+            large_values,
+            payload: Vec::new(),
+            releaser: Releaser::default(),
+        }
     }
 
     /// With `is_finished`, also returns the last, incomplete chunk.
@@ -97,6 +103,9 @@ impl Sink for SnapshotSink {
     }
 
     fn process_large_value(&mut self) -> Option<usize> {
+        if self.releaser.poll() {
+            return Some(RELEASE_COST);
+        }
         self.payload.clear();
         let is_finished = match self.large_values.last_mut()? {
             LargeValue::Dots { region, pieces } => {
@@ -111,7 +120,9 @@ impl Sink for SnapshotSink {
                 pieces.is_finished()
             }
         };
-        self.large_values.pop_if(|_| is_finished);
+        if let Some(LargeValue::Cell { pieces, .. }) = self.large_values.pop_if(|_| is_finished) {
+            self.releaser.push(pieces.into_value());
+        }
         Some(CELL_COST + self.payload.len())
     }
 }

@@ -1,0 +1,333 @@
+//! Measures the store on one core: joins, validation, queries, snapshots and memory.
+//!
+//! `cargo run --release -p latchdb-store --example measure_store -- --keys 30000000 --distribution zipf`
+
+use std::hint::black_box;
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use clap::{Parser, ValueEnum};
+use latchdb_command::{
+    ClusterId, Condition, Dot, Operation, PackedUpdates, Path, Query, QueryPacker, RegionId, RegionSet, ReplicaId,
+    Threshold, Update, UpdatePacker, WriterId,
+};
+use latchdb_schema::SchemaChange;
+use latchdb_store::{Delta, DeltaBuilder, OriginContext, SnapshotStep, Store};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::{Distribution, Zipf};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SCHEMA: &str = r#"
+    keyspaces.wins = { type = "tally(100)", triggers.prize = { at_least = 100, groups = ["payer"] } }
+    keyspaces.shots = { type = "counter" }
+    keyspaces.best = { type = "max" }
+    keyspaces.board = { type = "map(max)", sealable = true }
+    keyspaces.rounds = { type = "slots(64)" }
+"#;
+const REGIONS: [RegionId; 5] = [RegionId(0), RegionId(1), RegionId(2), RegionId(3), RegionId(4)];
+const WRITER_COUNT: usize = 1000;
+const BATCH_UPDATES: usize = 30;
+/// The number of batches in one call of `apply_deltas`.
+const TURN_BATCHES: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum KeyDistribution {
+    Uniform,
+    Zipf,
+}
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 30_000_000)]
+    keys: u64,
+    #[arg(long, default_value_t = 6_000_000)]
+    updates: usize,
+    #[arg(long, value_enum, default_value_t = KeyDistribution::Uniform)]
+    distribution: KeyDistribution,
+    /// Names keys with 36-byte UUIDs instead of `player:12345678`.
+    #[arg(long)]
+    uuid: bool,
+    /// Uses only counters and maxima instead of the mix of all five keyspaces.
+    #[arg(long)]
+    inline_only: bool,
+}
+
+struct Workload {
+    arguments: Arguments,
+    random: ChaCha8Rng,
+    sequences: Vec<u64>,
+    fill_count: u64,
+    packer: UpdatePacker,
+}
+
+impl Workload {
+    fn count_keys(&self, keyspace: &str) -> u64 {
+        let thirtieths = match (keyspace, self.arguments.inline_only) {
+            ("wins" | "board", true) => 0,
+            ("shots", true) => 21,
+            ("best", true) => 9,
+            ("wins", _) => 10,
+            ("shots", _) => 14,
+            ("best", _) => 6,
+            _ => 1,
+        };
+        self.arguments.keys * thirtieths / 30
+    }
+
+    /// Popularity is unrelated to the order of creation, so hot keys are scattered in memory.
+    fn choose_player(&mut self, keyspace: &str) -> u64 {
+        let key_count = self.count_keys(keyspace);
+        match self.arguments.distribution {
+            KeyDistribution::Uniform => self.random.random_range(0..key_count),
+            KeyDistribution::Zipf => {
+                let rank: f64 = Zipf::new(key_count as f64, 0.99).unwrap().sample(&mut self.random);
+                xxh3_64(&rank.to_le_bytes()) % key_count
+            }
+        }
+    }
+
+    fn format_key(&self, keyspace: &str, player: u64) -> Vec<u8> {
+        let mut key = Vec::with_capacity(48);
+        if self.arguments.uuid {
+            let hex = format!("{:032x}", xxh3_128(&player.to_le_bytes()));
+            write!(key, "{keyspace}:{}-{}-{}-{}-{}", &hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..])
+        } else {
+            write!(key, "{keyspace}:player:{player:08}")
+        }
+        .unwrap();
+        key
+    }
+
+    fn push_update(&mut self, keyspace: &str, player: u64, writer_index: usize) {
+        let (mut key, mut path, mut path_buffer) = (self.format_key(keyspace, player), Path::ROOT, Vec::new());
+        let event_id = self.random.random::<u64>().to_le_bytes();
+        // A rising floor keeps the origin from dropping most maxima as already contained.
+        let score = self.random.random_range(0..20_000) + self.sequences[writer_index] as i64;
+        let operation = match keyspace {
+            "wins" => Operation::Tally { event_id: &event_id, amount: 1 },
+            "best" => Operation::Max(score),
+            "shots" => {
+                self.sequences[writer_index] += 1;
+                let writer_id = WriterId::new(ReplicaId((writer_index % REGIONS.len()) as u16), writer_index as u64);
+                let dot = Dot { writer_id, sequence: self.sequences[writer_index] };
+                Operation::Increment { amount: self.random.random_range(1..20), dot }
+            }
+            "board" => {
+                path = Path::pack([&key["board:".len()..]], &mut path_buffer);
+                key = b"board:season".to_vec();
+                Operation::Max(score)
+            }
+            _ => {
+                self.fill_count += 1;
+                key = format!("rounds:{}", self.fill_count / 64).into_bytes();
+                Operation::Fill { index: (self.fill_count % 64) as u32, value: &event_id }
+            }
+        };
+        self.packer.push(&Update { key: &key, path, operation }).unwrap();
+    }
+
+    fn generate_batches(&mut self) -> Vec<(RegionId, PackedUpdates)> {
+        let batch_count = self.arguments.updates / BATCH_UPDATES;
+        let generate_batch = |_| {
+            let writer_index = self.random.random_range(0..WRITER_COUNT);
+            for _ in 0..BATCH_UPDATES {
+                let keyspace = match self.random.random_range(0..if self.arguments.inline_only { 915 } else { 1000 }) {
+                    0..700 => "shots",
+                    700..915 => "best",
+                    915..965 => "wins",
+                    965..990 => "board",
+                    _ => "rounds",
+                };
+                let player = self.choose_player(keyspace);
+                self.push_update(keyspace, player, writer_index);
+            }
+            (REGIONS[writer_index % REGIONS.len()], self.packer.finish())
+        };
+        (0..batch_count).map(generate_batch).collect()
+    }
+}
+
+/// The durations of the calls of one phase.
+#[derive(Default)]
+struct Timer(Vec<Duration>);
+
+impl Timer {
+    fn time_call<T>(&mut self, call: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let result = black_box(call());
+        self.0.push(start.elapsed());
+        result
+    }
+
+    fn print_report(mut self, phase: &str, item_count: usize) {
+        self.0.sort_unstable();
+        let total: Duration = self.0.iter().sum();
+        println!(
+            "{phase:<22}{:>7.1} ns/item{:>7.2} s   call p99 {:>5} us, max {:>5} us",
+            total.as_nanos() as f64 / item_count as f64,
+            total.as_secs_f64(),
+            self.0[self.0.len() * 99 / 100].as_micros(),
+            self.0[self.0.len() - 1].as_micros(),
+        );
+    }
+}
+
+fn create_store() -> Store {
+    let mut store = Store::new(ClusterId(0x5eed), 7);
+    for change in store.get_schema().plan_changes(SCHEMA, &[], None).unwrap() {
+        store.apply_schema_change(&change).unwrap();
+    }
+    store
+}
+
+fn prepare_payload(
+    store: &mut Store,
+    region: RegionId,
+    updates: &PackedUpdates,
+    builder: &mut DeltaBuilder,
+) -> Vec<u8> {
+    let context = OriginContext {
+        region,
+        replica_regions: &REGIONS,
+        is_admitted_globally: true,
+        is_admitted_regionally: true,
+        is_memory_exhausted: false,
+        is_privileged: false,
+    };
+    let mut exceptions = Vec::new();
+    store.prepare_updates(updates, &context, builder, &mut exceptions);
+    assert_eq!(exceptions, []);
+    builder.finish()
+}
+
+fn load_keys(store: &mut Store, workload: &mut Workload) {
+    let (mut timer, mut builder) = (Timer::default(), DeltaBuilder::default());
+    for keyspace in ["shots", "best", "wins", "board"] {
+        let (key_count, initial_bytes) = (workload.count_keys(keyspace), store.get_statistics().memory_bytes);
+        for start in (0..key_count).step_by(1000) {
+            (start..key_count.min(start + 1000)).for_each(|player| {
+                workload.push_update(keyspace, player, (start / 1000) as usize % WRITER_COUNT);
+            });
+            let region = REGIONS[(start / 1000) as usize % REGIONS.len()];
+            let payload = prepare_payload(store, region, &workload.packer.finish(), &mut builder);
+            timer.time_call(|| store.apply_deltas(&[Delta { region, timestamp: 1, payload: &payload }])).unwrap();
+        }
+        if key_count > 0 {
+            let bytes = store.get_statistics().memory_bytes - initial_bytes;
+            println!("{keyspace:<22}{:>7.1} bytes/item", bytes as f64 / key_count as f64);
+        }
+    }
+    timer.print_report("insert", workload.arguments.keys as usize);
+}
+
+/// Calls `between_turns` after each call of `apply_deltas`.
+fn measure_joins(store: &mut Store, workload: &mut Workload, phase: &str, mut between_turns: impl FnMut(&mut Store)) {
+    let (batches, mut timer, mut builder) = (workload.generate_batches(), Timer::default(), DeltaBuilder::default());
+    let prepare_batch = |(region, updates): &(RegionId, PackedUpdates)| {
+        timer.time_call(|| prepare_payload(store, *region, updates, &mut builder))
+    };
+    let payloads: Vec<Vec<u8>> = batches.iter().map(prepare_batch).collect();
+    let update_count = batches.len() * BATCH_UPDATES;
+    timer.print_report("prepare", update_count);
+    let deltas: Vec<Delta<'_>> = batches
+        .iter()
+        .zip(&payloads)
+        .map(|(batch, payload)| Delta { region: batch.0, timestamp: 2, payload })
+        .collect();
+    let (mut timer, initial_count) = (Timer::default(), store.get_statistics().applied_update_count);
+    for turn in deltas.chunks(TURN_BATCHES) {
+        timer.time_call(|| store.apply_deltas(turn)).unwrap();
+        between_turns(store);
+    }
+    let applied_count = (store.get_statistics().applied_update_count - initial_count) as usize;
+    timer.print_report(phase, applied_count);
+    let payload_bytes: usize = payloads.iter().map(Vec::len).sum();
+    let (size, share) = (payload_bytes as f64 / applied_count as f64, 100 * applied_count / update_count);
+    println!("{:<22}{size:>7.1} bytes/item, {share}% of the updates sent", "delta");
+}
+
+fn measure_queries(store: &mut Store, workload: &mut Workload) {
+    let mut packer = QueryPacker::default();
+    let keyspace = if workload.arguments.inline_only { "shots" } else { "wins" };
+    let generate_request = |_| {
+        for _ in 0..BATCH_UPDATES {
+            let player = workload.choose_player(keyspace);
+            let (key, threshold) = (&workload.format_key(keyspace, player), Threshold::AtLeast(100));
+            packer.push(&Query::Condition(Condition::Threshold { key, path: Path::ROOT, threshold })).unwrap();
+        }
+        packer.finish()
+    };
+    let requests: Vec<_> = (0..100_000).map(generate_request).collect();
+    let (mut timer, mut results) = (Timer::default(), Vec::new());
+    for queries in &requests {
+        results.clear();
+        timer.time_call(|| store.evaluate_queries(queries, false, &mut results, None));
+        assert!(results.iter().all(Result::is_ok));
+    }
+    timer.print_report("query", requests.len() * BATCH_UPDATES);
+}
+
+fn measure_digest(store: &mut Store) -> u128 {
+    let (mut timer, scan) = (Timer::default(), store.begin_digest());
+    let digest = std::iter::repeat_with(|| timer.time_call(|| store.poll_digest(scan))).flatten().next().unwrap();
+    timer.print_report("digest", store.get_statistics().key_count as usize);
+    digest
+}
+
+fn measure_snapshot(store: &mut Store) {
+    let key_count = store.get_statistics().key_count as usize;
+    let (mut timer, mut chunks, scan) = (Timer::default(), Vec::new(), store.begin_snapshot(0));
+    loop {
+        match timer.time_call(|| store.poll_snapshot(scan)) {
+            // The copy lets the store reuse the chunk's memory, as it does when a checkpoint is written.
+            SnapshotStep::Chunk(chunk) => chunks.push(chunk.to_vec()),
+            SnapshotStep::InProgress => {}
+            SnapshotStep::Finished => break,
+        }
+    }
+    timer.print_report("snapshot", key_count);
+    println!(
+        "{:<22}{:>7.1} bytes/item",
+        "chunks",
+        chunks.iter().map(Vec::len).sum::<usize>() as f64 / key_count as f64
+    );
+    let mut copy = create_store();
+    for phase in ["install into empty", "install again"] {
+        let mut timer = Timer::default();
+        chunks.iter().for_each(|chunk| timer.time_call(|| copy.install_chunk(chunk, RegionSet::ALL)).unwrap());
+        timer.print_report(phase, key_count);
+    }
+    assert_eq!(measure_digest(&mut copy), measure_digest(store));
+}
+
+fn measure_retirement(store: &mut Store) {
+    let (key_count, mut timer) = (store.get_statistics().key_count as usize, Timer::default());
+    for keyspace in ["shots", "best", "wins", "board", "rounds"] {
+        let change = SchemaChange::RetireKeyspace { keyspace: keyspace.to_owned() };
+        timer.time_call(|| store.apply_schema_change(&change)).unwrap();
+    }
+    while timer.time_call(|| store.run_maintenance()) {}
+    timer.print_report("retire", key_count);
+}
+
+fn main() {
+    let (arguments, random) = (Arguments::parse(), ChaCha8Rng::seed_from_u64(1));
+    let sequences = vec![0; WRITER_COUNT];
+    let mut workload = Workload { arguments, random, sequences, fill_count: 0, packer: UpdatePacker::default() };
+    let mut store = create_store();
+    load_keys(&mut store, &mut workload);
+    measure_joins(&mut store, &mut workload, "join", |_| {});
+    measure_queries(&mut store, &mut workload);
+    let (mut scan, mut timer) = (Some(store.begin_snapshot(0)), Timer::default());
+    measure_joins(&mut store, &mut workload, "join during snapshot", |store| {
+        scan.take_if(|scan| matches!(timer.time_call(|| store.poll_snapshot(*scan)), SnapshotStep::Finished));
+    });
+    scan.into_iter().for_each(|scan| store.cancel_scan(scan));
+    timer.print_report("snapshot during joins", workload.arguments.keys as usize);
+    measure_snapshot(&mut store);
+    measure_retirement(&mut store);
+}
