@@ -22,6 +22,7 @@ use crate::network::Route;
 
 /// The part of a peer connection's preamble that ends with the source's `ReplicaId`.
 const PREAMBLE_PREFIX_BYTES: usize = 8;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const PREAMBLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The maximum number of bytes in flight in one direction, like a TCP window.
@@ -70,16 +71,20 @@ pub(crate) async fn run_proxy(
     manifest: ManifestReceiver,
 ) {
     loop {
+        let dialer = accept_connection(&listener).await;
+        // An I/O error closes both sockets, which is how the replicas learn of it.
+        tokio::spawn(forward_connection(dialer, destination_index, destination_address, manifest.clone()));
+    }
+}
+
+/// Logs and retries errors, such as reaching the limit on open files.
+pub(crate) async fn accept_connection(listener: &TcpListener) -> TcpStream {
+    loop {
         match listener.accept().await {
-            // An I/O error closes both sockets, which is how the replicas learn of it.
-            Ok((dialer, _)) => {
-                tokio::spawn(forward_connection(dialer, destination_index, destination_address, manifest.clone()));
-            }
-            Err(error) => {
-                eprintln!("cannot accept a connection for {destination_address}: {error}");
-                sleep(Duration::from_millis(100)).await;
-            }
+            Ok((connection, _)) => return connection,
+            Err(error) => eprintln!("cannot accept a connection on {listener:?}: {error}"),
         }
+        sleep(ACCEPT_RETRY_DELAY).await;
     }
 }
 

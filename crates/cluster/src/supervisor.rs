@@ -10,13 +10,13 @@ use std::sync::Arc;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 use crate::Manifest;
 use crate::error::{Context, Result};
 use crate::ports::{PortReservations, raise_file_limit};
 use crate::process::{Process, kill_processes};
-use crate::proxy::run_proxy;
+use crate::proxy::{accept_connection, run_proxy};
 
 /// The process name. No replica can have it, because of the dot.
 pub(crate) const PROCESS_NAME: &str = "cluster.supervisor";
@@ -31,9 +31,11 @@ pub async fn run_supervisor(directory: &Path, is_temporary: bool) -> Result<()> 
     if !is_temporary {
         return serve_reloads(directory).await;
     }
-    let wait_for_owner = tokio::task::spawn_blocking(|| io::copy(&mut io::stdin(), &mut io::sink()));
+    // A plain thread, because the runtime would wait for a blocking task before this process could exit with an error.
+    let (sender, owner_exit) = oneshot::channel();
+    std::thread::spawn(|| sender.send(io::copy(&mut io::stdin(), &mut io::sink())));
     tokio::select! {
-        _ = wait_for_owner => {}
+        _ = owner_exit => {}
         result = serve_reloads(directory) => return result,
     }
     let mut replicas = Process::list_all(directory);
@@ -54,7 +56,7 @@ async fn serve_reloads(directory: &Path) -> Result<()> {
     supervisor.reload_manifest(directory).await?;
     let control = bind_listener(control_address).await?;
     loop {
-        let Ok((mut connection, _)) = control.accept().await else { continue };
+        let mut connection = accept_connection(&control).await;
         let result = supervisor.reload_manifest(directory).await;
         let reply = result.map_or_else(|error| error.to_string(), |()| SUCCESS_REPLY.to_owned());
         // A caller that has disconnected needs no reply.

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use common::{BINARY, RespConnection, SCHEMA, WAIT_MS, start_cluster};
-use latchdb_cluster::{Cluster, ClusterOptions, TestCluster, WAIT_TIMEOUT, acquire_test_slot, wait_until};
+use latchdb_cluster::{Cluster, ClusterOptions, Placement, TestCluster, WAIT_TIMEOUT, acquire_test_slot, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -99,6 +99,29 @@ async fn manages_a_cluster_through_faults_and_a_full_restart() {
     assert_contains(&directory.run_cluster_command("start --schema schema.toml").unwrap_err(), "cannot be changed");
     directory.run_cluster_command(start).unwrap();
     assert_eq!(cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap().digest, digest);
+}
+
+#[tokio::test]
+async fn delivers_updates_in_only_one_direction_of_a_one_way_partition() {
+    let cluster = start_cluster(&["eu", "us"]).await;
+    run_latchdb(cluster.get_directory(), "cluster partition eu us --one-way --directory .").unwrap();
+    let (eu, us) = (RespConnection::open(&cluster, "eu-1").await, RespConnection::open(&cluster, "us-1").await);
+    eu.retry_update("MAX best:eu 1").await;
+    us.retry_update("MAX best:us 1").await;
+    assert_eq!(eu.run_command::<i64>(&format!("ATLEAST best:us 1 WAIT {WAIT_MS}")).await, 1);
+    assert_eq!(us.run_command::<Option<i64>>("ATLEAST best:eu 1 WAIT 1000").await, None);
+    cluster.heal_network().await.unwrap();
+    assert_eq!(cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap().key_count, 2);
+}
+
+#[tokio::test]
+async fn gives_a_joining_replica_a_proxy_listener() {
+    let cluster = start_cluster(&["eu"]).await;
+    let placement = Placement { name: "eu-4".into(), region: "eu".into(), failure_group: "eu-a".into() };
+    let replica = cluster.allocate_replica(placement.clone()).await.unwrap();
+    assert!(is_listening(replica.peer_address) && !is_listening(replica.resp_address));
+    assert_eq!(cluster.list_names().unwrap(), ["eu-1", "eu-2", "eu-3", "eu-4"]);
+    assert_contains(&cluster.allocate_replica(placement).await.unwrap_err().to_string(), "in use");
 }
 
 #[test]
