@@ -4,6 +4,9 @@ use latchdb_command::{RegionId, ReplicaId, StreamId};
 
 use crate::entry::{Descriptor, Holder};
 
+/// The vote of one failure group. Every group size up to 16 divides it, so that small regions tie exactly.
+const GROUP_WEIGHT: u64 = 720_720;
+
 #[derive(Clone, Debug)]
 struct Member {
     failure_group: usize,
@@ -17,6 +20,8 @@ struct Region {
     /// The first member of each failure group.
     founders: Vec<ReplicaId>,
     failure_groups: Vec<String>,
+    /// The number of members in each failure group.
+    group_sizes: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -38,9 +43,11 @@ impl Membership {
         let failure_group = entry.failure_groups.iter().position(|name| name == failure_group).unwrap_or_else(|| {
             entry.failure_groups.push(failure_group.to_owned());
             entry.founders.push(replica);
+            entry.group_sizes.push(0);
             entry.failure_groups.len() - 1
         });
         entry.members.push(replica);
+        entry.group_sizes[failure_group] += 1;
         self.members.push(Member { failure_group, is_removed: false });
         self.member_regions.push(region);
         replica
@@ -52,8 +59,10 @@ impl Membership {
             return false;
         }
         self.members[usize::from(replica.0)].is_removed = true;
-        let region = self.get_region(replica);
-        self.regions[usize::from(region.0)].members.retain(|&member| member != replica);
+        let (region, failure_group) = (self.get_region(replica), self.get_failure_group(replica));
+        let entry = &mut self.regions[usize::from(region.0)];
+        entry.members.retain(|&member| member != replica);
+        entry.group_sizes[failure_group] -= 1;
         true
     }
 
@@ -125,12 +134,17 @@ impl Membership {
         Descriptor { stream: StreamId::new(founders[0], 0), generation: 0, holders }
     }
 
-    /// Whether the members of `region` that satisfy `is_included` intersect every other such set. The first member
-    /// breaks a tie.
+    /// Whether the members of `region` that satisfy `is_included` intersect every other such set.
+    ///
+    /// Each failure group has one vote, which its members share, so the loss of the largest group leaves a majority.
+    /// The first member breaks a tie.
     pub fn is_majority(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool) -> bool {
         let members = self.get_region_members(region);
-        let included_count = members.iter().filter(|&&member| is_included(member)).count();
-        2 * included_count + usize::from(members.first().is_some_and(|&first| is_included(first))) > members.len()
+        let group_sizes = &self.regions[usize::from(region.0)].group_sizes;
+        let get_weight = |&member: &ReplicaId| GROUP_WEIGHT / group_sizes[self.get_failure_group(member)];
+        let included_weight: u64 = members.iter().filter(|&&member| is_included(member)).map(get_weight).sum();
+        let tie_breaker = u64::from(members.first().is_some_and(|&first| is_included(first)));
+        2 * included_weight + tie_breaker > members.iter().map(get_weight).sum()
     }
 
     /// Returns the members of `region` in the order in which `origin` prefers them as relays. Consecutive candidates
