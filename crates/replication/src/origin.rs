@@ -337,14 +337,16 @@ fn select_mirrors(context: &Context) -> [Holder; 2] {
         groups.first().and_then(|group| group.iter().position(|&member| member == context.replica)).unwrap_or(0);
     let select_from_group = |group: &Vec<ReplicaId>| {
         let candidates = group.iter().cycle().skip(own_index % group.len()).take(group.len());
-        let mut processes = candidates.filter_map(|&replica| {
-            Some(Holder { replica, incarnation: context.get_live_status(replica)?.incarnation })
+        let processes = candidates.filter_map(|&replica| {
+            let status = context.get_live_status(replica).filter(|status| status.can_vote && !status.is_leaving)?;
+            Some(Holder { replica, incarnation: status.incarnation })
         });
         let unreachable = Holder { replica: group[own_index % group.len()], incarnation: 0 };
-        processes.find(|&process| can_mirror(context, process)).unwrap_or(unreachable)
+        // A process whose log is full is still a certain vote on the `Close`, and mirrors again once it has truncated.
+        processes.min_by_key(|&process| !can_mirror(context, process)).unwrap_or(unreachable)
     };
     let mut mirrors: Vec<Holder> = groups.iter().skip(1).map(select_from_group).collect();
-    mirrors.sort_by_key(|mirror| mirror.incarnation == 0);
+    mirrors.sort_by_key(|&mirror| (!can_mirror(context, mirror), mirror.incarnation == 0));
     // While a destroyed failure group has no replacement, a removed member stands in for it.
     let founders = context.membership.get_founders(context.region).iter();
     let removed = founders.filter(|&&founder| !context.membership.is_member(founder));
