@@ -25,6 +25,7 @@ pub struct ProcessView {
     /// By scope.
     lowest_marks: [Marks; 2],
     digested_position: Option<Position>,
+    held_bytes: usize,
 }
 
 struct StoredBatch {
@@ -176,7 +177,7 @@ impl Invariants {
     pub fn check_cluster(&mut self, nodes: &mut [Node], now: Micros, coverage: &mut Coverage) -> Result<(), Violation> {
         let mut positions = Vec::new();
         for (node, process) in
-            nodes.iter().enumerate().filter_map(|(node, state)| Some((node, state.process.as_ref()?)))
+            nodes.iter_mut().enumerate().filter_map(|(node, state)| Some((node, state.process.as_mut()?)))
         {
             let reading = process.clock.get_reading(now);
             let overdue = process.request_deadlines.iter().find(|request| *request.1 < reading);
@@ -187,6 +188,9 @@ impl Invariants {
             let (held_bytes, inbox_bytes) = (replicator.get_held_bytes(), replicator.get_inbox_bytes());
             ensure!(held_bytes <= self.max_held_bytes, "unbounded_log", "n{node} holds {held_bytes} bytes");
             ensure!(inbox_bytes <= self.max_inbox_bytes, "unbounded_inbox", "n{node} queues {inbox_bytes} bytes");
+            if held_bytes < std::mem::replace(&mut process.view.held_bytes, held_bytes) {
+                coverage.count_event("protocol.truncation");
+            }
             if process.replica.is_at_frontier() {
                 positions.push((node, get_position(&process.replica)));
             }

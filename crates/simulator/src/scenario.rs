@@ -177,7 +177,11 @@ fn generate_settings(random: &mut Random, has_production_timeouts: bool) -> Sett
         cache_bytes_per_region: shrink(replication.cache_bytes_per_region, 128, 8 << 10),
         inbox_bytes: shrink(replication.inbox_bytes, 2 << 10, 64 << 10),
         state_delta_threshold_bytes: shrink(replication.state_delta_threshold_bytes as usize, 2 << 10, 16 << 10) as u64,
-        log_limit_bytes: shrink(replication.log_limit_bytes, 32 << 10, 256 << 10),
+        // Heartbeats alone fill a tiny log, and a full log delays seals by design.
+        log_limit_bytes: match has_production_timeouts {
+            true => replication.log_limit_bytes,
+            false => shrink(replication.log_limit_bytes, 16 << 10, 256 << 10),
+        },
         minority_backlog_bytes: shrink(replication.minority_backlog_bytes as usize, 2 << 10, 32 << 10) as u64,
         wide_area_copies: random.choose_item(&[1, 2, 2]),
         ..replication.clone()

@@ -1,0 +1,65 @@
+//! The quick set of schedules that every change must pass.
+
+use latchdb_checker::Check;
+use latchdb_simulator::{CampaignOptions, FAULT_KINDS, run_campaign, run_schedule};
+
+/// Protocol steps and checks that the quick set must reach, besides every fault and every check of the history.
+const EXPECTED_COUNTERS: &[&str] = &[
+    "answer.conflict",
+    "answer.feed_events",
+    "answer.final",
+    "answer.lagging",
+    "answer.never",
+    "answer.retired",
+    "check.digest_at_equal_frontiers",
+    "check.idle_cluster_is_quiet",
+    "check.seals_resume_after_outage",
+    "client.hedge",
+    "client.retry",
+    "disk.interrupted_write",
+    "operator.declared_destroyed",
+    "operator.keyspace_retired",
+    "operator.region_added",
+    "operator.replica_added",
+    "operator.replica_removed",
+    "operator.schema_applied",
+    "protocol.checkpoint",
+    "protocol.closed_stream",
+    "protocol.fetched_batch",
+    "protocol.handover",
+    "protocol.state_delta",
+    "protocol.truncation",
+    "update.acknowledged",
+    "update.refused",
+    "update.sealed",
+    "update.unknown",
+];
+
+#[test]
+fn quick_set_keeps_every_guarantee_and_reaches_every_counter() {
+    let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
+    let options = CampaignOptions { seeds: 0..500, thread_count, max_failure_count: 5, time_limit: None };
+    let summary = run_campaign(&options, |_, _| {});
+    assert_eq!(summary.failures, [], "replay with: cargo run --release -p latchdb-simulator -- --seed SEED --trace");
+    assert_eq!(summary.schedule_count, 500);
+
+    let faults = FAULT_KINDS.iter().map(|fault| fault.0.get_name());
+    // The simulator compares the digests itself, and records none in the history.
+    let checks = Check::ALL.iter().filter(|&&check| check != Check::DigestsConverge).map(|check| check.get_name());
+    let counters = faults.chain(checks).chain(EXPECTED_COUNTERS.iter().copied());
+    let unreached: Vec<_> = counters.filter(|name| summary.coverage.get_count(name) == 0).collect();
+    assert!(unreached.is_empty(), "no schedule reached {unreached:?}");
+}
+
+#[test]
+fn equal_seeds_give_equal_messages() {
+    let mut fingerprints = Vec::new();
+    for seed in 1_000..1_030 {
+        // Another thread has other keys for its hash maps.
+        let replayed = std::thread::spawn(move || run_schedule(seed, false));
+        let outcome = run_schedule(seed, false);
+        assert_eq!(outcome, replayed.join().unwrap(), "seed {seed}");
+        assert!(!fingerprints.contains(&outcome.fingerprint), "seed {seed} repeats an earlier schedule");
+        fingerprints.push(outcome.fingerprint);
+    }
+}
