@@ -1,23 +1,6 @@
 //! The asynchronous Rust client.
 //!
-//! ```no_run
-//! use std::time::Duration;
-//!
-//! use latchdb_client::{Client, ClientOptions, Verdict};
-//!
-//! # async fn record_win() -> Result<(), Box<dyn std::error::Error>> {
-//! let client = Client::connect(ClientOptions::new(["127.0.0.1:7000", "127.0.0.1:7001"])).await?;
-//! client.tally_event("wins:alice", "match-17", 1).await.into_result()?;
-//! match client.check_at_least("wins:alice", 100, Duration::ZERO).await? {
-//!     Verdict::Yes => println!("alice has 100 wins"),
-//!     Verdict::NotYetKnown => println!("ask again later"),
-//!     Verdict::Never => println!("the key is final below 100"),
-//! }
-//! # Ok(())
-//! # }
-//! ```
-//!
-//! `docs/rust-client.md` describes retries, hedging and sessions.
+//! Start at [`Client`]. `docs/rust-client.md` has examples, and describes retries, hedging and sessions.
 
 mod admin;
 mod backpressure;
@@ -43,3 +26,8 @@ pub use query::{DisputedSlot, FinalPage, Finality, Outcome, Rank, Verdict};
 pub use target::Target;
 pub use transport::{ConnectError, Statistics};
 pub use update::{BatchOutcome, UpdateBatch, UpdateFailure, UpdateOutcome};
+
+/// Compiles the examples of the manual.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/rust-client.md")]
+struct Manual;

@@ -130,6 +130,19 @@ fn request_with_an_invalid_item_keeps_the_token_state_in_step() {
 }
 
 #[test]
+fn example_of_the_manual_is_what_the_codec_produces() {
+    let example = include_str!("../../../docs/batch-format.md").split("```").nth(1).unwrap();
+    let hex_bytes = example.lines().flat_map(|line| line.split("  ").next().unwrap().split_whitespace());
+    let expected: Vec<u8> = hex_bytes.map(|hex| u8::from_str_radix(hex, 16).unwrap()).collect();
+    let mut packer = UpdatePacker::default();
+    for (sequence, amount) in [(1, 5), (2, 300)] {
+        let operation = Operation::Increment { amount, dot: Dot { writer_id: WriterId(9), sequence } };
+        packer.push(&Update { key: b"c:a", path: Path::ROOT, operation }).unwrap();
+    }
+    assert_eq!(Link::default().encode_request(7, &BatchRequest::Updates(packer.finish())), expected);
+}
+
+#[test]
 fn rejects_invalid_headers() {
     for payload in
         [&b""[..], b"\x02\x00\x00", b"\x01\x00\x09", b"\x01\x00\x01\x00\x02", b"\x01\x00\x01\x00\x03\x00\x00"]
