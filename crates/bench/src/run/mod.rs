@@ -14,11 +14,11 @@ use anyhow::Context as _;
 use clap::Args;
 use futures::future::try_join_all;
 use indicatif::HumanCount;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
-use crate::deployment::{Deployment, DeploymentOptions};
+use crate::deployment::{Deployment, DeploymentOptions, Target};
 use crate::model::{Bounds, ReadBack, Step};
 use crate::progress::create_progress_bar;
 use crate::registry::Registry;
@@ -85,10 +85,11 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<GeneratorResul
     let monitors = deployment.list_monitors();
     let _pollers = Vec::from_iter(monitors.iter().map(|monitor| monitor.start_polling(end_us)));
     let consumers = feeds::assign_consumers(&context, &deployment);
-    let generate = generate_load(&context, &deployment, &consumers);
-    tokio::try_join!(generate, show_progress(&context))?;
+    let observers = start_observers(&context, &deployment);
+    tokio::join!(generate_load(&context, &deployment, &consumers), show_progress(&context)).0?;
 
     let convergence = deployment.wait_for_convergence(end_us).await?;
+    try_join_all(observers).await?;
     let replicas = monitors.iter().map(|monitor| monitor.get_usage()).collect();
     if convergence.is_some() {
         read_back::read_final_values(&context, &monitors, &mut read_back).await?;
@@ -131,6 +132,13 @@ async fn register_run(deployment: &mut Deployment, workload: Workload) -> anyhow
     deployment.group.broadcast_value(registration).await
 }
 
+fn start_observers(context: &Arc<Context>, deployment: &Deployment) -> Vec<JoinHandle<()>> {
+    let observe_target = |target: &Arc<Target>| {
+        SeriesKind::ALL.map(|kind| tokio::spawn(observer::observe_series(context.clone(), target.clone(), kind)))
+    };
+    deployment.targets.iter().flat_map(observe_target).collect()
+}
+
 /// Returns when every scheduled request has completed.
 async fn generate_load(
     context: &Arc<Context>,
@@ -139,16 +147,13 @@ async fn generate_load(
 ) -> anyhow::Result<()> {
     let model_context = context.clone();
     let mut tasks = vec![spawn_blocking(move || model_context.advance_model())];
-    for target in &deployment.targets {
-        tasks.push(tokio::spawn(sender::drive_lane(context.clone(), target.clone())));
-        let observe_series = |kind| tokio::spawn(observer::observe_series(context.clone(), target.clone(), kind));
-        tasks.extend(SeriesKind::ALL.map(observe_series));
-    }
+    let drive_lane = |target: &Arc<Target>| tokio::spawn(sender::drive_lane(context.clone(), target.clone()));
+    tasks.extend(deployment.targets.iter().map(drive_lane));
     tasks.extend(consumers.iter().map(|consumer| tokio::spawn(consumer.clone().consume_feed())));
     try_join_all(tasks).await.map(drop).context("a generator task panicked")
 }
 
-async fn show_progress(context: &Context) -> anyhow::Result<()> {
+async fn show_progress(context: &Context) {
     let progress = create_progress_bar("run", context.get_end_us());
     while context.get_elapsed_us() < context.get_end_us() {
         let (acknowledged_count, wrong_count) = {
@@ -162,5 +167,4 @@ async fn show_progress(context: &Context) -> anyhow::Result<()> {
         progress.set_position(context.get_elapsed_us());
         sleep(PROGRESS_INTERVAL).await;
     }
-    Ok(())
 }

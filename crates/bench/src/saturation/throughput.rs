@@ -144,7 +144,8 @@ pub async fn saturate_cluster(options: &SaturationOptions) -> anyhow::Result<Sat
         totals: Mutex::default(),
     });
     let loops = drivers.into_iter().zip(0..).map(|(driver, index)| tokio::spawn(load.clone().run_loop(driver, index)));
-    tokio::try_join!(try_join_all(loops.map(async |task| task.await?)), show_progress(options))?;
+    let _progress = AbortOnDropHandle::new(tokio::spawn(show_progress(options.warmup_s + options.duration_s)));
+    try_join_all(loops.map(async |task| task.await?)).await?;
 
     let mut totals = std::mem::take(&mut *load.lock_totals());
     for reader in &mut readers {
@@ -185,12 +186,10 @@ async fn connect_driver(
     })
 }
 
-async fn show_progress(options: &SaturationOptions) -> anyhow::Result<()> {
-    let progress = create_progress_bar("saturate", options.warmup_s + options.duration_s);
-    for _ in progress.wrap_iter(0..options.warmup_s + options.duration_s) {
+async fn show_progress(duration_s: u64) {
+    for _ in create_progress_bar("saturate", duration_s).wrap_iter(0..duration_s) {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
-    Ok(())
 }
 
 /// Checks that each sampled counter reaches its acknowledged sum in time, and does not exceed its possible sum.

@@ -1,0 +1,132 @@
+//! `latchdb bench` against real processes: it passes on a correct cluster, and fails when answers are wrong.
+
+mod common;
+
+use std::net::TcpListener;
+
+use common::{BINARY, RespConnection};
+use latchdb_bench::workload::{Cell, Dataset, Family, KeyNamer, NameStyle, format_schema};
+use latchdb_cluster::{ClusterOptions, TestCluster};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::process::Command;
+
+const SMALL_RUN: &str = "run --cluster cluster.json --keys 3000 --rate 4000 --warmup-s 1 --duration-s 2 \
+    --probe-rate 20 --send-interval-us 10000 --answer-timeout-s 60 --json";
+
+/// A working directory, and the cluster that its `cluster.json` describes.
+struct Fixture {
+    cluster: TestCluster,
+    directory: TempDir,
+}
+
+impl Fixture {
+    async fn start(regions: &[&str]) -> Fixture {
+        let cluster = TestCluster::start(BINARY, &ClusterOptions::new(regions, &format_schema(Some("eu")))).await;
+        let directory = tempfile::tempdir().unwrap();
+        let manifest = serde_json::to_vec(&cluster.load_manifest().unwrap()).unwrap();
+        std::fs::write(directory.path().join("cluster.json"), manifest).unwrap();
+        Fixture { cluster, directory }
+    }
+
+    /// Returns the standard output, or both outputs if `latchdb` fails.
+    async fn run_latchdb(&self, arguments: &str) -> Result<String, String> {
+        let mut command = Command::new(BINARY);
+        command.current_dir(self.directory.path()).args(arguments.split_whitespace()).kill_on_drop(true);
+        let output = command.output().await.unwrap();
+        let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        if output.status.success() { Ok(stdout) } else { Err(stdout + &stderr) }
+    }
+
+    async fn run_benchmark(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run_latchdb(&format!("bench {arguments}")).await.unwrap()).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn two_generators_verify_a_run_and_record_a_valid_history() {
+    let fixture = Fixture::start(&["eu", "us"]).await;
+    fixture
+        .run_benchmark("preload --cluster cluster.json --keys 3000 --history preload --history-sample 3 --json")
+        .await;
+    let coordinator = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let run_generator = async |index: usize, region: &str| {
+        let arguments = format!(
+            "bench {SMALL_RUN} --home-region eu --mix slots=10 --hot-counter-rate 100 --feed-consumers 2 --generators 2 \
+             --generator {index} --region {region} --coordinator {coordinator} --output result{index} \
+             --history history{index} --history-sample 3"
+        );
+        fixture.run_latchdb(&arguments).await.unwrap();
+    };
+    tokio::join!(run_generator(0, "us"), run_generator(1, "eu"));
+
+    let report = fixture.run_benchmark("report result0 result1 --json").await;
+    assert_eq!(report["wrong_answers"]["count"], 0);
+    let count_samples = |metric: &str| report["latencies"][metric]["sample_count"].as_u64().unwrap();
+    assert_eq!((count_samples("slowest_threshold"), count_samples("threshold")), (40, 40 * 6));
+    assert_eq!(count_samples("sealed"), count_samples("slowest_sealed") * 6);
+    assert_eq!(count_samples("home_sealed"), count_samples("slowest_home_sealed") * 3);
+    assert!(report["exact_read_back_count"].as_u64().unwrap() > 500, "{report}");
+    assert!(report["counts"]["verified_feed_events"].as_u64().unwrap() > 40, "{report}");
+
+    fixture.run_latchdb("check preload history0 history1").await.unwrap();
+    let error = fixture.run_latchdb("bench report result1").await.unwrap_err();
+    assert!(error.contains("results are from generators [1]: expected 0..2"), "{error}");
+}
+
+#[tokio::test]
+async fn repeated_runs_pass_until_an_unscheduled_update_changes_an_answer() {
+    let fixture = Fixture::start(&["eu"]).await;
+    for arguments in ["--new-key-percent 50", "--distribution uniform"] {
+        assert_eq!(fixture.run_benchmark(&format!("{SMALL_RUN} {arguments}")).await["wrong_answers"]["count"], 0);
+    }
+
+    // The model does not know these updates, so to the benchmark the cluster has invented them.
+    let namer = KeyNamer::new(&Dataset { name: "player".to_owned(), key_count: 3_000, names: NameStyle::Numeric }, 2);
+    let popular_key = namer.describe_cell(Cell { family: Family::Best, player: 0 });
+    let connection = RespConnection::open(&fixture.cluster, "eu-1").await;
+    connection.retry_update(&format!("MAX {popular_key} 1000000000")).await;
+    let output = fixture.run_latchdb(&format!("bench {SMALL_RUN}")).await.unwrap_err();
+    assert!(output.contains(&format!("{popular_key} reached")), "{output}");
+}
+
+#[tokio::test]
+async fn answer_before_its_deciding_update_fails_the_run() {
+    let fixture = Fixture::start(&["eu"]).await;
+    // The deciding update of this probe is scheduled after the end of the run, so no timing can excuse its event.
+    let connection = RespConnection::open(&fixture.cluster, "eu-1").await;
+    connection.retry_update("TALLY wins:player:probe:0:1000 unscheduled 100").await;
+    let output = fixture.run_latchdb(&format!("bench {SMALL_RUN}")).await.unwrap_err();
+    assert!(output.contains("wins:player:probe:0:1000 is DecidedEvent before its deciding update"), "{output}");
+}
+
+#[tokio::test]
+async fn closed_loop_benchmarks_verify_their_answers() {
+    let fixture = Fixture::start(&["eu"]).await;
+    let saturate =
+        "saturate --cluster cluster.json --keys 5000 --connections 3 --pipeline 50 --warmup-s 0 --duration-s 1";
+    for mode in ["client", "client-calls", "resp", "client --queries", "resp --queries"] {
+        let report = fixture.run_benchmark(&format!("{saturate} --json --interface {mode}")).await;
+        assert!(report["verified_count"].as_u64().unwrap() > 0, "{mode}: {report}");
+    }
+    let report = fixture.run_benchmark("waiting --cluster cluster.json --queries 5000 --connections 4 --json").await;
+    assert_eq!((&report["latency"]["sample_count"], &report["latency"]["miss_count"]), (&5_000.into(), &0.into()));
+    let report = fixture.run_benchmark("commands --cluster cluster.json --requests 2 --pipeline 3 --json").await;
+    assert!(report["timings"].as_array().unwrap().iter().all(|timing| timing["latency"]["sample_count"] == 6));
+}
+
+#[tokio::test]
+async fn invalid_parameters_are_named() {
+    let fixture = Fixture::start(&["eu"]).await;
+    for (arguments, expected) in [
+        ("--mix talley=3", "--mix names \"talley\": expected one of tally, counter"),
+        ("--region-weights eu=0", "every weight in --region-weights is 0"),
+        ("--home-region mars", "--home-region \"mars\" is not a region"),
+        ("--generator 1", "--generator 1 is out of range: expected 0..1"),
+        ("--generators 2 --output result", "requires --coordinator"),
+        ("--output missing/result", "cannot write --output missing/result"),
+    ] {
+        let error = fixture.run_latchdb(&format!("bench {SMALL_RUN} {arguments}")).await.unwrap_err();
+        assert!(error.contains(expected), "{arguments}: {error}");
+    }
+}
