@@ -1,0 +1,97 @@
+//! Corrupt payloads and chunks give an error or some valid state, and never a panic.
+
+use latchdb_command::{RegionId, RegionSet};
+use latchdb_store::Delta;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::convergence::{NAMES, generate_update};
+use crate::harness::{Replica, create_final_query, create_tally};
+
+#[derive(Clone, Debug)]
+enum Mutation {
+    Replace(Index, u8),
+    Insert(Index, Vec<u8>),
+    Truncate(Index),
+}
+
+fn generate_mutations() -> impl Strategy<Value = Vec<Mutation>> {
+    let bytes = || prop_oneof![any::<u8>(), 0..4u8, Just(0xff)];
+    let mutation = prop_oneof![
+        6 => (any::<Index>(), bytes()).prop_map(|(index, byte)| Mutation::Replace(index, byte)),
+        2 => (any::<Index>(), prop::collection::vec(bytes(), 1..12)).prop_map(|(index, bytes)| Mutation::Insert(index, bytes)),
+        1 => any::<Index>().prop_map(Mutation::Truncate),
+    ];
+    prop::collection::vec(mutation, 1..4)
+}
+
+fn mutate_bytes(mut bytes: Vec<u8>, mutations: &[Mutation]) -> Vec<u8> {
+    for mutation in mutations {
+        let length = bytes.len();
+        match mutation {
+            _ if length == 0 => {}
+            Mutation::Replace(index, byte) => bytes[index.index(length)] = *byte,
+            Mutation::Insert(index, inserted) => {
+                _ = bytes.splice(index.index(length)..index.index(length), inserted.clone())
+            }
+            Mutation::Truncate(index) => bytes.truncate(index.index(length)),
+        }
+    }
+    bytes
+}
+
+/// Whatever was joined can be finalized, queried and copied.
+fn assert_state_is_valid(replica: &mut Replica) {
+    replica.finalize_keys(u64::MAX);
+    for keyspace in replica.get_schema().clone().get_keyspaces() {
+        NAMES.iter().for_each(|name| _ = replica.run_query(&create_final_query(&format!("{}:{name}", keyspace.name))));
+    }
+    assert_eq!(Replica::from_snapshot(0, &replica.take_snapshot(0)).compute_digest(), replica.compute_digest());
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases * 8, ..Default::default() })]
+
+    #[test]
+    fn survives_corrupt_payload(updates in prop::collection::vec(generate_update(), 1..30), mutations in generate_mutations()) {
+        let mut replica = Replica::new(0);
+        let payload = mutate_bytes(replica.prepare_batch(&updates, 1).0.payload, &mutations);
+        let _ = replica.apply_deltas(&[Delta { region: RegionId(0), timestamp: 1, payload: &payload }]);
+        assert_state_is_valid(&mut replica);
+    }
+
+    #[test]
+    fn survives_corrupt_chunk(updates in prop::collection::vec(generate_update(), 1..30), mutations in generate_mutations()) {
+        let mut replica = Replica::new(0);
+        let (batch, _) = replica.prepare_batch(&updates, 1);
+        replica.apply_batches([&batch]);
+        for chunk in replica.take_snapshot(0) {
+            let chunk = mutate_bytes(chunk, &mutations);
+            for replica in [&mut Replica::new(0), &mut replica] {
+                let _ = replica.install_chunk(&chunk, RegionSet::ALL);
+                assert_state_is_valid(replica);
+            }
+        }
+    }
+}
+
+#[test]
+fn rejects_truncated_input_and_unknown_version_region_or_keyspace() {
+    let mut source = Replica::new(0);
+    source.extend_schema("keyspaces.later = { type = 'tally' }", None);
+    let (known, unknown) =
+        (source.commit_update("wins:a", create_tally("e"), 1), source.commit_update("later:a", create_tally("e"), 1));
+    let apply_payload =
+        |region, payload| Replica::new(0).apply_deltas(&[Delta { region: RegionId(region), timestamp: 1, payload }]);
+    assert!(apply_payload(0, &known.payload).is_ok());
+    assert!(apply_payload(32, &known.payload).is_err());
+    assert!(apply_payload(0, &unknown.payload).is_err());
+    assert!((1..known.payload.len()).all(|length| apply_payload(0, &known.payload[..length]).is_err()));
+
+    let mut chunk = source.take_snapshot(0).remove(0);
+    assert!(Replica::new(0).install_chunk(&chunk, RegionSet::ALL).is_err());
+    assert!(source.install_chunk(&chunk[..chunk.len() - 1], RegionSet::ALL).is_err());
+    chunk[0] = 9;
+    let error = source.install_chunk(&chunk, RegionSet::ALL).unwrap_err();
+    assert_eq!(error.to_string(), "snapshot chunk has version 9: expected 1");
+}

@@ -1,0 +1,11 @@
+//! Tests of the store through its public interface.
+
+mod convergence;
+mod corruption;
+mod feeds;
+mod harness;
+mod model;
+mod queries;
+mod scans;
+mod sealing;
+mod updates;

@@ -1,0 +1,166 @@
+//! Snapshots and digests that span many steps while writes continue.
+
+use latchdb_command::{Operation, RegionId, RegionSet};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::harness::{Batch, Replica, create_increment, create_tally, create_update};
+
+/// Writes to inline keys, small cells and two large values. Large amounts relocate counters.
+struct Writer {
+    random: ChaCha8Rng,
+    origins: [Replica; 3],
+    sequence: u64,
+    log: Vec<Batch>,
+}
+
+impl Writer {
+    fn new(seed: u64) -> Writer {
+        Writer {
+            random: ChaCha8Rng::seed_from_u64(seed),
+            origins: [0, 1, 2].map(Replica::new),
+            sequence: 0,
+            log: Vec::new(),
+        }
+    }
+
+    fn write_batch(&mut self, replica: &mut Replica, update_count: usize) {
+        let region = self.random.random_range(0..3);
+        let create_item = |_| {
+            self.sequence += 1;
+            let (name, amount) =
+                (self.random.random_range(0..30_000).to_string(), 1 << self.random.random_range(0..56));
+            let increment = create_increment(region, self.sequence, amount);
+            match self.random.random_range(0..8) {
+                0..4 => create_update(format!("shots:{name}"), increment),
+                4 => create_update(format!("best:{name}"), Operation::Max(amount as i64)),
+                5 => {
+                    create_update(format!("wins:{name}"), create_tally(["e1", "e2", "e3"][amount.ilog2() as usize % 3]))
+                }
+                6 => create_update("board:a", Operation::Max(amount as i64)).with_path([name]),
+                _ => create_update("season_statistics:a", increment).with_path([&name, "shots"]),
+            }
+        };
+        let updates: Vec<_> = (0..update_count).map(create_item).collect();
+        self.log.push(self.origins[usize::from(region)].prepare_batch(&updates, 1).0);
+        replica.apply_batches(self.log.last());
+    }
+
+    fn create_loaded_replica(&mut self) -> Replica {
+        let mut replica = Replica::new(0);
+        (0..30).for_each(|_| self.write_batch(&mut replica, 5000));
+        replica
+    }
+}
+
+#[test]
+fn overlapping_scans_each_see_their_own_point_in_time() {
+    let mut writer = Writer::new(1);
+    let mut replica = writer.create_loaded_replica();
+    let (mut running, mut finished_count) = (Vec::new(), 0);
+    for step in 0.. {
+        if [0, 3, 10].contains(&step) {
+            let expected = replica.compute_digest();
+            running.push((replica.begin_snapshot(0), Vec::new(), Some(replica.begin_digest()), expected));
+        }
+        writer.write_batch(&mut replica, 500);
+        running.retain_mut(|(snapshot, chunks, digest_scan, expected)| {
+            if let Some(digest) = digest_scan.and_then(|scan| replica.poll_digest(scan)) {
+                assert_eq!(digest, *expected);
+                *digest_scan = None;
+            }
+            if !replica.step_snapshot(*snapshot, chunks) {
+                return true;
+            }
+            assert!(digest_scan.is_none_or(|scan| replica.finish_digest(scan) == *expected));
+            assert!(chunks.len() > 10 && chunks.iter().all(|chunk| chunk.len() < 100 << 10));
+            let mut copy = Replica::from_snapshot(1, chunks);
+            assert_eq!(copy.compute_digest(), *expected);
+            copy.apply_batches(&writer.log);
+            assert_eq!(copy.compute_digest(), replica.compute_digest());
+            finished_count += 1;
+            false
+        });
+        if finished_count == 3 {
+            break;
+        }
+    }
+}
+
+#[test]
+fn state_delta_carries_only_changed_keys_and_installing_known_state_changes_none() {
+    let mut writer = Writer::new(2);
+    let mut source = writer.create_loaded_replica();
+    let chunks = source.take_snapshot(0);
+    let mut copy = Replica::from_snapshot(1, &chunks);
+    let (source_epoch, copy_epoch, version) = (source.advance_epoch(), copy.advance_epoch(), copy.get_version());
+    let count_changed_keys = |replica: &mut Replica, since| {
+        Replica::from_snapshot(0, &replica.take_snapshot(since)).get_statistics().key_count
+    };
+    copy.install_snapshot(&chunks, RegionSet::ALL);
+    assert_eq!((count_changed_keys(&mut copy, copy_epoch), copy.get_version()), (0, version));
+
+    writer.write_batch(&mut source, 100);
+    let changed_count = count_changed_keys(&mut source, source_epoch);
+    assert!((30..=100).contains(&changed_count), "{changed_count}");
+    copy.install_snapshot(&source.take_snapshot(source_epoch), RegionSet::ALL);
+    assert_eq!(
+        (count_changed_keys(&mut copy, copy_epoch), copy.compute_digest()),
+        (changed_count, source.compute_digest())
+    );
+}
+
+#[test]
+fn columns_that_are_not_adopted_come_from_batches() {
+    let mut writer = Writer::new(3);
+    let (mut source, mut copy) = (writer.create_loaded_replica(), Replica::new(1));
+    copy.install_snapshot(&source.take_snapshot(0), [RegionId(1)].into_iter().collect());
+    assert_ne!(copy.compute_digest(), source.compute_digest());
+    copy.apply_batches(writer.log.iter().filter(|batch| batch.region != RegionId(1)));
+    assert_eq!(copy.compute_digest(), source.compute_digest());
+}
+
+#[test]
+fn scan_keeps_a_keyspace_that_is_retired_after_its_start() {
+    let mut replica = Writer::new(4).create_loaded_replica();
+    let (expected, mut chunks) = (replica.compute_digest(), Vec::new());
+    let scan = replica.begin_snapshot(0);
+    replica.retire_keyspace("shots");
+    replica.finish_maintenance();
+    let (memory_bytes, retired_digest) = (replica.get_statistics().memory_bytes, replica.compute_digest());
+    replica.finish_snapshot(scan, &mut chunks);
+    assert_eq!(Replica::from_snapshot(1, &chunks).compute_digest(), expected);
+    replica.finish_maintenance();
+    assert!(replica.get_statistics().memory_bytes < memory_bytes);
+    assert!(retired_digest != expected && replica.compute_digest() == retired_digest);
+}
+
+#[test]
+fn equal_inputs_give_equal_chunks() {
+    assert!(
+        Writer::new(5).create_loaded_replica().take_snapshot(0)
+            == Writer::new(5).create_loaded_replica().take_snapshot(0)
+    );
+}
+
+#[test]
+fn digest_distinguishes_keyspaces_names_values_and_seals() {
+    let updates = [
+        create_update("best:a", Operation::Max(1)),
+        create_update("best:a", Operation::Max(2)),
+        create_update("best:b", Operation::Max(1)),
+        create_update("fastest:a", Operation::Min(1)),
+        create_update("shots:a", create_increment(0, 1, 1)),
+        create_update("prizes:a", create_tally("e1")),
+        create_update("prizes:a", create_tally("e2")),
+        create_update("prizes:a", Operation::Seal),
+    ];
+    let compute_digest = |updates: &[_]| {
+        let mut replica = Replica::new(0);
+        replica.commit_updates(updates, 1);
+        replica.compute_digest()
+    };
+    let digests: std::collections::BTreeSet<_> =
+        updates.chunks(1).chain([&[][..], &updates[6..]]).map(compute_digest).collect();
+    assert_eq!(digests.len(), updates.len() + 2);
+}

@@ -1,0 +1,130 @@
+//! Closing, finality and freezing.
+
+use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Query, RegionId, RegionSet};
+use latchdb_store::KeyState;
+
+use crate::harness::{
+    Outcome, Replica, create_fill, create_final_query, create_increment, create_tally, create_update,
+};
+
+fn get_state(replica: &Replica, key: &str) -> KeyState {
+    replica.describe_key(key.as_bytes()).unwrap().state
+}
+
+#[test]
+fn late_update_is_deferred_until_final_then_answered_from_the_value() {
+    let mut replica = Replica::new(0);
+    let hedged_copy = Replica::new(1).commit_update("rounds:a", create_fill(1, "hedged"), 6);
+    replica.commit_update("rounds:a", create_fill(0, "x"), 4);
+    assert_eq!(get_state(&replica, "rounds:a"), KeyState::Open { missing_slots: vec![1] });
+    replica.commit_update("rounds:a", create_fill(1, "y"), 5);
+    let validate_fills = |replica: &mut Replica| {
+        ["y", "hedged", "late"].map(|value| replica.validate_update(create_update("rounds:a", create_fill(1, value))))
+    };
+    replica.finalize_keys(4);
+    assert_eq!(validate_fills(&mut replica), [Outcome::Contained, Outcome::Deferred, Outcome::Deferred]);
+    assert_eq!(replica.run_query(&create_final_query("rounds:a")), Ok(Answer::Pending));
+
+    replica.apply_batches([&hedged_copy]);
+    replica.finalize_keys(5);
+    assert_eq!(
+        validate_fills(&mut replica),
+        [Outcome::Contained, Outcome::Contained, Outcome::Rejected(ErrorCode::Sealed)]
+    );
+    assert_eq!(replica.run_query(&create_final_query("rounds:a")), Err(ErrorCode::Conflict));
+    let expected = Answer::Conflicts(vec![(1, vec![b"hedged".to_vec(), b"y".to_vec()])]);
+    assert_eq!(replica.run_query(&Query::Conflicts { key: b"rounds:a" }), Ok(expected));
+}
+
+#[test]
+fn close_timestamp_falls_with_earlier_writes_and_travels_in_snapshots() {
+    let (mut replica, create_state) =
+        (Replica::new(0), |close_timestamp| KeyState::Closed { close_timestamp, home_region: None });
+    replica.commit_update("rounds:a", create_fill(0, "x"), 5);
+    replica.commit_update("rounds:a", create_fill(1, "y"), 9);
+    assert_eq!(get_state(&replica, "rounds:a"), create_state(9));
+    let mut copy = Replica::from_snapshot(1, &replica.take_snapshot(0));
+    let epoch = copy.advance_epoch();
+    copy.apply_batches([&Replica::new(2).commit_update("rounds:a", create_fill(1, "y"), 3)]);
+    assert_eq!(get_state(&copy, "rounds:a"), create_state(5));
+    replica.install_snapshot(&copy.take_snapshot(epoch), RegionSet::EMPTY);
+    assert_eq!(get_state(&replica, "rounds:a"), create_state(5));
+    assert_eq!(replica.get_statistics().closed_key_count, 1);
+    replica.finalize_keys(5);
+    assert_eq!((get_state(&replica, "rounds:a"), replica.get_statistics().closed_key_count), (KeyState::Final, 0));
+}
+
+#[test]
+fn each_scope_has_its_own_admission_and_watermark() {
+    let mut replica = Replica::new(0);
+    let validate_seals = |replica: &mut Replica| {
+        ["spend:a", "spend_eu:a"].map(|key| replica.validate_update(create_update(key, Operation::Seal)))
+    };
+    replica.context.is_admitted_globally = false;
+    assert_eq!(validate_seals(&mut replica), [Outcome::Deferred, Outcome::Added]);
+    assert_eq!(replica.validate_update(create_update("best:a", Operation::Max(1))), Outcome::Added);
+    (replica.context.is_admitted_globally, replica.context.is_admitted_regionally) = (true, false);
+    assert_eq!(validate_seals(&mut replica), [Outcome::Added, Outcome::Deferred]);
+    replica.context.is_admitted_regionally = true;
+    replica.commit_updates(&["spend:a", "spend_eu:a"].map(|key| create_update(key, Operation::Seal)), 5);
+    assert_eq!(validate_seals(&mut replica), [Outcome::Contained; 2]);
+
+    replica.advance_finality(9, &[4, 9, 9]);
+    assert_eq!(get_state(&replica, "spend:a"), KeyState::Final);
+    assert_eq!(
+        get_state(&replica, "spend_eu:a"),
+        KeyState::Closed { close_timestamp: 5, home_region: Some(RegionId(0)) }
+    );
+    replica.advance_finality(0, &[5]);
+    for key in ["spend:a", "spend_eu:a"] {
+        assert_eq!(replica.run_query(&create_final_query(key)), Ok(Answer::Final(FinalValue::Integer(0))));
+    }
+}
+
+#[test]
+fn retried_increment_is_acknowledged_after_the_seal() {
+    let mut replica = Replica::new(0);
+    replica.commit_updates(
+        &[create_update("spend:a", create_increment(0, 1, 5)), create_update("spend:a", Operation::Seal)],
+        1,
+    );
+    replica.finalize_keys(1);
+    let outcomes =
+        [1, 2].map(|sequence| replica.validate_update(create_update("spend:a", create_increment(0, sequence, 5))));
+    assert_eq!(outcomes, [Outcome::Contained, Outcome::Rejected(ErrorCode::Sealed)]);
+}
+
+#[test]
+fn freezing_frees_events_and_keeps_digest_and_total() {
+    let mut replica = Replica::new(0);
+    let create_event = |index: u32| create_update("prizes:a", create_tally(index.to_string().leak()));
+    let events = replica.commit_updates(&(0..20_000).map(create_event).collect::<Vec<_>>(), 1);
+    let seal = replica.commit_update("prizes:a", Operation::Seal, 2);
+    let (digest, memory_bytes) = (replica.compute_digest(), replica.get_statistics().memory_bytes);
+    replica.finalize_keys(2);
+    assert!(replica.get_statistics().memory_bytes + 8 * 20_000 <= memory_bytes + 1000);
+    assert_eq!(replica.compute_digest(), digest);
+
+    // The frozen total arrives before the batches and before the watermark.
+    let mut copy = Replica::from_snapshot(1, &replica.take_snapshot(0));
+    assert_eq!(copy.run_query(&create_final_query("prizes:a")), Ok(Answer::Pending));
+    assert_eq!(copy.validate_update(create_event(20_000)), Outcome::Deferred);
+    copy.apply_batches([&events, &seal]);
+    copy.finalize_keys(2);
+    assert_eq!(copy.run_query(&create_final_query("prizes:a")), Ok(Answer::Final(FinalValue::Integer(20_000))));
+    assert_eq!(copy.compute_digest(), digest);
+}
+
+#[test]
+fn keys_that_become_final_together_all_answer_at_once_and_all_fire() {
+    let mut replica = Replica::new(0);
+    let keys: Vec<_> = (0..5000).map(|index| format!("prizes:{index:04}")).collect();
+    replica.commit_updates(&keys.iter().map(|key| create_update(key, Operation::Seal)).collect::<Vec<_>>(), 1);
+    let (_, watches) = replica.watch_query(&create_final_query(&keys[4999]));
+    replica.advance_finality(1, &[]);
+    assert!(keys.iter().all(|key| replica.check_at_least(key, 1) == Err(ErrorCode::Never)));
+    assert_eq!(replica.list_unacknowledged_keys("closed", "ledger", 10), None);
+    replica.finish_maintenance();
+    assert_eq!(replica.take_triggered_watches(), watches);
+    assert_eq!(replica.read_feed("closed", "ledger"), keys);
+}
