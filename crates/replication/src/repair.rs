@@ -142,8 +142,11 @@ impl Repairer {
         // A single peer's eviction is not enough: the holders may still have the entries in their logs.
         let evicted = self.gaps.iter().filter(|(_, gap)| !gap.evicted_by.is_empty() && gap.attempt_count >= 3);
         let mut regions: RegionSet = evicted.map(|(&stream, _)| context.membership.get_stream_region(stream)).collect();
+        // A full inbox takes one entry per fetch, so replay is chosen only for a backlog that fits.
+        let inbox_share = (context.settings.inbox_bytes / context.membership.get_region_count()) as u64;
+        let threshold = context.settings.state_delta_threshold_bytes.min(inbox_share);
         for (region, &own_bytes) in context.membership.list_regions().zip(context.table.get_region_bytes()) {
-            let limit = own_bytes + context.settings.state_delta_threshold_bytes;
+            let limit = own_bytes + threshold;
             if self
                 .progress
                 .values()
