@@ -42,8 +42,6 @@ impl SnapshotPosition {
     }
 }
 
-pub(crate) type EntryObserver = Box<dyn FnMut(&Entry) + Send>;
-
 pub(crate) struct Node {
     pub now: Micros,
     pub id: ReplicaId,
@@ -67,7 +65,6 @@ pub(crate) struct Node {
     /// The latest description of each kind of fault.
     pub alarms: BTreeMap<&'static str, String>,
     pub random: ChaCha8Rng,
-    pub observer: Option<EntryObserver>,
     /// The last token, with the table version that it was made from.
     pub token: Option<(u64, Arc<SessionToken>)>,
 }
@@ -149,14 +146,9 @@ impl Node {
     pub fn apply_entries(&mut self) {
         let version = self.get_table_version();
         let mut batches = Vec::new();
-        self.replicator.apply_entries(APPLY_BYTES_PER_TURN, |region, entry| {
-            if let Some(observer) = &mut self.observer {
-                observer(&entry);
-            }
-            match entry {
-                Entry::Batch(batch) if !batch.payload.is_empty() => batches.push((region, batch)),
-                _ => {}
-            }
+        self.replicator.apply_entries(APPLY_BYTES_PER_TURN, |region, entry| match entry {
+            Entry::Batch(batch) if !batch.payload.is_empty() => batches.push((region, batch)),
+            _ => {}
         });
         if self.get_table_version() == version {
             return;

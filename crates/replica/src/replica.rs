@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition, Status};
 use latchdb_command::{PackedUpdates, ReplicaId, Request, WriterId};
-use latchdb_replication::{Entry, Micros, Refusal, Replicator};
+use latchdb_replication::{Micros, Refusal, Replicator};
 use latchdb_schema::Schema;
 use latchdb_storage::FileSystem;
 use rand::RngExt;
@@ -124,11 +124,6 @@ impl Replica {
     /// Whether the store holds nothing beyond the applied frontier, so that its digest is a function of that frontier.
     pub fn is_at_frontier(&self) -> bool {
         self.node.ahead.is_empty() && !self.node.is_installing
-    }
-
-    /// Calls `observer` with every entry that is applied from now on.
-    pub fn observe_entries(&mut self, observer: impl FnMut(&Entry) + Send + 'static) {
-        self.node.observer = Some(Box::new(observer));
     }
 
     /// Scans the whole state in one call.

@@ -126,7 +126,6 @@ impl Loader<'_> {
             counters: Default::default(),
             alarms: BTreeMap::new(),
             random,
-            observer: None,
             token: None,
         })
     }

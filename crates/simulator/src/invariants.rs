@@ -198,9 +198,7 @@ impl Invariants {
         for (node, position) in &positions {
             if positions.iter().any(|other| other.0 != *node && other.1 == *position) {
                 let process = nodes[*node].process.as_mut().expect("the node has a position");
-                if std::mem::replace(&mut process.view.digested_position, Some(position.clone())).as_ref()
-                    != Some(position)
-                {
+                if process.view.digested_position.replace(position.clone()).as_ref() != Some(position) {
                     self.check_digest(*node, position, process.replica.compute_digest())?;
                     coverage.count_event("check.digest_at_equal_frontiers");
                 }
