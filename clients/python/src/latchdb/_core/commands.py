@@ -1,0 +1,157 @@
+"""The methods of both clients, written once."""
+
+from __future__ import annotations
+
+import copy
+from collections.abc import Iterable, Sequence
+from typing import TypeVar
+
+from .. import queries, updates
+from ..answers import Conflict, DisputedSlot, Never, NotYetKnown, Page, Rank, Sealed, Verdict
+from ..errors import BatchError
+from ..options import ClientOptions
+from .encoding import Path, Text
+from .query_flow import run_admin_request, run_queries
+from .routing import Router
+from .session import Session, parse_token
+from .transport import Transport
+from .update_flow import UpdateItem, run_updates
+from .writers import CREATE_WRITER_REQUEST, WriterRegistry, parse_writer
+
+_Answer = TypeVar("_Answer")
+_Self = TypeVar("_Self", bound="Commands")
+
+
+class Commands:
+    """An update method returns once the update is on disk in two failure groups, and otherwise raises an exception.
+
+    A query method with `wait_seconds` returns as soon as its answer is decided, or else `NOT_YET_KNOWN` after that time.
+    """
+
+    def __init__(self, addresses: str | Sequence[str], options: ClientOptions, transport: Transport) -> None:
+        self._router = Router(addresses, options, transport)
+        self._writers = WriterRegistry()
+        self._session = Session()
+
+    async def close(self) -> None:
+        """Closes the connections, which all sessions of this client share."""
+        self._router.transport.close_connections()
+
+    def create_session(self: _Self, token: str | None = None) -> _Self:
+        """Returns a client that shares these connections and has its own session, which continues `token` if given."""
+        client = copy.copy(self)
+        client._session = Session(None if token is None else parse_token(token))
+        return client
+
+    def export_session(self) -> str:
+        """Returns URL-safe text that carries the session to any client or interface."""
+        return self._session.export_text()
+
+    def join_session(self, token: str) -> None:
+        """Makes this session's later answers include everything that the session of `token` has seen."""
+        if (parsed_token := parse_token(token)) is not None:
+            self._session.join_token(parsed_token)
+
+    async def _run_update(self, item: UpdateItem) -> None:
+        await run_updates(self._router, self._writers, [item])
+
+    async def submit_update(self, update: updates.Update) -> None:
+        """Raises `UnknownOutcomeError` if the update may take effect, and another `CommandError` if it never will."""
+        item = UpdateItem(update, self._session)
+        await self._run_update(item)
+        if (error := item.build_error()) is not None:
+            raise error
+
+    async def submit_updates(self, batch: Iterable[updates.Update]) -> None:
+        """Sends updates together. They succeed or fail one by one, in no defined order; `BatchError` lists failures.
+
+        If an update exceeds a limit, none is sent.
+        """
+        items = [UpdateItem(update, self._session) for update in batch]
+        await run_updates(self._router, self._writers, items)
+        if failures := {index: error for index, item in enumerate(items) if (error := item.build_error()) is not None}:
+            raise BatchError(failures)
+
+    async def tally_event(self, key: Text, event_id: Text, amount: int = 1, *, at: Path = ()) -> None:
+        """Counts an event once, however often and wherever it is submitted."""
+        await self.submit_update(updates.Tally(key, event_id, amount, at=at))
+
+    async def increment_counter(self, key: Text, amount: int = 1, *, at: Path = ()) -> None:
+        """Adds to a counter. Each call is a new increment: after `UnknownOutcomeError`, submit its `retry` instead."""
+        await self.submit_update(updates.Increment(key, amount, at=at))
+
+    async def raise_max(self, key: Text, value: int, *, at: Path = ()) -> None:
+        """Raises a maximum to at least `value`."""
+        await self.submit_update(updates.Max(key, value, at=at))
+
+    async def lower_min(self, key: Text, value: int, *, at: Path = ()) -> None:
+        """Lowers a minimum to at most `value`."""
+        await self.submit_update(updates.Min(key, value, at=at))
+
+    async def add_member(self, key: Text, member: Text, *, at: Path = ()) -> None:
+        """Adds `member` to a set."""
+        await self.submit_update(updates.Add(key, member, at=at))
+
+    async def submit_score(self, key: Text, member: Text, score: int, *, at: Path = ()) -> None:
+        """Submits a member's score to a top(k)."""
+        await self.submit_update(updates.Score(key, member, score, at=at))
+
+    async def fill_slot(self, key: Text, index: int, value: Text) -> None:
+        """Writes a slot. A second value for one slot makes the key's outcome a conflict."""
+        await self.submit_update(updates.Fill(key, index, value))
+
+    async def seal_key(self, key: Text) -> None:
+        """Closes a key of a sealable keyspace. Its value becomes final shortly afterwards."""
+        await self.submit_update(updates.Seal(key))
+
+    async def create_writer(self) -> updates.Writer:
+        """Returns a new writer, for an application that assigns and stores dots itself."""
+        return parse_writer(await run_admin_request(self._router, CREATE_WRITER_REQUEST))
+
+    async def submit_query(self, query: queries.Query[_Answer], *, wait_seconds: float = 0) -> _Answer:
+        """Returns the answer to `query`."""
+        return (await run_queries(self._router, self._session, [query], wait_seconds))[0]
+
+    async def submit_queries(self, batch: Iterable[queries.Query[_Answer]], *, wait_seconds: float = 0) -> list[_Answer]:
+        """Sends queries together, and waits until all are decided. Returns their answers, or raises the first error."""
+        return await run_queries(self._router, self._session, list(batch), wait_seconds)
+
+    async def check_at_least(self, key: Text, bound: int, *, at: Path = (), wait_seconds: float = 0) -> Verdict:
+        """Tests whether a number, or the member count of a set or map, has reached `bound`."""
+        return await self.submit_query(queries.AtLeast(key, bound, at=at), wait_seconds=wait_seconds)
+
+    async def check_at_most(self, key: Text, bound: int, *, at: Path = (), wait_seconds: float = 0) -> Verdict:
+        """Tests whether a minimum has fallen to `bound`."""
+        return await self.submit_query(queries.AtMost(key, bound, at=at), wait_seconds=wait_seconds)
+
+    async def check_contains(self, key: Text, member: Text, *, at: Path = (), wait_seconds: float = 0) -> Verdict:
+        """Tests whether a set or map has `member`."""
+        return await self.submit_query(queries.Contains(key, member, at=at), wait_seconds=wait_seconds)
+
+    async def get_progress(self, key: Text, *, at: Path = ()) -> int:
+        """Returns a lower bound of a value that has a cap. It is for display: the true value may be higher."""
+        return await self.submit_query(queries.Progress(key, at=at))
+
+    async def get_filled_slots(self, key: Text) -> list[int]:
+        """Returns the indexes of the slots that are known to be filled. Others may be filled too."""
+        return await self.submit_query(queries.Filled(key))
+
+    async def get_final(self, key: Text, *, at: Path = (), wait_seconds: float = 0) -> Sealed | Conflict | NotYetKnown:
+        """Returns the whole value of a final key, reading as many pages as it has."""
+        return await self.submit_query(queries.Final(key, at=at), wait_seconds=wait_seconds)
+
+    async def get_final_page(
+        self, key: Text, cursor: int = 0, count: int | None = None, *, at: Path = (), wait_seconds: float = 0
+    ) -> Page | Conflict | NotYetKnown:
+        """Returns at most `count` elements of the value of a final key. The first page is at `cursor` 0."""
+        return await self.submit_query(queries.FinalPage(key, cursor, count, at=at), wait_seconds=wait_seconds)
+
+    async def get_rank(
+        self, key: Text, member: Text, *, at: Path = (), wait_seconds: float = 0
+    ) -> Rank | Never | NotYetKnown:
+        """Returns the rank of `member` in a final leaderboard, or `NEVER` if the member is absent."""
+        return await self.submit_query(queries.FinalRank(key, member, at=at), wait_seconds=wait_seconds)
+
+    async def get_conflicts(self, key: Text, *, wait_seconds: float = 0) -> list[DisputedSlot] | NotYetKnown:
+        """Returns the disputed slots of a final key. A sealed key has none."""
+        return await self.submit_query(queries.Conflicts(key), wait_seconds=wait_seconds)

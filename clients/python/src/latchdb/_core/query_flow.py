@@ -1,0 +1,121 @@
+"""Sends queries with the session's token, and advances the token with their answers."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Sequence
+from typing import TypeVar
+
+from ..answers import Page, Sealed
+from ..errors import CommandError, InvalidRequestError, ProtocolError, RefusedError, UnknownOutcomeError
+from ..queries import Final, FinalPage, Query
+from .batch import AdminRequest, QueryRequest, split_into_chunks
+from .encoding import MAX_WAIT_SECONDS
+from .routing import Route, Router
+from .session import Session
+
+_Answer = TypeVar("_Answer")
+
+_UNSENT_ERROR = RefusedError("the request was not sent")
+
+
+class _ReadOperation:
+    """An operation without effects, which may be repeated at any replica."""
+
+    def __init__(self, item_count: int) -> None:
+        self.results: list[object] = [_UNSENT_ERROR] * item_count
+        self._open_indexes = list(range(item_count))
+
+    def is_finished(self) -> bool:
+        return not self._open_indexes
+
+    def accepts_region(self, region: str) -> bool:
+        return True
+
+    def record_connect_error(self, error: CommandError) -> None:
+        for index in self._open_indexes:
+            if self.results[index] is _UNSENT_ERROR or not error.is_transient:
+                self.results[index] = error
+
+    def _record_results(self, results: Sequence[object]) -> None:
+        """Stores one result per open item. An item stays open while its result is a transient error."""
+        indexes, self._open_indexes = self._open_indexes, []
+        for index, result in zip(indexes, results, strict=True):
+            self.results[index] = RefusedError(result.message) if isinstance(result, UnknownOutcomeError) else result
+            if isinstance(result, CommandError) and result.is_transient:
+                self._open_indexes.append(index)
+
+
+class _AdminOperation(_ReadOperation):
+    def __init__(self, request: AdminRequest) -> None:
+        super().__init__(1)
+        self._request = request
+
+    async def run_attempt(self, route: Route) -> None:
+        self._record_results((await route.exchange_request(self._request)).results)
+
+
+class _QueryOperation(_ReadOperation):
+    def __init__(self, router: Router, session: Session, items: Sequence[bytes], wait_end: float) -> None:
+        super().__init__(len(items))
+        self._router = router
+        self._session = session
+        self._items = items
+        self._wait_end = wait_end
+
+    def get_remaining_wait_seconds(self) -> float:
+        return min(max(self._wait_end - self._router.transport.get_time(), 0.0), MAX_WAIT_SECONDS)
+
+    async def run_attempt(self, route: Route) -> None:
+        sent_token = self._session.token
+        items = b"".join([self._items[index] for index in self._open_indexes])
+        wait_ms = math.ceil(self.get_remaining_wait_seconds() * 1000)
+        reply = await route.exchange_request(QueryRequest(items, len(self._open_indexes), wait_ms, sent_token))
+        if reply.token is not None:
+            self._session.advance_token(sent_token, reply.token)
+        self._record_results(reply.results)
+
+
+async def run_admin_request(router: Router, request: AdminRequest) -> object:
+    """Returns the decoded JSON reply or a `CommandError`. `request` must be safe to repeat."""
+    operation = _AdminOperation(request)
+    await router.run_operation(operation)
+    return operation.results[0]
+
+
+async def run_queries(
+    router: Router, session: Session, queries: Sequence[Query[_Answer]], wait_seconds: float
+) -> list[_Answer]:
+    """Returns one answer per query, or raises the first error."""
+    if not 0 <= wait_seconds <= MAX_WAIT_SECONDS:
+        raise InvalidRequestError(f"wait_seconds {wait_seconds} is out of range: expected 0 to {MAX_WAIT_SECONDS}")
+    for query in queries:
+        if not isinstance(query, Query):
+            raise TypeError(f"query must be a Query, not {type(query).__name__}")
+    items = [query.pack_item() for query in queries]
+    wait_end = router.transport.get_time() + wait_seconds
+    answers = []
+    for chunk in split_into_chunks([len(item) for item in items]):
+        operation = _QueryOperation(router, session, items[chunk], wait_end)
+        await router.run_operation(operation, operation.get_remaining_wait_seconds())
+        for query, result in zip(queries[chunk], operation.results, strict=True):
+            if isinstance(query, Final) and isinstance(result, Page):
+                answers.append(query.convert_result(await _read_remaining_pages(router, session, query, result)))
+            else:
+                answers.append(query.convert_result(result))
+    return answers
+
+
+async def _read_remaining_pages(router: Router, session: Session, query: Final, page: Page) -> Sealed:
+    """The session keeps the key final on any replica that serves a later page."""
+    value = page.value
+    while page.next_cursor is not None:
+        [next_page] = await run_queries(router, session, [FinalPage(query.key, page.next_cursor, at=query.at)], 0)
+        if not isinstance(next_page, Page):
+            raise ProtocolError(f"the page at cursor {page.next_cursor} of a sealed key is {next_page!r}")
+        page = next_page
+        if isinstance(value, list):
+            value.extend(page.get_list())
+        elif isinstance(value, dict):
+            value.update(page.get_entries())
+    return Sealed(value)

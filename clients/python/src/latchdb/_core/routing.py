@@ -1,0 +1,168 @@
+"""Selects the replica for each attempt of a request, and paces the attempts."""
+
+from __future__ import annotations
+
+import math
+import random
+import ssl
+from collections import Counter
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+from ..errors import (
+    CommandError,
+    InvalidRequestError,
+    NoAuthError,
+    RefusedError,
+    UnknownOutcomeError,
+    WrongRegionError,
+)
+from ..options import ClientOptions
+from .batch import Reply, Request
+from .transport import CONNECTION_ERRORS, Address, Connection, Transport, parse_address
+
+_MIN_BACKOFF_SECONDS = 0.01
+_MAX_BACKOFF_SECONDS = 0.64
+_MIN_DEMOTION_SECONDS = 1.0
+_MAX_DEMOTION_SECONDS = 30.0
+# A probe of an unresponsive replica delays the request that makes it. This factor keeps that below 5% of the time.
+_DEMOTION_PER_LOST_SECOND = 20
+
+
+@dataclass(eq=False)
+class _Endpoint:
+    """One address. Threads update it without a lock, because a lost update affects only the order of attempts."""
+
+    address: Address
+    region: str | None = None
+    demoted_until: float = -math.inf
+
+    def demote_endpoint(self, now: float, lost_seconds: float) -> None:
+        duration = max(lost_seconds * _DEMOTION_PER_LOST_SECOND, _MIN_DEMOTION_SECONDS)
+        self.demoted_until = now + min(duration, _MAX_DEMOTION_SECONDS)
+
+
+@dataclass(frozen=True)
+class Route:
+    """A connection to the replica of one attempt."""
+
+    cluster_id: int
+    region: str
+    exchange_request: Callable[[Request], Awaitable[Reply]]
+    """If the connection fails, every result of the reply is an `UnknownOutcomeError`."""
+
+
+class Operation(Protocol):
+    """A request that may need several attempts."""
+
+    def is_finished(self) -> bool: ...
+
+    def accepts_region(self, region: str) -> bool:
+        """Whether an unfinished item may be sent to `region`."""
+
+    async def run_attempt(self, route: Route) -> None: ...
+
+    def record_connect_error(self, error: CommandError) -> None:
+        """Records an attempt that sent nothing."""
+
+
+class Router:
+    def __init__(self, addresses: str | Sequence[str], options: ClientOptions, transport: Transport) -> None:
+        self._endpoints = [
+            _Endpoint(parse_address(text)) for text in ([addresses] if isinstance(addresses, str) else addresses)
+        ]
+        if not self._endpoints:
+            raise ValueError("addresses is empty: expected at least one host:port")
+        self._options = options
+        self._cluster_id: int | None = None
+        self.transport = transport
+
+    async def run_operation(self, operation: Operation, wait_seconds: float = 0.0) -> None:
+        """Makes attempts until `operation` is finished, or the time, the retries or the usable replicas run out."""
+        deadline = self.transport.get_time() + self._options.request_timeout_seconds + wait_seconds
+        attempt_counts: Counter[_Endpoint] = Counter()
+        endpoints = list(self._endpoints)
+        retry_count = 0
+        while True:
+            usable = [entry for entry in endpoints if entry.region is None or operation.accepts_region(entry.region)]
+            if not usable:
+                return
+            now = self.transport.get_time()
+            endpoint = min(usable, key=lambda entry: (attempt_counts[entry], entry.demoted_until > now))
+            backoff = _compute_backoff(attempt_counts[endpoint], retry_count)
+            # An attempt that starts just before the deadline would turn a refusal into an unknown outcome.
+            if retry_count > self._options.max_retry_count or (retry_count > 0 and now + 2 * backoff >= deadline):
+                return
+            if backoff > 0:
+                await self.transport.sleep_for(backoff)
+            attempt_counts[endpoint] += 1
+            retry_count += 1
+            error = await self._run_attempt(operation, endpoint, deadline)
+            if error is not None:
+                operation.record_connect_error(error)
+                if not error.is_transient:
+                    endpoints.remove(endpoint)
+            elif operation.is_finished():
+                return
+
+    async def _run_attempt(self, operation: Operation, endpoint: _Endpoint, deadline: float) -> CommandError | None:
+        """Returns the reason if no connection could be made."""
+        start_time = self.transport.get_time()
+
+        def demote_endpoint() -> None:
+            now = self.transport.get_time()
+            endpoint.demote_endpoint(now, now - start_time)
+
+        try:
+            connect_deadline = min(deadline, start_time + self._options.connect_timeout_seconds)
+            connection = await self.transport.acquire_connection(endpoint.address, connect_deadline)
+        except CONNECTION_ERRORS as error:
+            demote_endpoint()
+            return _convert_connect_error(endpoint.address, error)
+
+        async def exchange_request(request: Request) -> Reply:
+            reply = await _exchange_request(connection, endpoint.address, request, deadline)
+            if all(map(_is_replica_failure, reply.results)):
+                demote_endpoint()
+            return reply
+
+        try:
+            identity = connection.get_identity()
+            if self._cluster_id is None:
+                self._cluster_id = identity.cluster_id
+            if identity.cluster_id != self._cluster_id:
+                return InvalidRequestError(
+                    f"{endpoint.address} is in cluster {identity.cluster_id:016x}, expected {self._cluster_id:016x}"
+                )
+            endpoint.region = identity.region
+            if operation.accepts_region(identity.region):
+                await operation.run_attempt(Route(identity.cluster_id, identity.region, exchange_request))
+            return None
+        finally:
+            connection.release_connection()
+
+
+def _compute_backoff(endpoint_attempt_count: int, retry_count: int) -> float:
+    """The first attempt at each replica is not delayed. Jitter keeps clients from retrying in step."""
+    if endpoint_attempt_count == 0:
+        return 0.0
+    return min(_MIN_BACKOFF_SECONDS * 2.0 ** min(retry_count - 1, 16), _MAX_BACKOFF_SECONDS) * random.uniform(0.5, 1)
+
+
+def _is_replica_failure(result: object) -> bool:
+    return isinstance(result, CommandError) and result.is_transient and not isinstance(result, WrongRegionError)
+
+
+def _convert_connect_error(address: Address, error: Exception) -> CommandError:
+    if isinstance(error, CommandError):
+        return type(error)(f"{address} rejected the connection: {error.message}")
+    error_type = NoAuthError if isinstance(error, ssl.SSLCertVerificationError) else RefusedError
+    return error_type(f"cannot connect to {address}: {error}")
+
+
+async def _exchange_request(connection: Connection, address: Address, request: Request, deadline: float) -> Reply:
+    try:
+        return await connection.exchange_request(request, deadline)
+    except CONNECTION_ERRORS as error:
+        return Reply([UnknownOutcomeError(f"no reply from {address}: {error}")] * request.item_count)

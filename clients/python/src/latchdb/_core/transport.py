@@ -1,0 +1,53 @@
+"""The interface through which the core performs I/O.
+
+The core is written as coroutines. Those of the asyncio transport suspend. Those of the blocking transport block
+instead, so a core coroutine that uses it finishes in one step, with no event loop.
+"""
+
+from __future__ import annotations
+
+from typing import NamedTuple, Protocol
+
+from ..errors import CommandError, ProtocolError
+from .batch import Reply, Request
+from .connection import ReplicaIdentity
+
+CONNECTION_ERRORS = (OSError, ProtocolError, CommandError)
+"""What a transport raises when a connection fails."""
+
+
+class Address(NamedTuple):
+    host: str
+    port: int
+
+    def __str__(self) -> str:
+        return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"
+
+
+def parse_address(text: str) -> Address:
+    host, _, port = text.rpartition(":")
+    if not host or "/" in host or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise ValueError(f"address {text!r} is invalid: expected host:port")
+    return Address(host.strip("[]"), int(port))
+
+
+class Connection(Protocol):
+    def get_identity(self) -> ReplicaIdentity: ...
+
+    async def exchange_request(self, request: Request, deadline: float) -> Reply:
+        """Sends `request` and returns its reply. After an exception, the request may or may not have been received."""
+
+    def release_connection(self) -> None:
+        """Ends the caller's use of the connection."""
+
+
+class Transport(Protocol):
+    def get_time(self) -> float:
+        """Returns the monotonic time in seconds, to which all deadlines refer."""
+
+    async def sleep_for(self, seconds: float) -> None: ...
+
+    async def acquire_connection(self, address: Address, deadline: float) -> Connection:
+        """Returns a connection whose handshake is complete. Raises `RuntimeError` once the transport is closed."""
+
+    def close_connections(self) -> None: ...

@@ -1,0 +1,150 @@
+"""Drives updates through their attempts until each has an outcome.
+
+Two invariants make an increment count once. Its dot changes only while every attempt so far has been refused. And it
+is sent only to the region of its writer.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+
+from ..errors import CommandError, InvalidRequestError, ProtocolError, RefusedError, UnknownOutcomeError
+from ..updates import Dot, Increment, Retry, Update
+from .batch import UpdateRequest, pack_updates, split_into_chunks
+from .encoding import encode_text
+from .routing import Route, Router
+from .session import Session
+from .writers import CREATE_WRITER_REQUEST, DotAllocator, WriterRegistry, parse_writer
+
+_UNSENT_ERROR = RefusedError("no address is in the region of the increment's writer")
+
+
+class UpdateItem:
+    """One update and the record of its attempts. The constructor validates the update."""
+
+    __slots__ = ("allocator", "dot", "error", "is_finished", "keyspace", "may_have_effect", "packed", "session", "update")
+
+    def __init__(self, update: Update, session: Session) -> None:
+        if not isinstance(update, Update):
+            raise TypeError(f"update must be an Update, not {type(update).__name__}")
+        self.may_have_effect = isinstance(update, Retry)
+        while isinstance(update, Retry):
+            update = update.update
+        self.update = update
+        self.packed = update.pack_item()
+        self.session = session
+        self.is_finished = False
+        self.error: CommandError | None = _UNSENT_ERROR
+        """The last error, or `None` once the update is acknowledged."""
+        self.dot: Dot | None = None
+        self.keyspace: bytes | None = None
+        """Set for an increment whose dot the client assigns."""
+        self.allocator: DotAllocator | None = None
+        if isinstance(update, Increment):
+            self.dot = update.dot
+            if update.dot is None and self.may_have_effect:
+                raise InvalidRequestError("the increment in a Retry has no dot, so it could count twice")
+            if update.dot is None:
+                self.keyspace = encode_text("key", update.key).partition(b":")[0]
+
+    def is_sendable(self, region: str) -> bool:
+        return not self.is_finished and (self.dot is None or self.dot.writer.region == region)
+
+    def record_result(self, error: CommandError | None) -> None:
+        self.error = error
+        self.is_finished = error is None or not error.is_transient
+        if isinstance(error, UnknownOutcomeError):
+            self.may_have_effect = True
+        elif error is not None and not self.may_have_effect and self.allocator is not None and self.dot is not None:
+            self.allocator.release_dot(self.dot)
+            self.allocator = self.dot = None
+
+    def build_error(self) -> CommandError | None:
+        """Returns the exception for the caller, or `None` if the update is acknowledged."""
+        if self.error is None:
+            return None
+        if not self.may_have_effect:
+            return type(self.error)(self.error.message)
+        if isinstance(self.error, UnknownOutcomeError):
+            error = UnknownOutcomeError(self.error.message)
+        else:
+            error = UnknownOutcomeError(f"an earlier attempt may have taken effect; then: {self.error}")
+        error.retry = Retry(replace(self.update, dot=self.dot) if isinstance(self.update, Increment) else self.update)
+        return error
+
+
+class _UpdateOperation:
+    def __init__(self, items: Sequence[UpdateItem], writers: WriterRegistry, on_progress: Callable[[], None]) -> None:
+        self._items = items
+        self._writers = writers
+        self._on_progress = on_progress
+
+    def is_finished(self) -> bool:
+        return all(item.is_finished for item in self._items)
+
+    def accepts_region(self, region: str) -> bool:
+        return any(item.is_sendable(region) for item in self._items)
+
+    def record_connect_error(self, error: CommandError) -> None:
+        for item in self._items:
+            if not item.is_finished and (item.error is _UNSENT_ERROR or not error.is_transient):
+                item.error = error
+
+    async def run_attempt(self, route: Route) -> None:
+        items = await self._prepare_items(route)
+        if items:
+            request = UpdateRequest(pack_updates((item.packed, item.dot) for item in items), len(items))
+            reply = await route.exchange_request(request)
+            for item, result in zip(items, reply.results, strict=True):
+                item.record_result(result if isinstance(result, CommandError) else None)
+            # The token of a replica that only refused would tie a session to that replica's state needlessly.
+            if reply.token is not None:
+                for session in {item.session for item in items if item.is_finished}:
+                    session.join_token(reply.token)
+        self._on_progress()
+
+    async def _prepare_items(self, route: Route) -> list[UpdateItem]:
+        """Returns the items for this attempt, and assigns a dot of its region to each increment that has none."""
+        candidates = [item for item in self._items if item.is_sendable(route.region)]
+        keyspaces = {item.keyspace for item in candidates if item.keyspace is not None and item.dot is None}
+        allocators = {keyspace: await self._get_allocator(route, keyspace) for keyspace in keyspaces}
+        items = []
+        for item in candidates:
+            if (error := item.session.find_cluster_mismatch(route.cluster_id)) is not None:
+                item.record_result(error)
+                continue
+            if item.keyspace is not None and item.dot is None:
+                allocator = allocators[item.keyspace]
+                if isinstance(allocator, CommandError):
+                    item.record_result(allocator)
+                    continue
+                item.allocator, item.dot = allocator, allocator.allocate_dot()
+            items.append(item)
+        return items
+
+    async def _get_allocator(self, route: Route, keyspace: bytes) -> DotAllocator | CommandError:
+        if (allocator := self._writers.find_allocator(route.region, keyspace)) is not None:
+            return allocator
+        reply = await route.exchange_request(CREATE_WRITER_REQUEST)
+        try:
+            return self._writers.add_writer(parse_writer(reply.results[0]), keyspace)
+        except (UnknownOutcomeError, ProtocolError) as error:
+            # Only a request for a writer ID was lost, not an update.
+            return RefusedError(f"cannot create a writer: {error}")
+        except CommandError as error:
+            return error
+
+
+async def run_updates(
+    router: Router, writers: WriterRegistry, items: Sequence[UpdateItem], on_progress: Callable[[], None] = lambda: None
+) -> None:
+    """Sends `items`, in several requests if there are many. Calls `on_progress` after each attempt."""
+    for chunk in split_into_chunks([len(item.packed) for item in items]):
+        await router.run_operation(_UpdateOperation(items[chunk], writers, on_progress))
+        if not any(item.is_finished for item in items[chunk]):
+            # Each further chunk would add a request timeout.
+            error = RefusedError(f"not sent, because earlier updates of the batch failed: {items[chunk.start].error}")
+            for item in items[chunk.stop :]:
+                item.record_result(error)
+            return

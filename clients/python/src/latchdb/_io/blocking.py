@@ -1,0 +1,155 @@
+"""The blocking transport: a pool of sockets, each of which serves one thread's request at a time."""
+
+from __future__ import annotations
+
+import os
+import socket
+import ssl
+import threading
+import time
+from collections.abc import Coroutine
+from typing import Any, TypeVar, cast
+
+from .._core.batch import Reply, Request
+from .._core.connection import ConnectionState, ReplicaIdentity
+from .._core.transport import CONNECTION_ERRORS, Address
+from ..options import ClientOptions
+
+_T = TypeVar("_T")
+
+_MAX_IDLE_CONNECTIONS_PER_ADDRESS = 32
+_RECEIVE_BYTES = 64 << 10
+
+
+def run_coroutine(coroutine: Coroutine[Any, Any, _T]) -> _T:
+    """Runs a core coroutine that uses a `BlockingTransport`, and therefore never suspends."""
+    try:
+        coroutine.send(None)
+    except StopIteration as stop:
+        return cast("_T", stop.value)
+    raise AssertionError("a coroutine of the blocking transport suspended")
+
+
+def _get_remaining_seconds(deadline: float) -> float:
+    if (remaining_seconds := deadline - time.monotonic()) <= 0:
+        raise TimeoutError("timed out")
+    return remaining_seconds
+
+
+class BlockingConnection:
+    def __init__(self, transport: BlockingTransport, address: Address, deadline: float) -> None:
+        self.address = address
+        self.process_id = os.getpid()
+        self._transport = transport
+        self._state = ConnectionState(transport.options)
+        self._is_reusable = True
+        self._socket = socket.create_connection(address, _get_remaining_seconds(deadline))
+        try:
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if transport.ssl_context is not None:
+                self._socket = transport.ssl_context.wrap_socket(self._socket, server_hostname=address.host)
+            self._send_data(self._state.build_hello(), deadline)
+            while self._state.identity is None:
+                self._receive_replies(_get_remaining_seconds(deadline))
+        except BaseException:
+            self.close_socket()
+            raise
+
+    def get_identity(self) -> ReplicaIdentity:
+        assert self._state.identity is not None
+        return self._state.identity
+
+    async def exchange_request(self, request: Request, deadline: float) -> Reply:
+        if not self._is_reusable:
+            raise ConnectionError("the connection has failed")
+        # Stays false after any exception, including KeyboardInterrupt, because a reply may still arrive.
+        self._is_reusable = False
+        self._send_data(self._state.build_request(request, time.monotonic())[1], deadline)
+        while True:
+            heartbeat_seconds = (self._state.get_heartbeat_deadline() or deadline) - time.monotonic()
+            timeout_seconds = min(_get_remaining_seconds(deadline), max(heartbeat_seconds, 0.001))
+            try:
+                replies = self._receive_replies(timeout_seconds)
+            except TimeoutError:
+                self._send_data(self._state.poll_heartbeat(time.monotonic()), deadline)
+                continue
+            if replies:
+                self._is_reusable = True
+                return replies[0][1]
+
+    def release_connection(self) -> None:
+        if not (self._is_reusable and self._transport.store_idle_connection(self)):
+            self.close_socket()
+
+    def is_usable(self) -> bool:
+        """Detects a connection that was closed while idle. An update sent on it would be needlessly unknown."""
+        try:
+            while self.process_id == os.getpid():
+                self._receive_replies(timeout_seconds=0)
+        except (BlockingIOError, ssl.SSLWantReadError):
+            return True
+        except CONNECTION_ERRORS:
+            pass
+        return False
+
+    def close_socket(self) -> None:
+        self._socket.close()
+
+    def _send_data(self, data: bytes, deadline: float) -> None:
+        remainder = memoryview(data)
+        while remainder:
+            silence_timeout_seconds = self._transport.options.silence_timeout_seconds
+            self._socket.settimeout(min(_get_remaining_seconds(deadline), silence_timeout_seconds))
+            remainder = remainder[self._socket.send(remainder) :]
+
+    def _receive_replies(self, timeout_seconds: float) -> list[tuple[int, Reply]]:
+        self._socket.settimeout(timeout_seconds)
+        data = self._socket.recv(_RECEIVE_BYTES)
+        if not data:
+            raise ConnectionError("the replica closed the connection")
+        return self._state.handle_data(data, time.monotonic())
+
+
+class BlockingTransport:
+    def __init__(self, options: ClientOptions) -> None:
+        self.options = options
+        self.ssl_context = options.build_ssl_context()
+        self._idle_connections: dict[Address, list[BlockingConnection]] = {}
+        self._is_closed = False
+        self._lock = threading.Lock()
+
+    def get_time(self) -> float:
+        return time.monotonic()
+
+    async def sleep_for(self, seconds: float) -> None:
+        time.sleep(seconds)
+
+    async def acquire_connection(self, address: Address, deadline: float) -> BlockingConnection:
+        while (connection := self._take_idle_connection(address)) is not None:
+            if connection.is_usable():
+                return connection
+            connection.close_socket()
+        return BlockingConnection(self, address, deadline)
+
+    def store_idle_connection(self, connection: BlockingConnection) -> bool:
+        """Returns whether the pool took the connection."""
+        with self._lock:
+            connections = self._idle_connections.setdefault(connection.address, [])
+            if self._is_closed or len(connections) >= _MAX_IDLE_CONNECTIONS_PER_ADDRESS:
+                return False
+            connections.append(connection)
+            return True
+
+    def close_connections(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            for connections in self._idle_connections.values():
+                while connections:
+                    connections.pop().close_socket()
+
+    def _take_idle_connection(self, address: Address) -> BlockingConnection | None:
+        with self._lock:
+            if self._is_closed:
+                raise RuntimeError("the client is closed")
+            connections = self._idle_connections.get(address)
+            return connections.pop() if connections else None

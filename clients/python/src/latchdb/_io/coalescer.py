@@ -1,0 +1,50 @@
+"""Merges the updates that asyncio tasks submit in one iteration of the event loop into one request."""
+
+from __future__ import annotations
+
+import asyncio
+
+from .._core.routing import Router
+from .._core.update_flow import UpdateItem, run_updates
+from .._core.writers import WriterRegistry
+
+
+class UpdateCoalescer:
+    def __init__(self, router: Router, writers: WriterRegistry) -> None:
+        self._router = router
+        self._writers = writers
+        self._queued: dict[UpdateItem, asyncio.Future[None]] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        """The event loop holds only weak references to tasks."""
+
+    async def run_update(self, item: UpdateItem) -> None:
+        """Returns once `item` has its outcome. Cancellation does not withdraw the update."""
+        loop = asyncio.get_running_loop()
+        if not self._queued:
+            task = loop.create_task(self._send_queued_updates())
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+        future = self._queued[item] = loop.create_future()
+        await future
+
+    async def _send_queued_updates(self) -> None:
+        futures, self._queued = self._queued, {}
+
+        def resolve_finished_items() -> None:
+            for item, future in futures.items():
+                if item.is_finished and not future.done():
+                    future.set_result(None)
+
+        try:
+            await run_updates(self._router, self._writers, list(futures), resolve_finished_items)
+        except Exception as error:
+            for future in futures.values():
+                if not future.done():
+                    future.set_exception(error)
+        else:
+            for future in futures.values():
+                if not future.done():
+                    future.set_result(None)
+        finally:
+            for future in futures.values():
+                future.cancel()
