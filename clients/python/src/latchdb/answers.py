@@ -70,7 +70,9 @@ class _ValueAnswer:
 
     def _check_type(self, expected_type: type[_T]) -> _T:
         if not isinstance(self.value, expected_type):
-            raise WrongTypeError(f"the final value is of type {type(self.value).__name__}, not {expected_type.__name__}")
+            raise WrongTypeError(
+                f"the final value is of type {type(self.value).__name__}, not {expected_type.__name__}"
+            )
         return self.value
 
 

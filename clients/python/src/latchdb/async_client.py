@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
 from ._core.commands import Commands
 from ._core.feed import AsyncFeedConsumer
@@ -11,6 +12,9 @@ from ._io.coalescer import UpdateCoalescer
 from ._io.multiplexed import MultiplexedTransport
 from .options import ClientOptions
 from .queries import DEFAULT_FEED_COUNT, Feed
+
+if TYPE_CHECKING:
+    from typing_extensions import Self
 
 
 class AsyncClient(Commands):
@@ -24,7 +28,7 @@ class AsyncClient(Commands):
         super().__init__(addresses, options, MultiplexedTransport(options))
         self._coalescer = UpdateCoalescer(self._router, self._writers)
 
-    async def __aenter__(self) -> AsyncClient:
+    async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:

@@ -5,13 +5,16 @@ from __future__ import annotations
 import copy
 import functools
 from collections.abc import Callable, Coroutine, Sequence
-from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+from typing import TYPE_CHECKING, Any, Concatenate, Generic, ParamSpec, TypeVar
 
 from ._core.commands import Commands
 from ._core.feed import AsyncFeedConsumer
 from ._io.blocking import BlockingTransport, run_coroutine
 from .options import ClientOptions
 from .queries import DEFAULT_FEED_COUNT, Feed
+
+if TYPE_CHECKING:
+    from typing_extensions import Self
 
 _Core = TypeVar("_Core")
 _Parameters = ParamSpec("_Parameters")
@@ -54,7 +57,7 @@ class Client(_Facade[Commands]):
         options = options or ClientOptions()
         super().__init__(Commands(addresses, options, BlockingTransport(options)))
 
-    def __enter__(self) -> Client:
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception_info: object) -> None:

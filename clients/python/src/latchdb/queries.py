@@ -126,18 +126,19 @@ class _Combination(Condition):
         object.__setattr__(self, "operands", operands)
 
     def pack_item(self) -> bytes:
-        validate_range("threshold count", self._count_thresholds(depth=1), 1, MAX_CONDITION_THRESHOLDS)
+        self._count_thresholds(depth=1)
         operand_count = pack_unsigned("operand count", len(self.operands))
         return bytes([self._tag]) + operand_count + b"".join(operand.pack_item() for operand in self.operands)
 
     def _count_thresholds(self, depth: int) -> int:
+        """Also validates the nesting and the count."""
         validate_range("condition depth", depth, 1, MAX_CONDITION_DEPTH)
         threshold_count = 0
         for operand in self.operands:
             if not isinstance(operand, Condition):
                 raise TypeError(f"an operand must be a Condition, not {type(operand).__name__}")
             threshold_count += operand._count_thresholds(depth + 1) if isinstance(operand, _Combination) else 1
-        return threshold_count
+        return validate_range("threshold count", threshold_count, 1, MAX_CONDITION_THRESHOLDS)
 
 
 class AllOf(_Combination):

@@ -203,7 +203,9 @@ def _read_query_result(reader: Reader) -> object:
     if tag == _CONFLICTS:
         return reader.read_list(lambda: DisputedSlot(reader.read_varint(), reader.read_list(reader.read_bytes)))
     if tag == _FEED:
-        return FeedPage(reader.read_bytes(), reader.read_list(lambda: FeedEvent(reader.read_bytes(), reader.read_text())))
+        return FeedPage(
+            reader.read_bytes(), reader.read_list(lambda: FeedEvent(reader.read_bytes(), reader.read_text()))
+        )
     raise ProtocolError(f"result tag {tag} is unknown")
 
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import copy
 from collections.abc import Iterable, Sequence
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from .. import queries, updates
 from ..answers import Conflict, DisputedSlot, Never, NotYetKnown, Page, Rank, Sealed, Verdict
@@ -18,8 +18,10 @@ from .transport import Transport
 from .update_flow import UpdateItem, run_updates
 from .writers import CREATE_WRITER_REQUEST, WriterRegistry, parse_writer
 
+if TYPE_CHECKING:
+    from typing_extensions import Self
+
 _Answer = TypeVar("_Answer")
-_Self = TypeVar("_Self", bound="Commands")
 
 
 class Commands:
@@ -37,7 +39,7 @@ class Commands:
         """Closes the connections, which all sessions of this client share."""
         self._router.transport.close_connections()
 
-    def create_session(self: _Self, token: str | None = None) -> _Self:
+    def create_session(self, token: str | None = None) -> Self:
         """Returns a client that shares these connections and has its own session, which continues `token` if given."""
         client = copy.copy(self)
         client._session = Session(None if token is None else parse_token(token))
@@ -112,7 +114,9 @@ class Commands:
         """Returns the answer to `query`."""
         return (await run_queries(self._router, self._session, [query], wait_seconds))[0]
 
-    async def submit_queries(self, batch: Iterable[queries.Query[_Answer]], *, wait_seconds: float = 0) -> list[_Answer]:
+    async def submit_queries(
+        self, batch: Iterable[queries.Query[_Answer]], *, wait_seconds: float = 0
+    ) -> list[_Answer]:
         """Sends queries together, and waits until all are decided. Returns their answers, or raises the first error."""
         return await run_queries(self._router, self._session, list(batch), wait_seconds)
 

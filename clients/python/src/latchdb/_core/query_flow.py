@@ -6,7 +6,7 @@ import math
 from collections.abc import Sequence
 from typing import TypeVar
 
-from ..answers import Page, Sealed
+from ..answers import NOT_YET_KNOWN, FeedPage, Page, Sealed
 from ..errors import CommandError, InvalidRequestError, ProtocolError, RefusedError, UnknownOutcomeError
 from ..queries import Final, FinalPage, Query
 from .batch import AdminRequest, QueryRequest, split_into_chunks
@@ -16,6 +16,8 @@ from .session import Session
 
 _Answer = TypeVar("_Answer")
 
+# A replica that is behind the session holds a query for its whole wait. Shorter waits let the client fail over.
+_MAX_REQUEST_WAIT_SECONDS = 5.0
 _UNSENT_ERROR = RefusedError("the request was not sent")
 
 
@@ -63,17 +65,31 @@ class _QueryOperation(_ReadOperation):
         self._items = items
         self._wait_end = wait_end
 
-    def get_remaining_wait_seconds(self) -> float:
-        return min(max(self._wait_end - self._router.transport.get_time(), 0.0), MAX_WAIT_SECONDS)
+    async def run_until_decided(self) -> None:
+        """Repeats the undecided queries until the wait ends or an error occurs."""
+        while True:
+            await self._router.run_operation(self, self._get_request_wait_seconds())
+            if not self.is_finished() or self._get_request_wait_seconds() == 0:
+                return
+            self._open_indexes = [index for index, result in enumerate(self.results) if _is_undecided(result)]
+            if self.is_finished():
+                return
+
+    def _get_request_wait_seconds(self) -> float:
+        return min(max(self._wait_end - self._router.transport.get_time(), 0.0), _MAX_REQUEST_WAIT_SECONDS)
 
     async def run_attempt(self, route: Route) -> None:
         sent_token = self._session.token
         items = b"".join([self._items[index] for index in self._open_indexes])
-        wait_ms = math.ceil(self.get_remaining_wait_seconds() * 1000)
+        wait_ms = math.ceil(self._get_request_wait_seconds() * 1000)
         reply = await route.exchange_request(QueryRequest(items, len(self._open_indexes), wait_ms, sent_token))
         if reply.token is not None:
             self._session.advance_token(sent_token, reply.token)
         self._record_results(reply.results)
+
+
+def _is_undecided(result: object) -> bool:
+    return result is NOT_YET_KNOWN or (isinstance(result, FeedPage) and not result.events)
 
 
 async def run_admin_request(router: Router, request: AdminRequest) -> object:
@@ -94,15 +110,14 @@ async def run_queries(
             raise TypeError(f"query must be a Query, not {type(query).__name__}")
     items = [query.pack_item() for query in queries]
     wait_end = router.transport.get_time() + wait_seconds
-    answers = []
+    answers: list[_Answer] = []
     for chunk in split_into_chunks([len(item) for item in items]):
         operation = _QueryOperation(router, session, items[chunk], wait_end)
-        await router.run_operation(operation, operation.get_remaining_wait_seconds())
+        await operation.run_until_decided()
         for query, result in zip(queries[chunk], operation.results, strict=True):
             if isinstance(query, Final) and isinstance(result, Page):
-                answers.append(query.convert_result(await _read_remaining_pages(router, session, query, result)))
-            else:
-                answers.append(query.convert_result(result))
+                result = await _read_remaining_pages(router, session, query, result)
+            answers.append(query.convert_result(result))
     return answers
 
 

@@ -23,7 +23,17 @@ _UNSENT_ERROR = RefusedError("no address is in the region of the increment's wri
 class UpdateItem:
     """One update and the record of its attempts. The constructor validates the update."""
 
-    __slots__ = ("allocator", "dot", "error", "is_finished", "keyspace", "may_have_effect", "packed", "session", "update")
+    __slots__ = (
+        "allocator",
+        "dot",
+        "error",
+        "is_finished",
+        "keyspace",
+        "may_have_effect",
+        "packed",
+        "session",
+        "update",
+    )
 
     def __init__(self, update: Update, session: Session) -> None:
         if not isinstance(update, Update):

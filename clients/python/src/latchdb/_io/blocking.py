@@ -122,7 +122,7 @@ class BlockingTransport:
         return time.monotonic()
 
     async def sleep_for(self, seconds: float) -> None:
-        time.sleep(seconds)
+        time.sleep(seconds)  # noqa: ASYNC251 (this transport blocks instead of suspending)
 
     async def acquire_connection(self, address: Address, deadline: float) -> BlockingConnection:
         while (connection := self._take_idle_connection(address)) is not None:

@@ -37,7 +37,7 @@ class UpdateCoalescer:
 
         try:
             await run_updates(self._router, self._writers, list(futures), resolve_finished_items)
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001 (every waiting caller receives it)
             for future in futures.values():
                 if not future.done():
                     future.set_exception(error)

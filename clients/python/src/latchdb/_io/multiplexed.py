@@ -63,11 +63,11 @@ class MultiplexedConnection(asyncio.Protocol):
         if self.error is not None or self._socket is None:
             raise ConnectionError(f"the connection has failed: {self.error}")
         request_id, data = self._state.build_request(request, time.monotonic())
-        future = self._reply_waiters[request_id] = self.loop.create_future()
+        self._reply_waiters[request_id] = self.loop.create_future()
         self._socket.write(data)
         self._schedule_heartbeat()
         try:
-            return await _wait_for_future(future, deadline)
+            return await _wait_for_future(self._reply_waiters[request_id], deadline)
         finally:
             del self._reply_waiters[request_id]
 

@@ -1,4 +1,4 @@
-"""Runs a local cluster for tests. It needs the `latchdb` executable."""
+"""Runs a local cluster. It needs the `latchdb` executable."""
 
 from __future__ import annotations
 
@@ -12,7 +12,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from .options import ClientOptions
+from ..options import ClientOptions
 
 _COMMAND_TIMEOUT_SECONDS = 180
 _LOG_TAIL_LINE_COUNT = 15

@@ -1,0 +1,179 @@
+"""Retries, failover and sessions while connections, replicas and the network fail."""
+
+from __future__ import annotations
+
+import pickle
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from support import SINGLE_ATTEMPT_OPTIONS, WAIT_SECONDS, ClientFactory, seal_and_read, wait_until
+
+import latchdb
+from latchdb.testing import DroppingProxy, LocalCluster
+
+
+@pytest.fixture
+def proxy(cluster: LocalCluster) -> Iterator[DroppingProxy]:
+    with DroppingProxy(cluster.list_addresses("eu-1")[0]) as started_proxy:
+        yield started_proxy
+
+
+def lose_increment_reply(client: latchdb.Client, proxy: DroppingProxy, key: str) -> latchdb.Retry:
+    proxy.drop_replies(key.encode())
+    with pytest.raises(latchdb.UnknownOutcomeError) as raised:
+        client.increment_counter(key, 5)
+    return raised.value.retry
+
+
+def test_increment_counts_once_after_lost_replies(
+    create_client: ClientFactory, proxy: DroppingProxy, name: str
+) -> None:
+    client = create_client(proxy.address)
+    proxy.drop_replies(name.encode(), count=3)
+    client.increment_counter(f"shots:{name}", 5)
+    assert proxy.dropped_reply_count == 3
+    assert seal_and_read(client, f"shots:{name}") == 5
+
+
+def test_unknown_increment_is_not_retried_in_another_region(
+    cluster: LocalCluster, create_client: ClientFactory, proxy: DroppingProxy, name: str
+) -> None:
+    client = create_client([proxy.address, *cluster.list_addresses("us")])
+    proxy.drop_replies(name.encode(), count=2)
+    client.increment_counter(f"shots:{name}", 5)
+    assert proxy.dropped_reply_count == 2
+    assert seal_and_read(client, f"shots:{name}") == 5
+
+
+def test_retry_counts_once_in_another_client(
+    cluster: LocalCluster, create_client: ClientFactory, proxy: DroppingProxy, name: str
+) -> None:
+    retry = lose_increment_reply(create_client(proxy.address, SINGLE_ATTEMPT_OPTIONS), proxy, f"shots:{name}")
+    other_client = create_client(cluster.list_addresses("us", "eu-2"))
+    other_client.submit_update(pickle.loads(pickle.dumps(retry)))
+    assert seal_and_read(other_client, f"shots:{name}") == 5
+
+
+def test_retry_that_cannot_be_sent_stays_unknown(
+    cluster: LocalCluster, create_client: ClientFactory, proxy: DroppingProxy, name: str
+) -> None:
+    retry = lose_increment_reply(create_client(proxy.address, SINGLE_ATTEMPT_OPTIONS), proxy, f"shots:{name}")
+    with pytest.raises(latchdb.BatchError, match="region") as raised:
+        create_client(cluster.list_addresses("us")).submit_updates([retry])
+    assert raised.value.list_retries() == [retry]
+
+
+def test_refusal_after_a_lost_reply_stays_unknown(
+    create_client: ClientFactory, proxy: DroppingProxy, name: str
+) -> None:
+    client = create_client(proxy.address)
+    seal_and_read(client, f"badges:{name}")
+    with pytest.raises(latchdb.SealedError):
+        client.add_member(f"badges:{name}", "late")
+    proxy.drop_replies(name.encode())
+    with pytest.raises(latchdb.UnknownOutcomeError, match="then: SEALED"):
+        client.add_member(f"badges:{name}", "late")
+
+
+def test_lost_writer_request_refuses_the_increment(
+    create_client: ClientFactory, proxy: DroppingProxy, name: str
+) -> None:
+    proxy.drop_replies(b"create_writer")
+    with pytest.raises(latchdb.RefusedError, match="cannot create a writer"):
+        create_client(proxy.address, SINGLE_ATTEMPT_OPTIONS).increment_counter(f"shots:{name}")
+
+
+def test_session_never_reads_backward_across_a_partition(
+    cluster: LocalCluster, create_client: ClientFactory, name: str
+) -> None:
+    eu_client = create_client(cluster.list_addresses("eu"))
+    us_client = create_client(cluster.list_addresses("us-1"), SINGLE_ATTEMPT_OPTIONS)
+    cluster.run_action("partition", "eu", "us")
+    try:
+        eu_client.tally_event(f"wins:{name}", "match-1")
+        token = eu_client.export_session()
+        assert us_client.get_progress(f"wins:{name}") == 0
+        with pytest.raises(latchdb.LaggingError):
+            us_client.create_session(token).get_progress(f"wins:{name}")
+        failover_client = create_client(cluster.list_addresses("us-1", "eu")).create_session(token)
+        assert failover_client.get_progress(f"wins:{name}") == 1
+    finally:
+        cluster.run_action("heal")
+    assert us_client.create_session(token).check_at_least(f"wins:{name}", 1, wait_seconds=WAIT_SECONDS) == latchdb.YES
+
+
+def test_refused_increment_moves_to_another_region(
+    cluster: LocalCluster, create_client: ClientFactory, name: str
+) -> None:
+    isolated_client = create_client(cluster.list_addresses("eu-1"), SINGLE_ATTEMPT_OPTIONS)
+
+    def is_refusing() -> bool:
+        try:
+            isolated_client.tally_event(f"wins:{name}", "probe")
+        except latchdb.CommandError as error:
+            return isinstance(error, latchdb.RefusedError)
+        return False
+
+    client = create_client(cluster.list_addresses("eu-1", "us"))
+    client.increment_counter(f"shots:{name}", 1)
+    cluster.run_action("partition", "eu-1", "eu-2,eu-3,us")
+    try:
+        wait_until(is_refusing, "the isolated replica refuses updates")
+        client.increment_counter(f"shots:{name}", 10)
+    finally:
+        cluster.run_action("heal")
+    assert seal_and_read(client, f"shots:{name}") == 11
+
+
+@pytest.mark.parametrize(("fault", "recovery"), [("kill", "restart"), ("pause", "resume")])
+def test_every_increment_counts_once_while_replicas_fail_under_load(
+    cluster: LocalCluster, client: latchdb.Client, name: str, fault: str, recovery: str
+) -> None:
+    key, stop_event = f"shots:{name}", threading.Event()
+    acknowledged_counts = [0] * 4
+
+    def run_worker(worker_index: int) -> None:
+        while not stop_event.is_set():
+            client.submit_updates([latchdb.Increment(key)] * 10)
+            acknowledged_counts[worker_index] += 10
+            assert client.check_at_least(key, sum(acknowledged_counts)) == latchdb.YES
+
+    with ThreadPoolExecutor(4) as executor:
+        workers = [executor.submit(run_worker, worker_index) for worker_index in range(4)]
+
+        def wait_for_progress() -> None:
+            expected_count = max(acknowledged_counts) + 50
+            wait_until(
+                lambda: min(acknowledged_counts) >= expected_count or any(worker.done() for worker in workers),
+                "every worker has made progress",
+            )
+
+        try:
+            for replica_name in ("eu-1", "eu-2"):
+                wait_for_progress()
+                cluster.run_action(fault, replica_name)
+                try:
+                    wait_for_progress()
+                finally:
+                    cluster.run_action(recovery, replica_name)
+        finally:
+            stop_event.set()
+        for worker in workers:
+            worker.result()
+    assert seal_and_read(client, key) == sum(acknowledged_counts)
+
+
+def test_waiting_query_survives_the_crash_of_its_replica(
+    cluster: LocalCluster, client: latchdb.Client, name: str
+) -> None:
+    with ThreadPoolExecutor(1) as executor:
+        answer = executor.submit(client.check_at_least, f"wins:{name}", 2, wait_seconds=WAIT_SECONDS)
+        client.tally_event(f"wins:{name}", "match-1")
+        cluster.run_action("kill", "eu-1")
+        try:
+            client.tally_event(f"wins:{name}", "match-2")
+            assert answer.result() == latchdb.YES
+        finally:
+            cluster.run_action("restart", "eu-1")
