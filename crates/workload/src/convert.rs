@@ -95,6 +95,15 @@ fn convert_condition<'a>(
     }
 }
 
+/// The outcome of a single attempt that got the error `code`.
+pub(crate) fn convert_error_code(code: &str) -> history::Outcome {
+    if code == "UNKNOWN" {
+        history::Outcome::Unknown(code.to_owned())
+    } else {
+        history::Outcome::Refused(code.to_owned())
+    }
+}
+
 pub(crate) fn convert_outcome(outcome: UpdateOutcome) -> history::Outcome {
     match outcome {
         UpdateOutcome::Acknowledged => history::Outcome::Acknowledged,

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use latchdb_checker::history::{Answer, Operation, Outcome, Query, Request};
-use latchdb_client::{AdminRequest, AdminResponse, Client, ClientOptions, CommandError, QueryPacker, UpdateBatch};
+use latchdb_client::{
+    AdminRequest, AdminResponse, Client, ClientOptions, CommandError, ErrorCode, QueryPacker, UpdateBatch,
+};
 use latchdb_command::admin::Status;
 use redis::Cmd;
 
-use crate::convert::{convert_answer, convert_outcome, with_query, with_update};
+use crate::convert::{convert_answer, convert_error_code, convert_outcome, with_query, with_update};
 use crate::generator::PlannedUpdate;
 use crate::log::HistoryLog;
 use crate::plain::PlainConnections;
@@ -139,13 +141,17 @@ impl Endpoint {
         QueryReply { queries: queries.collect(), feed_cursor, token }
     }
 
-    pub async fn send_admin(&self, request: AdminRequest, timeout: Duration) -> Result<AdminResponse, String> {
+    pub async fn send_admin(&self, request: AdminRequest, timeout: Duration) -> Result<AdminResponse, CommandError> {
         let result = tokio::time::timeout(timeout, self.client.send_admin_request(request)).await;
-        result.map_err(|_| NO_REPLY_CODE.to_owned())?.map_err(|error: CommandError| error.to_string())
+        result.map_err(|_| CommandError::new(ErrorCode::Unknown, format!("no reply within {timeout:?}")))?
     }
 
     pub async fn fetch_status(&self, include_digest: bool, timeout: Duration) -> Result<Status, String> {
-        match self.send_admin(AdminRequest::GetStatus { include_digest }, timeout).await? {
+        match self
+            .send_admin(AdminRequest::GetStatus { include_digest }, timeout)
+            .await
+            .map_err(|error| error.to_string())?
+        {
             AdminResponse::Status(status) => Ok(*status),
             response => Err(format!("the reply to a status request is {response:?}")),
         }
@@ -181,11 +187,10 @@ impl Endpoint {
         updates: &[PlannedUpdate],
     ) -> Option<(Vec<Outcome>, String)> {
         let reply = plain.send_pipeline(updates.iter().map(encode_update).collect(), NEW_TOKEN).await?;
-        let outcomes = reply.results.into_iter().map(|result| match result {
-            Ok(_) => Outcome::Acknowledged,
-            Err(code) if code == "UNKNOWN" => Outcome::Unknown(code),
-            Err(code) => Outcome::Refused(code),
-        });
+        let outcomes = reply
+            .results
+            .into_iter()
+            .map(|result| result.map_or_else(|code| convert_error_code(&code), |_| Outcome::Acknowledged));
         Some((outcomes.collect(), self.join_tokens(NEW_TOKEN, &reply.tokens)))
     }
 

@@ -32,6 +32,8 @@ pub(crate) struct Generator<'a> {
     /// The region that receives the update, which a disputed slot value names.
     pub region: &'a str,
     pub time_us: u64,
+    /// The name of the keys that last the whole run, and so span every fault.
+    pub permanent_name: &'a str,
 }
 
 /// What a keyspace lets the generator do with a key.
@@ -46,7 +48,6 @@ enum Lifetime {
 impl Generator<'_> {
     pub fn generate_plan(&mut self) -> Plan {
         use Lifetime::{Sealable, Unsealable};
-        // A permanent key lasts the whole run, and so spans every fault.
         let is_permanent = self.rng.random_bool(0.4);
         let (keyspace, lifetime, can_be_permanent, path, operation) = match self.rng.random_range(0..100) {
             0..10 => ("wins", Sealable(0.01), false, vec![], self.generate_tally(16)),
@@ -84,7 +85,7 @@ impl Generator<'_> {
             _ => ("season", Unsealable, true, vec![self.generate_name("p", 8)], self.generate_increment()),
         };
         if is_permanent && can_be_permanent {
-            let key = format!("{}_{keyspace}:permanent", self.run_name);
+            let key = format!("{}_{keyspace}:{}", self.run_name, self.permanent_name);
             return self.build_plan(PlannedUpdate { key, path, operation }, false);
         }
         let generation = self.choose_generation();

@@ -3,11 +3,13 @@
 use std::fs::File;
 use std::io;
 use std::path::Path;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Instant, SystemTime};
 
 use latchdb_checker::history::{Event, Header, HistoryWriter, Outcome};
+
+use crate::recorder::lock_mutex;
 
 pub(crate) struct HistoryLog {
     /// After an error the history lacks an event, so it is useless and nothing more is written.
@@ -41,7 +43,7 @@ impl HistoryLog {
         if matches!(event, Event::Update(update) if update.outcome == Outcome::Acknowledged) {
             self.acknowledged_count.fetch_add(1, Ordering::Relaxed);
         }
-        let mut writer = self.lock_writer();
+        let mut writer = lock_mutex(&self.writer);
         if let Ok(Err(error)) = writer.as_mut().map(|writer| writer.write_event(event)) {
             *writer = Err(error);
         }
@@ -49,11 +51,8 @@ impl HistoryLog {
 
     /// Flushes the file, or returns the first write error.
     pub fn close_file(&self) -> io::Result<()> {
-        let writer = std::mem::replace(&mut *self.lock_writer(), Err(io::Error::other("the history file is closed")));
+        let writer =
+            std::mem::replace(&mut *lock_mutex(&self.writer), Err(io::Error::other("the history file is closed")));
         writer?.finish().map(drop)
-    }
-
-    fn lock_writer(&self) -> MutexGuard<'_, io::Result<HistoryWriter>> {
-        self.writer.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

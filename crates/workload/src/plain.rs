@@ -1,12 +1,13 @@
 //! Sends pipelines of plain RESP commands through a stock Redis client, whose sessions the server maintains.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, PoisonError};
 
 use redis::aio::{ConnectionLike, MultiplexedConnection};
 use redis::{AsyncConnectionConfig, Cmd, RedisResult, Value};
 
 use crate::plain_syntax::decode_value;
+use crate::recorder::lock_mutex;
 
 /// The error codes whose message ends with a token.
 const REVEALING_CODES: [&str; 4] = ["NEVER", "CONFLICT", "SEALED", "RETIRED"];
@@ -35,7 +36,7 @@ impl PlainConnections {
 
     /// Returns `None` if the connection failed. Dropping the future closes the connection.
     pub async fn send_pipeline(&self, commands: Vec<Cmd>, token: &str) -> Option<PipelineReply> {
-        let idle_connection = self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner).pop();
+        let idle_connection = lock_mutex(&self.idle_connections).pop();
         let mut connection = match idle_connection {
             Some(connection) => connection,
             None => self.open_connection().await.ok()?,
@@ -55,7 +56,7 @@ impl PlainConnections {
             pipeline.cmd("SESSION");
         }
         let replies = connection.req_packed_commands(&pipeline, 0, pipeline.len()).await.ok()?;
-        self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner).push(connection);
+        lock_mutex(&self.idle_connections).push(connection);
         Some(if uses_after { split_after_replies(replies) } else { split_session_replies(replies) })
     }
 

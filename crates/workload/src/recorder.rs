@@ -1,15 +1,17 @@
 //! The state that the sessions of one recorder share.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
-use latchdb_checker::history::Request;
+use latchdb_checker::history::{Dot, Event, Operation, Outcome, Request, SessionOrder, Update};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::WorkloadOptions;
 use crate::endpoint::Endpoint;
+use crate::generator::PlannedUpdate;
 use crate::log::HistoryLog;
 
 /// The number of recent queries that sessions choose from.
@@ -28,6 +30,8 @@ pub(crate) struct Recorder {
     pub is_stopping: AtomicBool,
     next_id: AtomicU64,
     requests: Mutex<Requests>,
+    /// The increments with a known dot that may have taken effect.
+    increments: Mutex<HashMap<Dot, PlannedUpdate>>,
 }
 
 #[derive(Default)]
@@ -54,6 +58,7 @@ impl Recorder {
             is_stopping: AtomicBool::new(false),
             next_id,
             requests: Mutex::default(),
+            increments: Mutex::default(),
         }
     }
 
@@ -68,7 +73,7 @@ impl Recorder {
     }
 
     pub fn add_requests(&self, added: &[Request]) {
-        let mut requests = self.lock_requests();
+        let mut requests = lock_mutex(&self.requests);
         requests.all.extend(added.iter().cloned());
         requests.recent.extend(added.iter().cloned());
         let excess_count = requests.recent.len().saturating_sub(RECENT_REQUEST_COUNT);
@@ -76,15 +81,58 @@ impl Recorder {
     }
 
     pub fn choose_recent_request(&self, rng: &mut ChaCha8Rng) -> Option<Request> {
-        let requests = self.lock_requests();
+        let requests = lock_mutex(&self.requests);
         requests.recent.get(rng.random_range(0..requests.recent.len().max(1))).cloned()
     }
 
     pub fn list_all_requests(&self) -> Vec<Request> {
-        self.lock_requests().all.iter().cloned().collect()
+        lock_mutex(&self.requests).all.iter().cloned().collect()
     }
 
-    fn lock_requests(&self) -> MutexGuard<'_, Requests> {
-        self.requests.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn list_increments(&self) -> Vec<PlannedUpdate> {
+        lock_mutex(&self.increments).values().cloned().collect()
     }
+
+    /// Makes one attempt and records it. Returns for each update whether a retry would be pointless, and the token.
+    pub async fn send_updates(
+        &self,
+        endpoint: &Endpoint,
+        session: Option<SessionOrder>,
+        updates: &[PlannedUpdate],
+        timeout: Duration,
+    ) -> (Vec<bool>, String) {
+        let invoke_us = self.log.get_time_us();
+        let (outcomes, token) = endpoint.send_updates(updates, timeout).await;
+        let complete_us = self.log.get_time_us();
+        let record_update = |(update, outcome): (&PlannedUpdate, Outcome)| {
+            if let Operation::Increment { dot: Some(dot), .. } = update.operation
+                && !matches!(outcome, Outcome::Refused(_))
+            {
+                lock_mutex(&self.increments).entry(dot).or_insert_with(|| update.clone());
+            }
+            let is_settled = match &outcome {
+                Outcome::Acknowledged => true,
+                Outcome::Refused(code) => code == "SEALED" || code == "RETIRED",
+                Outcome::Unknown(_) => false,
+            };
+            let (PlannedUpdate { key, path, operation }, replica) = (update.clone(), endpoint.name.clone());
+            self.log.append_event(&Event::Update(Update {
+                session,
+                replica,
+                invoke_us,
+                complete_us,
+                key,
+                path,
+                operation,
+                outcome,
+            }));
+            is_settled
+        };
+        (updates.iter().zip(outcomes).map(record_update).collect(), token)
+    }
+}
+
+/// Ignores poisoning, because the panic of a session is reported when the session is joined.
+pub(crate) fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

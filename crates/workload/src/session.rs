@@ -5,9 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
-use latchdb_checker::history::{
-    Answer, Condition, Dot, Event, Operation, Outcome, Query, Request, SessionOrder, Update,
-};
+use latchdb_checker::history::{Answer, Condition, Dot, Event, Operation, Query, Request, SessionOrder};
 use latchdb_client::{AdminRequest, AdminResponse};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -90,11 +88,14 @@ impl<'a> Session<'a> {
 
     async fn send_new_updates(&mut self) {
         let (recorder, endpoint) = (self.recorder, &self.endpoints[self.endpoint_index]);
+        // An unknown increment whose dot the client chose cannot be settled, and would blur the others' exact total.
+        let permanent_name = if self.is_failover { "failover" } else { "permanent" };
         let mut updates = Vec::new();
         for _ in 0..self.rng.random_range(1..=6) {
             let (run_name, time_us) = (&recorder.options.run_name, recorder.log.get_time_us());
             let mut plan =
-                Generator { rng: &mut self.rng, run_name, region: &endpoint.region, time_us }.generate_plan();
+                Generator { rng: &mut self.rng, run_name, region: &endpoint.region, time_us, permanent_name }
+                    .generate_plan();
             if let Operation::Increment { dot, .. } = &mut plan.update.operation
                 && !self.is_failover
             {
@@ -152,19 +153,12 @@ impl<'a> Session<'a> {
     async fn send_attempts(&mut self, target_indexes: &[usize], updates: &[PlannedUpdate]) -> Vec<bool> {
         let (session, timeout) = (self.begin_step(), self.choose_timeout());
         let (recorder, endpoints) = (self.recorder, self.endpoints);
-        let attempts = target_indexes
-            .iter()
-            .map(|&index| send_recorded_updates(recorder, &endpoints[index], session, updates, timeout));
+        let attempts =
+            target_indexes.iter().map(|&index| recorder.send_updates(&endpoints[index], session, updates, timeout));
         let mut are_settled = vec![false; updates.len()];
-        for (outcomes, token) in join_all(attempts).await {
+        for (results, token) in join_all(attempts).await {
             self.token = endpoints[0].join_tokens(&self.token, &[token]);
-            for (is_settled, outcome) in are_settled.iter_mut().zip(outcomes) {
-                *is_settled |= match outcome {
-                    Outcome::Acknowledged => true,
-                    Outcome::Refused(code) => code == "SEALED" || code == "RETIRED",
-                    Outcome::Unknown(_) => false,
-                };
-            }
+            are_settled.iter_mut().zip(results).for_each(|(is_settled, result)| *is_settled |= result);
         }
         are_settled
     }
@@ -274,34 +268,6 @@ impl<'a> Session<'a> {
         let candidates: Vec<usize> = (0..endpoints.len()).filter(is_candidate).collect();
         candidates[self.rng.random_range(0..candidates.len())]
     }
-}
-
-/// Makes one attempt and records it. Returns the outcomes, and the token that covers them.
-pub(crate) async fn send_recorded_updates(
-    recorder: &Recorder,
-    endpoint: &Endpoint,
-    session: Option<SessionOrder>,
-    updates: &[PlannedUpdate],
-    timeout: Duration,
-) -> (Vec<Outcome>, String) {
-    let invoke_us = recorder.log.get_time_us();
-    let (outcomes, token) = endpoint.send_updates(updates, timeout).await;
-    let complete_us = recorder.log.get_time_us();
-    for (update, outcome) in updates.iter().zip(&outcomes) {
-        let PlannedUpdate { key, path, operation } = update.clone();
-        let (replica, outcome) = (endpoint.name.clone(), outcome.clone());
-        recorder.log.append_event(&Event::Update(Update {
-            session,
-            replica,
-            invoke_us,
-            complete_us,
-            key,
-            path,
-            operation,
-            outcome,
-        }));
-    }
-    (outcomes, token)
 }
 
 /// Combines two or more thresholds into a tree of all-of and any-of.

@@ -1,19 +1,20 @@
-//! Creates the run's keyspaces, and coordinates its recorders through the cluster itself.
+//! The steps that must succeed: creating the keyspaces, and coordinating recorders through the cluster itself.
 
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use latchdb_checker::history::{Answer, Condition, Operation, Outcome, Request, Threshold};
-use latchdb_client::{AdminRequest, AdminResponse};
+use latchdb_checker::history::{Answer, Condition, Operation, Request, Threshold};
+use latchdb_client::{AdminRequest, AdminResponse, ErrorCode};
 
 use crate::WorkloadError;
 use crate::endpoint::{Endpoint, NEW_TOKEN, QueryBatch};
 use crate::generator::PlannedUpdate;
-use crate::recorder::Recorder;
-use crate::session::send_recorded_updates;
+use crate::recorder::{Recorder, lock_mutex};
 
 /// Long enough for recorders that started at different times.
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
+const UPDATES_PER_REQUEST: usize = 1_000;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Calls `attempt` with one replica after another, until it succeeds.
@@ -36,24 +37,33 @@ async fn retry_at_each_replica<'a, T, F: Future<Output = Result<T, String>>>(
 
 /// Applies `schema`, unless the cluster has it, and waits until every replica has it.
 pub(crate) async fn install_schema(recorder: &Recorder, schema: &str) -> Result<(), WorkloadError> {
-    let has_schema =
-        async |endpoint: &Endpoint| match endpoint.send_admin(AdminRequest::GetSchema, REQUEST_TIMEOUT).await {
-            Ok(AdminResponse::Schema(installed)) => {
-                let mut names = schema.lines().filter_map(|line| line.strip_prefix("[keyspaces.")?.strip_suffix(']'));
-                names.all(|name| installed.contains(&format!("keyspaces.{name}]")))
-            }
-            _ => false,
+    // A schema takes effect as a whole, and this keyspace is never retired.
+    let table_header = format!("[keyspaces.{}]", recorder.qualify_name("recorders"));
+    let has_schema = async |endpoint: &Endpoint| {
+        let reply = endpoint.send_admin(AdminRequest::GetSchema, REQUEST_TIMEOUT).await;
+        matches!(reply, Ok(AdminResponse::Schema(installed)) if installed.contains(&table_header))
+    };
+    // The inner error is a rejection, which a retry would not change.
+    let apply_schema = async |endpoint: &Endpoint| {
+        if has_schema(endpoint).await {
+            return Ok(Ok(()));
+        }
+        let request = AdminRequest::ApplySchema { schema: schema.to_owned(), backfill: None };
+        match endpoint.send_admin(request, REQUEST_TIMEOUT).await {
+            Ok(_) => Ok(Ok(())),
+            Err(error) if matches!(error.code, ErrorCode::Malformed | ErrorCode::NoPerm) => Ok(Err(error.to_string())),
+            Err(error) => Err(error.to_string()),
+        }
+    };
+    let action = "apply the schema";
+    retry_at_each_replica(recorder, action, apply_schema)
+        .await?
+        .map_err(|cause| WorkloadError::Cluster { action, cause })?;
+    for endpoint in &recorder.endpoints {
+        let check_schema = async |_| {
+            has_schema(endpoint).await.then_some(()).ok_or_else(|| format!("replica {} lacks it", endpoint.name))
         };
-    for required in &recorder.endpoints {
-        let apply_schema = async |endpoint: &Endpoint| {
-            if !has_schema(required).await {
-                let request = AdminRequest::ApplySchema { schema: schema.to_owned(), backfill: Some(true) };
-                endpoint.send_admin(request, REQUEST_TIMEOUT).await?;
-                return Err(format!("replica {} does not have the schema", required.name));
-            }
-            Ok(())
-        };
-        retry_at_each_replica(recorder, "apply the schema", |endpoint| apply_schema(endpoint)).await?;
+        retry_at_each_replica(recorder, action, check_schema).await?;
     }
     Ok(())
 }
@@ -77,16 +87,27 @@ pub(crate) async fn register_recorder(recorder: &Recorder) -> Result<(), Workloa
 /// Adds this recorder to the set `phase`.
 pub(crate) async fn announce_phase(recorder: &Recorder, phase: &str) -> Result<(), WorkloadError> {
     let operation = Operation::Add { member: recorder.options.recorder_index.to_string() };
-    let updates = [PlannedUpdate { key: build_key(recorder, phase), path: vec![], operation }];
-    let add_member =
-        async |endpoint: &Endpoint| match &send_recorded_updates(recorder, endpoint, None, &updates, REQUEST_TIMEOUT)
-            .await
-            .0[..]
-        {
-            [Outcome::Acknowledged] => Ok(()),
-            outcomes => Err(format!("replica {} replied {outcomes:?}", endpoint.name)),
-        };
-    retry_at_each_replica(recorder, "announce the recorder's phase", add_member).await
+    let update = PlannedUpdate { key: build_key(recorder, phase), path: vec![], operation };
+    settle_updates(recorder, "announce the recorder's phase", vec![update]).await
+}
+
+/// Sends `updates` until each is acknowledged, or is too late for its key.
+pub(crate) async fn settle_updates(
+    recorder: &Recorder,
+    action: &'static str,
+    updates: Vec<PlannedUpdate>,
+) -> Result<(), WorkloadError> {
+    let unsettled_updates = Mutex::new(updates);
+    let send_unsettled = async |endpoint: &Endpoint| {
+        let updates = std::mem::take(&mut *lock_mutex(&unsettled_updates));
+        for updates in updates.chunks(UPDATES_PER_REQUEST) {
+            let (are_settled, _) = recorder.send_updates(endpoint, None, updates, REQUEST_TIMEOUT).await;
+            let failed_updates = updates.iter().zip(are_settled).filter(|(_, is_settled)| !is_settled);
+            lock_mutex(&unsettled_updates).extend(failed_updates.map(|(update, _)| update.clone()));
+        }
+        lock_mutex(&unsettled_updates).first().map_or(Ok(()), |update| Err(format!("no replica accepts {update:?}")))
+    };
+    retry_at_each_replica(recorder, action, send_unsettled).await
 }
 
 /// Waits until every recorder has announced `phase`.

@@ -10,13 +10,14 @@ use latchdb_checker::history::{Event, Header, Outcome, Retirement};
 use latchdb_client::AdminRequest;
 use tokio::task::JoinSet;
 
+use crate::convert::convert_error_code;
 use crate::endpoint::Endpoint;
 use crate::final_reads::read_converged_state;
 use crate::log::HistoryLog;
 use crate::recorder::Recorder;
 use crate::scan::ShardScan;
 use crate::session::Session;
-use crate::setup::{announce_phase, install_schema, register_recorder, wait_for_recorders};
+use crate::setup::{announce_phase, install_schema, register_recorder, settle_updates, wait_for_recorders};
 use crate::{WorkloadError, WorkloadOptions, build_schema};
 
 const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(6);
@@ -82,7 +83,7 @@ impl Workload {
         let request = AdminRequest::RetireKeyspace { keyspace: keyspace.clone() };
         let reply = self.recorder.endpoints[0].send_admin(request, RETIREMENT_TIMEOUT).await;
         let is_acknowledged = reply.is_ok();
-        let outcome = reply.map_or_else(Outcome::Unknown, |_| Outcome::Acknowledged);
+        let outcome = reply.map_or_else(|error| convert_error_code(error.code.as_str()), |_| Outcome::Acknowledged);
         log.append_event(&Event::Retirement(Retirement {
             keyspace,
             invoke_us,
@@ -105,23 +106,40 @@ impl Workload {
         // A session's last query can take seconds, which must not postpone the deadline. Its last update does.
         let quiesce_us = self.recorder.log.get_time_us();
         self.stop_sessions().await;
-        let result = self.observe_convergence(quiesce_us).await;
+        let result = self.observe_final_states(quiesce_us).await;
         let path = self.recorder.options.history_path.clone();
         self.recorder.log.close_file().map_err(|cause| WorkloadError::History { path, cause })?;
         result
     }
 
-    async fn observe_convergence(&self, quiesce_us: u64) -> Result<(), WorkloadError> {
+    async fn observe_final_states(&self, quiesce_us: u64) -> Result<(), WorkloadError> {
         let recorder = &*self.recorder;
-        let replicas = recorder.endpoints.iter().map(|endpoint| endpoint.name.clone()).collect();
-        let has_other_recorders = recorder.options.recorder_count > 1;
-        if has_other_recorders {
-            announce_phase(recorder, "stopped").await?;
+        self.observe_convergence("stopped", quiesce_us, &self.session_scans).await?;
+        // Repeating every increment leaves none unknown, so that counters have exact totals. It also tests that the
+        // replicas still know every dot.
+        self.pass_barrier("read").await?;
+        settle_updates(recorder, "repeat the increments", recorder.list_increments()).await?;
+        self.observe_convergence("repeated", recorder.log.get_time_us(), &[]).await
+    }
+
+    async fn observe_convergence(
+        &self,
+        phase: &str,
+        quiesce_us: u64,
+        scans: &[ShardScan],
+    ) -> Result<(), WorkloadError> {
+        let replicas = self.recorder.endpoints.iter().map(|endpoint| endpoint.name.clone()).collect();
+        self.recorder.log.append_event(&Event::Quiesce { time_us: quiesce_us, replicas });
+        self.pass_barrier(phase).await?;
+        read_converged_state(&self.recorder, scans).await
+    }
+
+    /// A single recorder makes no update, which would postpone the deadline of G2.
+    async fn pass_barrier(&self, phase: &str) -> Result<(), WorkloadError> {
+        if self.recorder.options.recorder_count > 1 {
+            announce_phase(&self.recorder, phase).await?;
+            wait_for_recorders(&self.recorder, phase).await?;
         }
-        recorder.log.append_event(&Event::Quiesce { time_us: quiesce_us, replicas });
-        if has_other_recorders {
-            wait_for_recorders(recorder, "stopped").await?;
-        }
-        read_converged_state(recorder, &self.session_scans).await
+        Ok(())
     }
 }

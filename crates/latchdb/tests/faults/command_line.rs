@@ -23,8 +23,8 @@ fn assert_output(output: &Output, expected_code: i32, expected_text: &str) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn checks_history_of_two_recorders_on_secure_cluster() {
-    let options = build_cluster_options(&["eu", "us"], "[keyspaces.unrelated]\ntype = 'max'");
-    let cluster = TestCluster::start(BINARY, &ClusterOptions { is_secure: true, ..options }).await;
+    let (options, schema) = (build_cluster_options(&["eu", "us"], 3), "[keyspaces.unrelated]\ntype = 'max'".to_owned());
+    let cluster = TestCluster::start(BINARY, &ClusterOptions { is_secure: true, schema, ..options }).await;
     let directory = cluster.get_directory();
     let record_history = async |index| {
         let arguments = "record --cluster cluster.json --duration-seconds 5 --session-count 24 --recorder-count 2";

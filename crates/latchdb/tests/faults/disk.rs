@@ -1,7 +1,12 @@
 //! Disks that are wiped, rolled back or corrupted. Each fault affects one disk of a region, which G1 survives.
+//!
+//! A replica must be killed or paused while a function here changes or copies its disk.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+
+use latchdb_checker::Check;
 
 use crate::run::{Run, count_state_deltas};
 
@@ -22,11 +27,13 @@ fn replace_directory(source: &Path, destination: &Path) {
     }
     fs::create_dir(destination).unwrap();
     for path in list_files(source) {
-        fs::copy(&path, destination.join(path.file_name().unwrap())).unwrap();
+        // A replica that is being paused can still finish a rename.
+        if let Err(error) = fs::copy(&path, destination.join(path.file_name().unwrap())) {
+            assert_eq!(error.kind(), ErrorKind::NotFound);
+        }
     }
 }
 
-/// The replica must not be running in this function or the next three.
 pub fn wipe_disk(run: &Run, name: &str) {
     fs::remove_dir_all(get_data_directory(run, name)).unwrap();
 }
@@ -49,11 +56,6 @@ pub fn corrupt_files(run: &Run, name: &str, prefix: &str) -> usize {
         fs::write(path, bytes).unwrap();
     }
     paths.len()
-}
-
-async fn wait_for_checkpoint(run: &Run, name: &str) {
-    let path = get_data_directory(run, name).join("checkpoint");
-    latchdb_cluster::wait_until(&format!("{name} has a checkpoint"), async || fs::metadata(&path)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -104,11 +106,26 @@ async fn survives_corrupted_log_and_checkpoint() {
         [("eu-1", "eu-1", "log-"), ("us-2", "us-2", "checkpoint"), ("eu", "eu-3", "log-"), ("us", "us-1", "checkpoint")]
     {
         run.wait_until_recovered().await;
-        wait_for_checkpoint(&run, name).await;
         run.kill_replicas(&[killed_name]);
         assert!(corrupt_files(&run, name, prefix) > 0);
         run.heal_faults().await;
         run.apply_load(2).await;
     }
     run.check_history().await;
+}
+
+/// No system survives this fault, so the test shows that the others can fail.
+#[tokio::test(flavor = "multi_thread")]
+async fn detects_loss_after_rollback_of_every_disk() {
+    let mut run = Run::start_in_regions(&["eu"]).await;
+    for change_disk in [save_disk, restore_disk] {
+        run.kill_replicas(&run.names);
+        run.names.iter().for_each(|name| change_disk(&run, name));
+        run.heal_faults().await;
+        run.apply_load(2).await;
+    }
+    let (report, _) = run.finish_recording().await;
+    for check in [Check::AcknowledgedUpdatesPersist, Check::AnswersPersist, Check::ClosedKeysBecomeFinal] {
+        assert!(report.violations.iter().any(|violation| violation.check == check), "{check:?} passed");
+    }
 }

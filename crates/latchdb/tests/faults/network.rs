@@ -1,6 +1,6 @@
 //! Partitions.
 
-use crate::run::{Run, count_state_deltas};
+use crate::run::{Run, build_cluster_options, count_state_deltas};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn converges_by_state_delta_after_all_regions_are_partitioned() {
@@ -53,7 +53,7 @@ async fn survives_partition_that_only_some_replicas_observe() {
 /// Each half has all three failure groups, so both keep adding to the region's counter column.
 #[tokio::test(flavor = "multi_thread")]
 async fn survives_split_of_region_into_writable_halves() {
-    let run = Run::start_with_seed(&["eu"], 6, 1).await;
+    let run = Run::start_with_options(&build_cluster_options(&["eu"], 6), |_| {}).await;
     run.partition_network(&["eu-1,eu-2,eu-3", "eu-4,eu-5,eu-6"]).await;
     run.apply_load(6).await;
     run.heal_faults().await;

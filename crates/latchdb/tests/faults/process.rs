@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::run::Run;
+use crate::run::{Run, build_cluster_options};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn keeps_guarantees_without_faults() {
@@ -36,7 +36,7 @@ async fn survives_kill_of_every_replica() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn survives_kill_of_failure_group() {
-    let run = Run::start_with_seed(&["eu"], 6, 1).await;
+    let run = Run::start_with_options(&build_cluster_options(&["eu"], 6), |_| {}).await;
     run.kill_replicas(&["eu-1", "eu-4"]);
     run.apply_load(5).await;
     run.heal_and_check_history().await;

@@ -4,10 +4,10 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use latchdb_checker::{Check, check_files};
+use latchdb_checker::{Check, Report, check_files};
 use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_until};
 use latchdb_command::admin::Counters;
-use latchdb_workload::{Workload, WorkloadOptions, build_schema};
+use latchdb_workload::{Workload, WorkloadError, WorkloadOptions, build_schema};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_latchdb");
 
@@ -25,8 +25,10 @@ const UPDATES_PER_PHASE: u64 = 200;
 /// The checks that a short run does not always exercise.
 const OPTIONAL_CHECKS: &[Check] = &[Check::RetirementIsJustified, Check::RetirementPersists];
 
-pub fn build_cluster_options(regions: &[&str], schema: &str) -> ClusterOptions {
-    let mut options = ClusterOptions::new(regions, schema);
+/// `regions` are in alphabetical order, and the first is the home region.
+pub fn build_cluster_options(regions: &[&str], replicas_per_region: usize) -> ClusterOptions {
+    let mut options = ClusterOptions::new(regions, &build_schema("check", regions[0]));
+    options.replicas_per_region = replicas_per_region;
     options.conditions.round_trip_ms = 40;
     options.conditions.loss_percent = 0.1;
     options.config_overrides = SMALL_SETTINGS.iter().map(|&line| line.to_owned()).collect();
@@ -42,21 +44,24 @@ pub struct Run {
 }
 
 impl Run {
-    /// Starts three replicas in each of `regions`, which are in alphabetical order. The first is the home region.
+    /// Starts three replicas in each of `regions`.
     pub async fn start_in_regions(regions: &[&str]) -> Run {
-        Run::start_with_seed(regions, 3, 1).await
+        Run::start_with_options(&build_cluster_options(regions, 3), |_| {}).await
     }
 
-    pub async fn start_with_seed(regions: &[&str], replicas_per_region: usize, seed: u64) -> Run {
-        let options = build_cluster_options(regions, &build_schema("check", regions[0]));
-        let cluster = TestCluster::start(BINARY, &ClusterOptions { replicas_per_region, ..options }).await;
+    pub async fn start_with_options(
+        options: &ClusterOptions,
+        adjust_workload: impl FnOnce(&mut WorkloadOptions),
+    ) -> Run {
+        let cluster = TestCluster::start(BINARY, options).await;
         let names = cluster.list_names().unwrap();
         let output_directory =
             tempfile::TempDir::with_prefix_in("faults-", env!("CARGO_TARGET_TMPDIR")).unwrap().keep();
-        let options =
+        let mut options =
             WorkloadOptions::new(cluster.get_client_options(&names).unwrap(), output_directory.join("history.jsonl"));
+        adjust_workload(&mut options);
         let mut run = Run { cluster, names, workload: None, output_directory };
-        run.workload = Some(Workload::start_recording(WorkloadOptions { seed, ..options }).await.unwrap());
+        run.workload = Some(Workload::start_recording(options).await.unwrap());
         run.apply_load(2).await;
         run
     }
@@ -105,7 +110,7 @@ impl Run {
         self.get_workload().record_heal();
     }
 
-    /// Waits until the cluster reports that it can lose any one replica again.
+    /// Waits until the cluster reports that it can lose any one replica again, and every disk has a checkpoint.
     pub async fn wait_until_recovered(&self) {
         self.cluster.wait_until_ready(&self.names, WAIT_TIMEOUT).await.unwrap();
         for name in &self.names {
@@ -114,6 +119,8 @@ impl Run {
                 Err(error) => Err(error.to_string()),
             };
             wait_until(&format!("{name} is safe to restart"), check_blocker).await;
+            let path = self.cluster.find_replica(name).unwrap().data_directory.join("checkpoint");
+            wait_until(&format!("{name} has a checkpoint"), async || fs::metadata(&path)).await;
         }
     }
 
@@ -124,11 +131,17 @@ impl Run {
         self.check_history().await
     }
 
-    /// Makes the final reads, asserts that no guarantee was broken, and returns each replica's counters.
-    pub async fn check_history(mut self) -> Vec<Counters> {
+    /// Makes the final reads, and checks the history.
+    pub async fn finish_recording(&mut self) -> (Report, Result<(), WorkloadError>) {
         let recording_result = self.workload.take().expect("the workload has started").finish_recording().await;
         let report = check_files(&[self.output_directory.join("history.jsonl")]).unwrap();
         println!("{report}");
+        (report, recording_result)
+    }
+
+    /// Asserts that no guarantee was broken, and returns each replica's counters.
+    pub async fn check_history(mut self) -> Vec<Counters> {
+        let (report, recording_result) = self.finish_recording().await;
         assert!(report.is_valid(), "the history breaks a guarantee; the recording ended with {recording_result:?}");
         recording_result.unwrap();
         let mut unexercised_checks = report.list_unexercised_checks();
