@@ -7,25 +7,11 @@ use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use common::{BINARY, RespConnection, SCHEMA, WAIT_MS, start_cluster};
+use common::{BINARY, RespConnection, SCHEMA, WAIT_MS, assert_contains, run_latchdb, start_cluster};
 use latchdb_cluster::{Cluster, ClusterOptions, Placement, TestCluster, WAIT_TIMEOUT, acquire_test_slot, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-
-/// Runs `latchdb` in `working_directory`. Returns its standard output, or its standard error if it fails.
-fn run_latchdb(working_directory: &Path, arguments: &str) -> Result<String, String> {
-    let output = Command::new(BINARY).current_dir(working_directory).args(arguments.split(' ')).output().unwrap();
-    match output.status.success() {
-        true => Ok(String::from_utf8(output.stdout).unwrap()),
-        false => Err(String::from_utf8(output.stderr).unwrap()),
-    }
-}
-
-#[track_caller]
-fn assert_contains(text: &str, expected: &str) {
-    assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
-}
 
 /// A working directory with `schema.toml`. Dropping it stops the cluster in its subdirectory `c`.
 struct WorkingDirectory(TempDir);

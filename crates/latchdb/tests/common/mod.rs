@@ -2,6 +2,9 @@
 // Each test binary uses a different subset.
 #![allow(dead_code)]
 
+use std::path::Path;
+use std::process::Command;
+
 use latchdb_cluster::{Cluster, ClusterOptions, TestCluster, WAIT_TIMEOUT};
 use redis::aio::MultiplexedConnection;
 use redis::{AsyncConnectionConfig, FromRedisValue, RedisResult};
@@ -33,6 +36,20 @@ pub async fn start_cluster(regions: &[&str]) -> TestCluster {
     let mut options = ClusterOptions::new(regions, SCHEMA);
     options.conditions.round_trip_ms = 20;
     TestCluster::start(BINARY, &options).await
+}
+
+/// Runs `latchdb` in `working_directory`. Returns its standard output, or its standard error if it fails.
+pub fn run_latchdb(working_directory: &Path, arguments: &str) -> Result<String, String> {
+    let output = Command::new(BINARY).current_dir(working_directory).args(arguments.split(' ')).output().unwrap();
+    match output.status.success() {
+        true => Ok(String::from_utf8(output.stdout).unwrap()),
+        false => Err(String::from_utf8(output.stderr).unwrap()),
+    }
+}
+
+#[track_caller]
+pub fn assert_contains(text: &str, expected: &str) {
+    assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
 }
 
 /// One connection to one replica, with a session. It never retries.

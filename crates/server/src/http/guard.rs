@@ -16,12 +16,14 @@ use serde::de::DeserializeOwned;
 
 use super::error::ApiError;
 use crate::budget::Reservation;
-use crate::gateway::{Gateway, build_buffer_budget_error};
+use crate::gateway::{Gateway, build_buffer_budget_error, build_shutdown_error};
 use crate::security::Identity;
 
 const MAX_BODY_BYTES: usize = 4 << 20;
-/// The body size that needs no share of `Gateway::client_buffers`.
-const UNBUDGETED_BODY_BYTES: usize = 64 << 10;
+/// A body up to this size is parsed on its network thread, and needs no share of `Gateway::client_buffers`.
+const SMALL_BODY_BYTES: usize = 64 << 10;
+/// An estimate of the parser's memory per byte of JSON.
+const PARSED_SIZE_FACTOR: usize = 16;
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Rejects requests that a page from another site makes through a browser.
@@ -88,7 +90,7 @@ impl FromRequestParts<Arc<Gateway>> for Identity {
 /// A parsed JSON body and its size in bytes.
 pub(super) struct JsonBody<T>(pub T, pub usize);
 
-impl<T: DeserializeOwned> FromRequest<Arc<Gateway>> for JsonBody<T> {
+impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Gateway>> for JsonBody<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<JsonBody<T>, ApiError> {
@@ -99,18 +101,31 @@ impl<T: DeserializeOwned> FromRequest<Arc<Gateway>> for JsonBody<T> {
             let message = format!("Content-Type is {}: expected application/json", quote_bytes(content_type));
             return Err(ApiError::new_malformed(StatusCode::UNSUPPORTED_MEDIA_TYPE, message));
         }
-        let body = tokio::time::timeout(BODY_TIMEOUT, read_body(request, gateway)).await.map_err(|_| {
+        let mut reservation = Reservation::new(&gateway.client_buffers);
+        let body = tokio::time::timeout(BODY_TIMEOUT, read_body(request, &mut reservation)).await.map_err(|_| {
             ApiError::new_malformed(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}"))
         })??;
-        let mut deserializer = serde_json::Deserializer::from_slice(&body);
-        let value = serde_path_to_error::deserialize(&mut deserializer).map_err(build_body_error)?;
-        deserializer.end().map_err(build_body_error)?;
-        Ok(JsonBody(value, body.len()))
+        let byte_count = body.len();
+        let value = if byte_count <= SMALL_BODY_BYTES {
+            parse_body(&body)?
+        } else {
+            // Parsing a large body would delay the peer connections of this thread by many milliseconds.
+            tokio::task::spawn_blocking(move || parse_body(&body)).await.map_err(|_| build_shutdown_error())??
+        };
+        Ok(JsonBody(value, byte_count))
     }
 }
 
-async fn read_body(request: Request, gateway: &Gateway) -> Result<Vec<u8>, ApiError> {
-    let mut reservation = Reservation::new(&gateway.client_buffers);
+fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
+    let mut deserializer = serde_json::Deserializer::from_slice(body);
+    let value = serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
+        // The path and the value that the error quotes may each be large.
+        build_body_error(format!("{:.100}: {:.400}", error.path().to_string(), error.inner().to_string()))
+    })?;
+    deserializer.end().map(|()| value).map_err(build_body_error)
+}
+
+async fn read_body(request: Request, reservation: &mut Reservation<'_>) -> Result<Vec<u8>, ApiError> {
     let (mut chunks, mut body) = (request.into_body().into_data_stream(), Vec::new());
     while let Some(chunk) = chunks.next().await {
         body.extend_from_slice(&chunk.map_err(build_body_error)?);
@@ -118,7 +133,7 @@ async fn read_body(request: Request, gateway: &Gateway) -> Result<Vec<u8>, ApiEr
             let message = format!("the body exceeds the limit of {MAX_BODY_BYTES} bytes");
             return Err(ApiError::new_malformed(StatusCode::PAYLOAD_TOO_LARGE, message));
         }
-        if !reservation.try_resize(body.len().saturating_sub(UNBUDGETED_BODY_BYTES)) {
+        if !reservation.try_resize(PARSED_SIZE_FACTOR * body.len().saturating_sub(SMALL_BODY_BYTES)) {
             return Err(build_buffer_budget_error().into());
         }
     }
@@ -126,6 +141,5 @@ async fn read_body(request: Request, gateway: &Gateway) -> Result<Vec<u8>, ApiEr
 }
 
 fn build_body_error(error: impl std::fmt::Display) -> ApiError {
-    // A deserializer quotes the offending value, which may be large.
-    CommandError::new_malformed(format!("invalid body: {:.400}", error.to_string())).into()
+    CommandError::new_malformed(format!("invalid body: {error}")).into()
 }
