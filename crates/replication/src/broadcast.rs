@@ -12,9 +12,9 @@ use crate::message::Message;
 /// Candidates that are probed in each remote region, beyond those in use.
 const SPARE_RELAY_COUNT: usize = 2;
 /// Covers the difference between the paths to two relays.
-const RELAY_SKEW: Micros = 3 * MILLISECOND;
+const RELAY_SKEW: Micros = 5 * MILLISECOND;
 /// Keeps a frame far below the transport's queue limit.
-const MAX_FRAME_BYTES: usize = 2 << 20;
+const MAX_FRAME_BYTES: usize = 1 << 20;
 
 /// Entries that are sent together, at most once per tick.
 #[derive(Default)]
@@ -38,106 +38,129 @@ impl FrameQueue {
         self.get_deadline(tick).filter(|&deadline| deadline <= now)?;
         self.flushed_at = now;
         self.byte_count = 0;
-        Some(std::mem::take(&mut self.entries))
+        let capacity = self.entries.len();
+        Some(std::mem::replace(&mut self.entries, Vec::with_capacity(capacity)))
+    }
+}
+
+/// The recent sequences of one stream that have been fanned out.
+#[derive(Default)]
+struct SequenceWindow {
+    highest: u64,
+    /// Bit `n` stands for `highest - n`.
+    bits: u128,
+}
+
+impl SequenceWindow {
+    /// Returns whether `sequence` is new. One that is older than the window is left to repair.
+    fn insert_sequence(&mut self, sequence: u64) -> bool {
+        let to_shift = |distance: u64| u32::try_from(distance).unwrap_or(u32::MAX);
+        self.bits = self.bits.unbounded_shl(to_shift(sequence.saturating_sub(self.highest)));
+        self.highest = self.highest.max(sequence);
+        let new_bit = 1u128.unbounded_shl(to_shift(self.highest - sequence)) & !self.bits;
+        self.bits |= new_bit;
+        new_bit != 0
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Broadcaster {
-    local: FrameQueue,
+    row: FrameQueue,
+    column: FrameQueue,
     remote: FrameQueue,
     /// Entries for which this replica is a backup relay, with the time at which it gives up on the primary.
     standby: VecDeque<(Micros, Entry)>,
-    /// The highest sequence of each remote stream that some relay has fanned out in this region.
-    fanned_out: BTreeMap<StreamId, u64>,
-    /// For each remote region, the candidate relays in order of preference.
+    fanned_out: BTreeMap<StreamId, SequenceWindow>,
+    /// For each remote region, the probed relays in order of preference.
     relay_candidates: Vec<Vec<ReplicaId>>,
 }
 
 impl Broadcaster {
     pub fn update_membership(&mut self, context: &Context) {
         let remote_regions = context.membership.list_regions().filter(|&region| region != context.region);
-        self.relay_candidates =
-            remote_regions.map(|region| context.membership.rank_relays(context.replica, region)).collect();
+        self.relay_candidates = remote_regions.map(|region| context.rank_relays(context.replica, region)).collect();
+        let probed_count = context.settings.wide_area_copies.max(1) + SPARE_RELAY_COUNT;
+        self.relay_candidates.iter_mut().for_each(|candidates| candidates.truncate(probed_count));
     }
 
-    /// Returns the relays to probe: in each region, the candidates up to a few beyond the last that is needed.
-    pub fn list_probed_relays(&self, context: &Context) -> Vec<ReplicaId> {
-        let probed_count = context.settings.wide_area_copies + SPARE_RELAY_COUNT;
-        self.relay_candidates.iter().flat_map(|candidates| candidates.iter().take(probed_count)).copied().collect()
+    pub fn list_probed_relays(&self) -> Vec<ReplicaId> {
+        self.relay_candidates.concat()
     }
 
     /// Queues an entry that this replica committed or decided.
-    pub fn publish_entry(&mut self, entry: Entry) {
+    pub fn publish_entry(&mut self, context: &Context, entry: Entry) {
         if !self.relay_candidates.is_empty() {
             self.remote.push_entry(entry.clone());
         }
-        self.local.push_entry(entry);
+        self.fan_out_entry(context, entry);
     }
 
-    /// Queues an entry from another region.
+    /// Queues an entry from another region. In a grid, the forwarders drop a second copy; in a single column, a backup
+    /// relay waits to see whether the primary sends the entry.
     pub fn relay_entry(&mut self, context: &Context, entry: Entry, rank: u8) {
-        if rank == 0 {
-            self.fan_out_entry(entry);
-        } else {
-            let delay = u64::from(rank) * (context.get_broadcast_tick() + RELAY_SKEW);
-            let index = self.standby.partition_point(|waiting| waiting.0 <= context.now + delay);
-            self.standby.insert(index, (context.now + delay, entry));
+        if rank > 0 && !context.get_grid().has_rows() {
+            let deadline = context.now + u64::from(rank) * (context.get_broadcast_tick() + RELAY_SKEW);
+            self.standby.insert(self.standby.partition_point(|waiting| waiting.0 <= deadline), (deadline, entry));
+        } else if self.observe_entry(&entry) {
+            self.fan_out_entry(context, entry);
         }
     }
 
-    fn fan_out_entry(&mut self, entry: Entry) {
-        if self.observe_fan_out(&entry) {
-            self.local.push_entry(entry);
+    /// Queues an entry from this replica's row for its column.
+    pub fn forward_entry(&mut self, entry: &Entry) {
+        if self.observe_entry(entry) {
+            self.column.push_entry(entry.clone());
         }
     }
 
-    /// Notes that `entry` has been sent to the region. Returns whether it is the first time.
-    pub fn observe_fan_out(&mut self, entry: &Entry) -> bool {
-        let highest = self.fanned_out.entry(entry.get_stream()).or_default();
-        let is_new = entry.get_sequence() > *highest;
-        *highest = entry.get_sequence().max(*highest);
-        is_new
+    fn fan_out_entry(&mut self, context: &Context, entry: Entry) {
+        if context.get_grid().has_rows() {
+            self.row.push_entry(entry.clone());
+        }
+        self.column.push_entry(entry);
+    }
+
+    /// Notes that `entry` is being fanned out. Returns whether it is the first time.
+    pub fn observe_entry(&mut self, entry: &Entry) -> bool {
+        self.fanned_out.entry(entry.get_stream()).or_default().insert_sequence(entry.get_sequence())
     }
 
     pub fn prune_closed_streams(&mut self, context: &Context) {
         self.fanned_out.retain(|&stream, _| context.table.get_close(stream).is_none());
     }
 
-    /// A relay adds a tick of its own, so the few frames that cross regions leave twice as often.
-    fn get_remote_tick(context: &Context) -> Micros {
-        context.get_broadcast_tick() / 2
-    }
-
     pub fn get_deadline(&self, context: &Context) -> Option<Micros> {
-        let local = self.local.get_deadline(context.get_broadcast_tick());
-        let remote = self.remote.get_deadline(Self::get_remote_tick(context));
-        let standby =
-            self.standby.front().map(|waiting| waiting.0.max(self.local.flushed_at + context.get_broadcast_tick()));
-        [local, remote, standby].into_iter().flatten().min()
+        let tick = context.get_broadcast_tick();
+        let standby = self.standby.front().map(|waiting| waiting.0.max(self.column.flushed_at + tick));
+        let remote = self.remote.get_deadline(context.get_wide_area_tick());
+        [self.row.get_deadline(tick), self.column.get_deadline(tick), remote, standby].into_iter().flatten().min()
     }
 
     pub fn flush_frames(&mut self, context: &mut Context, own: Option<Descriptor>) {
         while let Some((_, entry)) = self.standby.pop_front_if(|waiting| waiting.0 <= context.now) {
-            self.fan_out_entry(entry);
+            self.relay_entry(context, entry, 0);
         }
-        if let Some(entries) = self.remote.take_due_entries(context.now, Self::get_remote_tick(context)) {
+        if let Some(entries) = self.remote.take_due_entries(context.now, context.get_wide_area_tick()) {
             self.send_to_relays(context, entries);
         }
-        if let Some(entries) = self.local.take_due_entries(context.now, context.get_broadcast_tick()) {
-            send_to_region(context, entries, own);
+        if let Some(entries) = self.row.take_due_entries(context.now, context.get_broadcast_tick()) {
+            let forwarders = context.get_grid().select_forwarders(context.replica, |peer| context.is_live(peer));
+            context.outbox.multicast_message(forwarders, Message::Forward { entries });
+        }
+        if let Some(entries) = self.column.take_due_entries(context.now, context.get_broadcast_tick()) {
+            send_to_column(context, entries, own);
         }
     }
 
     fn send_to_relays(&self, context: &mut Context, entries: Vec<Entry>) {
-        let copy_count = context.settings.wide_area_copies.max(1);
-        let mut relays_by_rank = vec![Vec::new(); copy_count];
+        let mut relays_by_rank = vec![Vec::new(); context.settings.wide_area_copies.max(1)];
         for candidates in &self.relay_candidates {
-            let probed = || candidates.iter().copied().take(copy_count + SPARE_RELAY_COUNT);
-            let live_first = probed()
-                .filter(|&relay| context.is_live(relay))
-                .chain(probed().filter(|&relay| !context.is_live(relay)));
-            relays_by_rank.iter_mut().zip(live_first).for_each(|(relays, relay)| relays.push(relay));
+            let (live, unreachable): (Vec<ReplicaId>, Vec<_>) =
+                candidates.iter().partition(|&&relay| context.is_live(relay));
+            relays_by_rank
+                .iter_mut()
+                .zip(live.into_iter().chain(unreachable))
+                .for_each(|(relays, relay)| relays.push(relay));
         }
         for (rank, relays) in relays_by_rank.into_iter().enumerate() {
             context.outbox.multicast_message(relays, Message::Relay { entries: entries.clone(), rank: rank as u8 });
@@ -145,16 +168,19 @@ impl Broadcaster {
     }
 }
 
-/// Sends `entries` to every peer in the region. The mirrors of `own` have its batches, and get only the commit point.
-fn send_to_region(context: &mut Context, entries: Vec<Entry>, own: Option<Descriptor>) {
+/// Sends `entries` down this replica's column. The mirrors of `own` have its batches, and get only the commit point.
+fn send_to_column(context: &mut Context, entries: Vec<Entry>, own: Option<Descriptor>) {
     let is_mirror = |peer: &ReplicaId| {
         own.is_some_and(|own| own.holders.iter().any(|&holder| holder.replica == *peer && context.is_running(holder)))
     };
-    let (mirrors, others): (Vec<_>, Vec<_>) = context.list_local_peers().partition(is_mirror);
-    let is_mirrored =
-        |entry: &&Entry| matches!(entry, Entry::Batch(batch) if own.is_some_and(|own| own.stream == batch.stream));
-    let commit = entries.iter().rfind(is_mirrored).map(|entry| (entry.get_stream(), entry.get_sequence()));
-    let unmirrored = entries.iter().filter(|entry| !is_mirrored(entry)).cloned().collect();
-    context.outbox.multicast_message(mirrors, Message::Frame { entries: unmirrored, commit });
+    let (mirrors, others): (Vec<_>, Vec<_>) =
+        context.get_grid().list_column_peers(context.replica).partition(is_mirror);
+    if !mirrors.is_empty() {
+        let is_mirrored =
+            |entry: &&Entry| matches!(entry, Entry::Batch(batch) if own.is_some_and(|own| own.stream == batch.stream));
+        let commit = entries.iter().rfind(is_mirrored).map(|entry| (entry.get_stream(), entry.get_sequence()));
+        let unmirrored = entries.iter().filter(|entry| !is_mirrored(entry)).cloned().collect();
+        context.outbox.multicast_message(mirrors, Message::Frame { entries: unmirrored, commit });
+    }
     context.outbox.multicast_message(others, Message::Frame { entries, commit: None });
 }

@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::clock::Micros;
 use crate::detector::FailureDetector;
 use crate::entry::Holder;
+use crate::grid::Grid;
 use crate::membership::Membership;
 use crate::message::PeerStatus;
 use crate::outbox::Outbox;
@@ -16,6 +17,8 @@ use crate::watermark::Scope;
 
 pub(crate) const MILLISECOND: Micros = 1000;
 pub(crate) const SECOND: Micros = 1000 * MILLISECOND;
+/// The mean interval between two frames of one replica, in its region and to other regions. A tick is one per peer.
+const FRAME_INTERVAL: Micros = 800;
 
 pub(crate) struct Context {
     pub now: Micros,
@@ -25,6 +28,8 @@ pub(crate) struct Context {
     pub status: PeerStatus,
     pub settings: ReplicationSettings,
     pub membership: Membership,
+    /// Indexed by region.
+    pub grids: Vec<Grid>,
     pub table: StreamTable,
     /// The frontier of this replica's checkpoint.
     pub checkpoint: Frontier,
@@ -77,16 +82,38 @@ impl Context {
         self.table.get_lowest_marks(scope, self.region).timestamp
     }
 
-    /// Each replica sends a frame per tick to every peer in its region, so the tick bounds the frames per second.
-    pub fn get_broadcast_tick(&self) -> Micros {
-        let region_size = self.membership.get_region_members(self.region).len() as u64;
-        self.settings.broadcast_tick_us.unwrap_or(300 * region_size)
+    pub fn update_grids(&mut self) {
+        self.grids = self.membership.list_regions().map(|region| Grid::new(&self.membership, region)).collect();
     }
 
-    /// Every replica handles every batch, so the interval bounds the batch headers per second.
+    pub fn get_grid(&self) -> &Grid {
+        &self.grids[usize::from(self.region.0)]
+    }
+
+    /// Returns the members of `region` in the order in which `origin` prefers them as relays.
+    pub fn rank_relays(&self, origin: ReplicaId, region: RegionId) -> Vec<ReplicaId> {
+        let origin_index = self.grids[usize::from(self.membership.get_region(origin).0)].find_index(origin);
+        self.grids[usize::from(region.0)].rank_relays(origin_index)
+    }
+
+    pub fn get_broadcast_tick(&self) -> Micros {
+        self.settings.broadcast_tick_us.unwrap_or(FRAME_INTERVAL * self.get_grid().get_degree() as u64)
+    }
+
+    pub fn get_wide_area_tick(&self) -> Micros {
+        let relay_count = (self.grids.len() - 1) * self.settings.wide_area_copies;
+        self.settings
+            .wide_area_tick_us
+            .or(self.settings.broadcast_tick_us)
+            .unwrap_or(FRAME_INTERVAL * relay_count as u64)
+    }
+
+    /// Every replica handles every batch, so the interval bounds the batch headers per second. With several regions it
+    /// is at least what leaves the CPU for their frames.
     pub fn get_batch_interval(&self) -> Micros {
         let cluster_size = self.membership.get_member_regions().len() as u64;
-        self.settings.batch_interval_us.unwrap_or((15 * cluster_size).clamp(200, 4000))
+        let minimum = if self.grids.len() > 1 { 1500 } else { 200 };
+        self.settings.batch_interval_us.unwrap_or((15 * cluster_size).clamp(minimum, 4000))
     }
 
     pub fn request_checkpoint(&mut self) {

@@ -8,7 +8,7 @@
 //! | `origin` | Appends batches to this replica's stream and commits them |
 //! | `holder` | Stores the batches of own and mirrored streams, and votes on their `Close` |
 //! | `closer` | Decides when a stream must end, and proposes its `Close` |
-//! | `broadcast` | Sends committed entries to the region, and through relays to other regions |
+//! | `broadcast`, `grid` | Sends committed entries to the region, and through relays to other regions |
 //! | `inbox` | Orders received entries and applies them to the `table` |
 //! | `table`, `watermark` | The applied position of each stream, and the watermarks that follow from it |
 //! | `repair`, `cache` | Finds gaps by gossip and fetches the missing entries |
@@ -24,6 +24,7 @@ mod closer;
 mod context;
 mod detector;
 mod entry;
+mod grid;
 mod holder;
 mod inbox;
 mod membership;

@@ -146,17 +146,4 @@ impl Membership {
         let tie_breaker = u64::from(members.first().is_some_and(|&first| is_included(first)));
         2 * included_weight + tie_breaker > members.iter().map(get_weight).sum()
     }
-
-    /// Returns the members of `region` in the order in which `origin` prefers them as relays. Consecutive candidates
-    /// are in different failure groups, and the origins of one region start at different candidates.
-    pub(crate) fn rank_relays(&self, origin: ReplicaId, region: RegionId) -> Vec<ReplicaId> {
-        let groups = self.list_failure_groups(region);
-        let depth = groups.iter().map(Vec::len).max().unwrap_or(0);
-        let mut relays: Vec<ReplicaId> =
-            (0..depth).flat_map(|index| groups.iter().filter_map(move |group| group.get(index).copied())).collect();
-        let siblings = self.get_region_members(self.get_region(origin));
-        let start = siblings.iter().position(|&sibling| sibling == origin).unwrap_or(0) % relays.len().max(1);
-        relays.rotate_left(start);
-        relays
-    }
 }

@@ -103,6 +103,10 @@ pub enum Message {
         entries: Vec<Entry>,
         commit: Option<(StreamId, u64)>,
     },
+    /// Committed entries for a peer in the same row of the region's grid, which sends them down its column.
+    Forward {
+        entries: Vec<Entry>,
+    },
     /// Committed entries for a relay, which fans them out in its region after a delay that grows with `rank`.
     Relay {
         entries: Vec<Entry>,
@@ -170,7 +174,9 @@ pub enum Message {
 impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
-            Message::Frame { .. } | Message::Relay { .. } | Message::Gossip(_) => Lane::Broadcast,
+            Message::Frame { .. } | Message::Forward { .. } | Message::Relay { .. } | Message::Gossip(_) => {
+                Lane::Broadcast
+            }
             Message::Fetched { .. } => Lane::Repair,
             _ => Lane::Control,
         }

@@ -12,7 +12,7 @@ use crate::holder::HeldStreams;
 use crate::inbox::Inbox;
 use crate::message::{Gossip, Message};
 
-/// How long an advertised entry may still be on its way by broadcast, in addition to two ticks.
+/// How long an advertised entry may still be on its way by broadcast, in addition to the ticks of its hops.
 const BROADCAST_GRACE: Micros = 40 * MILLISECOND;
 /// How long a replica leaves a fetch from another region to the stream's relay, so that entries cross once.
 const RELAY_TIMEOUT: Micros = SECOND;
@@ -221,7 +221,7 @@ pub(crate) struct FetchReply {
 }
 
 fn get_grace(context: &Context) -> Micros {
-    BROADCAST_GRACE + 2 * context.get_broadcast_tick()
+    BROADCAST_GRACE + 2 * context.get_broadcast_tick() + context.get_wide_area_tick()
 }
 
 impl Gap {
@@ -277,7 +277,7 @@ impl Gap {
     fn select_supplier(&self, context: &Context, stream: StreamId) -> Option<ReplicaId> {
         let may_cross_regions = self.is_relayed_here
             || context.now >= self.progressed_at + RELAY_TIMEOUT
-            || context.membership.rank_relays(stream.get_origin(), context.region).first() == Some(&context.replica);
+            || context.rank_relays(stream.get_origin(), context.region).first() == Some(&context.replica);
         let advertised = self.suppliers.iter().rev().filter(|known| known.1 > self.received).map(|known| known.0);
         let (local, remote): (Vec<_>, Vec<_>) = advertised.partition(|&peer| context.is_local(peer));
         let holders =

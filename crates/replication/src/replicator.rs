@@ -77,7 +77,7 @@ impl Replicator {
     pub fn new(options: ReplicatorOptions, now: Micros) -> Replicator {
         let mut random = ChaCha8Rng::from_seed(options.seed);
         let incarnation = random.random_range(1..=u64::MAX);
-        let context = Context {
+        let mut context = Context {
             now,
             replica: options.replica,
             region: options.membership.get_region(options.replica),
@@ -91,12 +91,14 @@ impl Replicator {
             settings: options.settings,
             table: StreamTable::new(&options.membership, options.initial_region_count),
             membership: options.membership,
+            grids: Vec::new(),
             checkpoint: Frontier::default(),
             checkpoint_urgent_until: 0,
             detector: FailureDetector::default(),
             outbox: Outbox::new(options.replica),
             random,
         };
+        context.update_grids();
         let mut broadcaster = Broadcaster::default();
         broadcaster.update_membership(&context);
         Replicator {
@@ -193,12 +195,14 @@ impl Replicator {
             self.context.membership.add_member(region, failure_group);
         }
         self.context.table.add_regions(&self.context.membership);
+        self.context.update_grids();
         self.broadcaster.update_membership(&self.context);
     }
 
     /// Removes replicas for good. Streams that only they could have closed are closed by all remaining members.
     pub fn remove_members(&mut self, replicas: &[ReplicaId]) {
         if replicas.iter().filter(|&&replica| self.context.membership.remove_member(replica)).count() > 0 {
+            self.context.update_grids();
             self.broadcaster.update_membership(&self.context);
             // This replica may now have one of the last copies of what the removed ones stored.
             self.context.request_checkpoint();
@@ -278,7 +282,7 @@ impl Replicator {
                 for batch in self.origin.handle_appended(context.now, source, stream, sequence) {
                     self.held.raise_committed(stream, batch.sequence);
                     self.inbox.schedule_stream(stream);
-                    self.broadcaster.publish_entry(Entry::Batch(batch));
+                    self.broadcaster.publish_entry(context, Entry::Batch(batch));
                 }
             }
             Message::Fenced { stream, incarnation } => {
@@ -286,8 +290,8 @@ impl Replicator {
             }
             Message::Frame { entries, commit } => {
                 for entry in entries {
-                    if !self.context.is_local(entry.get_stream().get_origin()) {
-                        self.broadcaster.observe_fan_out(&entry);
+                    if !self.context.get_grid().has_rows() {
+                        self.broadcaster.observe_entry(&entry);
                     }
                     self.receive_entry(source, entry);
                 }
@@ -295,6 +299,12 @@ impl Replicator {
                     self.held.raise_committed(stream, sequence);
                     self.inbox.schedule_stream(stream);
                     self.check_gap(source, stream, sequence);
+                }
+            }
+            Message::Forward { entries } => {
+                for entry in entries {
+                    self.broadcaster.forward_entry(&entry);
+                    self.receive_entry(source, entry);
                 }
             }
             Message::Relay { entries, rank } => {
@@ -318,7 +328,7 @@ impl Replicator {
                 if let Some(value) = self.closer.handle_accepted(context, source, stream, ballot, is_certain) {
                     tracing::info!(origin = stream.get_origin().0, length = value.close.length, "closed a stream");
                     for entry in value.tail.into_iter().map(Entry::Batch).chain([Entry::Close(Box::new(value.close))]) {
-                        self.broadcaster.publish_entry(entry.clone());
+                        self.broadcaster.publish_entry(&self.context, entry.clone());
                         self.receive_entry(source, entry);
                     }
                 }
@@ -552,7 +562,7 @@ impl Replicator {
             self.majority_bytes.get_or_insert(own_region_bytes);
         }
 
-        let relays = self.broadcaster.list_probed_relays(context);
+        let relays = self.broadcaster.list_probed_relays();
         let partners: Vec<ReplicaId> = self.closer.list_open_streams().flat_map(Descriptor::list_replicas).collect();
         send_probes(context, &partners, relays.iter().copied());
         if context.status.is_leaving && !self.origin.has_uncommitted_batches() {

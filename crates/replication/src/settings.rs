@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 pub struct ReplicationSettings {
     /// The minimum interval between two frames to one peer. By default it grows with the size of the region.
     pub broadcast_tick_us: Option<u64>,
+    /// The same for the relays in other regions. By default it grows with their number.
+    pub wide_area_tick_us: Option<u64>,
     /// The minimum interval between two batches of one origin. By default it grows with the size of the cluster.
     pub batch_interval_us: Option<u64>,
     /// How many relays in each remote region receive a batch. A second copy hides a retransmission or a dead relay.
@@ -33,6 +35,7 @@ impl Default for ReplicationSettings {
     fn default() -> ReplicationSettings {
         ReplicationSettings {
             broadcast_tick_us: None,
+            wide_area_tick_us: None,
             batch_interval_us: None,
             wide_area_copies: 2,
             timer_interval_ms: 20,

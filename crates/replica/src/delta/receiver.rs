@@ -19,10 +19,10 @@ const SETTLE_DELAY: Micros = 200 * MILLISECOND;
 const CHUNK_TIMEOUT: Micros = SECOND;
 const MAX_STALL_COUNT: usize = 3;
 /// Keeps one connection's share below the transport's queue limit.
-const WINDOW_PER_SUPPLIER: usize = 96;
-const MAX_WINDOW: usize = 512;
+const WINDOW_PER_SUPPLIER: usize = 512;
+const MAX_WINDOW: usize = 2048;
 /// Keeps a small delta from costing a full window of requests.
-const INITIAL_WINDOW: usize = 16;
+const INITIAL_WINDOW: usize = 32;
 const MAX_CHUNK_BYTES: usize = 16 << 20;
 /// The number of sources that a whole region tries in the same order.
 const SHARED_SOURCE_COUNT: usize = 2;
@@ -201,7 +201,7 @@ impl DeltaReceiver {
         }
         let window = (WINDOW_PER_SUPPLIER * download.suppliers.len())
             .min(MAX_WINDOW)
-            .min(INITIAL_WINDOW + 8 * download.chunks.len());
+            .min(INITIAL_WINDOW + 32 * download.chunks.len());
         // Refilling an eighth of the window at a time keeps the requests few.
         if download.chunk_count.is_none() && download.outstanding.len() <= window - window / 8 {
             let first = download.next_index;
