@@ -13,8 +13,8 @@ use crate::coverage::Coverage;
 use crate::time::Micros;
 use crate::violation::{Violation, ensure, violation};
 
-/// What may exceed a byte limit: entries that were accepted just below it, and those that progress depends on.
-const LIMIT_SLACK_BYTES: usize = 32 << 10;
+/// How many entries may exceed a byte limit: those accepted just below it, and the next one of each stream.
+const LIMIT_SLACK_ENTRY_COUNT: usize = 64;
 
 /// What the previous check saw of one process.
 #[derive(Default)]
@@ -60,6 +60,7 @@ pub struct Invariants {
     digests: Vec<(Position, u128, NodeIndex)>,
     max_held_bytes: usize,
     max_inbox_bytes: usize,
+    max_entry_bytes: usize,
 }
 
 impl Invariants {
@@ -67,8 +68,9 @@ impl Invariants {
         Invariants {
             streams: BTreeMap::new(),
             digests: Vec::new(),
-            max_held_bytes: 2 * settings.replication.log_limit_bytes + LIMIT_SLACK_BYTES,
-            max_inbox_bytes: 2 * settings.replication.inbox_bytes + LIMIT_SLACK_BYTES,
+            max_held_bytes: 2 * settings.replication.log_limit_bytes,
+            max_inbox_bytes: 2 * settings.replication.inbox_bytes,
+            max_entry_bytes: size_of::<Close>(),
         }
     }
 
@@ -94,6 +96,7 @@ impl Invariants {
                 let first = &entry.or_insert_with(|| StoredBatch { batch: batch.clone(), synced_nodes: 0 }).batch;
                 ensure!(first == batch, "forked_stream", "n{node} logs {batch:?}, but another log has {first:?}");
                 positions.push((batch.stream, batch.sequence));
+                self.max_entry_bytes = self.max_entry_bytes.max(batch.get_size());
             }
         }
         Ok(positions)
@@ -175,7 +178,7 @@ impl Invariants {
 
     /// Checks the deadlines, the limits and the digests of all processes.
     pub fn check_cluster(&mut self, nodes: &mut [Node], now: Micros, coverage: &mut Coverage) -> Result<(), Violation> {
-        let mut positions = Vec::new();
+        let (mut positions, slack) = (Vec::new(), LIMIT_SLACK_ENTRY_COUNT * self.max_entry_bytes);
         for (node, process) in
             nodes.iter_mut().enumerate().filter_map(|(node, state)| Some((node, state.process.as_mut()?)))
         {
@@ -186,8 +189,12 @@ impl Invariants {
             }
             let replicator = process.replica.get_replicator();
             let (held_bytes, inbox_bytes) = (replicator.get_held_bytes(), replicator.get_inbox_bytes());
-            ensure!(held_bytes <= self.max_held_bytes, "unbounded_log", "n{node} holds {held_bytes} bytes");
-            ensure!(inbox_bytes <= self.max_inbox_bytes, "unbounded_inbox", "n{node} queues {inbox_bytes} bytes");
+            ensure!(held_bytes <= self.max_held_bytes + slack, "unbounded_log", "n{node} holds {held_bytes} bytes");
+            ensure!(
+                inbox_bytes <= self.max_inbox_bytes + slack,
+                "unbounded_inbox",
+                "n{node} queues {inbox_bytes} bytes"
+            );
             if held_bytes < std::mem::replace(&mut process.view.held_bytes, held_bytes) {
                 coverage.count_event("protocol.truncation");
             }

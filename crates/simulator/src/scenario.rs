@@ -2,16 +2,21 @@
 
 use latchdb_command::ClusterId;
 use latchdb_command::admin::MemberDefinition;
-use latchdb_replica::{Genesis, ReplicationSettings, Settings};
+use latchdb_replica::{Genesis, Settings};
 
 use crate::faults::{FAULT_KINDS, FaultOptions};
 use crate::operator::{OPERATION_KINDS, OperationKind};
 use crate::random::Random;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::workload::ClientOptions;
-use crate::workload::keyspaces::{KEYSPACES, Keyspace, PROBE_KEYSPACE};
+use crate::workload::keyspaces::{KEYSPACES, Keyspace, PROBE_KEYSPACE, ROUNDS_KEYSPACE};
 
 const REGION_NAMES: [&str; 5] = ["eu", "us", "ap", "sa", "af"];
+
+/// The longest duration of most fault rounds.
+const SHORT_ROUND: Micros = 5 * SECOND;
+/// A few values of this size fill a snapshot chunk, so that state deltas and checkpoints take several.
+const LARGE_VALUE_BYTES: usize = 20 << 10;
 
 /// The home of every keyspace that has one.
 pub const HOME_REGION: &str = REGION_NAMES[0];
@@ -21,8 +26,10 @@ pub const HOME_REGION: &str = REGION_NAMES[0];
 pub enum Round {
     /// Clients and operators work under temporary faults.
     Faults { duration: Micros, operations: Vec<OperationKind> },
-    /// Machines fail for good while clients work. With `is_replaced`, an operator then replaces them.
+    /// Machines of a healthy cluster fail for good. With `is_replaced`, an operator then replaces them.
     Outage { extent: OutageExtent, is_replaced: bool },
+    /// Machines fail for good amid other faults, and an operator declares their disks destroyed.
+    Destruction(OutageExtent),
     /// Nothing happens, and the cluster must go quiet.
     Idle,
 }
@@ -31,9 +38,7 @@ pub enum Round {
 pub enum OutageExtent {
     Replica,
     FailureGroup,
-    /// Two failure groups of a region, whose streams stay open until an operator declares their disks destroyed.
     TwoFailureGroups,
-    /// A whole region, which an operator also declares destroyed.
     Region,
 }
 
@@ -64,33 +69,36 @@ impl Scenario {
     pub fn generate(seed: u64) -> Scenario {
         let random = &mut Random::new(seed);
         let members = generate_members(random);
-        let has_several_regions = members.iter().any(|member| member.region != HOME_REGION);
-        let keyspaces = random.choose_swarm(KEYSPACES, 25);
+        let rounds = generate_rounds(random, members.iter().any(|member| member.region != HOME_REGION));
+        let mut keyspaces = random.choose_swarm(KEYSPACES, 25);
+        let has_large_values = random.draw_percent(3);
+        if has_large_values && keyspaces.iter().all(|entry| entry.0 != ROUNDS_KEYSPACE) {
+            keyspaces.push((ROUNDS_KEYSPACE, 4));
+        }
         let definitions = keyspaces.iter().map(|entry| entry.0).chain([PROBE_KEYSPACE]);
         let schema = definitions.map(|keyspace| keyspace.format_toml(HOME_REGION)).collect();
-        let rounds = generate_rounds(random, has_several_regions);
-        let has_outage = rounds.iter().any(|round| matches!(round, Round::Outage { .. }));
+        let cluster_id = ClusterId(random.draw_u64());
+        let has_long_round =
+            rounds.iter().any(|round| matches!(round, Round::Faults { duration, .. } if *duration > SHORT_ROUND));
         let enabled_percent = random.choose_item(&[10, 20, 40]);
         Scenario {
             run_seed: random.draw_u64(),
-            genesis: Genesis {
-                cluster_id: ClusterId(random.draw_u64()),
-                event_seed: random.draw_u64(),
-                members,
-                schema,
-            },
-            settings: generate_settings(random, has_outage),
+            settings: generate_settings(random, members.len(), &rounds, has_large_values),
+            genesis: Genesis { cluster_id, event_seed: random.draw_u64(), members, schema },
             keyspaces,
             clients: ClientOptions {
                 client_count: random.draw_range(2..=4) as usize,
-                max_idle_time: random.draw_logarithmic(300 * MILLISECOND..=1_500 * MILLISECOND),
+                max_idle_time: random.draw_logarithmic(300 * MILLISECOND..=1_500 * MILLISECOND)
+                    * if has_long_round { 3 } else { 1 },
                 hedge_percent: random.choose_item(&[0, 10, 50]),
                 follow_up_percent: random.choose_item(&[20, 50]),
+                slot_padding_bytes: if has_large_values { LARGE_VALUE_BYTES } else { 0 },
             },
             faults: FaultOptions {
                 kinds: random.choose_swarm(FAULT_KINDS, enabled_percent),
-                max_gap: random.draw_logarithmic(300 * MILLISECOND..=3 * SECOND),
-                max_duration: random.draw_logarithmic(500 * MILLISECOND..=8 * SECOND),
+                max_gap: random.draw_logarithmic(300 * MILLISECOND..=3 * SECOND) * if has_long_round { 3 } else { 1 },
+                max_duration: random.draw_logarithmic(500 * MILLISECOND..=8 * SECOND)
+                    * if has_long_round { 5 } else { 1 },
             },
             has_faults_at_genesis: random.draw_percent(15),
             rounds,
@@ -118,7 +126,7 @@ fn generate_members(random: &mut Random) -> Vec<MemberDefinition> {
 fn generate_rounds(random: &mut Random, has_several_regions: bool) -> Vec<Round> {
     let generate_fault_round = |random: &mut Random| {
         // A long round outlasts every cache, timeout and checkpoint interval.
-        let max_duration = if random.draw_percent(2) { 40 * SECOND } else { 6 * SECOND };
+        let max_duration = if random.draw_percent(2) { 40 * SECOND } else { SHORT_ROUND };
         let operation_percent = random.choose_weighted(&[(0, 4), (30, 1)]);
         Round::Faults {
             duration: random.draw_range(SECOND..=max_duration),
@@ -129,16 +137,23 @@ fn generate_rounds(random: &mut Random, has_several_regions: bool) -> Vec<Round>
     if random.draw_percent(8) {
         rounds.push(generate_fault_round(random));
     }
-    if random.draw_percent(8) {
-        let extent = random.choose_weighted(&[
-            (OutageExtent::Replica, 4),
-            (OutageExtent::FailureGroup, 4),
+    let outage = match random.draw_range(0..=99) {
+        0..4 => Some(Round::Outage {
+            extent: random.choose_item(&[OutageExtent::Replica, OutageExtent::FailureGroup]),
+            is_replaced: random.draw_percent(40),
+        }),
+        4..7 => Some(Round::Destruction(random.choose_weighted(&[
+            (OutageExtent::Replica, 2),
+            (OutageExtent::FailureGroup, 2),
             (OutageExtent::TwoFailureGroups, 1),
-            (OutageExtent::Region, u32::from(has_several_regions)),
-        ]);
-        let is_replaced = extent == OutageExtent::TwoFailureGroups || random.draw_percent(40);
-        rounds.push(Round::Outage { extent, is_replaced });
-        if is_replaced && random.draw_percent(50) {
+            (OutageExtent::Region, 2 * u32::from(has_several_regions)),
+        ]))),
+        _ => None,
+    };
+    if let Some(outage) = outage {
+        let is_repaired = !matches!(outage, Round::Outage { is_replaced: false, .. });
+        rounds.push(outage);
+        if is_repaired && random.draw_percent(30) {
             rounds.push(generate_fault_round(random));
         }
     }
@@ -148,43 +163,46 @@ fn generate_rounds(random: &mut Random, has_several_regions: bool) -> Vec<Round>
     rounds
 }
 
-/// Shrinks the limits so that a few updates reach them, and usually lengthens the ticks so that a run is cheap. With
-/// `has_production_timeouts`, the failure detector and the timers keep their defaults.
-fn generate_settings(random: &mut Random, has_production_timeouts: bool) -> Settings {
-    let mut settings = Settings::default();
-    if random.draw_percent(85) {
+/// Shrinks the limits so that a few updates reach them, and usually lengthens the ticks so that a run is cheap.
+fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round], has_large_values: bool) -> Settings {
+    // The time in which seals resume is promised for the default timeouts and for a log that is not full.
+    let is_timed = rounds.iter().any(|round| matches!(round, Round::Outage { .. }));
+    let mut settings = Settings { log_segment_bytes: random.draw_logarithmic(512..=8_192), ..Settings::default() };
+    if random.draw_percent(85) || rounds.iter().any(|round| matches!(round, Round::Destruction(_))) {
         settings.checkpoint_interval_ms = random.draw_logarithmic(200..=4_000);
     }
-    settings.log_segment_bytes = random.draw_logarithmic(512..=8_192);
+    if !is_timed && random.draw_percent(3) {
+        settings.memory_limit_bytes = Some(random.draw_logarithmic(1 << 10..=1 << 20));
+        settings.max_waiting_requests = random.draw_range(1..=8) as usize;
+    }
+
     let replication = &mut settings.replication;
-    if !random.draw_percent(1) {
-        // At 40 replicas a region, the default is 12 ms.
-        let max_tick = if has_production_timeouts { 60 } else { 250 };
-        replication.broadcast_tick_us = Some(random.draw_range(12 * MILLISECOND..=max_tick * MILLISECOND));
+    replication.wide_area_copies = random.choose_item(&[1, 2, 2]);
+    if member_count > 4 || !random.draw_percent(1) {
+        // At 40 replicas a region, the default is 12 ms. Messages grow with the square of `member_count`.
+        let tick_ms = if is_timed { 12..=60 } else { (12 * member_count as u64 - 24).min(200)..=250 };
+        replication.broadcast_tick_us = Some(random.draw_range(tick_ms) * MILLISECOND + random.draw_range(0..=999));
         replication.batch_interval_us = Some(random.draw_logarithmic(200..=20 * MILLISECOND));
     }
-    if !has_production_timeouts && !random.draw_percent(3) {
-        replication.timer_interval_ms = random.draw_range(50..=120);
-        replication.probe_interval_ms = random.draw_range(200..=350);
-        replication.gossip_interval_ms = random.draw_range(100..=300);
-        replication.failure_timeout_ms = random.draw_range(700..=1_200);
+    if !is_timed && !random.draw_percent(2) {
+        replication.timer_interval_ms = random.draw_range(60..=120);
+        replication.probe_interval_ms = random.draw_range(250..=400);
+        replication.gossip_interval_ms = random.draw_range(150..=300);
+        replication.failure_timeout_ms = random.draw_range(800..=1_300);
     }
+
+    let scale = if has_large_values { 64 } else { 1 };
     let mut shrink = |default: usize, low: u64, high: u64| match random.draw_percent(50) {
-        true => random.draw_logarithmic(low..=high) as usize,
+        true => scale * random.draw_logarithmic(low..=high) as usize,
         false => default,
     };
-    *replication = ReplicationSettings {
-        cache_bytes_per_region: shrink(replication.cache_bytes_per_region, 128, 8 << 10),
-        inbox_bytes: shrink(replication.inbox_bytes, 2 << 10, 64 << 10),
-        state_delta_threshold_bytes: shrink(replication.state_delta_threshold_bytes as usize, 2 << 10, 16 << 10) as u64,
-        // Heartbeats alone fill a tiny log, and a full log delays seals by design.
-        log_limit_bytes: match has_production_timeouts {
-            true => replication.log_limit_bytes,
-            false => shrink(replication.log_limit_bytes, 16 << 10, 256 << 10),
-        },
-        minority_backlog_bytes: shrink(replication.minority_backlog_bytes as usize, 2 << 10, 32 << 10) as u64,
-        wide_area_copies: random.choose_item(&[1, 2, 2]),
-        ..replication.clone()
-    };
+    replication.cache_bytes_per_region = shrink(replication.cache_bytes_per_region, 128, 8 << 10);
+    replication.inbox_bytes = shrink(replication.inbox_bytes, 2 << 10, 64 << 10);
+    for limit in [&mut replication.state_delta_threshold_bytes, &mut replication.minority_backlog_bytes] {
+        *limit = shrink(*limit as usize, 1 << 10, 16 << 10) as u64;
+    }
+    if !is_timed {
+        replication.log_limit_bytes = shrink(replication.log_limit_bytes, 16 << 10, 256 << 10);
+    }
     settings
 }

@@ -77,6 +77,7 @@ impl Simulation {
             match round {
                 Round::Faults { duration, operations } => self.run_fault_round(duration, &operations)?,
                 Round::Outage { extent, is_replaced } => self.run_outage_round(extent, is_replaced)?,
+                Round::Destruction(extent) => self.run_destruction_round(extent)?,
                 Round::Idle => self.run_idle_round()?,
             }
         }
@@ -84,21 +85,29 @@ impl Simulation {
     }
 
     fn run_fault_round(&mut self, duration: Micros, operations: &[OperationKind]) -> Result<(), Violation> {
-        let cluster = &mut self.cluster;
-        self.clients.history.push(Event::Fault { time_us: cluster.get_time(), description: "fault round".to_owned() });
-        self.operator.set_running(true);
-        operations.iter().for_each(|&kind| self.operator.plan_operation(cluster, &self.clients, kind, duration));
-        self.clients.start_workload(cluster);
-        self.faults.begin_phase(cluster, duration);
+        for &kind in operations {
+            self.operator.plan_operation(&mut self.cluster, &self.clients, kind, duration);
+        }
+        self.begin_fault_phase(duration);
         self.run_for(duration)?;
+        self.end_fault_phase()?;
+        self.wait_until_converged()?;
+        self.run_final_reads()
+    }
 
+    fn begin_fault_phase(&mut self, duration: Micros) {
+        self.clients.history.push(Event::Fault { time_us: self.cluster.get_time(), description: String::new() });
+        self.operator.set_running(true);
+        self.clients.start_workload(&mut self.cluster);
+        self.faults.begin_phase(&mut self.cluster, duration);
+    }
+
+    fn end_fault_phase(&mut self) -> Result<(), Violation> {
         self.cluster.trace_phase(|| "heal".to_owned());
         self.operator.set_running(false);
         self.clients.stop_workload(&mut self.cluster);
-        self.faults.end_phase(&mut self.cluster)?;
         self.clients.history.push(Event::Heal { time_us: self.cluster.get_time() });
-        self.wait_until_converged()?;
-        self.run_final_reads()
+        self.faults.end_phase(&mut self.cluster)
     }
 
     /// Runs for `duration`, and checks the whole cluster at every poll.

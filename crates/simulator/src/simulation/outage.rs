@@ -15,40 +15,60 @@ const SEAL_RESUMPTION_LIMIT: Micros = 3 * SECOND;
 const PROBE_RETRY_INTERVAL: Micros = 200 * MILLISECOND;
 
 impl Simulation {
+    /// Loses one replica or failure group of a healthy cluster, which must recover by itself.
     pub(super) fn run_outage_round(&mut self, extent: OutageExtent, is_replaced: bool) -> Result<(), Violation> {
-        let victims = self.choose_victims(extent);
-        // Beyond one failure group, acknowledged updates survive only if they have left the lost machines.
-        let is_survivable = matches!(extent, OutageExtent::Replica | OutageExtent::FailureGroup);
-        if is_survivable {
-            self.clients.start_workload(&mut self.cluster);
-            let delay = self.random.draw_range(1..=SECOND);
-            self.run_for(delay)?;
-        } else {
-            self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_different_position())?;
-        }
-        self.cluster.trace_phase(|| format!("lose {victims:?}"));
-        let kind = self.random.choose_item(&[StopKind::Kill, StopKind::PowerLoss]);
-        for &victim in &victims {
-            self.cluster.stop_process(victim, kind)?;
-            self.cluster.get_node_mut(victim).is_lost = true;
-        }
-        if is_survivable {
-            self.check_seal_resumption()?;
-        } else {
-            self.clients.start_workload(&mut self.cluster);
-            self.run_for(SEAL_RESUMPTION_LIMIT)?;
-            self.remove_nodes(&victims, true)?;
-        }
+        let (victims, delay) = (self.choose_victims(extent), self.random.draw_range(1..=SECOND));
+        self.clients.start_workload(&mut self.cluster);
+        self.run_for(delay)?;
+        self.lose_nodes(&victims)?;
+        self.check_seal_resumption()?;
         self.clients.stop_workload(&mut self.cluster);
-        if is_replaced && extent != OutageExtent::Region {
+        if is_replaced {
             self.replace_nodes(&victims)?;
-            if is_survivable {
-                let is_declared_destroyed = self.random.draw_percent(30);
-                self.remove_nodes(&victims, is_declared_destroyed)?;
-            }
+            self.remove_nodes(&victims, false)?;
         }
         self.wait_until_converged()?;
         self.run_final_reads()
+    }
+
+    /// Loses machines while other faults occur, so that streams may stay open until an operator declares the disks
+    /// destroyed. More faults then race with the forced closes.
+    pub(super) fn run_destruction_round(&mut self, extent: OutageExtent) -> Result<(), Violation> {
+        let victims = self.choose_victims(extent);
+        let [before_loss, before_declaration, after_declaration] =
+            [(); 3].map(|()| self.random.draw_range(1..=3 * SECOND));
+        self.faults.allow_disk_loss(false);
+        if matches!(extent, OutageExtent::Replica | OutageExtent::FailureGroup) {
+            self.begin_fault_phase(before_loss + before_declaration);
+            self.run_for(before_loss)?;
+        } else {
+            // Beyond one failure group, an update survives only if it has reached the disk of another replica.
+            self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_different_position())?;
+            self.wait_for_checkpoints()?;
+            self.begin_fault_phase(before_declaration);
+        }
+        self.lose_nodes(&victims)?;
+        self.run_for(before_declaration)?;
+        self.end_fault_phase()?;
+        self.remove_nodes(&victims, true)?;
+        self.begin_fault_phase(after_declaration);
+        self.run_for(after_declaration)?;
+        self.end_fault_phase()?;
+        if extent != OutageExtent::Region {
+            self.replace_nodes(&victims)?;
+        }
+        self.wait_until_converged()?;
+        self.run_final_reads()
+    }
+
+    fn lose_nodes(&mut self, nodes: &[NodeIndex]) -> Result<(), Violation> {
+        self.cluster.trace_phase(|| format!("lose {nodes:?}"));
+        let kind = self.random.choose_item(&[StopKind::Kill, StopKind::PowerLoss]);
+        for &node in nodes {
+            self.cluster.stop_process(node, kind)?;
+            self.cluster.get_node_mut(node).is_lost = true;
+        }
+        Ok(())
     }
 
     fn choose_victims(&mut self, extent: OutageExtent) -> Vec<NodeIndex> {

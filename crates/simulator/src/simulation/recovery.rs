@@ -133,11 +133,15 @@ impl Simulation {
             .filter(|&interval| interval <= MAX_AWAITED_CHECKPOINT_INTERVAL)
     }
 
-    /// Lets a replica that lost disk contents checkpoint what it has recovered, after which any replica may be next.
+    /// A replica checkpoints within 2 s of catching up or of a removal, and within two intervals of any other change.
+    pub(super) fn wait_for_checkpoints(&mut self) -> Result<(), Violation> {
+        self.run_for(2 * self.get_checkpoint_interval().unwrap_or(0).max(SECOND) + SECOND)
+    }
+
+    /// Lets the cluster checkpoint what it has recovered from a lost disk, after which any replica may be next.
     pub(super) fn prepare_for_disk_loss(&mut self) -> Result<(), Violation> {
         if self.faults.has_lost_disk_contents() || self.cluster.list_nodes().count() < self.cluster.get_node_count() {
-            // A replica checkpoints within 2 s of catching up, and within two intervals of any other change.
-            self.run_for(2 * self.get_checkpoint_interval().unwrap_or(0).max(SECOND) + SECOND)?;
+            self.wait_for_checkpoints()?;
         }
         self.faults.allow_disk_loss(true);
         self.faults.choose_disk_victims(&self.cluster);

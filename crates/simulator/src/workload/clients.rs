@@ -26,6 +26,8 @@ pub struct ClientOptions {
     pub hedge_percent: u32,
     /// The share of answers after which the client repeats its query, or reads its write, at another replica.
     pub follow_up_percent: u32,
+    /// The length by which slot values are extended.
+    pub slot_padding_bytes: usize,
 }
 
 pub enum ClientTimer {
@@ -87,7 +89,7 @@ pub struct Clients {
 
 impl Clients {
     pub fn new(mut random: Random, options: ClientOptions, keyspaces: &[(&'static Keyspace, u32)]) -> Clients {
-        let mut generator = Generator::new(random.fork());
+        let mut generator = Generator::new(random.fork(), options.slot_padding_bytes);
         keyspaces.iter().for_each(|&(keyspace, weight)| generator.add_keyspace(keyspace, weight));
         let clients = (0..options.client_count).map(|_| Client { region: 0, next_dot: None, token: None, step: 0 });
         Clients {

@@ -71,6 +71,7 @@ pub struct Generator {
     weights: Vec<(usize, u32)>,
     /// The number of keys in a keyspace that cannot close.
     key_count: u64,
+    slot_padding_bytes: usize,
     /// Rises with every update, so that most updates change the state.
     serial: u64,
     /// Every update that was generated.
@@ -78,9 +79,17 @@ pub struct Generator {
 }
 
 impl Generator {
-    pub fn new(mut random: Random) -> Generator {
+    pub fn new(mut random: Random, slot_padding_bytes: usize) -> Generator {
         let key_count = random.draw_logarithmic(1..=12);
-        Generator { random, keyspaces: Vec::new(), weights: Vec::new(), key_count, serial: 0, items: Vec::new() }
+        Generator {
+            random,
+            keyspaces: Vec::new(),
+            weights: Vec::new(),
+            key_count,
+            slot_padding_bytes,
+            serial: 0,
+            items: Vec::new(),
+        }
     }
 
     pub fn add_keyspace(&mut self, keyspace: &'static Keyspace, weight: u32) {
@@ -108,12 +117,15 @@ impl Generator {
             random.draw_range(1..=self.key_count)
         };
         self.serial += 1;
-        let (pattern, operation) = if keyspace.is_sealable && random.draw_percent(20) {
+        let (pattern, mut operation) = if keyspace.is_sealable && random.draw_percent(20) {
             (&[][..], Operation::Seal)
         } else {
             let (pattern, leaf) = random.choose_item(keyspace.leaves);
             (pattern, generate_operation(random, leaf, self.serial, next_dot))
         };
+        if let Operation::Fill { value, .. } = &mut operation {
+            *value += &".".repeat(self.slot_padding_bytes);
+        }
         let mut expand = |segment| if segment == ANY_MEMBER { random.choose_item(&MEMBERS) } else { segment };
         let path = pattern.iter().map(|&segment| expand(segment).to_owned()).collect();
         let item = UpdateItem { keyspace, key: format!("{}:{key_number}", keyspace.name), path, operation };

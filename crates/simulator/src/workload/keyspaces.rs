@@ -55,6 +55,11 @@ const STATISTICS: &[(&[&str], Leaf)] = &[
     (&[ANY_MEMBER, "wins"], Leaf::Tally { cap: None }),
 ];
 
+pub const ROUNDS_KEYSPACE: &Keyspace = &Keyspace {
+    triggers: &[("round_sealed", "outcome = \"sealed\""), ("round_disputed", "outcome = \"conflict\"")],
+    ..define_keyspace("rounds", "slots(2)", &[(&[], Leaf::Slots { slot_count: 2 })])
+};
+
 /// Each keyspace with its weight in the workload.
 pub const KEYSPACES: &[(&Keyspace, u32)] = &[
     (
@@ -93,13 +98,7 @@ pub const KEYSPACES: &[(&Keyspace, u32)] = &[
     (&define_keyspace("best", "max", &[(&[], Leaf::Max)]), 1),
     (&Keyspace { is_sealable: true, ..define_keyspace("fastest", "min", &[(&[], Leaf::Min)]) }, 1),
     (&Keyspace { is_sealable: true, ..define_keyspace("badges", "set", &[(&[], Leaf::Set)]) }, 2),
-    (
-        &Keyspace {
-            triggers: &[("round_sealed", "outcome = \"sealed\""), ("round_disputed", "outcome = \"conflict\"")],
-            ..define_keyspace("rounds", "slots(2)", &[(&[], Leaf::Slots { slot_count: 2 })])
-        },
-        4,
-    ),
+    (ROUNDS_KEYSPACE, 4),
     (
         &Keyspace {
             has_home_region: true,
