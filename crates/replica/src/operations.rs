@@ -225,7 +225,8 @@ pub(crate) fn remove_replicas(
             .ok_or_else(|| CommandError::new_malformed(format!("no replica is named {name:?}")))
     };
     let replicas: Vec<ReplicaId> = names.iter().map(find_member).collect::<Result<_, _>>()?;
-    if !node.replicator.is_serving() {
+    // The last survivor of a region cannot catch up until the destroyed replicas are removed.
+    if !node.replicator.is_serving() && !(is_destroyed && node.replicator.has_probed_peers()) {
         return refuse("this replica is catching up".to_owned());
     }
     for (name, &replica) in names.iter().zip(&replicas).filter(|(_, replica)| membership.is_member(**replica)) {

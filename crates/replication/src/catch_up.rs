@@ -56,6 +56,10 @@ impl CatchUp {
         self.is_voter
     }
 
+    pub fn has_waited_for_peers(&self, now: Micros) -> bool {
+        now >= self.started_at + PEER_TIMEOUT
+    }
+
     fn is_heard(&self, peer: ReplicaId) -> bool {
         self.targets.contains_key(&peer) || self.matched.contains(&peer)
     }
@@ -77,7 +81,7 @@ impl CatchUp {
         let unheard_relays = relays.iter().copied().filter(|relay| !self.is_caught_up() && is_region_unheard(relay));
         let unheard: Vec<ReplicaId> =
             context.list_local_peers().filter(|&peer| !self.is_heard(peer)).chain(unheard_relays).collect();
-        let is_waiting_for_peers = if context.now < self.started_at + PEER_TIMEOUT {
+        let is_waiting_for_peers = if !self.has_waited_for_peers(context.now) {
             !unheard.is_empty()
         } else {
             unheard.iter().any(|&peer| context.is_live(peer))

@@ -185,6 +185,11 @@ impl Replicator {
         self.context.has_single_failure_group()
     }
 
+    /// Whether this process has run long enough for `is_reachable` to be meaningful.
+    pub fn has_probed_peers(&self) -> bool {
+        self.catch_up.has_waited_for_peers(self.context.now)
+    }
+
     pub fn is_fetching(&self) -> bool {
         self.repairer.is_fetching()
     }
