@@ -261,7 +261,7 @@ impl HeldStreams {
             if length < applied {
                 return context.request_checkpoint();
             }
-            (length, held.list_batches_after(applied).cloned().collect())
+            (length, held.batches.range(applied + 1..).map(|(_, batch)| batch.clone()).collect())
         } else {
             (held.get_length(), held.list_batches_after(held.committed).cloned().collect())
         };

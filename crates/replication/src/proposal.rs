@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use latchdb_command::ReplicaId;
 
 use crate::context::Context;
-use crate::entry::{Close, Descriptor};
+use crate::entry::{Batch, Close, Descriptor};
 use crate::message::{Ballot, CloseValue, Message, Promise};
 
 /// Who must vote in each phase.
@@ -40,6 +40,7 @@ pub(crate) struct Proposal {
     pub quorum: Quorum,
     /// The longest reported log, until the accept phase fixes the value.
     value: CloseValue,
+    reported_batches: BTreeMap<u64, Batch>,
     highest_accepted: Option<(Ballot, CloseValue)>,
     is_in_accept_phase: bool,
     votes: BTreeMap<ReplicaId, bool>,
@@ -48,7 +49,15 @@ pub(crate) struct Proposal {
 impl Proposal {
     pub fn new(ballot: Ballot, quorum: Quorum, descriptor: Descriptor, successor: Option<Descriptor>) -> Proposal {
         let value = CloseValue { close: Close { descriptor, length: 0, successor }, tail: Vec::new() };
-        Proposal { ballot, quorum, value, highest_accepted: None, is_in_accept_phase: false, votes: BTreeMap::new() }
+        Proposal {
+            ballot,
+            quorum,
+            value,
+            reported_batches: BTreeMap::new(),
+            highest_accepted: None,
+            is_in_accept_phase: false,
+            votes: BTreeMap::new(),
+        }
     }
 
     /// Sends the request of the current phase to the acceptors that have not answered it.
@@ -76,23 +85,32 @@ impl Proposal {
         if promise.ballot != self.ballot || self.is_in_accept_phase {
             return;
         }
-        if promise.length > self.value.close.length {
-            self.value.close.length = promise.length;
-            self.value.tail = promise.tail;
-        }
+        self.value.close.length = self.value.close.length.max(promise.length);
+        self.reported_batches.extend(promise.tail.into_iter().map(|batch| (batch.sequence, batch)));
         if promise.accepted.as_ref().map(|accepted| accepted.0)
             > self.highest_accepted.as_ref().map(|accepted| accepted.0)
         {
             self.highest_accepted = promise.accepted;
         }
         if self.add_vote(context, source, promise.is_certain) {
-            if let Some((_, value)) = self.highest_accepted.take() {
-                self.value = value;
+            match self.highest_accepted.take() {
+                Some((_, value)) => self.value = value,
+                None => self.merge_reported_batches(),
             }
             self.is_in_accept_phase = true;
             self.votes.clear();
             self.send_requests(context);
         }
+    }
+
+    /// Extends the longest reported log by the batches that follow it, which two mirrors may have stored by turns.
+    fn merge_reported_batches(&mut self) {
+        let length = &mut self.value.close.length;
+        while self.reported_batches.contains_key(&(*length + 1)) {
+            *length += 1;
+        }
+        let batches = std::mem::take(&mut self.reported_batches).into_values();
+        self.value.tail = batches.filter(|batch| batch.sequence <= *length).collect();
     }
 
     /// Returns the value if this vote decides it.
