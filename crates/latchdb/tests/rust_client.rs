@@ -30,6 +30,7 @@ async fn submit_until_known(client: &Client, batch: UpdateBatch) -> usize {
     let (mut next_batch, mut refused_count) = (Some(batch), 0);
     while let Some(batch) = next_batch {
         let outcome = client.submit_updates(batch).await;
+        assert!(outcome.get_failures().iter().all(|failure| failure.needs_retry() == failure.is_unknown));
         refused_count += outcome.get_failures().iter().filter(|failure| !failure.is_unknown).count();
         next_batch = outcome.build_retry();
     }

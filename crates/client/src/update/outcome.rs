@@ -20,7 +20,8 @@ pub enum UpdateOutcome {
     Unknown {
         /// The error of the last attempt.
         error: CommandError,
-        retry: Box<UpdateBatch>,
+        /// `None` if `error` is permanent, such as `SEALED`, so that no retry can learn more.
+        retry: Option<Box<UpdateBatch>>,
     },
 }
 
@@ -54,6 +55,13 @@ pub struct UpdateFailure {
     pub is_unknown: bool,
     /// The error of the last attempt.
     pub error: CommandError,
+}
+
+impl UpdateFailure {
+    /// Whether the outcome is unknown and a retry may settle it. Exactly these updates are in `build_retry`.
+    pub fn needs_retry(&self) -> bool {
+        self.is_unknown && self.error.code.is_transient()
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -90,18 +98,18 @@ impl BatchOutcome {
         let Ok(position) = self.failures.binary_search_by_key(&index, |failure| failure.index) else {
             return UpdateOutcome::Acknowledged;
         };
-        let UpdateFailure { is_unknown, error, .. } = self.failures[position].clone();
-        match is_unknown {
-            true => {
-                UpdateOutcome::Unknown { error, retry: Box::new(self.select_updates(std::iter::once(index as usize))) }
-            }
-            false => UpdateOutcome::Refused(error),
+        let failure = &self.failures[position];
+        if !failure.is_unknown {
+            return UpdateOutcome::Refused(failure.error.clone());
         }
+        let retry = failure.needs_retry().then(|| Box::new(self.select_updates(std::iter::once(index as usize))));
+        UpdateOutcome::Unknown { error: failure.error.clone(), retry }
     }
 
-    /// Returns the updates whose outcome is unknown, with their dots, or `None` if there are none.
+    /// Returns the unknown updates whose last error is transient, with their dots, or `None` if there are none.
     pub fn build_retry(&self) -> Option<UpdateBatch> {
-        let indexes = self.failures.iter().filter(|failure| failure.is_unknown).map(|failure| failure.index as usize);
+        let indexes =
+            self.failures.iter().filter(|failure| failure.needs_retry()).map(|failure| failure.index as usize);
         Some(self.select_updates(indexes)).filter(|batch| !batch.is_empty())
     }
 

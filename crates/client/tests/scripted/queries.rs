@@ -46,6 +46,19 @@ async fn token_is_omitted_on_one_replica_and_sent_after_failover() {
 }
 
 #[tokio::test]
+async fn token_of_another_process_is_sent_on_a_connection_that_has_served_queries() {
+    let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
+    let reader = connect_client(&replicas[..1], |_| {}).await;
+    assert_eq!(reader.check_at_least("wins:a", 0, NO_WAIT).await, Ok(Verdict::Yes));
+    replicas[1].set_frontier([(2, 7)]);
+    let writer = connect_client(&replicas[1..], |_| {}).await;
+    assert!(writer.tally_event("wins:a", "match-1", 1).await.is_acknowledged());
+    reader.join_session(&writer.export_session()).unwrap();
+    assert_eq!(reader.check_at_least("wins:a", 1, NO_WAIT).await, Ok(Verdict::Yes));
+    assert_eq!(list_sent_frontiers(&replicas[0]), [None, Some(build_frontier([(2, 7)]))]);
+}
+
+#[tokio::test]
 async fn token_is_sent_after_reconnecting_to_the_same_address() {
     let replicas = start_replicas(["eu-a-1"]).await;
     replicas[0].set_frontier([(1, 9)]);

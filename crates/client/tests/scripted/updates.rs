@@ -79,13 +79,25 @@ async fn unknown_increment_stays_in_its_region_while_other_updates_fail_over() {
 
     replicas[0].set_reaction(fail_with(ErrorCode::Refused));
     let outcome = client.submit_updates(outcome.build_retry().unwrap()).await;
-    let UpdateOutcome::Unknown { retry, .. } = outcome.get_outcome(0) else { panic!("expected unknown: {outcome:?}") };
+    let UpdateOutcome::Unknown { retry: Some(retry), .. } = outcome.get_outcome(0) else {
+        panic!("expected unknown: {outcome:?}")
+    };
     replicas[0].set_reaction(Reaction::Succeed);
     client.submit_updates(*retry).await.into_result().unwrap();
 
     let mut dots = replicas[0].list_dots();
     dots.dedup();
     assert_eq!((dots.len(), replicas[1].list_dots()), (1, Vec::new()));
+}
+
+#[tokio::test]
+async fn sealed_after_unknown_stays_unknown_and_offers_no_retry() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    replicas[0].set_reaction(fail_with(ErrorCode::Unknown));
+    replicas[1].set_reaction(fail_with(ErrorCode::Sealed));
+    let outcome = connect_client(&replicas, |_| {}).await.submit_updates(build_increments(&["shots:a"])).await;
+    assert!(matches!(outcome.get_outcome(0), UpdateOutcome::Unknown { retry: None, .. }), "{outcome:?}");
+    assert!(outcome.build_retry().is_none());
 }
 
 #[tokio::test]
