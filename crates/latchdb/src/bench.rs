@@ -94,7 +94,9 @@ async fn run_benchmark(Arguments { json, command }: Arguments) -> anyhow::Result
                 return report_results(vec![result], timeline, json);
             }
             eprint!("`latchdb bench report` completes the verification. So far: {}", result.wrong_answers);
-            Ok(result.wrong_answers.count == 0 && result.convergence.is_some())
+            anyhow::ensure!(result.generator_errors.is_empty(), "{}", result.generator_errors.join("; "));
+            anyhow::ensure!(result.convergence.is_some(), "the replicas did not converge");
+            Ok(result.wrong_answers.count == 0)
         }
         Command::Report { files, timeline } => {
             let results = files.iter().map(|path| GeneratorResult::read_file(path));

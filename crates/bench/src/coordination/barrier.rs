@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -18,6 +18,8 @@ use tokio_util::task::AbortOnDropHandle;
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(600);
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A generator that fails enters this barrier, which makes every other one fail.
+const ABORT_BARRIER: u32 = 0;
 const MAX_MESSAGE_BYTES: u64 = 16 << 20;
 
 #[derive(Default)]
@@ -39,6 +41,8 @@ enum Role {
 
 pub(super) struct Barriers {
     role: Role,
+    index: usize,
+    has_finished: bool,
     /// The number of the last barrier. The first is 1.
     number: u32,
 }
@@ -56,23 +60,29 @@ impl Barriers {
                 }
             }
         });
-        Ok(Barriers { role: Role::Server { table, _acceptor: AbortOnDropHandle::new(acceptor) }, number: 0 })
+        Ok(Barriers {
+            role: Role::Server { table, _acceptor: AbortOnDropHandle::new(acceptor) },
+            index: 0,
+            has_finished: false,
+            number: 0,
+        })
     }
 
-    pub(super) fn dial(address: SocketAddr) -> Barriers {
-        Barriers { role: Role::Client(address), number: 0 }
+    pub(super) fn dial(address: SocketAddr, index: usize) -> Barriers {
+        Barriers { role: Role::Client(address), index, has_finished: false, number: 0 }
     }
 
-    pub(super) async fn gather_values(&mut self, index: usize, value: Value) -> anyhow::Result<Vec<Value>> {
+    pub(super) async fn gather_values(&mut self, value: Value) -> anyhow::Result<Vec<Value>> {
         self.number += 1;
         let gather = async {
             match &self.role {
-                Role::Server { table, .. } => table.gather_values(self.number, index, value).await,
+                Role::Server { table, .. } => table.gather_values(self.number, self.index, value).await,
                 Role::Client(address) => {
-                    let request = serde_json::to_vec(&(self.number, index, value))?;
+                    let request = serde_json::to_vec(&(self.number, self.index, value))?;
                     loop {
                         match call_server(*address, &request).await {
                             Ok(values) => return Ok(values),
+                            Err(error) if is_refusal(&error) => bail!("generator 0 has exited; see its output"),
                             Err(_) => sleep(RETRY_INTERVAL).await,
                         }
                     }
@@ -83,7 +93,8 @@ impl Barriers {
         result.with_context(|| format!("a generator did not reach barrier {} in {BARRIER_TIMEOUT:?}", self.number))?
     }
 
-    pub(super) async fn wait_for_deliveries(&self) {
+    pub(super) async fn finish_barriers(mut self) {
+        self.has_finished = true;
         if let Role::Server { table, .. } = &self.role {
             let is_delivered = |barrier: &Barrier| barrier.delivery_count + 1 >= table.generator_count;
             let mut barriers = table.barriers.subscribe();
@@ -94,12 +105,29 @@ impl Barriers {
     }
 }
 
+impl Drop for Barriers {
+    fn drop(&mut self) {
+        if let Role::Client(address) = &self.role
+            && !self.has_finished
+            && let Ok(stream) = std::net::TcpStream::connect_timeout(address, DELIVERY_TIMEOUT)
+        {
+            // If the message is lost, the other generators fail after `BARRIER_TIMEOUT` instead.
+            let _ = serde_json::to_writer(stream, &(ABORT_BARRIER, self.index, ()));
+        }
+    }
+}
+
 impl Table {
     async fn gather_values(&self, number: u32, index: usize, value: Value) -> anyhow::Result<Vec<Value>> {
         ensure!(index < self.generator_count, "generator {index} is out of range 0..{}", self.generator_count);
         self.barriers.send_modify(|barriers| drop(barriers.entry(number).or_default().values.insert(index, value)));
         let mut barriers = self.barriers.subscribe();
-        let barriers = barriers.wait_for(|barriers| barriers[&number].values.len() == self.generator_count).await?;
+        let is_complete = |barriers: &BTreeMap<u32, Barrier>| barriers[&number].values.len() == self.generator_count;
+        let barriers =
+            barriers.wait_for(|barriers| is_complete(barriers) || barriers.contains_key(&ABORT_BARRIER)).await?;
+        if !is_complete(&barriers) {
+            bail!("generators {:?} have failed; see their output", barriers[&ABORT_BARRIER].values.keys());
+        }
         Ok(barriers[&number].values.values().cloned().collect())
     }
 
@@ -110,6 +138,10 @@ impl Table {
         self.barriers.send_modify(|barriers| barriers.entry(number).or_default().delivery_count += 1);
         Ok(())
     }
+}
+
+fn is_refusal(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
 }
 
 async fn call_server(address: SocketAddr, request: &[u8]) -> anyhow::Result<Vec<Value>> {

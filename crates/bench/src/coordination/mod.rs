@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::task::spawn_blocking;
 
 use barrier::Barriers;
 pub use clock::{Clock, ClockError};
@@ -51,18 +52,19 @@ impl Group {
             address.with_context(|| format!("--coordinator {name:?} does not resolve: expected HOST:PORT"))?;
         let connect = async {
             anyhow::Ok(match index {
-                0 => (Clock::serve(address)?, Barriers::serve(address, count).await?),
-                _ => (tokio::task::spawn_blocking(move || Clock::follow(address)).await??, Barriers::dial(address)),
+                // The barriers listen first, so a refused connection after calibration means that generator 0 exited.
+                0 => (Barriers::serve(address, count).await?, Clock::serve(address)?),
+                _ => (Barriers::dial(address, index), spawn_blocking(move || Clock::follow(address)).await??),
             })
         };
-        let (clock, barriers) = connect.await.with_context(|| format!("cannot use --coordinator {name}"))?;
+        let (barriers, clock) = connect.await.with_context(|| format!("cannot use --coordinator {name}"))?;
         Ok(Group { index, count, clock, barriers: Some(barriers) })
     }
 
     /// Waits until every generator has made its corresponding call, and returns their values in order of index.
     pub async fn gather_values<T: Serialize + DeserializeOwned>(&mut self, value: T) -> anyhow::Result<Vec<T>> {
         let Some(barriers) = &mut self.barriers else { return Ok(vec![value]) };
-        let values = barriers.gather_values(self.index, serde_json::to_value(value)?).await?;
+        let values = barriers.gather_values(serde_json::to_value(value)?).await?;
         Ok(values.into_iter().map(serde_json::from_value).collect::<Result<_, _>>()?)
     }
 
@@ -71,25 +73,35 @@ impl Group {
         self.gather_values(value).await?.swap_remove(0).context("generator 0 sent no value")
     }
 
-    /// Keeps generator 0 running until the others have received the last barrier's values.
+    /// Keeps generator 0 running until the others have received the last barrier's values. Dropping a group
+    /// instead makes the other generators fail at their next barrier.
     pub async fn leave_group(self) {
         if let Some(barriers) = self.barriers {
-            barriers.wait_for_deliveries().await;
+            barriers.finish_barriers().await;
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::{SocketAddr, TcpListener};
+
     use super::*;
+
+    fn find_free_address() -> SocketAddr {
+        TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
+    }
+
+    async fn join_group(address: SocketAddr, generator_index: usize) -> Group {
+        let coordinator = Some(address.to_string());
+        Group::join(&GroupOptions { generator_index, generator_count: 3, coordinator, region: None }).await.unwrap()
+    }
 
     #[tokio::test(flavor = "multi_thread")]
     async fn generators_share_values_and_a_clock() {
-        let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let address = find_free_address();
         let run_generator = |generator_index| async move {
-            let coordinator = Some(address.to_string());
-            let options = GroupOptions { generator_index, generator_count: 3, coordinator, region: None };
-            let mut group = Group::join(&options).await.unwrap();
+            let mut group = join_group(address, generator_index).await;
             let times_us = group.gather_values(group.clock.get_time_us()).await.unwrap();
             let latest_us = group.clock.get_time_us() + 2 * group.clock.get_error().bound_us + 1_000;
             assert!(times_us.iter().all(|&time_us| time_us <= latest_us), "{times_us:?} after {latest_us}");
@@ -97,5 +109,16 @@ mod tests {
             group.leave_group().await;
         };
         tokio::join!(run_generator(2), run_generator(0), run_generator(1));
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn failure_of_one_generator_fails_the_others() {
+        let address = find_free_address();
+        let groups = tokio::join!(join_group(address, 0), join_group(address, 1), join_group(address, 2));
+        drop(groups.2);
+        let await_failure = async |mut group: Group| group.gather_values(()).await.unwrap_err();
+        let errors = tokio::join!(await_failure(groups.0), await_failure(groups.1));
+        assert!(errors.0.to_string().contains("generators [2] have failed"), "{}", errors.0);
+        assert!(errors.1.to_string().contains("generator 0 has exited"), "{}", errors.1);
     }
 }

@@ -117,6 +117,7 @@ impl Report {
             HumanCount(self.read_back_count),
             HumanCount(self.exact_read_back_count),
         )?;
+        self.generator_errors.iter().try_for_each(|error| writeln!(formatter, "incomplete   {error}"))?;
         let verdict = if self.has_passed() { "PASSED" } else { "FAILED" };
         write!(formatter, "result       {verdict}: {}", self.wrong_answers)
     }

@@ -28,6 +28,8 @@ pub struct GeneratorResult {
     pub wrong_answers: WrongAnswers,
     pub read_back: ReadBack,
     pub are_feeds_drained: bool,
+    /// Errors after the load, each of which leaves the verification incomplete.
+    pub generator_errors: Vec<String>,
     /// The same in every generator's result. `None` if the live replicas did not converge in time.
     pub convergence: Option<Convergence>,
     pub replicas: Vec<ReplicaUsage>,

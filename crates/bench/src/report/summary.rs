@@ -34,6 +34,7 @@ pub struct Report {
     pub read_back_count: u64,
     pub exact_read_back_count: u64,
     pub wrong_answers: WrongAnswers,
+    pub generator_errors: Vec<String>,
     pub timeline: Vec<TimelineRow>,
 }
 
@@ -63,9 +64,9 @@ impl Report {
         Ok(summarize_result(merged))
     }
 
-    /// Whether every answer was right and the replicas converged. Latencies and misses do not matter.
+    /// Whether every answer was verified and right, and the replicas converged. Latencies and misses do not matter.
     pub fn has_passed(&self) -> bool {
-        self.wrong_answers.count == 0 && self.convergence.is_some()
+        self.wrong_answers.count == 0 && self.convergence.is_some() && self.generator_errors.is_empty()
     }
 }
 
@@ -80,6 +81,7 @@ fn merge_result(merged: &mut GeneratorResult, result: GeneratorResult) {
         merged.read_back.add_values(replica, values);
     }
     merged.are_feeds_drained &= result.are_feeds_drained;
+    merged.generator_errors.extend(result.generator_errors);
     merged.replicas.extend(result.replicas);
 }
 
@@ -151,6 +153,7 @@ fn summarize_result(result: GeneratorResult) -> Report {
         read_back_count: audit.read_back_count,
         exact_read_back_count: audit.exact_read_back_count,
         wrong_answers,
+        generator_errors: result.generator_errors,
         workload,
     }
 }

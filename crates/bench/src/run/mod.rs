@@ -88,14 +88,19 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<GeneratorResul
     let observers = start_observers(&context, &deployment);
     tokio::join!(generate_load(&context, &deployment, &consumers), show_progress(&context)).0?;
 
-    let convergence = deployment.wait_for_convergence(end_us).await?;
+    // From here on an error is part of the result, so that it does not cost the run's measurements.
+    let mut errors = Vec::new();
+    let convergence = deployment.wait_for_convergence(end_us).await.map_err(|error| errors.push(error)).ok().flatten();
     try_join_all(observers).await?;
     let replicas = monitors.iter().map(|monitor| monitor.get_usage()).collect();
     if convergence.is_some() {
-        read_back::read_final_values(&context, &monitors, &mut read_back).await?;
-        try_join_all(consumers.iter().map(|consumer| consumer.drain_feed())).await?;
+        errors.extend(read_back::read_final_values(&context, &monitors, &mut read_back).await.err());
+        errors.extend(try_join_all(consumers.iter().map(|consumer| consumer.drain_feed())).await.err());
+        // A following run must not write while another generator still reads back.
+        errors.extend(deployment.group.gather_values(()).await.err());
     }
-    deployment.history.finish_file()?;
+    errors.extend(deployment.history.finish_file().err());
+
     let Records { measurements, ledger, observations, wrong_answers } = std::mem::take(&mut *context.lock_records());
     let result = GeneratorResult {
         format_version: RESULT_FORMAT_VERSION,
@@ -110,12 +115,14 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<GeneratorResul
         observations,
         wrong_answers,
         read_back,
-        are_feeds_drained: convergence.is_some() && options.workload.feed_consumers > 0,
+        are_feeds_drained: convergence.is_some() && errors.is_empty() && options.workload.feed_consumers > 0,
+        generator_errors: errors
+            .iter()
+            .map(|error| format!("generator {}: {error:#}", deployment.group.index))
+            .collect(),
         convergence,
         replicas,
     };
-    // A following run must not write while another generator still reads back.
-    deployment.group.gather_values(()).await?;
     deployment.group.leave_group().await;
     Ok(result)
 }

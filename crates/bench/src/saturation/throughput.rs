@@ -88,6 +88,8 @@ pub struct SaturationReport {
     pub items_per_s: u64,
     /// From sending a request until its last reply. A failed item is a miss.
     pub latency: LatencySummary,
+    /// From the last reply until every server had the sampled sums. A large value means that the rate is not sustainable.
+    pub catch_up_ms: u64,
     pub verified_count: u64,
     pub wrong_answers: WrongAnswers,
 }
@@ -96,6 +98,7 @@ impl fmt::Display for SaturationReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "{:>12} {}  (ms)", "items/s", LatencySummary::HEADER)?;
         writeln!(formatter, "{:>12} {}", HumanCount(self.items_per_s).to_string(), self.latency)?;
+        writeln!(formatter, "every server had caught up {} ms after the last reply", self.catch_up_ms)?;
         write!(formatter, "verified {} answers\n{}", HumanCount(self.verified_count), self.wrong_answers)
     }
 }
@@ -148,6 +151,7 @@ pub async fn saturate_cluster(options: &SaturationOptions) -> anyhow::Result<Sat
     try_join_all(loops.map(async |task| task.await?)).await?;
 
     let mut totals = std::mem::take(&mut *load.lock_totals());
+    let end = Instant::now();
     for reader in &mut readers {
         read_back_sums(&load.counters, reader, &mut totals).await?;
     }
@@ -156,6 +160,7 @@ pub async fn saturate_cluster(options: &SaturationOptions) -> anyhow::Result<Sat
     Ok(SaturationReport {
         items_per_s,
         latency,
+        catch_up_ms: end.elapsed().as_millis() as u64,
         verified_count: totals.verified_count,
         wrong_answers: totals.wrong_answers,
     })
