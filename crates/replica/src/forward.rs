@@ -1,13 +1,19 @@
 //! Forwards updates to the home region of their keyspace.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use latchdb_command::{CommandError, ErrorCode, Frontier, RegionId, ReplicaId};
+use latchdb_command::{CommandError, ErrorCode, Frontier, RegionId};
 use rand::seq::IndexedRandom;
 
 use crate::node::{Node, REQUEST_TIMEOUT};
 use crate::updates::{OpenRequests, Part};
 use crate::wire::PeerMessage;
+
+pub(crate) const NOT_CONFIRMED: CommandError = CommandError {
+    code: ErrorCode::Unknown,
+    message: Cow::Borrowed("the keyspace's home region has not confirmed the update; retry the same update"),
+};
 
 /// A part that the home region has answered. It is resolved once its batches are applied here too, so that the
 /// client's next query at this replica sees it.
@@ -22,8 +28,8 @@ pub(crate) struct Forwarder {
     sent: BTreeMap<u64, Part>,
     answered: Vec<AnsweredPart>,
     last_id: u64,
-    /// The issuer and the ID of the last request from each peer.
-    received: BTreeMap<ReplicaId, (u64, u64)>,
+    /// The highest request ID from each process.
+    received: BTreeMap<u64, u64>,
 }
 
 impl Forwarder {
@@ -36,21 +42,16 @@ impl Forwarder {
             return open.fail_part(node, &part, &CommandError::new(ErrorCode::WrongRegion, message));
         };
         self.last_id += 1;
-        node.send_message(
-            target,
-            PeerMessage::Forward { issuer: node.issuer, id: self.last_id, updates: part.updates.as_bytes().clone() },
-        );
+        let incarnation = node.replicator.find_incarnation(target).unwrap_or(0);
+        let updates = part.updates.as_bytes().clone();
+        node.send_message(target, PeerMessage::Forward { incarnation, issuer: node.issuer, id: self.last_id, updates });
         self.sent.insert(self.last_id, part);
     }
 
-    /// Returns whether a forwarded request is new. A duplicate could be refused after the original took effect.
-    pub fn accept_request(&mut self, source: ReplicaId, issuer: u64, id: u64) -> bool {
-        let is_new =
-            self.received.get(&source).is_none_or(|&(last_issuer, last_id)| last_issuer != issuer || last_id < id);
-        if is_new {
-            self.received.insert(source, (issuer, id));
-        }
-        is_new
+    /// Returns whether a forwarded request is new. Of two copies, one could be refused and the other take effect.
+    pub fn accept_request(&mut self, issuer: u64, id: u64) -> bool {
+        let last_id = self.received.entry(issuer).or_default();
+        std::mem::replace(last_id, id.max(*last_id)) < id
     }
 
     pub fn handle_reply(&mut self, id: u64, mut failures: Vec<(u32, CommandError)>, frontier: Frontier) {
@@ -79,10 +80,6 @@ impl Forwarder {
         let unanswered = self.sent.extract_if(.., |_, part| is_expired(part)).map(|(_, part)| part);
         let unapplied =
             self.answered.extract_if(.., |answered| is_expired(&answered.part)).map(|answered| answered.part);
-        let error = CommandError::new(
-            ErrorCode::Unknown,
-            "the keyspace's home region has not confirmed the update; retry the same update",
-        );
-        unanswered.chain(unapplied).for_each(|part| open.fail_part(node, &part, &error));
+        unanswered.chain(unapplied).for_each(|part| open.fail_part(node, &part, &NOT_CONFIRMED));
     }
 }

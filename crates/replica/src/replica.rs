@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition, Status};
-use latchdb_command::{PackedUpdates, ReplicaId, Request, WriterId};
+use latchdb_command::{Frontier, PackedUpdates, ReplicaId, Request, WriterId};
 use latchdb_replication::{Micros, Refusal, Replicator};
 use latchdb_schema::Schema;
 use latchdb_storage::FileSystem;
@@ -15,6 +15,7 @@ use crate::audit::Auditor;
 use crate::checkpoint::Checkpointer;
 use crate::delta::DeltaExchange;
 use crate::disk::{CheckpointWorker, DiskEvent, DiskOutcome, LogWorker};
+use crate::forward::NOT_CONFIRMED;
 use crate::genesis::StartError;
 use crate::interface::{Input, Output, RequestId};
 use crate::node::{MILLISECOND, Node};
@@ -227,10 +228,14 @@ impl Replica {
             }
             PeerMessage::Replication(message) => node.replicator.handle_message(source, message),
             PeerMessage::Delta(message) => self.deltas.handle_message(node, source, message),
-            PeerMessage::Forward { issuer, id, updates } => {
-                if let Ok(updates) = PackedUpdates::parse(updates)
-                    && self.updates.forwarder.accept_request(source, issuer, id)
-                {
+            PeerMessage::Forward { incarnation, issuer, id, updates } => {
+                let Ok(updates) = PackedUpdates::parse(updates) else { return };
+                if incarnation != node.replicator.get_incarnation() {
+                    // The earlier process may have accepted another copy of this message.
+                    let failures = (0..updates.get_count()).map(|index| (index, NOT_CONFIRMED)).collect();
+                    let frontier = Frontier::default();
+                    node.send_message(source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
+                } else if self.updates.forwarder.accept_request(issuer, id) {
                     self.updates.submit_request(node, Requester::Peer { source, issuer, id }, updates);
                 }
             }

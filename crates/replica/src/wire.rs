@@ -16,8 +16,9 @@ pub(crate) enum PeerMessage {
     Replication(Message),
     RequestCatalog,
     Catalog(Vec<CatalogChange>),
-    /// Packed updates for the receiver's region. `id` increases within the process `issuer`.
+    /// Packed updates for the process `incarnation` in their home region. `id` increases within the process `issuer`.
     Forward {
+        incarnation: u64,
         issuer: u64,
         id: u64,
         updates: Bytes,

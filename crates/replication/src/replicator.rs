@@ -172,6 +172,11 @@ impl Replicator {
             .then(|| self.context.is_live(replica))
     }
 
+    /// Returns the incarnation of `replica` if it is reachable.
+    pub fn find_incarnation(&self, replica: ReplicaId) -> Option<u64> {
+        self.context.get_live_status(replica).map(|status| status.incarnation)
+    }
+
     pub fn is_serving(&self) -> bool {
         self.catch_up.is_serving()
     }
