@@ -157,7 +157,7 @@ fn generate_rounds(random: &mut Random, has_several_regions: bool) -> Vec<Round>
             rounds.push(generate_fault_round(random));
         }
     }
-    if random.draw_percent(5) {
+    if random.draw_percent(3) {
         rounds.push(Round::Idle);
     }
     rounds

@@ -94,6 +94,11 @@ impl FaultInjector {
         self.draw_directions(&left, &right)
     }
 
+    pub fn draw_two_way_partition(&mut self, cluster: &Cluster) -> Vec<Link> {
+        let [left, right] = self.draw_sides(cluster);
+        list_two_way_links(&left, &right)
+    }
+
     pub(super) fn draw_isolation(&mut self, cluster: &Cluster, node: NodeIndex) -> Vec<Link> {
         self.draw_directions(&[node], &Vec::from_iter(cluster.list_nodes().filter(|&peer| peer != node)))
     }

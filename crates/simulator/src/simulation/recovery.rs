@@ -7,8 +7,9 @@ use super::{POLL_INTERVAL, Simulation};
 use crate::invariants::get_position;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::violation::{Violation, violation};
+use crate::workload::keyspaces::PROBE_KEYSPACE;
 
-/// How long an idle cluster may take to go quiet, beyond the checkpoints that truncation waits for.
+/// How long an idle cluster may take to go quiet.
 const QUIET_TIMEOUT: Micros = 15 * SECOND;
 const QUIET_PERIOD: Micros = 3 * SECOND;
 /// With a longer checkpoint interval, no round waits for a checkpoint.
@@ -148,28 +149,47 @@ impl Simulation {
         Ok(())
     }
 
-    /// Checks that an idle cluster stops writing and repairing, reaches one frontier, and empties its logs.
-    pub(super) fn run_idle_round(&mut self) -> Result<(), Violation> {
-        let checkpoint_interval = self.get_checkpoint_interval();
-        let (mut activity, mut changed_at) = ((0, 0), 0);
-        self.wait_until(QUIET_TIMEOUT + 6 * checkpoint_interval.unwrap_or(0), |simulation| {
-            let cluster = &simulation.cluster;
+    /// Waits until no replica has logged a batch or sent a repair message for `QUIET_PERIOD`.
+    fn wait_until_quiet(&mut self) -> Result<(), Violation> {
+        let (mut activity, mut changed_at) = (None, 0);
+        self.wait_until(QUIET_TIMEOUT, |Simulation { cluster, .. }| {
             let current = (cluster.repair_message_count, cluster.logged_batch_count);
-            if std::mem::replace(&mut activity, current) != current {
+            if activity.replace(current) != Some(current) {
                 changed_at = cluster.get_time();
             }
-            if cluster.get_time() < changed_at + QUIET_PERIOD {
-                return Some(violation!("not_quiet", "repair messages and logged batches still rise: {activity:?}"));
-            }
-            let expects_truncation =
-                checkpoint_interval.is_some() && cluster.list_nodes().count() == cluster.get_node_count();
-            simulation.find_different_position().or_else(|| {
-                let is_holding =
-                    |replica: &&Replica| expects_truncation && replica.get_replicator().get_held_bytes() > 0;
-                let replica = simulation.list_replicas().find(is_holding)?;
+            (cluster.get_time() < changed_at + QUIET_PERIOD)
+                .then(|| violation!("not_quiet", "repair messages and logged batches still rise: {current:?}"))
+        })
+        .map(drop)
+    }
+
+    /// Checks that replicas go quiet even while a partition keeps a closed key pending, so that no log can fill up.
+    fn check_quiet_partition(&mut self) -> Result<(), Violation> {
+        let links = self.faults.draw_two_way_partition(&self.cluster);
+        self.cluster.trace_phase(|| format!("cut {links:?}"));
+        self.cluster.network.cut_links(&links);
+        let key = format!("{}:{}", PROBE_KEYSPACE.name, self.cluster.get_time());
+        self.clients.send_probe_update(&mut self.cluster, &key);
+        self.wait_until_quiet()?;
+        self.cluster.network.restore_links(&links);
+        self.wait_until_converged()
+    }
+
+    /// Checks that an idle cluster stops writing and repairing, reaches one frontier, and empties its logs.
+    pub(super) fn run_idle_round(&mut self) -> Result<(), Violation> {
+        let has_all_members = self.cluster.list_nodes().count() == self.cluster.get_node_count();
+        if has_all_members && self.random.draw_percent(50) {
+            self.check_quiet_partition()?;
+        }
+        self.wait_until_quiet()?;
+        self.find_different_position().map_or(Ok(()), Err)?;
+        if let Some(interval) = self.get_checkpoint_interval().filter(|_| has_all_members) {
+            self.wait_until(QUIET_TIMEOUT + 4 * interval, |simulation| {
+                let replica =
+                    simulation.list_replicas().find(|replica| replica.get_replicator().get_held_bytes() > 0)?;
                 Some(violation!("log_not_truncated", "{:?} still holds batches", replica.get_id()))
-            })
-        })?;
+            })?;
+        }
         self.cluster.coverage.count_event("check.idle_cluster_is_quiet");
         Ok(())
     }

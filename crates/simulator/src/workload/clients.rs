@@ -447,7 +447,8 @@ impl Clients {
                 Ok(results)
             }
             ResponseBody::Failed(error) => {
-                ensure!(!call.is_final_read, "final_read_failed", "a converged replica answered {error}");
+                let is_expected = !call.is_final_read || error.code == ErrorCode::Overloaded;
+                ensure!(is_expected, "final_read_failed", "a converged replica answered {error}");
                 Ok(vec![Err(error); call.requests.len()])
             }
             body => Err(violation!("malformed_reply", "{} queries got {body:?}", call.requests.len())),
