@@ -54,6 +54,9 @@ struct Arguments {
     /// Uses only counters and maxima instead of the mix of all five keyspaces.
     #[arg(long)]
     inline_only: bool,
+    /// Stops after the joins and the queries.
+    #[arg(long)]
+    skip_scans: bool,
 }
 
 struct Workload {
@@ -167,9 +170,10 @@ impl Timer {
         self.0.sort_unstable();
         let total: Duration = self.0.iter().sum();
         println!(
-            "{phase:<22}{:>7.1} ns/item{:>7.2} s   call p99 {:>5} us, max {:>5} us",
+            "{phase:<22}{:>7.1} ns/item{:>7.2} s   call p50 {:>6.1} us, p99 {:>5} us, max {:>5} us",
             total.as_nanos() as f64 / item_count as f64,
             total.as_secs_f64(),
+            self.0[self.0.len() / 2].as_secs_f64() * 1e6,
             self.0[self.0.len() * 99 / 100].as_micros(),
             self.0[self.0.len() - 1].as_micros(),
         );
@@ -322,6 +326,9 @@ fn main() {
     load_keys(&mut store, &mut workload);
     measure_joins(&mut store, &mut workload, "join", |_| {});
     measure_queries(&mut store, &mut workload);
+    if workload.arguments.skip_scans {
+        return;
+    }
     let (mut scan, mut timer) = (Some(store.begin_snapshot(0)), Timer::default());
     measure_joins(&mut store, &mut workload, "join during snapshot", |store| {
         scan.take_if(|scan| matches!(timer.time_call(|| store.poll_snapshot(*scan)), SnapshotStep::Finished));

@@ -104,20 +104,20 @@ impl Store {
             targets.push(self.keyspaces.locate_name(record.keyspace_index, names.get_name(record.name)));
         }
         let mut are_dots_new = group.insert_dots(&mut self.dots).into_iter();
-        self.keyspaces.prefetch_targets(targets.iter().copied());
-        for (record, &Target { keyspace_index, key }) in group.records.iter().zip(&targets) {
-            let keyspace = &mut self.keyspaces[keyspace_index as usize];
+        self.keyspaces.prefetch_targets(&mut targets, |index| Some(group.records[index].path));
+        for (record, target) in group.records.iter().zip(&targets) {
+            let keyspace = &mut self.keyspaces[target.keyspace_index as usize];
             let is_increment = matches!(record.change, Change::Update(Update::Increment { .. }));
             if is_increment && are_dots_new.next() == Some(false) || keyspace.is_retired() {
                 continue;
             }
             let observers = &mut self.observers;
             let outcome = match record.change {
-                Change::Update(ref update) => keyspace.join_update(key, record.path, update, observers),
-                Change::Seal { timestamp } => keyspace.join_seal(key, timestamp, observers),
+                Change::Update(ref update) => keyspace.join_update(target, record.path, update, observers),
+                Change::Seal { timestamp } => keyspace.join_seal(target, timestamp, observers),
                 Change::FeedAck { group_index } => (observers.feeds.get(group_index as usize))
-                    .is_some_and(|feed| feed.get_keyspace_index() == keyspace_index as usize)
-                    .then(|| observers.acknowledge_event(group_index, key)),
+                    .is_some_and(|feed| feed.get_keyspace_index() == target.keyspace_index as usize)
+                    .then(|| observers.acknowledge_event(group_index, target.key)),
             };
             if outcome.is_none() {
                 let name = &keyspace.definition.name;

@@ -1,7 +1,7 @@
 //! Joining snapshot chunks, with the same staged prefetch as deltas.
 
 use arrayvec::ArrayVec;
-use latchdb_command::{RegionId, RegionSet};
+use latchdb_command::{Path, RegionId, RegionSet};
 use latchdb_lattice::{DotSet, Lattice};
 
 use crate::codec::DecodeError;
@@ -9,6 +9,7 @@ use crate::codec::chunk::{ChunkReader, ChunkRecord};
 use crate::codec::name::NameDecoder;
 use crate::keyspace::Target;
 use crate::store::get_dots_mut;
+use crate::table::PrefetchQueue;
 use crate::table_id::TableId;
 use crate::{GROUP_LENGTH, Store};
 
@@ -45,18 +46,21 @@ impl Store {
         adopted: RegionSet,
         buffer: &mut Vec<u8>,
     ) -> Result<(), DecodeError> {
-        let mut keys = ArrayVec::<(Target<'_>, &[u8]), GROUP_LENGTH>::new();
+        let mut targets = ArrayVec::<Target<'_>, GROUP_LENGTH>::new();
+        let mut payloads = ArrayVec::<&[u8], GROUP_LENGTH>::new();
+        let mut queue = PrefetchQueue::default();
         let mut acknowledgements = ArrayVec::<_, GROUP_LENGTH>::new();
         for record in records {
             let name = names.get_name(record.name);
             match record.table {
                 TableId::Keyspace(index) if (index as usize) < self.keyspaces.len() => {
-                    keys.push((self.keyspaces.locate_name(index, name), record.payload));
+                    targets.push(self.keyspaces.locate_name(index, name));
+                    payloads.push(record.payload);
                 }
                 TableId::Group(index) if (index as usize) < self.observers.feeds.len() => {
                     let (feed, key) = (&self.observers.feeds[index as usize], self.keyspaces.hash_name(name));
                     if !self.keyspaces[feed.get_keyspace_index()].is_retired() {
-                        feed.get_table().prefetch_bucket(key);
+                        feed.get_table().begin_probe(key, &mut queue);
                         acknowledgements.push((index, key));
                     }
                 }
@@ -66,11 +70,12 @@ impl Store {
                 table => return Err(reject_record(table)),
             }
         }
-        self.keyspaces.prefetch_targets(keys.iter().map(|&(target, _)| target));
-        for &(Target { keyspace_index, key }, payload) in &keys {
-            let keyspace = &mut self.keyspaces[keyspace_index as usize];
+        queue.issue_prefetches();
+        self.keyspaces.prefetch_targets(&mut targets, |_| Some(Path::ROOT));
+        for (target, &payload) in targets.iter().zip(&payloads) {
+            let keyspace = &mut self.keyspaces[target.keyspace_index as usize];
             if !keyspace.is_retired() {
-                let outcome = keyspace.join_payload(key, payload, adopted, buffer, &mut self.observers);
+                let outcome = keyspace.join_payload(target, payload, adopted, buffer, &mut self.observers);
                 outcome.ok_or_else(|| reject_record(keyspace.get_table_id()))?;
             }
         }

@@ -12,7 +12,6 @@ use crate::codec::delta::{Change, DeltaBuilder};
 use crate::feed::EventState;
 use crate::keyspace::{Keyspace, Layout, Target};
 use crate::store::convert_type_error;
-use crate::table::HashedName;
 use crate::{GROUP_LENGTH, Store};
 
 /// What the origin knows when it validates updates.
@@ -83,12 +82,23 @@ impl Store {
         let mut remaining_updates = updates.iter();
         for first_index in (0..updates.get_count()).step_by(GROUP_LENGTH) {
             let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
+            let (mut targets, mut paths) = (ArrayVec::<_, GROUP_LENGTH>::new(), ArrayVec::<_, GROUP_LENGTH>::new());
             for update in remaining_updates.by_ref().take(GROUP_LENGTH) {
-                group.push((update, self.keyspaces.locate_key(update.key, context.is_privileged)));
+                let target = self.keyspaces.locate_key(update.key, context.is_privileged);
+                // An increment is validated by its dot, so its key is read only under the rules of `admit_update`.
+                let is_read = |target: &Target<'_>| {
+                    !matches!(update.operation, Operation::Increment { .. })
+                        || self.keyspaces[target.keyspace_index as usize].layout == Layout::Cell
+                };
+                if let Some(target) = target.filter(is_read) {
+                    targets.push(target);
+                    paths.push(update.path);
+                }
+                group.push((update, target));
             }
-            self.keyspaces.prefetch_targets(group.iter().filter_map(|(_, target)| *target));
+            self.keyspaces.prefetch_targets(&mut targets, |index| Some(paths[index]));
             for (index, (update, target)) in (first_index..).zip(&group) {
-                let result = match *target {
+                let result = match target {
                     Some(target) => preparation.prepare_update(update, target),
                     None => Err(self.keyspaces.reject_key(update.key, context.is_privileged).into()),
                 };
@@ -104,7 +114,7 @@ impl Store {
 impl Preparation<'_> {
     /// Returns `Ok` if the update is contained in the state or was added to the delta.
     #[inline(always)]
-    fn prepare_update(&mut self, update: &Update<'_>, target: Target<'_>) -> Result<(), Exception> {
+    fn prepare_update(&mut self, update: &Update<'_>, target: &Target<'_>) -> Result<(), Exception> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         let mut dot = None;
         let lattice_update = match update.operation {
@@ -123,7 +133,7 @@ impl Preparation<'_> {
             Operation::Seal | Operation::FeedAck { .. } if !update.path.is_root() => {
                 return Err(reject_update(ErrorCode::Malformed, update.key, "is sealed and acknowledged without AT"));
             }
-            Operation::Seal => return self.prepare_seal(update, keyspace, target.key),
+            Operation::Seal => return self.prepare_seal(update, keyspace, target),
             Operation::FeedAck { trigger, group } => {
                 return self.prepare_acknowledgement(update, target, trigger, group);
             }
@@ -133,10 +143,10 @@ impl Preparation<'_> {
         let is_contained = match (dot, lattice_update) {
             (Some(dot), _) => self.is_dot_applied(dot, keyspace)?,
             (_, lattice::Update::Max(number) | lattice::Update::Min(number)) if keyspace.layout != Layout::Cell => {
-                keyspace.table.find_entry(target.key).is_some_and(|(_, entry)| keyspace.has_reached(entry, number))
+                keyspace.find_entry(target).is_some_and(|(_, entry)| keyspace.has_reached(entry, number))
             }
             _ => {
-                let cell = keyspace.read_key(target.key);
+                let cell = keyspace.read_key(target);
                 cell.value.contains_update(keyspace.get_type(), update.path.iter(), &lattice_update)
             }
         };
@@ -146,7 +156,7 @@ impl Preparation<'_> {
         // An increment of 0 changes no key. It is sent only so that its writer's sequence has no gap.
         let is_changing_key = !matches!(lattice_update, lattice::Update::Increment { amount: 0, .. });
         if is_changing_key && (keyspace.definition.is_sealable || self.context.is_memory_exhausted) {
-            self.admit_update(update, keyspace, &keyspace.read_key(target.key))?;
+            self.admit_update(update, keyspace, &keyspace.read_key(target))?;
         }
         self.delta.put_record(keyspace.index, target.key.name, update.path, &Change::Update(lattice_update), dot);
         Ok(())
@@ -205,7 +215,7 @@ impl Preparation<'_> {
     }
 
     #[cold]
-    fn prepare_seal(&mut self, update: &Update<'_>, keyspace: &Keyspace, key: HashedName<'_>) -> Result<(), Exception> {
+    fn prepare_seal(&mut self, update: &Update<'_>, keyspace: &Keyspace, target: &Target<'_>) -> Result<(), Exception> {
         if !keyspace.accepts_seal() {
             let problem = match keyspace.get_type() {
                 LatticeType::Slots { .. } => {
@@ -216,10 +226,10 @@ impl Preparation<'_> {
             return Err(reject_update(ErrorCode::WrongType, update.key, problem));
         }
         self.check_home_region(keyspace)?;
-        let cell = keyspace.read_key(key);
+        let cell = keyspace.read_key(target);
         if cell.get_close_timestamp().is_none() {
             self.admit_update(update, keyspace, &cell)?;
-            self.delta.put_record(keyspace.index, key.name, update.path, &Change::Seal { timestamp: 0 }, None);
+            self.delta.put_record(keyspace.index, target.key.name, update.path, &Change::Seal { timestamp: 0 }, None);
         }
         Ok(())
     }
@@ -229,28 +239,28 @@ impl Preparation<'_> {
     fn prepare_acknowledgement(
         &mut self,
         update: &Update<'_>,
-        Target { keyspace_index, key }: Target<'_>,
+        target: &Target<'_>,
         trigger_name: &str,
         group_name: &str,
     ) -> Result<(), Exception> {
         let (group, keyspace) = self.store.find_group(trigger_name, group_name, self.context.is_privileged)?;
         let trigger = &self.store.schema.get_triggers()[group.trigger_index as usize];
-        if keyspace.index != keyspace_index {
+        if keyspace.index != target.keyspace_index {
             let problem = format!("is not in keyspace {:?} of trigger {trigger_name:?}", keyspace.definition.name);
             return Err(reject_update(ErrorCode::Malformed, update.key, &problem));
         }
-        match self.store.observers.feeds[group.index as usize].get_event_state(key) {
+        match self.store.observers.feeds[group.index as usize].get_event_state(target.key) {
             EventState::Acknowledged => return Ok(()),
             // Maintenance may not have added the event yet.
-            EventState::Absent if !keyspace.has_fired(trigger, &keyspace.read_key(key)) => {
+            EventState::Absent if !keyspace.has_fired(trigger, &keyspace.read_key(target)) => {
                 let problem = format!("has not fired trigger {trigger_name:?} at this replica");
                 return Err(reject_update(ErrorCode::Malformed, update.key, &problem));
             }
             EventState::Absent | EventState::Pending => {}
         }
         self.delta.put_record(
-            keyspace_index,
-            key.name,
+            keyspace.index,
+            target.key.name,
             update.path,
             &Change::FeedAck { group_index: group.index },
             None,

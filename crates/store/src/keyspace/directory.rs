@@ -4,23 +4,26 @@ use std::ops::{Deref, DerefMut};
 
 use arrayvec::ArrayVec;
 use hashbrown::HashTable;
-use latchdb_command::{CommandError, quote_bytes};
+use latchdb_command::{CommandError, Path, quote_bytes};
 use latchdb_lattice::LatticeType;
 use latchdb_schema::Keyspace as Definition;
 
-use super::{Keyspace, Layout};
+use super::{Keyspace, Layout, get_cell_index};
 use crate::GROUP_LENGTH;
-use crate::table::HashedName;
+use crate::cell::Cell;
+use crate::table::{EntryId, HashedName, PrefetchQueue, Probe};
 
 /// A built-in `slots(1)` keyspace whose values may be 1 MiB. Only privileged requests can name it.
 pub const CATALOG_KEYSPACE: &str = "$catalog";
 pub const CATALOG_INDEX: u32 = 0;
 
-/// A key whose keyspace is known and whose index bucket is being prefetched.
+/// A key of a known keyspace.
 #[derive(Clone, Copy, Debug)]
 pub struct Target<'a> {
     pub keyspace_index: u32,
     pub key: HashedName<'a>,
+    /// The entry that `prefetch_targets` found under the key's tag.
+    pub candidate: Option<EntryId>,
 }
 
 /// The length and the first 8 bytes of a keyspace's name, which identify a short name without a string comparison.
@@ -102,12 +105,9 @@ impl Keyspaces {
         HashedName::new(name, self.hash_seed)
     }
 
-    /// Hashes `name` and starts loading its index bucket. `keyspace_index` must be valid.
     #[inline(always)]
     pub fn locate_name<'a>(&self, keyspace_index: u32, name: &'a [u8]) -> Target<'a> {
-        let key = self.hash_name(name);
-        self.keyspaces[keyspace_index as usize].table.prefetch_bucket(key);
-        Target { keyspace_index, key }
+        Target { keyspace_index, key: self.hash_name(name), candidate: None }
     }
 
     /// Splits `key` and calls [`locate_name`](Keyspaces::locate_name). [`reject_key`](Keyspaces::reject_key) explains
@@ -139,20 +139,57 @@ impl Keyspaces {
         CommandError::new_malformed(format!("key {} {problem}", quote_bytes(key)))
     }
 
-    /// Loads the entries and values of up to `GROUP_LENGTH` targets into the cache, one dependent level at a time.
+    /// Loads the entries and values of up to `GROUP_LENGTH` targets into the cache, one dependent level at a time, and
+    /// sets their candidates. `get_path` returns the path that the target at an index will access, or `None` if it
+    /// needs only the cell itself.
     #[inline(always)]
-    pub fn prefetch_targets<'a>(&self, targets: impl Iterator<Item = Target<'a>>) {
-        let mut cell_targets = ArrayVec::<_, GROUP_LENGTH>::new();
-        for target in targets {
-            let keyspace = &self.keyspaces[target.keyspace_index as usize];
-            keyspace.table.prefetch_entry(target.key);
-            if keyspace.layout == Layout::Cell {
-                cell_targets.push((keyspace, target.key));
+    pub fn prefetch_targets<'a>(&self, targets: &mut [Target<'_>], get_path: impl Fn(usize) -> Option<Path<'a>>) {
+        let get_keyspace = |target: &Target<'_>| &self.keyspaces[target.keyspace_index as usize];
+        let mut queue = PrefetchQueue::default();
+        let mut probes = ArrayVec::<(u32, u32), GROUP_LENGTH>::new();
+        for (index, target) in (0..).zip(&*targets) {
+            probes.push((index, get_keyspace(target).table.begin_probe(target.key, &mut queue)));
+        }
+        let mut cell_indexes = ArrayVec::<u32, GROUP_LENGTH>::new();
+        while !probes.is_empty() {
+            queue.issue_prefetches();
+            let mut overflow_count = 0;
+            for probe_index in 0..probes.len() {
+                let (index, number) = probes[probe_index];
+                let target = &mut targets[index as usize];
+                let keyspace = get_keyspace(target);
+                match keyspace.table.continue_probe(target.key, number, &mut queue) {
+                    Probe::Candidate(id) => {
+                        target.candidate = Some(id);
+                        if keyspace.layout == Layout::Cell {
+                            cell_indexes.push(index);
+                        }
+                    }
+                    Probe::Overflow { number, .. } => {
+                        probes[overflow_count] = (index, number);
+                        overflow_count += 1;
+                    }
+                    Probe::Absent => {}
+                }
+            }
+            probes.truncate(overflow_count);
+        }
+        queue.issue_prefetches();
+        let mut cells = ArrayVec::<(&Cell, u32), GROUP_LENGTH>::new();
+        for index in cell_indexes {
+            let target = &targets[index as usize];
+            let (keyspace, id) = (get_keyspace(target), target.candidate.expect("the target has a candidate"));
+            let cell = &keyspace.cells[get_cell_index(keyspace.table.get_entry(id))];
+            queue.push_range(cell.get_address_range());
+            cells.push((cell, index));
+        }
+        queue.issue_prefetches();
+        for (cell, index) in cells {
+            if let Some(path) = get_path(index as usize) {
+                queue.push_range(cell.value.get_prefetch_range(path.iter().next()));
             }
         }
-        for (keyspace, key) in cell_targets {
-            keyspace.prefetch_cell(key);
-        }
+        queue.issue_prefetches();
     }
 }
 

@@ -5,7 +5,7 @@ use latchdb_command::encoding::Reader;
 use latchdb_command::{Path, RegionSet, Timestamp};
 use latchdb_lattice::{LatticeType, Update, inline_counter};
 
-use super::{Keyspace, Layout, get_cell_index, get_inline_number};
+use super::{Keyspace, Layout, Target, get_cell_index, get_inline_number};
 use crate::Epoch;
 use crate::cell::Cell;
 use crate::feed::Feed;
@@ -46,19 +46,19 @@ impl Keyspace {
     #[inline(always)]
     pub fn join_update(
         &mut self,
-        key: HashedName<'_>,
+        target: &Target<'_>,
         path: Path<'_>,
         update: &Update<'_>,
         observers: &mut Observers,
     ) -> Option<()> {
         match (self.layout, *update) {
             (Layout::Counter, Update::Increment { column, amount }) if path.is_root() => {
-                self.add_to_counter(key, column, amount, observers);
+                self.add_to_counter(target, column, amount, observers);
             }
             (Layout::Max, Update::Max(number)) | (Layout::Min, Update::Min(number)) if path.is_root() => {
-                self.join_number(key, number, observers);
+                self.join_number(target, number, observers);
             }
-            (Layout::Cell, _) => return self.join_cell_update(key, path, update, observers),
+            (Layout::Cell, _) => return self.join_cell_update(target, path, update, observers),
             _ => return None,
         }
         Some(())
@@ -67,13 +67,13 @@ impl Keyspace {
     #[inline(never)]
     fn join_cell_update(
         &mut self,
-        key: HashedName<'_>,
+        target: &Target<'_>,
         path: Path<'_>,
         update: &Update<'_>,
         observers: &mut Observers,
     ) -> Option<()> {
         let mut is_valid = true;
-        self.modify_cell(key, observers, |cell, lattice_type| {
+        self.modify_cell(target, observers, |cell, lattice_type| {
             let result = cell.value.apply_update(lattice_type, path.iter(), update);
             is_valid = result.is_ok();
             result == Ok(true)
@@ -82,8 +82,8 @@ impl Keyspace {
     }
 
     /// Returns `None` if the keyspace does not accept `SEAL`.
-    pub fn join_seal(&mut self, key: HashedName<'_>, timestamp: Timestamp, observers: &mut Observers) -> Option<()> {
-        self.accepts_seal().then(|| self.modify_cell(key, observers, |cell, _| cell.close_at(timestamp)))
+    pub fn join_seal(&mut self, target: &Target<'_>, timestamp: Timestamp, observers: &mut Observers) -> Option<()> {
+        self.accepts_seal().then(|| self.modify_cell(target, observers, |cell, _| cell.close_at(timestamp)))
     }
 
     pub fn accepts_seal(&self) -> bool {
@@ -94,21 +94,23 @@ impl Keyspace {
     #[inline(always)]
     pub fn join_payload(
         &mut self,
-        key: HashedName<'_>,
+        target: &Target<'_>,
         payload: &[u8],
         adopted: RegionSet,
         buffer: &mut Vec<u8>,
         observers: &mut Observers,
     ) -> Option<()> {
         match self.layout {
-            Layout::Counter => self.join_counter(key, payload, adopted, buffer, observers),
-            Layout::Max | Layout::Min => self.join_number(key, Reader::new(payload).read_signed()?, observers),
+            Layout::Counter => self.join_counter(target, payload, adopted, buffer, observers),
+            Layout::Max | Layout::Min => self.join_number(target, Reader::new(payload).read_signed()?, observers),
             Layout::Cell => {
                 let other = Cell::decode(payload, self.get_type())?;
                 if other.get_close_timestamp().is_some() && !self.definition.is_sealable {
                     return None;
                 }
-                self.modify_cell(key, observers, |cell, lattice_type| cell.join_cell(other, lattice_type, adopted.0));
+                self.modify_cell(target, observers, |cell, lattice_type| {
+                    cell.join_cell(other, lattice_type, adopted.0)
+                });
             }
         }
         Some(())
@@ -122,33 +124,33 @@ impl Keyspace {
     }
 
     #[inline(always)]
-    fn add_to_counter(&mut self, key: HashedName<'_>, column: u8, amount: u64, observers: &mut Observers) {
+    fn add_to_counter(&mut self, target: &Target<'_>, column: u8, amount: u64, observers: &mut Observers) {
         if amount == 0 {
             return;
         }
-        let mut id = match self.table.find_entry(key) {
+        let mut id = match self.find_entry(target) {
             Some((id, entry)) => {
                 self.preserve_inline_entry(id, entry, observers);
                 id
             }
-            None => self.table.insert_entry(key, INITIAL_COUNTER_BYTES, observers.epoch),
+            None => self.table.insert_entry(target.key, INITIAL_COUNTER_BYTES, observers.epoch),
         };
         while inline_counter::add(self.table.stamp_entry(id, observers.epoch), column, amount).is_none() {
-            id = self.table.relocate_entry(key, id, self.table.get_entry(id).value.len() + 1, observers.epoch);
+            id = self.table.relocate_entry(target.key, id, self.table.get_entry(id).value.len() + 1, observers.epoch);
         }
-        self.report_change(key, id, observers);
+        self.report_change(target.key, id, observers);
     }
 
     #[inline(always)]
     fn join_counter(
         &mut self,
-        key: HashedName<'_>,
+        target: &Target<'_>,
         other: &[u8],
         adopted: RegionSet,
         joined: &mut Vec<u8>,
         observers: &mut Observers,
     ) {
-        let found = self.table.find_entry(key);
+        let found = self.find_entry(target);
         if !inline_counter::join_columns(found.map_or(&[], |(_, entry)| entry.value), other, adopted.0, joined) {
             return;
         }
@@ -156,13 +158,13 @@ impl Keyspace {
             Some((id, entry)) => {
                 self.preserve_inline_entry(id, entry, observers);
                 let is_too_small = entry.value.len() < joined.len();
-                if is_too_small { self.table.relocate_entry(key, id, joined.len(), observers.epoch) } else { id }
+                if is_too_small { self.table.relocate_entry(target.key, id, joined.len(), observers.epoch) } else { id }
             }
-            None => self.table.insert_entry(key, joined.len().max(INITIAL_COUNTER_BYTES), observers.epoch),
+            None => self.table.insert_entry(target.key, joined.len().max(INITIAL_COUNTER_BYTES), observers.epoch),
         };
         // Columns only grow, so the joined form covers every nonzero byte of the old one.
         self.table.stamp_entry(id, observers.epoch)[..joined.len()].copy_from_slice(joined);
-        self.report_change(key, id, observers);
+        self.report_change(target.key, id, observers);
     }
 
     /// Returns whether the inline `max` or `min` in `entry` has reached `number`.
@@ -172,28 +174,28 @@ impl Keyspace {
     }
 
     #[inline(always)]
-    fn join_number(&mut self, key: HashedName<'_>, number: i64, observers: &mut Observers) {
-        let id = match self.table.find_entry(key) {
+    fn join_number(&mut self, target: &Target<'_>, number: i64, observers: &mut Observers) {
+        let id = match self.find_entry(target) {
             Some((_, entry)) if self.has_reached(entry, number) => return,
             Some((id, entry)) => {
                 self.preserve_inline_entry(id, entry, observers);
                 id
             }
-            None => self.table.insert_entry(key, size_of::<i64>(), observers.epoch),
+            None => self.table.insert_entry(target.key, size_of::<i64>(), observers.epoch),
         };
         self.table.stamp_entry(id, observers.epoch)[..8].copy_from_slice(&number.to_le_bytes());
-        self.report_change(key, id, observers);
+        self.report_change(target.key, id, observers);
     }
 
     /// `raise_cell` returns whether it changed the cell.
     #[inline(always)]
     fn modify_cell(
         &mut self,
-        key: HashedName<'_>,
+        target: &Target<'_>,
         observers: &mut Observers,
         raise_cell: impl FnOnce(&mut Cell, &LatticeType) -> bool,
     ) {
-        let found = self.table.find_entry(key);
+        let found = self.table.confirm_entry(target.key, target.candidate);
         let is_needed = found.is_some_and(|(id, entry)| observers.scans.is_entry_needed(self, id, entry));
         let mut new_cell = Cell::default();
         let cell = found.map_or(&mut new_cell, |(_, entry)| &mut self.cells[get_cell_index(entry)]);
@@ -214,7 +216,8 @@ impl Keyspace {
                 id
             }
             None => {
-                let (id, cell_index) = (self.table.insert_entry(key, 4, observers.epoch), self.cells.push(new_cell));
+                let (id, cell_index) =
+                    (self.table.insert_entry(target.key, 4, observers.epoch), self.cells.push(new_cell));
                 self.table.stamp_entry(id, observers.epoch)[..4].copy_from_slice(&cell_index.to_le_bytes());
                 id
             }
@@ -225,7 +228,7 @@ impl Keyspace {
             }
             self.closed_keys.extend(close_timestamp.map(|timestamp| (timestamp, id)));
         }
-        self.report_change(key, id, observers);
+        self.report_change(target.key, id, observers);
     }
 
     #[inline(always)]

@@ -14,7 +14,7 @@ use latchdb_schema::{Keyspace as Definition, Trigger, TriggerCondition};
 
 use crate::Epoch;
 use crate::cell::Cell;
-use crate::table::{Entry, EntryId, HashedName, KeyTable, Slab, prefetch_address};
+use crate::table::{Entry, EntryId, KeyTable, Slab};
 use crate::table_id::TableId;
 
 static ABSENT_CELL: Cell = Cell::new(Value::Bottom);
@@ -127,18 +127,15 @@ impl Keyspace {
         }))
     }
 
-    /// Calls [`read_entry`](Keyspace::read_entry), or returns an open cell at bottom if `key` is absent.
     #[inline(always)]
-    pub fn read_key(&self, key: HashedName<'_>) -> Cow<'_, Cell> {
-        self.table.find_entry(key).map_or(Cow::Borrowed(&ABSENT_CELL), |(_, entry)| self.read_entry(entry))
+    pub fn find_entry(&self, target: &Target<'_>) -> Option<(EntryId, Entry<'_>)> {
+        self.table.confirm_entry(target.key, target.candidate)
     }
 
-    /// Follows `KeyTable::prefetch_entry` in a keyspace of cells. Returns the cell, which is not loaded yet.
+    /// Calls [`read_entry`](Keyspace::read_entry), or returns an open cell at bottom if the key is absent.
     #[inline(always)]
-    pub fn prefetch_cell(&self, key: HashedName<'_>) -> Option<&Cell> {
-        let cell = &self.cells[get_cell_index(self.table.find_entry(key)?.1)];
-        prefetch_address(cell);
-        Some(cell)
+    pub fn read_key(&self, target: &Target<'_>) -> Cow<'_, Cell> {
+        self.find_entry(target).map_or(Cow::Borrowed(&ABSENT_CELL), |(_, entry)| self.read_entry(entry))
     }
 
     #[inline]

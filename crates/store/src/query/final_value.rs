@@ -101,7 +101,7 @@ impl<'a> Evaluation<'a> {
             let problem = format!("is not in a sealable keyspace, so it is never final: {}", suggest_query(keyspace));
             return Err(reject_query(ErrorCode::WrongType, key, &problem));
         }
-        let cell = keyspace.table.find_entry(target.key).map(|(_, entry)| &keyspace.cells[get_cell_index(entry)]);
+        let cell = keyspace.find_entry(&target).map(|(_, entry)| &keyspace.cells[get_cell_index(entry)]);
         let final_cell = cell.filter(|cell| cell.is_final(keyspace.watermark));
         if final_cell.is_none() {
             self.add_watch(get_watch(target));
@@ -124,7 +124,7 @@ impl<'a> Evaluation<'a> {
     }
 
     pub(super) fn evaluate_filled(&mut self, key: &[u8], target: Target<'_>) -> Result<Answer, CommandError> {
-        let cell = self.get_slots_keyspace(key, target, "FILLED")?.read_key(target.key);
+        let cell = self.get_slots_keyspace(key, target, "FILLED")?.read_key(&target);
         self.check_reply_size()?;
         let indexes: Vec<u32> = get_slots(&cell).into_iter().flat_map(Slots::iter_filled_indexes).collect();
         self.reply_bytes += size_of_val(indexes.as_slice());

@@ -73,12 +73,18 @@ impl Store {
         results.reserve(queries.get_count() as usize);
         for _ in (0..queries.get_count()).step_by(GROUP_LENGTH) {
             let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
+            let mut targets = ArrayVec::<_, GROUP_LENGTH>::new();
             for query in remaining_queries.by_ref().take(GROUP_LENGTH) {
                 let target = get_single_key(&query).and_then(|key| self.keyspaces.locate_key(key, is_privileged));
-                group.push((query, target));
+                group.push((query, target.is_some()));
+                targets.extend(target);
             }
-            self.keyspaces.prefetch_targets(group.iter().filter_map(|(_, target)| *target));
-            results.extend(group.iter().map(|(query, target)| evaluation.evaluate_query(query, *target)));
+            self.keyspaces.prefetch_targets(&mut targets, |_| None);
+            let mut targets = targets.iter();
+            for (query, has_target) in &group {
+                results
+                    .push(evaluation.evaluate_query(query, if *has_target { targets.next().copied() } else { None }));
+            }
         }
         self.rankings = rankings;
     }

@@ -24,7 +24,7 @@ impl Store {
     pub fn describe_key(&self, key: &[u8]) -> Result<KeyReport, CommandError> {
         let target = self.keyspaces.locate_key(key, true).ok_or_else(|| self.keyspaces.reject_key(key, true))?;
         let keyspace = &self.keyspaces[target.keyspace_index as usize];
-        let cell = keyspace.read_key(target.key);
+        let cell = keyspace.read_key(&target);
         let slot_count =
             if let LatticeType::Slots { slot_count } = *keyspace.get_type() { Some(slot_count) } else { None };
         let is_missing = |&index: &u32| !matches!(&cell.value, Value::Slots(slots) if slots.is_filled(index));

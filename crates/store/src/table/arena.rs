@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use super::EntryId;
-use super::block::{BLOCK_BYTES, Block, prefetch_address};
+use super::block::{BLOCK_BYTES, Block};
+use super::{EntryId, PrefetchQueue};
 use crate::Epoch;
 
 const UNIT_BYTES: usize = 8;
@@ -21,7 +21,7 @@ const MAX_NAME_BYTES: usize = (1 << NAME_LENGTH_BITS) - 1;
 const CLASS_CAPACITIES: [u16; 16] = [4, 8, 10, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512, 768, 1024];
 
 /// The epoch of an entry on a free list.
-const FREE_EPOCH: Epoch = 0;
+pub const FREE_EPOCH: Epoch = 0;
 const END_OF_LIST: EntryId = EntryId::MAX;
 
 #[derive(Clone, Copy)]
@@ -82,13 +82,13 @@ impl Arena {
         parse_entry(&self.blocks[block_index].bytes[offset..])
     }
 
-    /// Prefetches the cache lines of an entry whose name has `name_length` bytes and whose value is short.
+    /// Queues the cache lines of an entry whose name has `name_length` bytes and whose value is short.
     #[inline(always)]
-    pub fn prefetch_entry(&self, id: EntryId, name_length: usize) {
+    pub fn prefetch_entry(&self, id: EntryId, name_length: usize, queue: &mut PrefetchQueue) {
         let (block_index, offset) = split_id(id);
         let start = self.blocks[block_index].bytes.as_ptr().wrapping_add(offset);
-        prefetch_address(start);
-        prefetch_address(start.wrapping_add(HEADER_BYTES + name_length + 9));
+        queue.push_address(start);
+        queue.push_address(start.wrapping_add(HEADER_BYTES + name_length + 9));
     }
 
     /// Stamps an entry with `epoch`, and returns its value for modification.

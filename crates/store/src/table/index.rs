@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 use bytemuck::{Pod, Zeroable};
 
 use super::EntryId;
-use super::block::{Block, prefetch_address};
+use super::block::Block;
 
 const BUCKET_SLOTS: usize = 8;
 const SEGMENT_BUCKETS: usize = 512;
@@ -38,6 +38,18 @@ impl Bucket {
     fn is_full(&self) -> bool {
         self.tags[BUCKET_SLOTS - 1] != 0
     }
+}
+
+/// What one bucket says about a tag.
+pub enum Probe {
+    /// The first entry with the tag. Its name may differ.
+    Candidate(EntryId),
+    Absent,
+    /// The probe continues in this bucket.
+    Overflow {
+        number: u32,
+        address: *const u8,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -90,9 +102,29 @@ impl Index {
         &mut self.blocks[number / BLOCK_BUCKETS][number % BLOCK_BUCKETS]
     }
 
+    /// Starts a probe. Returns its bucket's number and address.
     #[inline(always)]
-    pub fn prefetch_bucket(&self, tag: Tag) {
-        prefetch_address(self.get_bucket(self.get_home_bucket(tag.get())));
+    pub fn begin_probe(&self, tag: Tag) -> (u32, *const u8) {
+        self.locate_bucket(self.get_home_bucket(tag.get()))
+    }
+
+    #[inline(always)]
+    fn locate_bucket(&self, number: usize) -> (u32, *const u8) {
+        (number as u32, std::ptr::from_ref(self.get_bucket(number)).cast())
+    }
+
+    /// Reads one bucket of a probe.
+    #[inline(always)]
+    pub fn continue_probe(&self, tag: Tag, number: u32) -> Probe {
+        let bucket = self.get_bucket(number as usize);
+        match bucket.match_tag(tag.get()) {
+            0 if bucket.is_full() => {
+                let (number, address) = self.locate_bucket(self.get_next_bucket(number as usize));
+                Probe::Overflow { number, address }
+            }
+            0 => Probe::Absent,
+            slots => Probe::Candidate(bucket.entries[slots.trailing_zeros() as usize % BUCKET_SLOTS]),
+        }
     }
 
     /// Returns the bucket number, the slot index and the entry of the first slot with `tag` that satisfies `is_match`.

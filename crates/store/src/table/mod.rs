@@ -1,19 +1,21 @@
 //! The key table: a map from names to short byte values, each stamped with the epoch of its last change.
 //!
 //! A lookup touches one index bucket and one arena entry. Callers hide both cache misses by running
-//! `prefetch_bucket`, then `prefetch_entry`, then the lookup, each over a whole group of keys.
+//! `begin_probe`, `continue_probe` and `confirm_entry`, each over a whole group of keys.
 
 mod arena;
 mod block;
 mod index;
+mod prefetch;
 mod slab;
 
 use std::ops::Range;
 
-use arena::Arena;
 pub use arena::Entry;
-pub use block::prefetch_address;
+use arena::{Arena, FREE_EPOCH};
+pub use index::Probe;
 use index::{Index, Tag};
+pub use prefetch::PrefetchQueue;
 pub use slab::Slab;
 
 use crate::Epoch;
@@ -64,19 +66,39 @@ impl KeyTable {
         self.key_count
     }
 
+    /// Starts a staged lookup, and queues its first bucket. Returns the bucket's number.
     #[inline(always)]
-    pub fn prefetch_bucket(&self, key: HashedName<'_>) {
-        self.index.prefetch_bucket(key.get_tag());
+    pub fn begin_probe(&self, key: HashedName<'_>, queue: &mut PrefetchQueue) -> u32 {
+        let (number, address) = self.index.begin_probe(key.get_tag());
+        queue.push_address(address);
+        number
     }
 
+    /// Reads the bucket `number` of a staged lookup, and queues the entry or the bucket that follows.
     #[inline(always)]
-    pub fn prefetch_entry(&self, key: HashedName<'_>) {
-        if let Some(id) = self.index.find_entry(key.get_tag(), |_| true) {
-            self.arena.prefetch_entry(id, key.name.len());
+    pub fn continue_probe(&self, key: HashedName<'_>, number: u32, queue: &mut PrefetchQueue) -> Probe {
+        let probe = self.index.continue_probe(key.get_tag(), number);
+        match probe {
+            Probe::Candidate(id) => self.arena.prefetch_entry(id, key.name.len(), queue),
+            Probe::Overflow { address, .. } => queue.push_address(address),
+            Probe::Absent => {}
         }
+        probe
     }
 
+    /// Completes a staged lookup. The table may have changed since `continue_probe` returned `candidate`.
     #[inline(always)]
+    pub fn confirm_entry(&self, key: HashedName<'_>, candidate: Option<EntryId>) -> Option<(EntryId, Entry<'_>)> {
+        if let Some(id) = candidate {
+            let entry = self.arena.get_entry(id);
+            if is_same_name(entry.name, key.name) && entry.epoch != FREE_EPOCH {
+                return Some((id, entry));
+            }
+        }
+        self.find_entry(key)
+    }
+
+    #[inline]
     pub fn find_entry(&self, key: HashedName<'_>) -> Option<(EntryId, Entry<'_>)> {
         let mut found = None;
         self.index.find_entry(key.get_tag(), |id| {
