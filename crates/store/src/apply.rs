@@ -9,6 +9,7 @@ use crate::codec::delta::{Change, Delta, DeltaReader, DeltaRecord};
 use crate::codec::name::NameDecoder;
 use crate::keyspace::Target;
 use crate::store::get_dots_mut;
+use crate::table::PrefetchQueue;
 use crate::{GROUP_LENGTH, Store};
 
 /// Increments of one region and writer with consecutive sequence numbers.
@@ -68,7 +69,13 @@ impl Store {
             return Ok(());
         }
         let (mut names, mut group) = (NameDecoder::new(), Group::default());
-        for delta in deltas {
+        let mut queue = PrefetchQueue::default();
+        for (index, delta) in deltas.iter().enumerate() {
+            // Payloads were written by other threads, so they are not in this core's cache.
+            if let Some(next_delta) = deltas.get(index + 1) {
+                queue.push_range(next_delta.payload[..next_delta.payload.len().min(512)].as_ptr_range());
+                queue.issue_prefetches();
+            }
             if usize::from(delta.region.0) >= RegionId::LIMIT {
                 return Err(DecodeError::new(format!(
                     "delta has region {}: expected 0..{}",

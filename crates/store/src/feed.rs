@@ -166,6 +166,11 @@ impl Feed {
         })
     }
 
+    /// Returns the number of partitions that `list_events` inspects.
+    pub fn get_partition_count(&self) -> usize {
+        self.partitions.len()
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         self.table.get_memory_bytes() + self.fingerprints.get_memory_bytes() + self.pending_count * PENDING_EVENT_BYTES
     }

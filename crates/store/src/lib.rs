@@ -1,6 +1,7 @@
 //! The in-memory state of a replica: keys, queries, feeds and snapshots.
 //!
 //! The store is deterministic and single-threaded. It has no I/O, clock or randomness, and no call does unbounded work.
+//! The one exception is invisible: once a table is large, a background thread faults in its next memory pages.
 //!
 //! - An origin turns client updates into a delta with [`Store::prepare_updates`], which changes nothing.
 //! - Every replica joins committed deltas, in any order, with [`Store::apply_deltas`].

@@ -2,13 +2,18 @@
 //!
 //! A name starts with one byte. Its high nibble is the length of the prefix shared with the previous name; 15 means
 //! that a varint with the remainder follows. Its low nibble is the length of a suffix of decimal digits, which follows
-//! at two digits a byte; 15 means that a length-prefixed literal suffix follows instead.
+//! at two digits a byte; 14 means a lowercase UUID in 16 bytes instead, and 15 a length-prefixed literal.
 
 use latchdb_command::encoding::{Reader, put_bytes, put_varint};
 use latchdb_command::limits::MAX_KEY_BYTES;
 
 const ESCAPE: usize = 15;
-const ASCII_ZEROS: u64 = 0x3030_3030_3030_3030;
+const UUID_SUFFIX: usize = 14;
+const UUID_LENGTH: usize = 36;
+const UUID_HYPHENS: [usize; 4] = [8, 13, 18, 23];
+/// The offsets of the groups of four hexadecimal digits in a UUID.
+const UUID_GROUPS: [usize; 8] = [0, 4, 9, 14, 19, 24, 28, 32];
+const ONES: u64 = u64::MAX / 0xff;
 
 /// Short prefixes are copied as one fixed-size block, which may write this far past the start of a name.
 const COPY_BYTES: usize = 32;
@@ -32,22 +37,64 @@ fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
     length + left[length..].iter().zip(&right[length..]).take_while(|(left, right)| left == right).count()
 }
 
+#[inline(always)]
+fn put_lengths(output: &mut Vec<u8>, prefix_length: usize, suffix_code: usize) {
+    output.push((prefix_length.min(ESCAPE) << 4 | suffix_code) as u8);
+    if prefix_length >= ESCAPE {
+        put_varint(output, (prefix_length - ESCAPE) as u64);
+    }
+}
+
+/// Returns the nibbles of `uuid` in the order of its text, or `None` if it is not a lowercase UUID.
+#[inline]
+fn pack_uuid(uuid: &[u8; UUID_LENGTH]) -> Option<[u8; 16]> {
+    if UUID_HYPHENS.iter().any(|&offset| uuid[offset] != b'-') {
+        return None;
+    }
+    let (mut packed, mut is_valid) = ([0; 16], true);
+    for (nibbles, offsets) in packed.as_chunks_mut().0.iter_mut().zip(UUID_GROUPS.as_chunks::<2>().0) {
+        let [low, high] = offsets.map(|offset| u32::from_le_bytes(*uuid[offset..].first_chunk().expect("in range")));
+        let text = u64::from(low) | u64::from(high) << 32;
+        // A letter has bit 6 set, and its low nibble is 9 less than its value.
+        let mut word = ((text & (ONES * 0xf)) + (text >> 6 & ONES) * 9) & (ONES * 0xf);
+        word = (word | word >> 4) & 0x00ff_00ff_00ff_00ff;
+        word = (word | word >> 8) & 0x0000_ffff_0000_ffff;
+        *nibbles = ((word | word >> 16) as u32).to_le_bytes();
+        is_valid &= expand_digits(u32::from_le_bytes(*nibbles)) == text.to_le_bytes();
+    }
+    is_valid.then_some(packed)
+}
+
+#[inline]
+fn unpack_uuid(packed: &[u8; 16], uuid: &mut [u8; UUID_LENGTH]) {
+    UUID_HYPHENS.iter().for_each(|&offset| uuid[offset] = b'-');
+    for (nibbles, &[low, high]) in packed.as_chunks().0.iter().zip(UUID_GROUPS.as_chunks().0) {
+        let text = expand_digits(u32::from_le_bytes(*nibbles));
+        uuid[low..low + 4].copy_from_slice(&text[..4]);
+        uuid[high..high + 4].copy_from_slice(&text[4..]);
+    }
+}
+
 impl NameEncoder {
     #[inline(always)]
     pub fn put_name(&mut self, output: &mut Vec<u8>, name: &[u8]) {
         let prefix_length = count_common_prefix(&self.previous_name, name);
         let suffix = &name[prefix_length..];
-        let is_packed = suffix.len() < ESCAPE && suffix.iter().all(u8::is_ascii_digit);
-        output.push((prefix_length.min(ESCAPE) << 4 | if is_packed { suffix.len() } else { ESCAPE }) as u8);
-        if prefix_length >= ESCAPE {
-            put_varint(output, (prefix_length - ESCAPE) as u64);
-        }
-        if is_packed {
+        if suffix.len() < UUID_SUFFIX && suffix.iter().all(u8::is_ascii_digit) {
+            put_lengths(output, prefix_length, suffix.len());
             let nibbles = suffix.iter().rev().fold(0, |nibbles, digit| nibbles << 4 | u64::from(digit & 0xf));
             let end = output.len() + suffix.len().div_ceil(2);
             output.extend_from_slice(&nibbles.to_le_bytes());
             output.truncate(end);
+        } else if let Some((head, uuid)) = name.split_last_chunk()
+            && suffix.len() > 16
+            && prefix_length >= head.len()
+            && let Some(packed) = pack_uuid(uuid)
+        {
+            put_lengths(output, head.len(), UUID_SUFFIX);
+            output.extend_from_slice(&packed);
         } else {
+            put_lengths(output, prefix_length, ESCAPE);
             put_bytes(output, suffix);
         }
         self.previous_name.clear();
@@ -73,14 +120,15 @@ pub struct NameDecoder {
     end: usize,
 }
 
-/// Expands 8 nibbles to 8 ASCII digits.
+/// Expands 8 nibbles to 8 lowercase hexadecimal digits.
 #[inline(always)]
 fn expand_digits(nibbles: u32) -> [u8; 8] {
     let mut word = u64::from(nibbles);
     word = (word | word << 16) & 0x0000_ffff_0000_ffff;
     word = (word | word << 8) & 0x00ff_00ff_00ff_00ff;
     word = (word | word << 4) & 0x0f0f_0f0f_0f0f_0f0f;
-    (word | ASCII_ZEROS).to_le_bytes()
+    let letters = (word + ONES * 6) >> 4 & ONES;
+    (word + ONES * u64::from(b'0') + letters * u64::from(b'a' - b'0' - 10)).to_le_bytes()
 }
 
 /// Reads `length` bytes, at most 8, into the low bytes of a word. The other bytes are unspecified.
@@ -147,6 +195,10 @@ impl NameDecoder {
             let suffix = reader.read_bytes()?;
             suffix_length = suffix.len();
             suffix_buffer.get_mut(..suffix_length)?.copy_from_slice(suffix);
+        } else if suffix_length == UUID_SUFFIX {
+            let (packed, remainder) = reader.get_remainder().split_first_chunk()?;
+            (*reader, suffix_length) = (Reader::new(remainder), UUID_LENGTH);
+            unpack_uuid(packed, suffix_buffer.first_chunk_mut()?);
         } else {
             let nibbles = read_short_word(reader, suffix_length.div_ceil(2))?;
             suffix_buffer[..8].copy_from_slice(&expand_digits(nibbles as u32));

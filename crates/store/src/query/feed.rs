@@ -26,6 +26,8 @@ impl Evaluation<'_> {
         let (group, keyspace) = store.find_group(trigger, group, false)?;
         self.check_reply_size()?;
         let feed = &store.observers.feeds[group.index as usize];
+        // Counting the merge as output bounds the work of a request with many short pages.
+        self.reply_bytes += feed.get_partition_count() * size_of::<u64>();
         let limit = MAX_PAGE_EVENTS.min(count as usize);
         let (mut events, mut last_sequence) = (Vec::new(), None);
         for (sequence, name) in feed.list_events(shard, feed.parse_cursor(cursor, shard)?).take(limit) {

@@ -4,10 +4,11 @@ use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 
 use bytemuck::Pod;
-use memmap2::MmapMut;
 
-/// The size of a full block, which is the size of a huge page on x86-64.
-pub const BLOCK_BYTES: usize = 2 << 20;
+use super::huge_page::{HUGE_PAGE_BYTES, HugePage};
+
+/// The size of a full block.
+pub const BLOCK_BYTES: usize = HUGE_PAGE_BYTES;
 
 /// A fixed-length array of `T`.
 pub struct Block<T: Pod> {
@@ -19,7 +20,7 @@ pub struct Block<T: Pod> {
 #[expect(dead_code, reason = "the fields only keep the memory allocated")]
 enum Owner<T> {
     Heap(Vec<T>),
-    Mapping(MmapMut),
+    Page(HugePage),
 }
 
 // SAFETY: a block exclusively owns the plain data that `elements` points to.
@@ -33,23 +34,13 @@ impl<T: Pod> Block<T> {
 
     pub fn new(length: usize) -> Block<T> {
         if length == Self::FULL_LENGTH
-            && let Some(block) = Self::map_huge_page()
+            && let Some(mut page) = HugePage::allocate()
         {
-            return block;
+            let elements = NonNull::from(bytemuck::cast_slice_mut(page.get_bytes_mut()));
+            return Block { elements, _owner: Owner::Page(page) };
         }
         let mut vector = vec![T::zeroed(); length];
         Block { elements: NonNull::from(vector.as_mut_slice()), _owner: Owner::Heap(vector) }
-    }
-
-    /// Maps twice the size to find an aligned range. The remainder is never touched, so it uses no memory.
-    fn map_huge_page() -> Option<Block<T>> {
-        let mut mapping = MmapMut::map_anon(2 * BLOCK_BYTES).ok()?;
-        // The advice is only an optimization: without it the block uses ordinary pages.
-        #[cfg(target_os = "linux")]
-        let _ = mapping.advise(memmap2::Advice::HugePage);
-        let start = mapping.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-        let elements = NonNull::from(bytemuck::cast_slice_mut(&mut mapping[start..start + BLOCK_BYTES]));
-        Some(Block { elements, _owner: Owner::Mapping(mapping) })
     }
 
     /// Replaces the block with one of `length` elements that starts with the same content.

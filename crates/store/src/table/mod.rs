@@ -5,6 +5,7 @@
 
 mod arena;
 mod block;
+mod huge_page;
 mod index;
 mod prefetch;
 mod slab;

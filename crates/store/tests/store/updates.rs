@@ -125,6 +125,20 @@ fn finds_every_key_after_growth_within_the_memory_target() {
     assert!(statistics.memory_bytes <= 64 * statistics.key_count, "{statistics:?}");
 }
 
+#[test]
+fn payload_packs_digits_uuids_and_runs_of_dots() {
+    let measure_payload = |format_name: fn(u64) -> String| {
+        let create_item = |index| create_update(format!("shots:{}", format_name(index)), create_increment(0, index, 1));
+        Replica::new(0).prepare_batch(&(1..=100).map(create_item).collect::<Vec<_>>(), 1).0.payload.len()
+    };
+    // Each record has 4 bytes besides its name: header, keyspace index, name lengths and amount.
+    assert!(measure_payload(|index| format!("player:{:08}", index * 73_939_133 % 100_000_000)) < 100 * (4 + 4) + 20);
+    assert!(
+        measure_payload(|index| format!("{:08x}-9c4e-4f0a-b7d2-{index:012x}", index * 41_000_003))
+            < 100 * (4 + 16) + 20
+    );
+}
+
 proptest! {
     #[test]
     fn overlapping_runs_of_dots_count_once(runs in prop::collection::vec((1..150u64, 1..100u64), 1..8)) {
@@ -146,8 +160,7 @@ proptest! {
 
     #[test]
     fn names_survive_deltas_and_snapshots(
-        names in prop::collection::btree_set("(player:|p{1000}|[a-f0-9-]{40})?([0-9]{1,18}|[0-9:a-f]{1,9}|[0-9a-f]{8}(-[0-9a-f]{4}){3})(-[0-9a-fA]{12})?"
-            .prop_filter("a key has at most 1024 bytes", |name| name.len() < 1020), 1..100),
+        names in prop::collection::btree_set("(player:|p{970}|[a-f0-9-]{40})?([0-9]{1,18}|[0-9:a-f]{1,9}|[0-9a-f]{8}(-[0-9a-f]{4}){4}[0-9a-f]{7}[/09:`afgA])", 1..100),
     ) {
         let keys: Vec<_> = names.iter().map(|name| format!("best:{name}")).collect();
         let mut replica = Replica::new(0);
