@@ -4,6 +4,7 @@ use latchdb_checker::CONVERGENCE_LIMIT_US;
 use latchdb_replica::Replica;
 
 use super::{POLL_INTERVAL, Simulation};
+use crate::cluster::Cluster;
 use crate::invariants::get_position;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::violation::{Violation, violation};
@@ -84,6 +85,15 @@ impl Simulation {
         Some(violation!("not_converged", "{first:?} differs from {other:?}"))
     }
 
+    fn find_uncovered_session(&self) -> Obstacle {
+        self.clients.list_tokens().find_map(|token| {
+            let replica = self
+                .list_replicas()
+                .find(|replica| !replica.get_replicator().get_table().dominates(&token.frontier))?;
+            Some(violation!("session_not_served", "{:?} is behind {token:?}", replica.get_id()))
+        })
+    }
+
     pub(super) fn find_different_position(&self) -> Obstacle {
         let position = get_position(self.list_replicas().next()?);
         let other = self.list_replicas().find(|replica| get_position(replica) != position)?;
@@ -107,6 +117,7 @@ impl Simulation {
         let duration = self.wait_until(CONVERGENCE_LIMIT_US, |simulation| {
             (simulation.find_open_request())
                 .or_else(|| simulation.find_lagging_replica())
+                .or_else(|| simulation.find_uncovered_session())
                 .or_else(|| simulation.find_unready_replica())
                 .or_else(|| simulation.find_undecided_batch())
                 .or_else(|| simulation.find_different_digest())
@@ -149,16 +160,17 @@ impl Simulation {
         Ok(())
     }
 
-    /// Waits until no replica has logged a batch or sent a repair message for `QUIET_PERIOD`.
-    fn wait_until_quiet(&mut self) -> Result<(), Violation> {
+    /// Waits until the result of `count_activity` has not changed for `QUIET_PERIOD`.
+    fn wait_until_quiet(&mut self, count_activity: impl Fn(&Cluster) -> u64) -> Result<(), Violation> {
         let (mut activity, mut changed_at) = (None, 0);
         self.wait_until(QUIET_TIMEOUT, |Simulation { cluster, .. }| {
-            let current = (cluster.repair_message_count, cluster.logged_batch_count);
+            let current = count_activity(cluster);
             if activity.replace(current) != Some(current) {
                 changed_at = cluster.get_time();
             }
-            (cluster.get_time() < changed_at + QUIET_PERIOD)
-                .then(|| violation!("not_quiet", "repair messages and logged batches still rise: {current:?}"))
+            (cluster.get_time() < changed_at + QUIET_PERIOD).then(|| {
+                violation!("not_quiet", "the number of logged batches or repair messages is {current}, and rising")
+            })
         })
         .map(drop)
     }
@@ -170,7 +182,8 @@ impl Simulation {
         self.cluster.network.cut_links(&links);
         let key = format!("{}:{}", PROBE_KEYSPACE.name, self.cluster.get_time());
         self.clients.send_probe_update(&mut self.cluster, &key);
-        self.wait_until_quiet()?;
+        // A replica keeps asking for entries that it knows to be on the other side, so repair messages do not count.
+        self.wait_until_quiet(|cluster| cluster.logged_batch_count)?;
         self.cluster.network.restore_links(&links);
         self.wait_until_converged()
     }
@@ -181,7 +194,7 @@ impl Simulation {
         if has_all_members && self.random.draw_percent(50) {
             self.check_quiet_partition()?;
         }
-        self.wait_until_quiet()?;
+        self.wait_until_quiet(|cluster| cluster.logged_batch_count + cluster.repair_message_count)?;
         self.find_different_position().map_or(Ok(()), Err)?;
         if let Some(interval) = self.get_checkpoint_interval().filter(|_| has_all_members) {
             self.wait_until(QUIET_TIMEOUT + 4 * interval, |simulation| {

@@ -113,6 +113,10 @@ impl Clients {
         self.generator.list_keyspaces()
     }
 
+    pub fn list_tokens(&self) -> impl Iterator<Item = &SessionToken> {
+        self.clients.iter().filter_map(|client| client.token.as_deref())
+    }
+
     pub fn start_workload(&mut self, cluster: &mut Cluster) {
         self.phase_number += 1;
         (0..self.clients.len()).for_each(|client| self.schedule_burst(cluster, client));
