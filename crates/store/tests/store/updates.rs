@@ -131,8 +131,11 @@ fn payload_packs_digits_uuids_and_runs_of_dots() {
         let create_item = |index| create_update(format!("shots:{}", format_name(index)), create_increment(0, index, 1));
         Replica::new(0).prepare_batch(&(1..=100).map(create_item).collect::<Vec<_>>(), 1).0.payload.len()
     };
-    // Each record has 4 bytes besides its name: header, keyspace index, name lengths and amount.
-    assert!(measure_payload(|index| format!("player:{:08}", index * 73_939_133 % 100_000_000)) < 100 * (4 + 4) + 20);
+    // Each record has 4 bytes besides its name: header, keyspace index, name lengths and amount. The first
+    // also has a 9-byte dot, and spells out its prefix.
+    assert!(
+        measure_payload(|index| format!("player:{:08}", index * 73_939_133 % 100_000_000)) <= 100 * (4 + 4) + 9 + 12
+    );
     assert!(
         measure_payload(|index| format!("{:08x}-9c4e-4f0a-b7d2-{index:012x}", index * 41_000_003))
             < 100 * (4 + 16) + 20
