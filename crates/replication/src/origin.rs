@@ -304,7 +304,9 @@ impl Origin {
             Some(_) => descriptor.is_genesis(),
             None => context.table.get_inherited_marks(descriptor.stream, scope).is_none(),
         };
-        if is_needed && self.current.is_some() && !self.control.admitted.contains(&descriptor) {
+        // An admission in a stream that does not count has no effect, so the request would be repeated without end.
+        let is_counted = |own: Descriptor| context.table.get_inherited_marks(own.stream, scope).is_some();
+        if is_needed && self.get_descriptor().is_some_and(is_counted) && !self.control.admitted.contains(&descriptor) {
             self.control.admitted.push(descriptor);
         }
     }
