@@ -134,7 +134,8 @@ impl Node {
         }
         let token = Arc::new(SessionToken {
             cluster_id: self.cluster_id,
-            issuer: self.issuer,
+            // A state delta brings only a part of what `ahead` stands for, so this state does not cover such a token.
+            issuer: if self.ahead.is_empty() { self.issuer } else { 0 },
             catalog_version: self.catalog.get_version(),
             frontier: self.get_visible_frontier(),
         });
