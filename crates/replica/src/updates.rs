@@ -223,7 +223,12 @@ impl UpdatePipeline {
 
     fn enqueue_part(&mut self, part: Part) {
         self.queue_bytes += part.updates.as_bytes().len();
-        self.queue.push_back(part);
+        // The queue expires from its front, so a part that is retried goes ahead of younger ones.
+        if self.queue.back().is_none_or(|last| last.received_at <= part.received_at) {
+            self.queue.push_back(part);
+        } else {
+            self.queue.insert(self.queue.partition_point(|queued| queued.received_at <= part.received_at), part);
+        }
     }
 
     fn dequeue_part(&mut self, predicate: impl FnOnce(&mut Part) -> bool) -> Option<Part> {
