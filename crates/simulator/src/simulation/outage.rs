@@ -57,6 +57,13 @@ impl Simulation {
         if extent != OutageExtent::Region {
             self.replace_nodes(&victims)?;
         }
+        if extent == OutageExtent::TwoFailureGroups {
+            // A replica whose configuration names no living peer could not rejoin with an empty disk.
+            let join_catalog = self.cluster.get_node(self.cluster.get_node_count() - 1).join_catalog.clone();
+            for node in Vec::from_iter(self.cluster.list_nodes()) {
+                self.cluster.get_node_mut(node).join_catalog.clone_from(&join_catalog);
+            }
+        }
         self.wait_until_converged()?;
         self.run_final_reads()
     }
