@@ -242,7 +242,7 @@ async fn serves_status_metrics_and_a_complete_openapi_document() {
     let document: Value = text.parse().unwrap();
     assert!(document["paths"]["/v1/feeds/{trigger}/{group}"]["get"].is_object());
     let references: Vec<_> = text.split(r##""$ref":"#"##).skip(1).map(|rest| rest.split('"').next().unwrap()).collect();
-    assert!(references.contains(&"/components/schemas/QueryItem"));
+    assert!(references.contains(&"/components/schemas/SealedValue"));
     for reference in references {
         assert!(document.pointer(reference).is_some(), "{reference} is not defined");
     }

@@ -117,7 +117,7 @@ enum QueryResult {
     },
     /// `next_cursor` is present for a page, and is `0` after the last one.
     Final {
-        value: Value,
+        value: SealedValue,
         #[serde(skip_serializing_if = "Option::is_none")]
         next_cursor: Option<String>,
     },
@@ -140,7 +140,7 @@ enum QueryResult {
 /// An integer, `null` for a `max` or `min` that was never written, a list, or ordered entries.
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
-enum Value {
+enum SealedValue {
     Empty,
     Integer(Integer),
     List(Vec<ByteString>),
@@ -151,7 +151,7 @@ enum Value {
 struct Entry {
     name: ByteString,
     #[schema(no_recursion)]
-    value: Value,
+    value: SealedValue,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -234,16 +234,16 @@ fn parse_page_cursor(text: &str) -> Result<u64, CommandError> {
     })
 }
 
-impl From<FinalValue> for Value {
-    fn from(value: FinalValue) -> Value {
+impl From<FinalValue> for SealedValue {
+    fn from(value: FinalValue) -> SealedValue {
         match value {
-            FinalValue::Empty => Value::Empty,
-            FinalValue::Integer(value) => Value::Integer(Integer(value)),
-            FinalValue::List(elements) => Value::List(elements.into_iter().map(ByteString).collect()),
+            FinalValue::Empty => SealedValue::Empty,
+            FinalValue::Integer(value) => SealedValue::Integer(Integer(value)),
+            FinalValue::List(elements) => SealedValue::List(elements.into_iter().map(ByteString).collect()),
             FinalValue::Entries(entries) => {
                 let convert_entry =
                     |(name, value): (_, FinalValue)| Entry { name: ByteString(name), value: value.into() };
-                Value::Entries(entries.into_iter().map(convert_entry).collect())
+                SealedValue::Entries(entries.into_iter().map(convert_entry).collect())
             }
         }
     }

@@ -110,6 +110,20 @@ impl Fixture {
         read_verdict(&mut stream).await.map(|()| stream)
     }
 
+    /// Sends probes until one arrives. No earlier message may arrive.
+    async fn wait_for_probe(&mut self, lane: Lane) {
+        let send_probes = async {
+            loop {
+                self.dialer.send_message(lane, "probe");
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::select! {
+            () = send_probes => {}
+            messages = self.acceptor.receive_messages(1) => assert_eq!(messages[0], "probe"),
+        }
+    }
+
     async fn assert_rejected(&self, dialer: &Endpoint, preamble: Preamble, expected_reason: &str) {
         let error = self.run_handshake(dialer, preamble).await.err().expect("the handshake succeeded").to_string();
         assert!(error.contains(expected_reason), "expected {expected_reason:?} in {error:?}");
@@ -184,16 +198,7 @@ async fn redials_when_a_handshake_gets_no_verdict() {
     fixture.dialer.send_message(Lane::Control, "lost");
     let _stalled_connection = listener.accept().await.unwrap();
     tokio::spawn(serve_peers(listener, fixture.acceptor.transport.clone()));
-    let send_probes = async {
-        loop {
-            fixture.dialer.send_message(Lane::Control, "probe");
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-    };
-    tokio::select! {
-        () = send_probes => {}
-        messages = fixture.acceptor.receive_messages(1) => assert_eq!(messages[0], "probe"),
-    }
+    fixture.wait_for_probe(Lane::Control).await;
 }
 
 #[tokio::test]
@@ -265,4 +270,18 @@ async fn closes_a_connection_with_a_bad_preamble_or_checksum() {
     assert_closed(stream).await;
     assert_eq!(fixture.acceptor.transport.metrics.rejected_peer_connections.get(), 2);
     assert!(fixture.acceptor.transport.engine.take_events().is_empty());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn redials_when_a_connection_accepts_no_more_bytes() {
+    let mut fixture = Fixture::new(false);
+    let listener = fixture.start_listening();
+    fixture.dialer.send_message(Lane::Repair, vec![0; 48 << 20]);
+    let (mut stalled_connection, _) = listener.accept().await.unwrap();
+    stalled_connection.write_u8(0).await.unwrap();
+    fixture.dialer.send_message(Lane::Repair, "discarded");
+    tokio::spawn(serve_peers(listener, fixture.acceptor.transport.clone()));
+    fixture.wait_for_probe(Lane::Repair).await;
+    assert!(fixture.dialer.transport.engine.take_events().is_empty(), "a timeout was reported as a disconnect");
 }

@@ -200,7 +200,7 @@ impl<'a> Handler<'a> {
             Command::Session(_)
             | Command::Writer
             | Command::Admin(_)
-            | Command::Connection(Hello { .. } | Auth(_) | Info | Reset) => !self.pipeline.is_empty(),
+            | Command::Connection(Hello { .. } | Auth(_) | Info | Quit | Reset) => !self.pipeline.is_empty(),
             Command::Query { .. } | Command::Batch(_) | Command::Connection(_) => false,
         };
         if is_blocked {
