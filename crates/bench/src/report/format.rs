@@ -69,9 +69,8 @@ impl Report {
             self.get_count(Count::UnknownUpdates),
             self.get_count(Count::UnsentUpdates),
         )?;
-        if !self.errors.is_empty() {
-            let errors = self.errors.iter().map(|(code, &count)| format!("{} {code}", HumanCount(count)));
-            writeln!(formatter, "errors       {}", Vec::from_iter(errors).join(", "))?;
+        for (code, errors) in &self.errors {
+            writeln!(formatter, "errors       {} {code}, such as {:?}", HumanCount(errors.count), errors.example)?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use latchdb_command::CommandError;
 use serde::{Deserialize, Serialize};
 
 use crate::latency::Latencies;
@@ -59,6 +60,14 @@ pub(super) struct Interval {
     pub latencies: [Latencies<1>; 3],
 }
 
+/// The updates and queries that failed with one error code.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ErrorCount {
+    pub count: u64,
+    /// The message of the first.
+    pub example: String,
+}
+
 /// Times are relative to the start of the warm-up.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Measurements {
@@ -70,8 +79,8 @@ pub struct Measurements {
     pub(super) answered_query_count: u64,
     pub(super) latencies: BTreeMap<Metric, Latencies>,
     pub(super) counts: BTreeMap<Count, u64>,
-    /// The number of updates and queries that failed with each error code.
-    pub(super) errors: BTreeMap<String, u64>,
+    /// By error code.
+    pub(super) errors: BTreeMap<String, ErrorCount>,
     pub(super) timeline: Vec<Interval>,
 }
 
@@ -112,10 +121,14 @@ impl Measurements {
         }
     }
 
-    pub fn record_errors(&mut self, code: &str, count: u64) {
+    pub fn record_error(&mut self, error: &CommandError) {
+        self.add_errors(error.code.as_str(), 1, &error.message);
+    }
+
+    fn add_errors(&mut self, code: &str, count: u64, example: &str) {
         match self.errors.get_mut(code) {
-            Some(total) => *total += count,
-            None => drop(self.errors.insert(code.to_owned(), count)),
+            Some(errors) => errors.count += count,
+            None => drop(self.errors.insert(code.to_owned(), ErrorCount { count, example: example.to_owned() })),
         }
     }
 
@@ -135,7 +148,7 @@ impl Measurements {
             self.latencies.entry(metric).or_default().merge_samples(latencies);
         }
         other.counts.iter().for_each(|(&name, &count)| self.add_count(name, count));
-        other.errors.iter().for_each(|(code, &count)| self.record_errors(code, count));
+        other.errors.iter().for_each(|(code, errors)| self.add_errors(code, errors.count, &errors.example));
         for (interval, other) in self.timeline.iter_mut().zip(&other.timeline) {
             interval.acknowledged_count += other.acknowledged_count;
             interval.answered_query_count += other.answered_query_count;

@@ -5,6 +5,6 @@ mod measurements;
 mod result;
 mod summary;
 
-pub use measurements::{Count, Measurements, Metric};
+pub use measurements::{Count, ErrorCount, Measurements, Metric};
 pub use result::{Convergence, GeneratorResult, RESULT_FORMAT_VERSION, ReplicaUsage, write_json_file};
 pub use summary::{Report, TimelineRow};

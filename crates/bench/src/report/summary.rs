@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use serde::Serialize;
 
-use super::{Convergence, Count, GeneratorResult, Measurements, Metric, ReplicaUsage};
+use super::{Convergence, Count, ErrorCount, GeneratorResult, Measurements, Metric, ReplicaUsage};
 use crate::coordination::ClockError;
 use crate::latency::LatencySummary;
 use crate::model::{Finding, Observations, WrongAnswers, audit_run};
@@ -23,7 +23,7 @@ pub struct Report {
     pub answered_queries_per_s: f64,
     pub latencies: BTreeMap<Metric, LatencySummary>,
     pub counts: BTreeMap<Count, u64>,
-    pub errors: BTreeMap<String, u64>,
+    pub errors: BTreeMap<String, ErrorCount>,
     /// Peer bytes into one replica, on average, for each acknowledged update of the cluster.
     pub replica_bytes_per_update: f64,
     /// Bytes from other regions into one region, on average, for each acknowledged update of the cluster.

@@ -50,7 +50,7 @@ impl Consumer {
                     self.acknowledge_events(&events).await;
                 }
                 Ok(Err(error)) => {
-                    self.context.lock_records().measurements.record_errors(error.code.as_str(), 1);
+                    self.context.lock_records().measurements.record_error(&error);
                     sleep(RETRY_INTERVAL).await;
                 }
                 Err(_) => {}
@@ -131,6 +131,6 @@ impl Consumer {
             call.record_update(update, index, &failures);
         }
         let measurements = &mut context.lock_records().measurements;
-        failures.iter().for_each(|failure| measurements.record_errors(failure.error.code.as_str(), 1));
+        failures.iter().for_each(|failure| measurements.record_error(&failure.error));
     }
 }

@@ -62,10 +62,12 @@ async fn observe_key(context: Arc<Context>, target: Arc<Target>, kind: SeriesKin
     if let Err(error) = &answer
         && finding.is_none()
     {
-        records.measurements.record_errors(error.code.as_str(), 1);
+        records.measurements.record_error(error);
     }
     let latency_us = context.convert_clock_time(call.get_complete_us()).saturating_sub(scheduled_us);
     let excess_us = latency_us.saturating_sub(context.one_way_delays_us[origin.region][target.lane.region]);
+    // A replica starts its wait only when it reads the query, so an answer can arrive after the deadline.
+    let finding = finding.filter(|_| scheduled_us + latency_us <= deadline_us);
     let observation = Observation::new(finding.unwrap_or(Finding::Missed)).with_latency(latency_us, excess_us);
     records.observations.add_observation(kind, number, observation);
     let samples: &[(Metric, u64)] = match kind {

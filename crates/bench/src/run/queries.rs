@@ -71,7 +71,7 @@ impl QueryBatch {
                     .map(|upper| format!("reached {threshold}, but its updates give at most {upper}")),
                 Ok(Answer::Pending) => is_reached.then(|| format!("is below {threshold}, which the session must see")),
                 Err(error) if !matches!(error.code, ErrorCode::Never | ErrorCode::Conflict) => {
-                    failures.push((time_us, error.code));
+                    failures.push((time_us, error));
                     continue;
                 }
                 unexpected => Some(format!("answered {unexpected:?}")),
@@ -86,7 +86,7 @@ impl QueryBatch {
         let measurements = &mut context.lock_records().measurements;
         record_latencies(measurements, Metric::Query, &answered_times_us, |&time_us| time_us, Some(complete_us));
         record_latencies(measurements, Metric::Query, &failures, |failure| failure.0, None);
-        failures.iter().for_each(|failure| measurements.record_errors(failure.1.as_str(), 1));
+        failures.iter().for_each(|failure| measurements.record_error(&failure.1));
         measurements.record_replies(complete_us, 0, answered_times_us.len() as u64);
         measurements.add_count(Count::VerifiedAnswers, answered_times_us.len() as u64);
     }

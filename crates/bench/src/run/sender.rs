@@ -111,7 +111,7 @@ impl Sender {
             let count = if failure.outcome == Outcome::Refused { Count::RefusedUpdates } else { Count::UnknownUpdates };
             records.ledger.record_failure(self.target.lane, update.source, update.block, failure.outcome);
             records.measurements.add_count(count, 1);
-            records.measurements.record_errors(failure.error.code.as_str(), 1);
+            records.measurements.record_error(&failure.error);
             records.measurements.record_latency(Metric::Acknowledgement, update.time_us, None, 1);
         }
         if !failures.is_empty() {

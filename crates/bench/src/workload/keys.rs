@@ -237,8 +237,9 @@ impl KeyNamer {
         match self.names {
             NameStyle::Numeric if player < MAX_PLAYER_COUNT => {
                 let number = (player * NUMERIC_MULTIPLIER % MAX_PLAYER_COUNT) as u32;
-                let divisors = [10_000_000, 1_000_000, 100_000, 10_000, 1_000, 100, 10, 1];
-                output.extend_from_slice(&divisors.map(|divisor| b'0' + (number / divisor % 10) as u8));
+                // The added ninth digit preserves the leading zeros.
+                output
+                    .extend_from_slice(&itoa::Buffer::new().format(number + MAX_PLAYER_COUNT as u32).as_bytes()[1..9]);
             }
             NameStyle::Numeric => append_decimal(output, player),
             NameStyle::Uuid => {
