@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use latchdb_command::{Frontier, StreamId};
+use latchdb_command::{Frontier, SessionToken, StreamId};
 use latchdb_replica::{DiskEvent, LogCommand, Replica, Settings};
 use latchdb_replication::{Batch, BatchOutcome, Close, Marks, Record, Scope, StreamState, StreamTable};
 
@@ -237,6 +237,13 @@ impl Invariants {
     pub fn get_closed_stream_count(&self) -> u64 {
         self.streams.values().filter(|history| history.close.is_some()).count() as u64
     }
+}
+
+/// A process serves its own tokens without a comparison, so it may name itself only in those that it has applied.
+pub fn check_token(node: NodeIndex, replica: &Replica, token: &SessionToken) -> Result<(), Violation> {
+    let is_justified = token.issuer == 0 || replica.get_replicator().get_table().dominates(&token.frontier);
+    ensure!(is_justified, "unjustified_issuer", "n{node} has not applied {token:?}");
+    Ok(())
 }
 
 /// A catalog version and a frontier, which together determine the state.

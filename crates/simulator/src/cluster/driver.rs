@@ -8,6 +8,7 @@ use latchdb_replica::{Input, Lane, Output, RequestId, describe_message};
 
 use super::node::Process;
 use super::{Cluster, Event, NodeIndex, Notice, ProcessEvent, Reply};
+use crate::invariants::check_token;
 use crate::time::Micros;
 use crate::violation::{Violation, ensure};
 
@@ -15,6 +16,7 @@ use crate::violation::{Violation, ensure};
 const TURN_DURATION: Micros = 20;
 /// More turns without an input or a pause mean that the replica spins.
 const MAX_BUSY_TURN_COUNT: u32 = 5_000;
+const REPLAYED_MESSAGE_COUNT: usize = 16;
 
 impl Cluster {
     pub(super) fn get_process(&mut self, node: NodeIndex) -> &mut Process {
@@ -54,6 +56,11 @@ impl Cluster {
         }
         if let Input::Message { message, .. } = &input {
             self.trace_event(destination, || format!("<- n{source} {}", describe_message(message)));
+            let recent_messages = &mut self.nodes[destination].recent_messages;
+            if recent_messages.len() == REPLAYED_MESSAGE_COUNT {
+                recent_messages.pop_front();
+            }
+            recent_messages.push_back((source, message.clone()));
         }
         self.deliver_input(destination, input);
     }
@@ -159,6 +166,9 @@ impl Cluster {
         self.trace_event(node, || format!("reply {id}: {reply:?}"));
         let now = self.now;
         let process = self.get_process(node);
+        if let Reply::Response(response) = &reply {
+            check_token(node, &process.replica, &response.token)?;
+        }
         // A request may be answered in the turn that follows its cancellation.
         if let Some(deadline) = process.request_deadlines.remove(&id) {
             let excess = process.clock.get_reading(now).saturating_sub(deadline);
@@ -189,6 +199,14 @@ impl Cluster {
                 let input = Input::Message { source: ReplicaId(source as u16), message: message.clone() };
                 self.queue.push_event(time, Event::Arrival { source, destination, input });
             }
+        }
+    }
+
+    /// Delivers the last messages that `destination` has received once more, after `delay`.
+    pub fn replay_messages(&mut self, destination: NodeIndex, delay: Micros) {
+        for (source, message) in self.nodes[destination].recent_messages.clone() {
+            let input = Input::Message { source: ReplicaId(source as u16), message };
+            self.queue.push_event(self.now + delay, Event::Arrival { source, destination, input });
         }
     }
 

@@ -1,5 +1,6 @@
 //! Adding machines, and starting, pausing and stopping their processes.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use latchdb_command::admin::MemberDefinition;
@@ -44,6 +45,7 @@ impl Cluster {
                 max_disk_latency: self.random.draw_logarithmic(100..=5 * MILLISECOND),
                 start_count: 0,
                 process: None,
+                recent_messages: VecDeque::new(),
                 is_host_up: false,
                 is_lost: false,
             });

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use latchdb_command::admin::MemberDefinition;
 use latchdb_replica::{CheckpointCommand, CheckpointWorker, Input, LogCommand, LogWorker, Replica, RequestId};
 use latchdb_storage::MemoryFileSystem;
 
+use super::NodeIndex;
 use crate::invariants::ProcessView;
 use crate::time::{Clock, Micros};
 
@@ -21,6 +23,8 @@ pub struct Node {
     /// Counts process starts. An event for an earlier process is dropped.
     pub start_count: u32,
     pub process: Option<Box<Process>>,
+    /// The last messages that arrived, each with its source.
+    pub recent_messages: VecDeque<(NodeIndex, Bytes)>,
     /// Whether peers get a connection reset while no process runs, as opposed to silence.
     pub is_host_up: bool,
     /// Whether the node has left the cluster for good.

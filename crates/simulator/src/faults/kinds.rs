@@ -48,6 +48,8 @@ define_faults! {
     /// Restarts a replica with a wall clock that is far ahead or behind.
     WallClockJump = "wall_clock_jump", weight 1;
     Kill = "kill", weight 3;
+    /// Restarts a replica at once, and delivers its last messages again to the new process.
+    DuplicatesAfterRestart = "duplicates_after_restart", weight 2;
     CrashLoop = "crash_loop", weight 1;
     /// A random subset of the machines loses power.
     PowerLoss = "power_loss", weight 2;

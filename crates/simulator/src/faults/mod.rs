@@ -233,6 +233,10 @@ impl FaultInjector {
                 self.stop_node(cluster, node, duration)?;
             }
             FaultKind::Kill => self.stop_node(cluster, node, duration)?,
+            FaultKind::DuplicatesAfterRestart => {
+                self.stop_node(cluster, node, MILLISECOND)?;
+                cluster.replay_messages(node, self.random.draw_logarithmic(2 * MILLISECOND..=SECOND));
+            }
             FaultKind::CrashLoop => {
                 let period = self.random.draw_logarithmic(10 * MILLISECOND..=SECOND);
                 for index in 0..self.random.draw_range(2..=6) {
