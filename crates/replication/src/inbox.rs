@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use latchdb_command::{RegionSet, StreamId};
 
 use crate::context::Context;
-use crate::entry::Entry;
+use crate::entry::{Close, Entry};
 use crate::holder::HeldStreams;
 
 #[derive(Default)]
@@ -89,6 +89,14 @@ impl Inbox {
     /// Returns the sequence of the first queued entry after `sequence`.
     pub fn find_next_sequence(&self, stream: StreamId, sequence: u64) -> Option<u64> {
         self.queues.get(&stream)?.entries.range(sequence + 1..).next().map(|(&next, _)| next)
+    }
+
+    /// Returns the `Close` of `stream` if it is queued.
+    pub fn find_close(&self, stream: StreamId) -> Option<&Close> {
+        self.queues.get(&stream)?.entries.values().rev().find_map(|entry| match entry {
+            Entry::Close(close) => Some(&**close),
+            Entry::Batch(_) => None,
+        })
     }
 
     pub fn get_entry(&self, stream: StreamId, sequence: u64) -> Option<&Entry> {

@@ -328,6 +328,10 @@ impl Replicator {
             Message::Prepare { descriptor, ballot, removed } => {
                 self.remove_members(&removed);
                 self.held.handle_prepare(&mut self.context, descriptor, ballot, !removed.is_empty());
+                // A promise may freeze the stream until its `Close` is logged, and a queued one will not arrive again.
+                if let Some(close) = self.inbox.find_close(descriptor.stream) {
+                    self.held.record_close(&mut self.context, close);
+                }
                 if self.origin.get_descriptor() == Some(descriptor) {
                     self.origin.maintain_stream(&mut self.context, &self.held);
                 }
