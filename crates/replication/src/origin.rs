@@ -313,7 +313,7 @@ impl Origin {
 
     /// Retires the closed streams of this region, so that frontiers and session tokens omit them.
     pub fn retire_closed_streams(&mut self, context: &Context) {
-        if self.current.is_some() {
+        if self.has_mirror(context) || self.is_unmirrored() {
             let closed = context
                 .table
                 .list_active_streams()
