@@ -165,7 +165,7 @@ fn generate_rounds(random: &mut Random, has_several_regions: bool) -> Vec<Round>
 
 /// Shrinks the limits so that a few updates reach them, and usually lengthens the ticks so that a run is cheap.
 fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round], has_large_values: bool) -> Settings {
-    // The time in which seals resume is promised for the default timeouts and for a log that is not full.
+    // The time in which seals resume is promised for the default timeouts and limits. Heartbeats alone reach tiny ones.
     let is_timed = rounds.iter().any(|round| matches!(round, Round::Outage { .. }));
     let mut settings = Settings { log_segment_bytes: random.draw_logarithmic(512..=8_192), ..Settings::default() };
     if random.draw_percent(85) || rounds.iter().any(|round| matches!(round, Round::Destruction(_))) {
@@ -192,7 +192,7 @@ fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round],
     }
 
     let scale = if has_large_values { 64 } else { 1 };
-    let mut shrink = |default: usize, low: u64, high: u64| match random.draw_percent(50) {
+    let mut shrink = |default: usize, low: u64, high: u64| match !is_timed && random.draw_percent(50) {
         true => scale * random.draw_logarithmic(low..=high) as usize,
         false => default,
     };
@@ -201,8 +201,6 @@ fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round],
     for limit in [&mut replication.state_delta_threshold_bytes, &mut replication.minority_backlog_bytes] {
         *limit = shrink(*limit as usize, 1 << 10, 16 << 10) as u64;
     }
-    if !is_timed {
-        replication.log_limit_bytes = shrink(replication.log_limit_bytes, 16 << 10, 256 << 10);
-    }
+    replication.log_limit_bytes = shrink(replication.log_limit_bytes, 16 << 10, 256 << 10);
     settings
 }
