@@ -5,7 +5,7 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
+use triomphe::Arc;
 
 use crate::lattice::{get_address_range, get_arc_size};
 use crate::pieces::{PieceWriter, Position};

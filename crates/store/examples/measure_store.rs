@@ -170,9 +170,10 @@ impl Timer {
         self.0.sort_unstable();
         let total: Duration = self.0.iter().sum();
         println!(
-            "{phase:<22}{:>7.1} ns/item{:>7.2} s   call p50 {:>6.1} us, p99 {:>5} us, max {:>5} us",
+            "{phase:<22}{:>7.1} ns/item{:>7.2} s   call p5 {:>6.1} us, p50 {:>6.1} us, p99 {:>5} us, max {:>5} us",
             total.as_nanos() as f64 / item_count as f64,
             total.as_secs_f64(),
+            self.0[self.0.len() / 20].as_secs_f64() * 1e6,
             self.0[self.0.len() / 2].as_secs_f64() * 1e6,
             self.0[self.0.len() * 99 / 100].as_micros(),
             self.0[self.0.len() - 1].as_micros(),

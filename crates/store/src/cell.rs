@@ -10,12 +10,16 @@ pub const RELEASE_COST: usize = 300;
 /// The close timestamp of a key that is not closed.
 const OPEN: Timestamp = Timestamp::MAX;
 
+/// Aligned so that it lies in one cache line.
 #[derive(Clone, Debug)]
+#[repr(align(32))]
 pub struct Cell {
     pub value: Value,
     /// The earliest `Seal`, or the latest of the slots' earliest writes. It only falls.
     close_timestamp: Timestamp,
 }
+
+const _: () = assert!(size_of::<Cell>() == 32);
 
 impl Default for Cell {
     fn default() -> Cell {

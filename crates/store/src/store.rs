@@ -15,7 +15,7 @@ use crate::watch::WatchId;
 pub type Epoch = u32;
 
 /// The number of keys whose cache misses overlap.
-pub const GROUP_LENGTH: usize = 64;
+pub const GROUP_LENGTH: usize = 256;
 
 /// The work of one bounded step. A unit is the cost of skipping one table entry, about 3 nanoseconds.
 pub const STEP_BUDGET: usize = 60_000;

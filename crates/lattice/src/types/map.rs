@@ -1,7 +1,7 @@
 //! A map from byte strings to lattices.
 
 use std::ops::Range;
-use std::sync::Arc;
+use triomphe::Arc;
 
 use crate::codec::write_bytes;
 use crate::lattice::get_arc_size;

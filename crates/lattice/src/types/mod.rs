@@ -2,6 +2,7 @@
 
 pub mod counter;
 pub mod dot_set;
+mod event_list;
 pub mod extremum;
 pub mod inline_counter;
 pub mod map;

@@ -1,6 +1,6 @@
 //! An array of write-once slots that keeps conflicting writes.
 
-use std::sync::Arc;
+use triomphe::Arc;
 
 use crate::codec::{DecodeError, read_bounded, read_bytes, read_list, read_varint, write_bytes, write_varint};
 use crate::lattice::get_arc_size;

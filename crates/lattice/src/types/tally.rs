@@ -1,9 +1,10 @@
 //! A sum that counts each event once.
 
 use std::ops::Range;
-use std::sync::Arc;
+use triomphe::Arc;
 
 use super::counter::add_amount;
+use super::event_list::EventList;
 use crate::codec::{DecodeError, read_bounded, read_list, read_slice, read_u64, read_varint, write_varint};
 use crate::lattice::{get_address_range, get_arc_size};
 use crate::pieces::{PieceWriter, Position, Split};
@@ -29,7 +30,7 @@ pub struct Tally(State);
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum State {
     /// At most `SMALL_CAPACITY` ascending hashes, all with amount 1.
-    Small(Box<[u64]>),
+    Small(EventList),
     Large(Arc<Events>),
     Capped(u64),
     /// Above every other state. With `Capped` above it instead, join would not be associative.
@@ -130,12 +131,7 @@ impl Tally {
             return true;
         }
         match &mut self.0 {
-            State::Small(hashes) if amount == 1 && hashes.len() < SMALL_CAPACITY => {
-                let mut grown = std::mem::take(hashes).into_vec();
-                grown.reserve_exact(1);
-                grown.insert(grown.partition_point(|&hash| hash < event_hash), event_hash);
-                *hashes = grown.into_boxed_slice();
-            }
+            State::Small(hashes) if amount == 1 && hashes.len() < SMALL_CAPACITY => hashes.insert(event_hash),
             State::Small(hashes) => {
                 let mut events = Events::default();
                 hashes.iter().for_each(|&hash| events.raise_amount(hash, 0, 1));
@@ -179,7 +175,7 @@ impl Tally {
     /// Returns the memory of the events of a small tally.
     #[inline]
     pub(crate) fn get_search_range(&self) -> Range<*const u8> {
-        get_address_range(if let State::Small(hashes) = &self.0 { hashes } else { &[] })
+        get_address_range(if let State::Small(hashes) = &self.0 { hashes.get_heap_hashes() } else { &[] })
     }
 
     /// Calls [`Trie::release_leaf`], and returns whether there was a leaf.
@@ -202,7 +198,7 @@ impl Tally {
                 let hashes = chunks.iter().copied().map(u64::from_le_bytes);
                 let is_small = chunks.len() <= SMALL_CAPACITY && event_count < cap;
                 if is_small && hashes.clone().is_sorted_by(|left, right| left < right) {
-                    return Ok(Tally(State::Small(hashes.collect())));
+                    return Ok(Tally(State::Small(EventList::from_sorted(hashes))));
                 }
                 hashes.for_each(|hash| _ = tally.add(hash, 1, cap));
             }
@@ -259,7 +255,7 @@ impl Split for Tally {
 
 impl Default for Tally {
     fn default() -> Tally {
-        Tally(State::Small(Box::default()))
+        Tally(State::Small(EventList::default()))
     }
 }
 
@@ -289,7 +285,7 @@ impl Lattice for Tally {
 
     fn get_heap_size(&self) -> usize {
         match &self.0 {
-            State::Small(hashes) => size_of_val(&**hashes),
+            State::Small(hashes) => size_of_val(hashes.get_heap_hashes()),
             State::Large(events) => {
                 get_arc_size::<Events>() + events.unit.get_heap_size() + events.weighted.get_heap_size()
             }

@@ -10,7 +10,7 @@ const CACHE_LINE_BYTES: usize = 64;
 /// reorder window overlap, so they must be adjacent instructions rather than part of the loop that computes them.
 #[derive(Default)]
 pub struct PrefetchQueue {
-    addresses: ArrayVec<*const u8, 256>,
+    addresses: ArrayVec<*const u8, { 3 * crate::GROUP_LENGTH }>,
 }
 
 impl PrefetchQueue {
