@@ -118,10 +118,13 @@ fn ranking_orders_best_first_and_then_by_member() {
 fn freezing_large_map_takes_several_steps_and_frees_every_event() {
     let lattice_type = parse_type("map(tally)");
     let mut value = build_map(&lattice_type, 5000, |_| Update::Tally { event_hash: 1, amount: 1 });
+    for event_hash in 2..=4 {
+        value.join_with(&build_map(&lattice_type, 5000, |_| Update::Tally { event_hash, amount: 1 }), &lattice_type);
+    }
     let (initial_size, mut cursor) = (value.get_heap_size(), FreezeCursor::default());
     assert!(!value.freeze_step(&lattice_type, &mut cursor));
     while !value.freeze_step(&lattice_type, &mut cursor) {}
-    assert_eq!(initial_size - value.get_heap_size(), 5000 * 8);
+    assert_eq!(initial_size - value.get_heap_size(), 5000 * 4 * 8);
 }
 
 #[test]

@@ -30,9 +30,6 @@ const SCHEMA: &str = r#"
 "#;
 const REGIONS: [RegionId; 5] = [RegionId(0), RegionId(1), RegionId(2), RegionId(3), RegionId(4)];
 const WRITER_COUNT: usize = 1000;
-const BATCH_UPDATES: usize = 30;
-/// The number of batches in one call of `apply_deltas`.
-const TURN_BATCHES: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum KeyDistribution {
@@ -46,6 +43,12 @@ struct Arguments {
     keys: u64,
     #[arg(long, default_value_t = 6_000_000)]
     updates: usize,
+    /// The number of items in one request and in one delta.
+    #[arg(long, default_value_t = 30)]
+    batch_items: usize,
+    /// The number of deltas in one call of `apply_deltas`.
+    #[arg(long, default_value_t = 32)]
+    turn_batches: usize,
     #[arg(long, value_enum, default_value_t = KeyDistribution::Uniform)]
     distribution: KeyDistribution,
     /// Names keys with 36-byte UUIDs instead of `player:12345678`.
@@ -134,10 +137,10 @@ impl Workload {
     }
 
     fn generate_batches(&mut self) -> Vec<(RegionId, PackedUpdates)> {
-        let batch_count = self.arguments.updates / BATCH_UPDATES;
+        let batch_count = self.arguments.updates / self.arguments.batch_items;
         let generate_batch = |_| {
             let writer_index = self.random.random_range(0..WRITER_COUNT);
-            for _ in 0..BATCH_UPDATES {
+            for _ in 0..self.arguments.batch_items {
                 let keyspace = match self.random.random_range(0..if self.arguments.inline_only { 915 } else { 1000 }) {
                     0..700 => "shots",
                     700..915 => "best",
@@ -236,7 +239,7 @@ fn measure_joins(store: &mut Store, workload: &mut Workload, phase: &str, mut be
         timer.time_call(|| prepare_payload(store, *region, updates, &mut builder))
     };
     let payloads: Vec<Vec<u8>> = batches.iter().map(prepare_batch).collect();
-    let update_count = batches.len() * BATCH_UPDATES;
+    let update_count = batches.len() * workload.arguments.batch_items;
     timer.print_report("prepare", update_count);
     let deltas: Vec<Delta<'_>> = batches
         .iter()
@@ -244,7 +247,7 @@ fn measure_joins(store: &mut Store, workload: &mut Workload, phase: &str, mut be
         .map(|(batch, payload)| Delta { region: batch.0, timestamp: 2, payload })
         .collect();
     let (mut timer, initial_count) = (Timer::default(), store.get_statistics().applied_update_count);
-    for turn in deltas.chunks(TURN_BATCHES) {
+    for turn in deltas.chunks(workload.arguments.turn_batches) {
         timer.time_call(|| store.apply_deltas(turn)).unwrap();
         between_turns(store);
     }
@@ -256,24 +259,25 @@ fn measure_joins(store: &mut Store, workload: &mut Workload, phase: &str, mut be
 }
 
 fn measure_queries(store: &mut Store, workload: &mut Workload) {
-    let mut packer = QueryPacker::default();
+    let (mut packer, request_count) =
+        (QueryPacker::default(), workload.arguments.updates / workload.arguments.batch_items / 2);
     let keyspace = if workload.arguments.inline_only { "shots" } else { "wins" };
     let generate_request = |_| {
-        for _ in 0..BATCH_UPDATES {
+        for _ in 0..workload.arguments.batch_items {
             let player = workload.choose_player(keyspace);
             let (key, threshold) = (&workload.format_key(keyspace, player), Threshold::AtLeast(100));
             packer.push(&Query::Condition(Condition::Threshold { key, path: Path::ROOT, threshold })).unwrap();
         }
         packer.finish()
     };
-    let requests: Vec<_> = (0..100_000).map(generate_request).collect();
+    let requests: Vec<_> = (0..request_count).map(generate_request).collect();
     let (mut timer, mut results) = (Timer::default(), Vec::new());
     for queries in &requests {
         results.clear();
         timer.time_call(|| store.evaluate_queries(queries, false, &mut results, None));
         assert!(results.iter().all(Result::is_ok));
     }
-    timer.print_report("query", requests.len() * BATCH_UPDATES);
+    timer.print_report("query", requests.len() * workload.arguments.batch_items);
 }
 
 fn measure_digest(store: &mut Store) -> u128 {

@@ -17,6 +17,8 @@ struct DotRun {
     region: RegionId,
     first: Dot,
     length: u64,
+    /// The index of the first increment's record.
+    record_index: usize,
 }
 
 /// Decoded records that have not been joined.
@@ -28,6 +30,7 @@ struct Group<'a> {
 }
 
 impl Group<'_> {
+    /// Call it before pushing the increment's record.
     #[inline(always)]
     fn push_dot(&mut self, region: RegionId, dot: Dot) {
         match self.runs.last_mut() {
@@ -37,26 +40,32 @@ impl Group<'_> {
             {
                 run.length += 1;
             }
-            _ => self.runs.push(DotRun { region, first: dot, length: 1 }),
+            _ => self.runs.push(DotRun { region, first: dot, length: 1, record_index: self.records.len() }),
         }
     }
 
-    /// Inserts the dots. Returns, for each increment in order, whether its dot was absent.
-    fn insert_dots(&self, dots: &mut Vec<DotSet>) -> [bool; GROUP_LENGTH] {
-        let mut is_new = [false; GROUP_LENGTH];
-        let mut run_offset = 0;
-        for &DotRun { region, first, length } in &self.runs {
-            let get_offset = |sequence: &u64| run_offset + (sequence - first.sequence) as usize;
-            get_dots_mut(dots, region).insert_run(
-                first.writer_id.0,
-                first.sequence..=first.sequence + (length - 1),
-                |new| {
-                    is_new[get_offset(new.start())..=get_offset(new.end())].fill(true);
-                },
-            );
-            run_offset += length as usize;
+    /// Inserts the dots, and sets the amount of each increment whose dot was already present to 0.
+    fn deduplicate_increments(&mut self, dots: &mut Vec<DotSet>) {
+        let mut new_ranges = Vec::new();
+        for &DotRun { region, first, length, record_index } in &self.runs {
+            let (sequences, mut is_all_new) = (first.sequence..=first.sequence + (length - 1), false);
+            new_ranges.clear();
+            get_dots_mut(dots, region).insert_run(first.writer_id.0, sequences.clone(), |range| {
+                if range == sequences { is_all_new = true } else { new_ranges.push(range) }
+            });
+            if is_all_new {
+                continue;
+            }
+            let amounts = self.records[record_index..].iter_mut().filter_map(|record| match &mut record.change {
+                Change::Update(Update::Increment { amount, .. }) => Some(amount),
+                _ => None,
+            });
+            for (sequence, amount) in sequences.zip(amounts) {
+                if !new_ranges.iter().any(|range| range.contains(&sequence)) {
+                    *amount = 0;
+                }
+            }
         }
-        is_new
     }
 }
 
@@ -110,16 +119,19 @@ impl Store {
         for record in &group.records {
             targets.push(self.keyspaces.locate_name(record.keyspace_index, names.get_name(record.name)));
         }
-        let mut are_dots_new = group.insert_dots(&mut self.dots).into_iter();
+        group.deduplicate_increments(&mut self.dots);
         self.keyspaces.prefetch_targets(&mut targets, |index| Some(group.records[index].path));
+        let (keyspaces, observers) = (&mut *self.keyspaces, &mut self.observers);
+        let scan_epoch = observers.scans.get_newest_start();
         for (record, target) in group.records.iter().zip(&targets) {
-            let keyspace = &mut self.keyspaces[target.keyspace_index as usize];
-            let is_increment = matches!(record.change, Change::Update(Update::Increment { .. }));
-            if is_increment && are_dots_new.next() == Some(false) || keyspace.is_retired() {
-                continue;
-            }
-            let observers = &mut self.observers;
+            let keyspace = &mut keyspaces[target.keyspace_index as usize];
             let outcome = match record.change {
+                _ if keyspace.is_retired() => continue,
+                Change::Update(ref update)
+                    if record.path.is_root() && keyspace.join_in_place(target, update, scan_epoch, observers) =>
+                {
+                    continue;
+                }
                 Change::Update(ref update) => keyspace.join_update(target, record.path, update, observers),
                 Change::Seal { timestamp } => keyspace.join_seal(target, timestamp, observers),
                 Change::FeedAck { group_index } => (observers.feeds.get(group_index as usize))

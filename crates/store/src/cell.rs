@@ -43,12 +43,6 @@ impl Cell {
         self.get_close_timestamp().is_some_and(|timestamp| timestamp <= watermark)
     }
 
-    #[inline(always)]
-    pub fn get_address_range(&self) -> std::ops::Range<*const u8> {
-        let address = std::ptr::from_ref(self);
-        address.cast()..address.wrapping_add(1).cast()
-    }
-
     pub fn is_bottom(&self) -> bool {
         self.value.is_bottom() && self.close_timestamp == OPEN
     }

@@ -60,7 +60,7 @@ impl Store {
                 TableId::Group(index) if (index as usize) < self.observers.feeds.len() => {
                     let (feed, key) = (&self.observers.feeds[index as usize], self.keyspaces.hash_name(name));
                     if !self.keyspaces[feed.get_keyspace_index()].is_retired() {
-                        feed.get_table().begin_probe(key, &mut queue);
+                        queue.push_address(feed.get_table().begin_probe(key).get_address());
                         acknowledgements.push((index, key));
                     }
                 }

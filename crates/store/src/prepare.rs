@@ -143,7 +143,7 @@ impl Preparation<'_> {
         let is_contained = match (dot, lattice_update) {
             (Some(dot), _) => self.is_dot_applied(dot, keyspace)?,
             (_, lattice::Update::Max(number) | lattice::Update::Min(number)) if keyspace.layout != Layout::Cell => {
-                keyspace.find_entry(target).is_some_and(|(_, entry)| keyspace.has_reached(entry, number))
+                keyspace.find_entry(target).is_some_and(|(_, entry)| keyspace.layout.has_reached(entry.value, number))
             }
             _ => {
                 let cell = keyspace.read_key(target);

@@ -26,9 +26,29 @@ fn store_varint(buffer: &mut [u8], value: u64) {
     buffer.iter_mut().zip(iter_varint_bytes(value)).for_each(|(target, byte)| *target = byte);
 }
 
+/// Returns the offset of `column` if it starts within the first 9 bytes, without a branch on their content.
+#[inline(always)]
+fn find_early_column(buffer: &[u8], column: u8) -> Option<usize> {
+    // One bit marks the start of each column, so the lowest marks that of column 0.
+    let last_bytes = !u64::from_le_bytes(*buffer.first_chunk()?) & 0x8080_8080_8080_8080;
+    let starts = (0..column).fold(last_bytes >> 6 | 1, |starts, _| starts & starts.wrapping_sub(1));
+    (starts != 0).then(|| (starts.trailing_zeros() as usize).div_ceil(8))
+}
+
 /// Does what [`Counter::add`] does. Returns `None`, and leaves `buffer` unchanged, if the result does not fit.
-#[inline]
+#[inline(always)]
 pub fn add(buffer: &mut [u8], column: u8, amount: u64) -> Option<bool> {
+    // A sum that does not carry out of the low 7 bits changes one byte, and cannot pass `MAX_TOTAL`.
+    if let Some(low_byte) = find_early_column(buffer, column).and_then(|start| buffer.get_mut(start))
+        && amount <= u64::from(!*low_byte & 0x7f)
+    {
+        *low_byte += amount as u8;
+        return Some(amount > 0);
+    }
+    add_with_carry(buffer, column, amount)
+}
+
+fn add_with_carry(buffer: &mut [u8], column: u8, amount: u64) -> Option<bool> {
     if amount == 0 {
         return Some(false);
     }

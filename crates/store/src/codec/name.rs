@@ -17,7 +17,8 @@ const ONES: u64 = u64::MAX / 0xff;
 
 /// Short prefixes are copied as one fixed-size block, which may write this far past the start of a name.
 const COPY_BYTES: usize = 32;
-const BUFFER_BYTES: usize = 8 << 10;
+/// A power of two, so that reducing an offset modulo it spares a bounds check.
+const BUFFER_BYTES: usize = 16 << 10;
 
 #[derive(Debug, Default)]
 pub struct NameEncoder {
@@ -60,7 +61,7 @@ fn pack_uuid(uuid: &[u8; UUID_LENGTH]) -> Option<[u8; 16]> {
         word = (word | word >> 4) & 0x00ff_00ff_00ff_00ff;
         word = (word | word >> 8) & 0x0000_ffff_0000_ffff;
         *nibbles = ((word | word >> 16) as u32).to_le_bytes();
-        is_valid &= expand_digits(u32::from_le_bytes(*nibbles)) == text.to_le_bytes();
+        is_valid &= expand_hexadecimal(u32::from_le_bytes(*nibbles)) == text.to_le_bytes();
     }
     is_valid.then_some(packed)
 }
@@ -69,7 +70,7 @@ fn pack_uuid(uuid: &[u8; UUID_LENGTH]) -> Option<[u8; 16]> {
 fn unpack_uuid(packed: &[u8; 16], uuid: &mut [u8; UUID_LENGTH]) {
     UUID_HYPHENS.iter().for_each(|&offset| uuid[offset] = b'-');
     for (nibbles, &[low, high]) in packed.as_chunks().0.iter().zip(UUID_GROUPS.as_chunks().0) {
-        let text = expand_digits(u32::from_le_bytes(*nibbles));
+        let text = expand_hexadecimal(u32::from_le_bytes(*nibbles));
         uuid[low..low + 4].copy_from_slice(&text[..4]);
         uuid[high..high + 4].copy_from_slice(&text[4..]);
     }
@@ -115,18 +116,28 @@ pub struct NameSpan {
 
 /// Decodes a group of names into one buffer, where they stay until `begin_group`.
 pub struct NameDecoder {
-    buffer: [u8; BUFFER_BYTES],
+    buffer: [u8; BUFFER_BYTES + COPY_BYTES],
     previous: NameSpan,
     end: usize,
 }
 
-/// Expands 8 nibbles to 8 lowercase hexadecimal digits.
+/// Moves each of 8 nibbles to a byte of its own.
 #[inline(always)]
-fn expand_digits(nibbles: u32) -> [u8; 8] {
+fn spread_nibbles(nibbles: u32) -> u64 {
     let mut word = u64::from(nibbles);
     word = (word | word << 16) & 0x0000_ffff_0000_ffff;
     word = (word | word << 8) & 0x00ff_00ff_00ff_00ff;
-    word = (word | word << 4) & 0x0f0f_0f0f_0f0f_0f0f;
+    (word | word << 4) & 0x0f0f_0f0f_0f0f_0f0f
+}
+
+#[inline(always)]
+fn expand_decimal(nibbles: u32) -> [u8; 8] {
+    (spread_nibbles(nibbles) + ONES * u64::from(b'0')).to_le_bytes()
+}
+
+#[inline(always)]
+fn expand_hexadecimal(nibbles: u32) -> [u8; 8] {
+    let word = spread_nibbles(nibbles);
     let letters = (word + ONES * 6) >> 4 & ONES;
     (word + ONES * u64::from(b'0') + letters * u64::from(b'a' - b'0' - 10)).to_le_bytes()
 }
@@ -144,7 +155,7 @@ fn read_short_word(reader: &mut Reader<'_>, length: usize) -> Option<u64> {
 
 impl NameDecoder {
     pub fn new() -> NameDecoder {
-        NameDecoder { buffer: [0; BUFFER_BYTES], previous: NameSpan::default(), end: 0 }
+        NameDecoder { buffer: [0; BUFFER_BYTES + COPY_BYTES], previous: NameSpan::default(), end: 0 }
     }
 
     /// Invalidates every span. The next name is still decoded against the previous one.
@@ -175,6 +186,33 @@ impl NameDecoder {
 
     #[inline(always)]
     pub fn read_name(&mut self, reader: &mut Reader<'_>) -> Option<NameSpan> {
+        // The usual name is a short prefix and up to 8 digits, which two fixed-size stores write.
+        if let Some(&[lengths, nibbles @ ..]) = reader.get_remainder().first_chunk::<5>() {
+            let (prefix_length, digit_count) = (usize::from(lengths >> 4), usize::from(lengths & 0xf));
+            if prefix_length < ESCAPE && prefix_length <= self.previous.length.into() && digit_count <= 8 {
+                let (source, start) = (usize::from(self.previous.start) % BUFFER_BYTES, self.end % BUFFER_BYTES);
+                self.buffer.copy_within(source..source + 16, start);
+                self.buffer[start + prefix_length..][..8].copy_from_slice(&expand_decimal(u32::from_le_bytes(nibbles)));
+                *reader = Reader::new(&reader.get_remainder()[1 + digit_count.div_ceil(2)..]);
+                return Some(self.complete_name(prefix_length + digit_count));
+            }
+        }
+        // Passing a copy lets the caller's reader stay in registers.
+        let mut copy = reader.clone();
+        let span = self.read_any_name(&mut copy);
+        *reader = copy;
+        span
+    }
+
+    #[inline(always)]
+    fn complete_name(&mut self, length: usize) -> NameSpan {
+        self.previous = NameSpan { start: self.end as u16, length: length as u16 };
+        self.end += length;
+        self.previous
+    }
+
+    #[inline(never)]
+    fn read_any_name(&mut self, reader: &mut Reader<'_>) -> Option<NameSpan> {
         let lengths = usize::from(reader.read_byte()?);
         let mut prefix_length = lengths >> 4;
         if prefix_length == ESCAPE {
@@ -201,12 +239,10 @@ impl NameDecoder {
             unpack_uuid(packed, suffix_buffer.first_chunk_mut()?);
         } else {
             let nibbles = read_short_word(reader, suffix_length.div_ceil(2))?;
-            suffix_buffer[..8].copy_from_slice(&expand_digits(nibbles as u32));
-            suffix_buffer[8..16].copy_from_slice(&expand_digits((nibbles >> 32) as u32));
+            suffix_buffer[..8].copy_from_slice(&expand_decimal(nibbles as u32));
+            suffix_buffer[8..16].copy_from_slice(&expand_decimal((nibbles >> 32) as u32));
         }
-        let length = Some(prefix_length + suffix_length).filter(|&length| length <= MAX_KEY_BYTES)?;
-        self.previous = NameSpan { start: start as u16, length: length as u16 };
-        self.end = start + length;
-        Some(self.previous)
+        let length = prefix_length + suffix_length;
+        (length <= MAX_KEY_BYTES).then(|| self.complete_name(length))
     }
 }

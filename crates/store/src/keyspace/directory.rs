@@ -11,7 +11,7 @@ use latchdb_schema::Keyspace as Definition;
 use super::{Keyspace, Layout, get_cell_index};
 use crate::GROUP_LENGTH;
 use crate::cell::Cell;
-use crate::table::{EntryId, HashedName, PrefetchQueue, Probe};
+use crate::table::{EntryId, HashedName, PrefetchQueue, Probe, ProbeResult, prefetch_address};
 
 /// A built-in `slots(1)` keyspace whose values may be 1 MiB. Only privileged requests can name it.
 pub const CATALOG_KEYSPACE: &str = "$catalog";
@@ -144,48 +144,45 @@ impl Keyspaces {
     /// needs only the cell itself.
     #[inline(always)]
     pub fn prefetch_targets<'a>(&self, targets: &mut [Target<'_>], get_path: impl Fn(usize) -> Option<Path<'a>>) {
-        let get_keyspace = |target: &Target<'_>| &self.keyspaces[target.keyspace_index as usize];
         let mut queue = PrefetchQueue::default();
-        let mut probes = ArrayVec::<(u32, u32), GROUP_LENGTH>::new();
-        for (index, target) in (0..).zip(&*targets) {
-            probes.push((index, get_keyspace(target).table.begin_probe(target.key, &mut queue)));
+        let mut probes = ArrayVec::<(&Keyspace, Probe<'_>, usize), GROUP_LENGTH>::new();
+        for (index, target) in targets.iter().enumerate() {
+            let keyspace = &self.keyspaces[target.keyspace_index as usize];
+            probes.push((keyspace, keyspace.table.begin_probe(target.key), index));
         }
-        let mut cell_indexes = ArrayVec::<u32, GROUP_LENGTH>::new();
+        let mut cell_entries = ArrayVec::<(&Keyspace, EntryId, usize), GROUP_LENGTH>::new();
         while !probes.is_empty() {
-            queue.issue_prefetches();
-            let mut overflow_count = 0;
-            for probe_index in 0..probes.len() {
-                let (index, number) = probes[probe_index];
-                let target = &mut targets[index as usize];
-                let keyspace = get_keyspace(target);
-                match keyspace.table.continue_probe(target.key, number, &mut queue) {
-                    Probe::Candidate(id) => {
+            probes.iter().for_each(|(_, probe, _)| prefetch_address(probe.get_address()));
+            let (mut overflow_count, pending_probes) = (0, probes.as_mut_slice());
+            for probe_index in 0..pending_probes.len() {
+                let (keyspace, mut probe, index) = pending_probes[probe_index];
+                let target = &mut targets[index];
+                match keyspace.table.continue_probe(target.key, &mut probe, &mut queue) {
+                    ProbeResult::Candidate(id) => {
                         target.candidate = Some(id);
                         if keyspace.layout == Layout::Cell {
-                            cell_indexes.push(index);
+                            cell_entries.push((keyspace, id, index));
                         }
                     }
-                    Probe::Overflow { number, .. } => {
-                        probes[overflow_count] = (index, number);
+                    ProbeResult::Overflow => {
+                        pending_probes[overflow_count] = (keyspace, probe, index);
                         overflow_count += 1;
                     }
-                    Probe::Absent => {}
+                    ProbeResult::Absent => {}
                 }
             }
             probes.truncate(overflow_count);
+            queue.issue_prefetches();
         }
-        queue.issue_prefetches();
-        let mut cells = ArrayVec::<(&Cell, u32), GROUP_LENGTH>::new();
-        for index in cell_indexes {
-            let target = &targets[index as usize];
-            let (keyspace, id) = (get_keyspace(target), target.candidate.expect("the target has a candidate"));
+        let mut cells = ArrayVec::<(&Cell, usize), GROUP_LENGTH>::new();
+        for &(keyspace, id, index) in &cell_entries {
             let cell = &keyspace.cells[get_cell_index(keyspace.table.get_entry(id))];
-            queue.push_range(cell.get_address_range());
+            queue.push_address(std::ptr::from_ref(cell).cast());
             cells.push((cell, index));
         }
         queue.issue_prefetches();
-        for (cell, index) in cells {
-            if let Some(path) = get_path(index as usize) {
+        for &(cell, index) in &cells {
+            if let Some(path) = get_path(index) {
                 queue.push_range(cell.value.get_prefetch_range(path.iter().next()));
             }
         }

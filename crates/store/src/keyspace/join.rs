@@ -5,7 +5,7 @@ use latchdb_command::encoding::Reader;
 use latchdb_command::{Path, RegionSet, Timestamp};
 use latchdb_lattice::{LatticeType, Update, inline_counter};
 
-use super::{Keyspace, Layout, Target, get_cell_index, get_inline_number};
+use super::{Keyspace, Layout, Target, get_cell_index};
 use crate::Epoch;
 use crate::cell::Cell;
 use crate::feed::Feed;
@@ -42,8 +42,38 @@ impl Observers {
 }
 
 impl Keyspace {
-    /// Returns `None`, and changes nothing, if `update` is not valid for the keyspace's type.
+    /// Joins the usual update: a number whose entry is the target's candidate, needs no relocation, and was stamped in
+    /// `scan_epoch` or later. Returns `false`, and changes nothing, if the caller must use `join_update` instead.
     #[inline(always)]
+    pub fn join_in_place(
+        &mut self,
+        target: &Target<'_>,
+        update: &Update<'_>,
+        scan_epoch: Epoch,
+        observers: &mut Observers,
+    ) -> bool {
+        let Some(id) = target.candidate else { return false };
+        let Some(mut entry) = self.table.open_entry(target.key, id, scan_epoch) else { return false };
+        let is_changed = match (self.layout, *update) {
+            (Layout::Counter, Update::Increment { column, amount }) => inline_counter::add(entry.value, column, amount),
+            (Layout::Max, Update::Max(number)) | (Layout::Min, Update::Min(number)) => {
+                let is_changed = !self.layout.has_reached(entry.value, number);
+                if is_changed {
+                    entry.value[..8].copy_from_slice(&number.to_le_bytes());
+                }
+                Some(is_changed)
+            }
+            _ => None,
+        };
+        if is_changed == Some(true) {
+            entry.set_epoch(observers.epoch);
+            self.report_change(target.key, id, observers);
+        }
+        is_changed.is_some()
+    }
+
+    /// Returns `None`, and changes nothing, if `update` is not valid for the keyspace's type.
+    #[inline(never)]
     pub fn join_update(
         &mut self,
         target: &Target<'_>,
@@ -64,7 +94,6 @@ impl Keyspace {
         Some(())
     }
 
-    #[inline(never)]
     fn join_cell_update(
         &mut self,
         target: &Target<'_>,
@@ -167,16 +196,10 @@ impl Keyspace {
         self.report_change(target.key, id, observers);
     }
 
-    /// Returns whether the inline `max` or `min` in `entry` has reached `number`.
-    #[inline(always)]
-    pub fn has_reached(&self, entry: Entry<'_>, number: i64) -> bool {
-        if self.layout == Layout::Max { get_inline_number(entry) >= number } else { get_inline_number(entry) <= number }
-    }
-
     #[inline(always)]
     fn join_number(&mut self, target: &Target<'_>, number: i64, observers: &mut Observers) {
         let id = match self.find_entry(target) {
-            Some((_, entry)) if self.has_reached(entry, number) => return,
+            Some((_, entry)) if self.layout.has_reached(entry.value, number) => return,
             Some((id, entry)) => {
                 self.preserve_inline_entry(id, entry, observers);
                 id

@@ -31,6 +31,14 @@ pub enum Layout {
     Cell,
 }
 
+impl Layout {
+    /// Returns whether the inline `max` or `min` in `value` has reached `number`.
+    #[inline(always)]
+    pub fn has_reached(self, value: &[u8], number: i64) -> bool {
+        if self == Layout::Max { get_inline_number(value) >= number } else { get_inline_number(value) <= number }
+    }
+}
+
 pub struct Keyspace {
     /// The index in deltas and snapshots, which counts the catalog.
     pub index: u32,
@@ -57,8 +65,8 @@ pub fn get_cell_index(entry: Entry<'_>) -> u32 {
 }
 
 #[inline(always)]
-pub fn get_inline_number(entry: Entry<'_>) -> i64 {
-    i64::from_le_bytes(*entry.value.first_chunk().expect("a number has 8 bytes"))
+pub fn get_inline_number(value: &[u8]) -> i64 {
+    i64::from_le_bytes(*value.first_chunk().expect("a number has 8 bytes"))
 }
 
 impl Keyspace {
@@ -122,8 +130,8 @@ impl Keyspace {
         Cow::Owned(Cell::new(match self.layout {
             Layout::Cell => return Cow::Borrowed(&self.cells[get_cell_index(entry)]),
             Layout::Counter => Max::new(inline_counter::get_total(entry.value) as i64).into(),
-            Layout::Max => Max::new(get_inline_number(entry)).into(),
-            Layout::Min => Min::new(get_inline_number(entry)).into(),
+            Layout::Max => Max::new(get_inline_number(entry.value)).into(),
+            Layout::Min => Min::new(get_inline_number(entry.value)).into(),
         }))
     }
 

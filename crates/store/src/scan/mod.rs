@@ -128,6 +128,11 @@ impl Scans {
         self.snapshots.iter().map(|scan| &scan.walk).chain(self.digests.iter().map(|scan| &scan.walk))
     }
 
+    /// Returns an epoch such that no scan needs an entry that was stamped in it or later.
+    pub fn get_newest_start(&self) -> Epoch {
+        self.iter_walks().map(|walk| walk.start_epoch).max().unwrap_or(0)
+    }
+
     /// Returns whether a change to `entry` must be preceded by [`preserve_entry`](Scans::preserve_entry).
     #[inline(always)]
     pub fn is_entry_needed(&self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) -> bool {

@@ -76,7 +76,7 @@ impl Sink for SnapshotSink {
             inline_counter::trim_padding(entry.value)
         } else {
             self.payload.clear();
-            put_signed(&mut self.payload, get_inline_number(entry));
+            put_signed(&mut self.payload, get_inline_number(entry.value));
             &self.payload
         };
         self.writer.put_record(keyspace.get_table_id(), entry.name, payload);

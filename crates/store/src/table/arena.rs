@@ -40,6 +40,26 @@ impl Entry<'_> {
     }
 }
 
+/// An entry that is being modified. A change to `value` must be accompanied by `set_epoch`.
+pub struct OpenEntry<'a> {
+    epoch: &'a mut [u8; 4],
+    newest_epoch: &'a mut Epoch,
+    pub value: &'a mut [u8],
+}
+
+impl OpenEntry<'_> {
+    #[inline(always)]
+    pub fn get_epoch(&self) -> Epoch {
+        Epoch::from_le_bytes(*self.epoch)
+    }
+
+    #[inline(always)]
+    pub fn set_epoch(&mut self, epoch: Epoch) {
+        *self.epoch = epoch.to_le_bytes();
+        *self.newest_epoch = epoch.max(*self.newest_epoch);
+    }
+}
+
 struct ArenaBlock {
     bytes: Block<u8>,
     used_bytes: usize,
@@ -91,16 +111,24 @@ impl Arena {
         queue.push_address(start.wrapping_add(HEADER_BYTES + name_length + 9));
     }
 
+    /// Returns the name of an entry, and its modifiable parts.
+    #[inline(always)]
+    pub fn open_entry(&mut self, id: EntryId) -> (&[u8], OpenEntry<'_>) {
+        let (block_index, offset) = split_id(id);
+        let ArenaBlock { bytes, newest_epoch, .. } = &mut self.blocks[block_index];
+        let ([epoch @ .., s0, s1], body) =
+            bytes[offset..].split_first_chunk_mut::<HEADER_BYTES>().expect("an entry starts with a header");
+        let (value_offset, size) = decode_shape(u16::from_le_bytes([*s0, *s1]));
+        let (name, value) = body[..size - HEADER_BYTES].split_at_mut(value_offset - HEADER_BYTES);
+        (name, OpenEntry { epoch, newest_epoch, value })
+    }
+
     /// Stamps an entry with `epoch`, and returns its value for modification.
     #[inline(always)]
     pub fn stamp_entry(&mut self, id: EntryId, epoch: Epoch) -> &mut [u8] {
-        let (block_index, offset) = split_id(id);
-        let block = &mut self.blocks[block_index];
-        block.newest_epoch = block.newest_epoch.max(epoch);
-        let bytes = &mut block.bytes[offset..];
-        let (value_offset, size) = decode_shape(u16::from_le_bytes([bytes[4], bytes[5]]));
-        bytes[..4].copy_from_slice(&epoch.to_le_bytes());
-        &mut bytes[value_offset..size]
+        let (_, mut entry) = self.open_entry(id);
+        entry.set_epoch(epoch);
+        entry.value
     }
 
     /// Returns a new entry with a zeroed value of at least `capacity` bytes.

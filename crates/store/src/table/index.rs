@@ -40,16 +40,27 @@ impl Bucket {
     }
 }
 
-/// What one bucket says about a tag.
-pub enum Probe {
+/// A search for a tag that pauses before each bucket, so that the bucket can be prefetched.
+#[derive(Clone, Copy)]
+pub struct Probe<'a> {
+    bucket: &'a Bucket,
+    number: u32,
+    tag: Tag,
+}
+
+impl Probe<'_> {
+    #[inline(always)]
+    pub fn get_address(&self) -> *const u8 {
+        std::ptr::from_ref(self.bucket).cast()
+    }
+}
+
+pub enum ProbeResult {
     /// The first entry with the tag. Its name may differ.
     Candidate(EntryId),
     Absent,
-    /// The probe continues in this bucket.
-    Overflow {
-        number: u32,
-        address: *const u8,
-    },
+    /// The probe continues in the next bucket.
+    Overflow,
 }
 
 #[derive(Clone, Copy)]
@@ -102,28 +113,26 @@ impl Index {
         &mut self.blocks[number / BLOCK_BUCKETS][number % BLOCK_BUCKETS]
     }
 
-    /// Starts a probe. Returns its bucket's number and address.
     #[inline(always)]
-    pub fn begin_probe(&self, tag: Tag) -> (u32, *const u8) {
-        self.locate_bucket(self.get_home_bucket(tag.get()))
+    pub fn begin_probe(&self, tag: Tag) -> Probe<'_> {
+        self.create_probe(tag, self.get_home_bucket(tag.get()))
     }
 
     #[inline(always)]
-    fn locate_bucket(&self, number: usize) -> (u32, *const u8) {
-        (number as u32, std::ptr::from_ref(self.get_bucket(number)).cast())
+    fn create_probe(&self, tag: Tag, number: usize) -> Probe<'_> {
+        Probe { bucket: self.get_bucket(number), number: number as u32, tag }
     }
 
-    /// Reads one bucket of a probe.
+    /// Reads the bucket of `probe`, and advances `probe` if the bucket overflows.
     #[inline(always)]
-    pub fn continue_probe(&self, tag: Tag, number: u32) -> Probe {
-        let bucket = self.get_bucket(number as usize);
-        match bucket.match_tag(tag.get()) {
-            0 if bucket.is_full() => {
-                let (number, address) = self.locate_bucket(self.get_next_bucket(number as usize));
-                Probe::Overflow { number, address }
+    pub fn continue_probe<'a>(&'a self, probe: &mut Probe<'a>) -> ProbeResult {
+        match probe.bucket.match_tag(probe.tag.get()) {
+            0 if probe.bucket.is_full() => {
+                *probe = self.create_probe(probe.tag, self.get_next_bucket(probe.number as usize));
+                ProbeResult::Overflow
             }
-            0 => Probe::Absent,
-            slots => Probe::Candidate(bucket.entries[slots.trailing_zeros() as usize % BUCKET_SLOTS]),
+            0 => ProbeResult::Absent,
+            slots => ProbeResult::Candidate(probe.bucket.entries[slots.trailing_zeros() as usize % BUCKET_SLOTS]),
         }
     }
 

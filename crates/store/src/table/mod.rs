@@ -13,10 +13,10 @@ mod slab;
 use std::ops::Range;
 
 pub use arena::Entry;
-use arena::{Arena, FREE_EPOCH};
-pub use index::Probe;
+use arena::{Arena, FREE_EPOCH, OpenEntry};
 use index::{Index, Tag};
-pub use prefetch::PrefetchQueue;
+pub use index::{Probe, ProbeResult};
+pub use prefetch::{PrefetchQueue, prefetch_address};
 pub use slab::Slab;
 
 use crate::Epoch;
@@ -67,24 +67,37 @@ impl KeyTable {
         self.key_count
     }
 
-    /// Starts a staged lookup, and queues its first bucket. Returns the bucket's number.
+    /// Starts a staged lookup. The caller prefetches the probe's address before each `continue_probe`.
     #[inline(always)]
-    pub fn begin_probe(&self, key: HashedName<'_>, queue: &mut PrefetchQueue) -> u32 {
-        let (number, address) = self.index.begin_probe(key.get_tag());
-        queue.push_address(address);
-        number
+    pub fn begin_probe(&self, key: HashedName<'_>) -> Probe<'_> {
+        self.index.begin_probe(key.get_tag())
     }
 
-    /// Reads the bucket `number` of a staged lookup, and queues the entry or the bucket that follows.
+    /// Reads one bucket of a staged lookup, and queues the entry of a candidate.
     #[inline(always)]
-    pub fn continue_probe(&self, key: HashedName<'_>, number: u32, queue: &mut PrefetchQueue) -> Probe {
-        let probe = self.index.continue_probe(key.get_tag(), number);
-        match probe {
-            Probe::Candidate(id) => self.arena.prefetch_entry(id, key.name.len(), queue),
-            Probe::Overflow { address, .. } => queue.push_address(address),
-            Probe::Absent => {}
+    pub fn continue_probe<'a>(
+        &'a self,
+        key: HashedName<'_>,
+        probe: &mut Probe<'a>,
+        queue: &mut PrefetchQueue,
+    ) -> ProbeResult {
+        let result = self.index.continue_probe(probe);
+        if let ProbeResult::Candidate(id) = result {
+            self.arena.prefetch_entry(id, key.name.len(), queue);
         }
-        probe
+        result
+    }
+
+    /// Opens `candidate` for modification if it is the entry of `key`, and was stamped in `minimum_epoch` or later.
+    #[inline(always)]
+    pub fn open_entry(
+        &mut self,
+        key: HashedName<'_>,
+        candidate: EntryId,
+        minimum_epoch: Epoch,
+    ) -> Option<OpenEntry<'_>> {
+        let (name, entry) = self.arena.open_entry(candidate);
+        (entry.get_epoch() >= minimum_epoch.max(FREE_EPOCH + 1) && is_same_name(name, key.name)).then_some(entry)
     }
 
     /// Completes a staged lookup. The table may have changed since `continue_probe` returned `candidate`.

@@ -39,7 +39,7 @@ impl PrefetchQueue {
 
 /// Starts loading the cache line at `address`.
 #[inline(always)]
-fn prefetch_address(address: *const u8) {
+pub fn prefetch_address(address: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: SSE is part of x86-64, and a prefetch never faults.
     unsafe {
