@@ -15,7 +15,7 @@ Only the last was built. The others were rejected on paper.
 | Each generator owns its keys | No key would get concurrent updates from two regions, which is the case that needs checking. |
 | Query only thresholds that are trivially reached or unreachable | An increment that counts twice would pass. |
 | Query a small pool of keys with a measured baseline | The pool fits the cache, which flatters the query cost. |
-| Record everything and check afterwards | A history takes about 290 bytes an event: 700 MB/s at peak. It remains as `--history`, for sampled keys. |
+| Record everything and check afterwards | A history takes about 280 bytes an event: 700 MB/s at peak. It remains as `--history`, for sampled keys. |
 | **Every generator recomputes the whole schedule** | Chosen. |
 
 ## Design
