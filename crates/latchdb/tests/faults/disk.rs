@@ -62,7 +62,7 @@ pub fn corrupt_files(run: &Run, name: &str, prefix: &str) -> usize {
 async fn survives_wipe_of_every_disk_in_turn() {
     let run = Run::start_in_regions(&["eu", "us"]).await;
     for name in ["eu-1", "eu-2", "eu-3"] {
-        run.wait_until_recovered().await;
+        run.wait_until_repaired().await;
         run.kill_replicas(&[name]);
         wipe_disk(&run, name);
         run.heal_faults().await;
@@ -93,7 +93,7 @@ async fn survives_disk_rollback() {
     restore_disk(&run, "eu-1");
     run.heal_faults().await;
     run.apply_load(2).await;
-    run.wait_until_recovered().await;
+    run.wait_until_repaired().await;
     run.kill_replicas(&run.names);
     restore_disk(&run, "eu-1");
     run.heal_and_check_history().await;
@@ -105,7 +105,7 @@ async fn survives_corrupted_log_and_checkpoint() {
     for (killed_name, name, prefix) in
         [("eu-1", "eu-1", "log-"), ("us-2", "us-2", "checkpoint"), ("eu", "eu-3", "log-"), ("us", "us-1", "checkpoint")]
     {
-        run.wait_until_recovered().await;
+        run.wait_until_repaired().await;
         run.kill_replicas(&[killed_name]);
         assert!(corrupt_files(&run, name, prefix) > 0);
         run.heal_faults().await;

@@ -1,11 +1,12 @@
 //! Partitions.
 
-use crate::run::{Run, build_cluster_options, count_state_deltas};
+use crate::run::{GLOBAL_PROBES, HOME_PROBES, Run, build_cluster_options, count_state_deltas};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn converges_by_state_delta_after_all_regions_are_partitioned() {
     let run = Run::start_in_regions(&["ap", "eu", "us"]).await;
     run.partition_network(&["ap", "eu", "us"]).await;
+    run.wait_for_seal("ap-2", HOME_PROBES).await;
     run.apply_load(10).await;
     assert!(count_state_deltas(&run.heal_and_check_history().await) > 0);
 }
@@ -25,6 +26,7 @@ async fn survives_isolation_of_one_replica_after_another() {
     let run = Run::start_in_regions(&["eu", "us"]).await;
     for sides in [["eu-1", "eu-2,eu-3,us"], ["eu-2", "eu-1,eu-3,us"], ["us-3", "eu,us-1,us-2"]] {
         run.partition_network(&sides).await;
+        run.wait_for_seal("us-1", GLOBAL_PROBES).await;
         run.apply_load(3).await;
     }
     run.heal_and_check_history().await;
@@ -33,8 +35,14 @@ async fn survives_isolation_of_one_replica_after_another() {
 #[tokio::test(flavor = "multi_thread")]
 async fn survives_one_way_partitions() {
     let run = Run::start_in_regions(&["eu", "us"]).await;
-    for sides in [["eu-1", "eu-2,eu-3,us"], ["eu,us-1,us-3", "us-2"], ["eu", "us"]] {
+    // A replica that cannot send, a replica that cannot receive, and a region that cannot send.
+    for (sides, name, keyspace) in [
+        (["eu-1", "eu-2,eu-3,us"], "us-1", GLOBAL_PROBES),
+        (["eu,us-1,us-3", "us-2"], "eu-3", GLOBAL_PROBES),
+        (["eu", "us"], "eu-3", HOME_PROBES),
+    ] {
         run.partition_network_one_way(&sides).await;
+        run.wait_for_seal(name, keyspace).await;
         run.apply_load(4).await;
     }
     run.heal_and_check_history().await;
@@ -45,6 +53,7 @@ async fn survives_partition_that_only_some_replicas_observe() {
     let run = Run::start_in_regions(&["eu", "us"]).await;
     for sides in [["eu-1", "eu-2"], ["eu-1,eu-2", "us"]] {
         run.partition_network(&sides).await;
+        run.wait_for_seal("eu-3", GLOBAL_PROBES).await;
         run.apply_load(4).await;
     }
     run.heal_and_check_history().await;

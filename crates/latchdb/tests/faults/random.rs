@@ -9,6 +9,14 @@ use rand_chacha::ChaCha8Rng;
 use crate::disk::{corrupt_files, restore_disk, save_disk, wipe_disk};
 use crate::run::{Run, build_cluster_options};
 
+/// Limits that the workload reaches during a fault.
+const SMALL_LIMITS: &[&str] = &[
+    "settings.max_waiting_requests = 8",
+    "settings.replication.inbox_bytes = 65536",
+    "settings.replication.log_limit_bytes = 1048576",
+    "settings.replication.minority_backlog_bytes = 32768",
+];
+
 fn read_variable(name: &str, default: u64) -> u64 {
     std::env::var(name)
         .map_or(default, |text| text.parse().unwrap_or_else(|_| panic!("{name} is {text:?}: expected an integer")))
@@ -28,7 +36,9 @@ async fn start_random_run(seed: u64, rng: &mut ChaCha8Rng) -> Run {
     let mut options = build_cluster_options(regions, replicas_per_region);
     options.conditions.round_trip_ms = rng.random_range(0..260);
     options.conditions.loss_percent = *[0.0, 0.1, 2.0].choose(rng).unwrap();
-    options.config_overrides.retain(|line| line.contains("checkpoint") || rng.random_bool(0.75));
+    options.config_overrides.retain(|line| !line.contains("checkpoint_interval_ms") && rng.random_bool(0.75));
+    options.config_overrides.push(format!("settings.checkpoint_interval_ms = {}", [500, 4_000].choose(rng).unwrap()));
+    options.config_overrides.extend(SMALL_LIMITS.iter().filter(|_| rng.random_bool(0.3)).map(|&line| line.to_owned()));
     let pause = Duration::from_millis(*[4, 20].choose(rng).unwrap());
     println!(
         "seed {seed}, pause {pause:?}, {regions:?} x {replicas_per_region}, {:?}, {:?}",
@@ -58,7 +68,7 @@ async fn inject_random_fault(run: &Run, rng: &mut ChaCha8Rng) {
 
 /// A second disk may fail only after the cluster has recovered from the first.
 async fn inject_disk_fault(run: &Run, rng: &mut ChaCha8Rng) {
-    run.wait_until_recovered().await;
+    run.wait_until_repaired().await;
     let name = run.names.choose(rng).unwrap();
     let has_saved_disk = run.output_directory.join(name).exists();
     run.kill_replicas(&[name]);

@@ -2,14 +2,20 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use latchdb_checker::{Check, Report, check_files};
+use latchdb_client::Finality;
 use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_until};
-use latchdb_command::admin::Counters;
+use latchdb_command::admin::{Counters, Status};
 use latchdb_workload::{Workload, WorkloadError, WorkloadOptions, build_schema};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_latchdb");
+
+/// The keyspaces for `wait_for_seal`, which are outside the history.
+pub const GLOBAL_PROBES: &str = "probes";
+pub const HOME_PROBES: &str = "home_probes";
 
 /// Small enough that a few seconds of load cause checkpoints, log truncation and state deltas.
 const SMALL_SETTINGS: &[&str] = &[
@@ -27,7 +33,11 @@ const OPTIONAL_CHECKS: &[Check] = &[Check::RetirementIsJustified, Check::Retirem
 
 /// `regions` are in alphabetical order, and the first is the home region.
 pub fn build_cluster_options(regions: &[&str], replicas_per_region: usize) -> ClusterOptions {
-    let mut options = ClusterOptions::new(regions, &build_schema("check", regions[0]));
+    let home_region = regions[0];
+    let probe_keyspaces = format!(
+        "[keyspaces.{GLOBAL_PROBES}]\ntype = 'slots(1)'\n[keyspaces.{HOME_PROBES}]\ntype = 'slots(1)'\nhome_region = '{home_region}'"
+    );
+    let mut options = ClusterOptions::new(regions, &(build_schema("check", home_region) + &probe_keyspaces));
     options.replicas_per_region = replicas_per_region;
     options.conditions.round_trip_ms = 40;
     options.conditions.loss_percent = 0.1;
@@ -110,18 +120,40 @@ impl Run {
         self.get_workload().record_heal();
     }
 
-    /// Waits until the cluster reports that it can lose any one replica again, and every disk has a checkpoint.
-    pub async fn wait_until_recovered(&self) {
+    /// Waits until every replica is ready and safe to restart.
+    pub async fn wait_until_restartable(&self) {
         self.cluster.wait_until_ready(&self.names, WAIT_TIMEOUT).await.unwrap();
         for name in &self.names {
-            let check_blocker = async || match self.cluster.get_status(name, false).await {
-                Ok(status) => status.restart_blocker.map_or(Ok(()), Err),
-                Err(error) => Err(error.to_string()),
-            };
-            wait_until(&format!("{name} is safe to restart"), check_blocker).await;
-            let path = self.cluster.find_replica(name).unwrap().data_directory.join("checkpoint");
-            wait_until(&format!("{name} has a checkpoint"), async || fs::metadata(&path)).await;
+            self.wait_for_status(name, "is safe to restart", |status| status.restart_blocker.is_none()).await;
         }
+    }
+
+    /// Waits until every disk has been repaired and checkpointed, after which another disk may fail.
+    pub async fn wait_until_repaired(&self) {
+        self.wait_until_restartable().await;
+        let wait_for_checkpoint = async |name: &String| {
+            let checkpoint_count = self.cluster.get_status(name, false).await.unwrap().counters.checkpoints;
+            self.wait_for_status(name, "writes a checkpoint", |status| status.counters.checkpoints > checkpoint_count)
+                .await;
+        };
+        join_all(self.names.iter().map(wait_for_checkpoint)).await;
+    }
+
+    /// Asserts that a new key of `keyspace` becomes final at the replica `name`, while the current fault lasts.
+    pub async fn wait_for_seal(&self, name: &str, keyspace: &str) {
+        let (client, start) = (self.cluster.connect_pinned_client(name).await.unwrap(), Instant::now());
+        let key = format!("{keyspace}:{}", rand::random::<u64>());
+        wait_until(&format!("{name} fills {key}"), async || client.fill_slot(&key, 0, "value").await.into_result())
+            .await;
+        let check_finality = async || match client.get_final(&key, Duration::from_secs(1)).await {
+            Ok(Finality::Final(_)) => Ok(()),
+            result => Err(format!(
+                "{result:?}, {:?}",
+                self.cluster.get_status(name, false).await.map(|status| status.seal_blockers)
+            )),
+        };
+        wait_until(&format!("{key} is final at {name}"), check_finality).await;
+        println!("{name} sealed a key of {keyspace} after {:.2?}", start.elapsed());
     }
 
     /// Stops the load before the heal, so that the deadline for equal digests counts from the heal.
@@ -157,6 +189,14 @@ impl Run {
             counters.push(status.counters);
         }
         counters
+    }
+
+    async fn wait_for_status(&self, name: &str, description: &str, predicate: impl Fn(&Status) -> bool) {
+        let check_status = async || match self.cluster.get_status(name, false).await {
+            Ok(status) if predicate(&status) => Ok(()),
+            result => Err(format!("{result:?}")),
+        };
+        wait_until(&format!("{name} {description}"), check_status).await;
     }
 
     fn record_fault(&self, kind: &str, names: &[impl AsRef<str>]) {
