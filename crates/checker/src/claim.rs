@@ -62,16 +62,6 @@ impl Claim<'_> {
         matches!(self, Never(_) | Final(_) | Sealed | Conflict | Conflicts(_) | Rank { .. })
     }
 
-    /// Whether the claim shows that some update took effect.
-    pub fn is_informative(&self) -> bool {
-        match *self {
-            Claim::Yes(_) | Claim::LateUpdate => true,
-            Claim::Progress(value) => value != 0,
-            Claim::Filled(indexes) => !indexes.is_empty(),
-            _ => self.is_outcome(),
-        }
-    }
-
     fn fits_type(&self, keyspace: &Keyspace, value_type: &Type) -> bool {
         match (*self, value_type) {
             (Claim::Write { operation, .. }, _) => is_applicable(operation, keyspace, value_type),
@@ -147,6 +137,18 @@ pub(crate) struct KeyClaim<'a> {
     pub claim: Claim<'a>,
 }
 
+impl KeyClaim<'_> {
+    /// Whether the claim is an answer that shows that some update took effect.
+    pub fn is_informative(&self) -> bool {
+        match self.claim {
+            Claim::Yes(_) | Claim::LateUpdate => true,
+            Claim::Progress(value) => value != 0 || *self.value_type == Type::Max,
+            Claim::Filled(indexes) => !indexes.is_empty(),
+            claim => claim.is_outcome(),
+        }
+    }
+}
+
 /// The key of an event whose claims all concern that key.
 pub(crate) fn get_single_key(event: &Event) -> Option<&str> {
     match event {
@@ -213,6 +215,10 @@ impl<'a> ClaimCollector<'a, '_> {
         self.report.add_violation(Check::RepliesAreWellFormed, message, vec![record.to_evidence("reply")]);
     }
 
+    fn find_type(&self, key: &str, path: &[String]) -> Option<&'a Type> {
+        self.schema.find_keyspace_of(key)?.value_type.resolve_path(path)
+    }
+
     fn add_update(&mut self, record: Record<'a>, update: &'a Update) {
         let Update { key, path, operation, outcome, .. } = update;
         self.add_claim(record, key, path, Claim::Write { operation, outcome, is_first: false });
@@ -241,6 +247,9 @@ impl<'a> ClaimCollector<'a, '_> {
                 _ => return self.report_wrong_answer_kind(record),
             },
             (Request::Progress { key, path }, Answer::Progress(value)) => (key, &path[..], Claim::Progress(*value)),
+            (Request::Progress { key, path }, _) if self.find_type(key, path) != Some(&Type::Max) => {
+                return self.report_wrong_answer_kind(record);
+            }
             (Request::Progress { key, path }, Answer::Pending) => (key, &path[..], Claim::Undecided(&HAS_VALUE)),
             (Request::Progress { key, path }, Answer::Never) => (key, &path[..], Claim::Never(&HAS_VALUE)),
             (Request::Filled { key }, Answer::Filled(indexes)) => (key, root, Claim::Filled(indexes)),

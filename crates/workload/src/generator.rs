@@ -61,19 +61,19 @@ impl Generator<'_> {
                 let operation = self.generate_increment();
                 return self.build_plan(PlannedUpdate { key, path: vec![], operation }, false);
             }
-            46..51 => ("best", Sealable(0.04), true, vec![], Operation::Max(self.generate_score())),
-            51..54 => ("laps", Sealable(0.04), true, vec![], Operation::Min(-self.generate_score())),
+            46..51 => ("best", Sealable(0.04), true, vec![], Operation::Max(self.generate_score(is_permanent))),
+            51..54 => ("laps", Sealable(0.04), true, vec![], Operation::Min(-self.generate_score(is_permanent))),
             54..59 => {
                 ("badges", Sealable(0.04), true, vec![], self.generate_add(if is_permanent { 1 << 16 } else { 12 }))
             }
             59..64 => {
                 let operation =
-                    Operation::Score { member: self.generate_name("p", 6), score: self.rng.random_range(-3..6) };
+                    Operation::Score { member: self.generate_name("p", 6), score: self.generate_score(false) };
                 ("podium", Sealable(0.1), false, vec![], operation)
             }
             64..70 => {
                 let member = self.generate_name("p", if is_permanent { 2_000 } else { 6 });
-                let score = if is_permanent { self.generate_score() } else { self.rng.random_range(-3..6) };
+                let score = self.generate_score(is_permanent);
                 ("board", Sealable(0.05), true, vec![member], Operation::Max(score))
             }
             70..84 => {
@@ -125,8 +125,11 @@ impl Generator<'_> {
         Operation::Add { member: self.generate_name("m", member_count) }
     }
 
-    /// Rises with time, so that a permanent key keeps changing.
-    fn generate_score(&mut self) -> i64 {
+    /// A rising score keeps a permanent key changing. The others are often equal or negative.
+    fn generate_score(&mut self, is_rising: bool) -> i64 {
+        if !is_rising {
+            return self.rng.random_range(-6..4);
+        }
         (self.time_us / 1_000 % 100_000_000_000) as i64 + self.rng.random_range(0..50)
     }
 
@@ -140,7 +143,7 @@ impl Generator<'_> {
     fn generate_player_update(&mut self, player_count: u32) -> (Vec<String>, Operation) {
         let (field, operation) = match self.rng.random_range(0..6) {
             0 => ("wins", self.generate_tally(6)),
-            1 => ("lap", Operation::Min(-self.generate_score())),
+            1 => ("lap", Operation::Min(-self.generate_score(true))),
             2 => ("badges", self.generate_add(12)),
             3 => ("arenas", self.generate_increment()),
             _ => ("shots", self.generate_increment()),

@@ -100,7 +100,7 @@ pub(super) fn check_whole_history<'a>(
 }
 
 fn is_fact(claim: &KeyClaim) -> bool {
-    claim.claim.is_informative() || matches!(claim.claim, Claim::Write { outcome: Outcome::Acknowledged, .. })
+    claim.is_informative() || matches!(claim.claim, Claim::Write { outcome: Outcome::Acknowledged, .. })
 }
 
 /// Whether `claim` is the answer to a query, and is not an outcome.

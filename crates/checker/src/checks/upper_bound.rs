@@ -16,7 +16,7 @@ pub(super) fn check_justification<'a>(
 ) -> KeyBound<'a> {
     let writes = build_timeline(claims, |claim| may_take_effect(claim).then(|| claim.record.get_start_us()));
     let answers = build_timeline(claims, |claim| {
-        let needs_check = claim.claim.is_informative() || matches!(claim.claim, Claim::Operand { .. });
+        let needs_check = claim.is_informative() || matches!(claim.claim, Claim::Operand { .. });
         needs_check.then(|| claim.record.get_end_us().saturating_add(1))
     });
     let mut sweep = Sweep::new(&writes);

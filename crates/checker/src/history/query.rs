@@ -29,7 +29,7 @@ pub struct Query {
 pub enum Request {
     /// Answered by `Yes`, `Pending` or `Never`.
     Condition(Condition),
-    /// Answered by `Progress`.
+    /// Answered by `Progress`. An unwritten `max` answers `Pending`, or `Never` once it is final.
     Progress {
         key: String,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -82,7 +82,7 @@ impl<'a> KeyBound<'a> {
         }
     }
 
-    /// Joins an acknowledged update or an answer into this lower bound.
+    /// Joins an acknowledged update or an informative answer into this lower bound.
     pub fn join_claim(&mut self, source: &KeyClaim<'a>) {
         let KeyClaim { path, value_type, claim, .. } = *source;
         let arrival_us = source.record.get_end_us();
@@ -91,7 +91,6 @@ impl<'a> KeyBound<'a> {
             Claim::Write { .. } => self.join_write(source, true),
             Claim::Yes(threshold) if Bound::default().satisfies_threshold(value_type, threshold) => {}
             Claim::Yes(Threshold::Contains(member)) => _ = self.root.insert_descendant(path).insert_member(member),
-            Claim::Progress(0) if !matches!(value_type, Type::Max) => {}
             Claim::Yes(&(Threshold::AtLeast(value) | Threshold::AtMost(value))) | Claim::Progress(value) => {
                 self.root.insert_descendant(path).observe_number(value_type, value, arrival_us);
             }
@@ -146,7 +145,6 @@ impl<'a> KeyBound<'a> {
         match source.claim {
             Claim::LateUpdate => self.is_closed(),
             Claim::Yes(threshold) => self.satisfies_threshold(source.path, threshold),
-            Claim::Progress(0) if !matches!(value_type, Type::Max) => true,
             Claim::Progress(value) => self.satisfies_threshold(source.path, &Threshold::AtLeast(value)),
             Claim::Filled(indexes) => indexes.iter().all(|index| self.slots.contains_key(index)),
             Claim::Final(FinalValue::List(values)) if matches!(value_type, Type::Slots(_)) => {

@@ -21,6 +21,7 @@ progress_cap = 100
 
 [keyspaces.best]
 type = "max"
+progress_cap = 100
 sealable = true
 
 [keyspaces.board]

@@ -113,3 +113,15 @@ fn rejects_member_that_only_zero_amount_created() {
     history.add_at_least("arenas:a", 1, Answer::Pending).add_at_least("arenas:a/south", 0, Answer::Yes).assert_valid();
     history.add_at_least("arenas:a", 1, Answer::Yes).assert_violates(Check::AnswersAreJustified);
 }
+
+#[test]
+fn requires_progress_of_maximum_to_be_true_lower_bound() {
+    let build_request = |key: &str| Request::Progress { key: key.into(), path: vec![] };
+    let history = History::default().set_session(1);
+    history.add_query(build_request("best:a"), Answer::Pending).assert_valid();
+    history.add_query(build_request("shots:a"), Answer::Pending).assert_violates(Check::RepliesAreWellFormed);
+    let negative = history.add_acknowledged("best:a", Operation::Max(-3));
+    negative.add_progress("best:a", -3).assert_valid();
+    negative.add_progress("best:a", 0).assert_violates(Check::AnswersAreJustified);
+    negative.add_query(build_request("best:a"), Answer::Pending).assert_violates(Check::ReadYourWrites);
+}

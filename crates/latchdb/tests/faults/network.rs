@@ -2,12 +2,15 @@
 
 use crate::run::{GLOBAL_PROBES, HOME_PROBES, Run, build_cluster_options, count_state_deltas};
 
+/// Enough updates that a region's share exceeds both the cache and the threshold for a state delta.
+const UPDATES_BEYOND_CACHE: u64 = 6_000;
+
 #[tokio::test(flavor = "multi_thread")]
 async fn converges_by_state_delta_after_all_regions_are_partitioned() {
     let run = Run::start_in_regions(&["ap", "eu", "us"]).await;
     run.partition_network(&["ap", "eu", "us"]).await;
     run.wait_for_seal("ap-2", HOME_PROBES).await;
-    run.apply_load(10).await;
+    run.apply_updates(10, UPDATES_BEYOND_CACHE).await;
     assert!(count_state_deltas(&run.heal_and_check_history().await) > 0);
 }
 
@@ -15,7 +18,7 @@ async fn converges_by_state_delta_after_all_regions_are_partitioned() {
 async fn survives_heal_of_region_partition_under_load() {
     let run = Run::start_in_regions(&["eu", "us"]).await;
     run.partition_network(&["eu", "us"]).await;
-    run.apply_load(8).await;
+    run.apply_updates(8, UPDATES_BEYOND_CACHE).await;
     run.heal_faults().await;
     run.apply_load(4).await;
     assert!(count_state_deltas(&run.check_history().await) > 0);

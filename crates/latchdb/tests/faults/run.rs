@@ -21,8 +21,8 @@ pub const HOME_PROBES: &str = "home_probes";
 const SMALL_SETTINGS: &[&str] = &[
     "settings.checkpoint_interval_ms = 500",
     "settings.log_segment_bytes = 65536",
-    "settings.replication.cache_bytes_per_region = 32768",
-    "settings.replication.state_delta_threshold_bytes = 65536",
+    "settings.replication.cache_bytes_per_region = 16384",
+    "settings.replication.state_delta_threshold_bytes = 16384",
 ];
 
 /// The number of updates that must be acknowledged in each phase, which shows that the fault did not stop all writes.
@@ -82,7 +82,12 @@ impl Run {
 
     /// Lets the workload run for `seconds`, and until some updates have been acknowledged.
     pub async fn apply_load(&self, seconds: u64) {
-        let expected_count = self.get_workload().get_acknowledged_count() + UPDATES_PER_PHASE;
+        self.apply_updates(seconds, UPDATES_PER_PHASE).await;
+    }
+
+    /// Lets the workload run for `seconds`, and until `update_count` updates have been acknowledged.
+    pub async fn apply_updates(&self, seconds: u64, update_count: u64) {
+        let expected_count = self.get_workload().get_acknowledged_count() + update_count;
         tokio::time::sleep(Duration::from_secs(seconds)).await;
         let check_count = async || match self.get_workload().get_acknowledged_count() {
             count if count >= expected_count => Ok(()),
