@@ -64,7 +64,8 @@ pub struct Limits {
     pub max_resp_connections: NonZeroUsize,
     /// Separate from the RESP limit, so that health checks work when that is reached.
     pub max_http_connections: NonZeroUsize,
-    /// The number of socket threads. The default is one less than the available cores, from 1 to 4.
+    /// The number of threads for client sockets. Peer sockets get half as many, rounded up. The default is one less
+    /// than the available cores, from 1 to 4.
     pub network_threads: Option<NonZeroUsize>,
     /// How long a replica tries to hand over its streams after SIGTERM.
     pub shutdown_timeout_ms: u64,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use latchdb_protocol::ReplicaIdentity;
 use latchdb_replica::{Input, Replica, StartOptions};
-use tokio::runtime::{self, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
@@ -42,19 +42,23 @@ pub fn run_server(config: &Config, options: ServeOptions) -> Result<(), ServerEr
         Ok(()) => {}
     }
     let thread_count = config.limits.network_threads.map_or_else(system::choose_network_thread_count, usize::from);
-    let runtime = runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_name("network")
-        .enable_all()
-        .build()
-        .map_err(ServerError::wrap_system("start the network threads"))?;
-    let result = runtime.block_on(async {
-        Server::start(config)?.run_until_signal(config).await;
+    let client_runtime = start_runtime("client", thread_count)?;
+    // Tasks run in order of arrival, so on a shared runtime each peer message would wait for every runnable client.
+    let peer_runtime = start_runtime("peer", thread_count.div_ceil(2))?;
+    let result = client_runtime.block_on(async {
+        Server::start(config, peer_runtime.handle())?.run_until_signal(config).await;
         Ok(())
     });
-    // The engine thread may still spawn tasks, and a name lookup may block, so the runtime must not be waited for.
-    runtime.shutdown_background();
+    // The engine thread may still spawn tasks, and a name lookup may block, so the runtimes must not be waited for.
+    client_runtime.shutdown_background();
+    peer_runtime.shutdown_background();
     result
+}
+
+fn start_runtime(thread_name: &str, thread_count: usize) -> Result<Runtime, ServerError> {
+    let runtime =
+        Builder::new_multi_thread().worker_threads(thread_count).thread_name(thread_name).enable_all().build();
+    runtime.map_err(ServerError::wrap_system("start the network threads"))
 }
 
 struct Server {
@@ -84,7 +88,7 @@ fn register_signal(kind: SignalKind) -> Result<Signal, ServerError> {
 
 impl Server {
     /// Blocks while the replica loads. Until then SIGTERM has its default action, which is safe at any time.
-    fn start(config: &Config) -> Result<Server, ServerError> {
+    fn start(config: &Config, peer_runtime: &Handle) -> Result<Server, ServerError> {
         let hangup = register_signal(SignalKind::hangup())?;
         let open_file_limit = system::raise_open_file_limit();
         let security = Arc::new(Security::load(config)?);
@@ -114,9 +118,12 @@ impl Server {
         let (engine, metrics) = (Arc::new(EngineHandle::new()), Arc::new(Metrics::new()));
         let transport = Transport::new(&genesis, local_id, engine.clone(), security.clone(), metrics.clone());
         let transport = Arc::new(transport);
-        let peer_listener = peer_socket.start_listening()?;
+        let peer_listener = {
+            let _context = peer_runtime.enter();
+            peer_socket.start_listening()?
+        };
         let (resp_listener, http_listener) = (resp_socket.start_listening()?, http_socket.start_listening()?);
-        start_engine(parts, engine.clone(), PeerSender::new(transport.clone(), Handle::current()), metrics.clone())?;
+        start_engine(parts, engine.clone(), PeerSender::new(transport.clone(), peer_runtime.clone()), metrics.clone())?;
         let (region, failure_group) =
             transport.get_member(local_id).map(|member| (member.region, member.failure_group)).unwrap_or_default();
         let identity =
@@ -125,7 +132,7 @@ impl Server {
 
         let [resp_limit, http_limit] = limit_connections(config, open_file_limit, genesis.members.len());
         let (resp, http) = (RespProtocol::new(gateway.clone()), HttpProtocol::new(gateway.clone(), config.listen.http));
-        tokio::spawn(serve_peers(peer_listener, transport.clone()));
+        peer_runtime.spawn(serve_peers(peer_listener, transport.clone()));
         tokio::spawn(reload_on_hangup(hangup, security));
         let client_listeners = [
             tokio::spawn(serve_clients(resp_listener, resp, gateway.clone(), resp_limit)),

@@ -109,7 +109,7 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Gateway>> for JsonBod
         let value = if byte_count <= SMALL_BODY_BYTES {
             parse_body(&body)?
         } else {
-            // Parsing a large body would delay the peer connections of this thread by many milliseconds.
+            // Parsing a large body would delay the other connections of this thread by many milliseconds.
             tokio::task::spawn_blocking(move || parse_body(&body)).await.map_err(|_| build_shutdown_error())??
         };
         Ok(JsonBody(value, byte_count))

@@ -87,7 +87,7 @@ impl Connection<'_> {
                 return Ok(());
             }
             if consumed_bytes >= MAX_READ_BYTES / 2 {
-                // A client that always has input must not delay the sockets of peers and other clients.
+                // A client that always has input must not delay other clients.
                 tokio::task::yield_now().await;
             }
             std::future::poll_fn(|task| {
