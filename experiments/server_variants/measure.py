@@ -1,7 +1,7 @@
 """Measures the variants in journal/threading.md on a cluster of three replicas.
 
 Apply variants.patch, and build one binary with each allocator. Then run
-`measure.py SYSTEM_BINARY MIMALLOC_BINARY cpu|mixed`.
+`measure.py SYSTEM_BINARY MIMALLOC_BINARY cpu|mixed|runtimes`.
 """
 
 import contextlib
@@ -67,7 +67,7 @@ def measure_cpu(variant: str, workload: str) -> str:
             update_count += json.load(urllib.request.urlopen(request, context=context))["counters"][
                 "acknowledged_updates"
             ]
-    costs = " ".join(f"{name}={nanoseconds[name] / update_count:.0f}" for name in ["engine", "network", "log"])
+    costs = " ".join(f"{name}={nanoseconds[name] / update_count:.0f}" for name in ["engine", "client", "peer", "log"])
     return f"updates/s={update_count // 5} ns/update: {costs} peak_rss_mib={resident_kib // 3072}"
 
 
@@ -88,12 +88,28 @@ def measure_mixed(variant: str) -> str:
         return f"commands/s={len(commands) / (time.monotonic() - start):.0f}"
 
 
+def measure_commit(variant: str) -> str:
+    """Returns the mean time from submission to commit while 10,000 connections saturate one replica."""
+    with start_cluster(variant) as (_, manifest):
+        replica = manifest["replicas"][0]
+        port = replica["resp_address"].split(":")[1]
+        load = f"redis-benchmark -p {port} -c 10000 -n 200000 -r 1000000 --threads 4 --csv MAX best:__rand_int__ 1"
+        rate = run_command(load).splitlines()[-1].split(",")[1]
+        lines = urllib.request.urlopen(f"http://{replica['http_address']}/metrics").read().decode().splitlines()
+    metrics = dict(line.rsplit(" ", 1) for line in lines)
+    total, count = (metrics[f'latchdb_request_duration_seconds_{name}{{kind="updates"}}'] for name in ["sum", "count"])
+    return f"updates/s={rate} commit_ms={1000 * float(total) / float(count):.1f}"
+
+
 for _ in range(3):
     if MODE == "cpu":
         for workload_name in WORKLOADS:
             # The RESP load generator has no TLS.
             for variant_name in ["default", "mimalloc", "direct_writes"] + ["tls"] * (workload_name != "single"):
                 print(workload_name, variant_name, measure_cpu(variant_name, workload_name), flush=True)
+    elif MODE == "runtimes":
+        for variant_name in ["default", "shared_runtime"]:
+            print(variant_name, measure_commit(variant_name), measure_cpu(variant_name, "peak"), flush=True)
     else:
         for variant_name in ["default", "pipeline_barrier"]:
             print(variant_name, measure_mixed(variant_name), flush=True)
