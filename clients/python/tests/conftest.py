@@ -15,9 +15,12 @@ os.environ.setdefault("LATCHDB_BINARY", str(Path(__file__).parents[3] / "target/
 
 
 @pytest.fixture(scope="module")
-def cluster() -> Iterator[LocalCluster]:
+def cluster(request: pytest.FixtureRequest) -> Iterator[LocalCluster]:
     with start_cluster(SCHEMA_FILE, ["eu", "us"]) as started_cluster:
+        failure_count = request.session.testsfailed
         yield started_cluster
+        if request.session.testsfailed > failure_count:
+            started_cluster.print_log_tails()
 
 
 @pytest.fixture(params=["blocking", "asyncio"])

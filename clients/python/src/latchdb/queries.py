@@ -154,10 +154,13 @@ class AnyOf(_Combination):
 
 
 @dataclass(frozen=True)
-class Progress(Query[int]):
-    """A lower bound of a value that has a cap. It is for display: the true value may be higher."""
+class Progress(Query[int | Never | NotYetKnown]):
+    """A lower bound of a value that has a cap. It is for display: the true value may be higher.
 
-    _answer_types = (int,)
+    The answer is an `int`, except for a `max` that has no value.
+    """
+
+    _answer_types = (int, Never, NotYetKnown)
     key: Text
     _: KW_ONLY
     at: Path = ()

@@ -132,8 +132,8 @@ class Commands:
         """Tests whether a set or map has `member`."""
         return await self.submit_query(queries.Contains(key, member, at=at), wait_seconds=wait_seconds)
 
-    async def get_progress(self, key: Text, *, at: Path = ()) -> int:
-        """Returns a lower bound of a value that has a cap. It is for display: the true value may be higher."""
+    async def get_progress(self, key: Text, *, at: Path = ()) -> int | Never | NotYetKnown:
+        """Returns a lower bound of a value that has a cap, for display. Only a `max` can have no value."""
         return await self.submit_query(queries.Progress(key, at=at))
 
     async def get_filled_slots(self, key: Text) -> list[int]:

@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 
-from ..errors import CommandError, InvalidRequestError, ProtocolError, RefusedError, UnknownOutcomeError
+from ..errors import CommandError, InvalidRequestError, ProtocolError, RefusedError, UnknownOutcomeError, WrongRegionError
 from ..updates import Dot, Increment, Retry, Update
 from .batch import UpdateRequest, pack_updates, split_into_chunks
 from .encoding import encode_text
@@ -17,7 +17,7 @@ from .routing import Route, Router
 from .session import Session
 from .writers import CREATE_WRITER_REQUEST, DotAllocator, WriterRegistry, parse_writer
 
-_UNSENT_ERROR = RefusedError("no address is in the region of the increment's writer")
+_UNSENT_ERROR = WrongRegionError("no address is in the region of the increment's writer")
 
 
 class UpdateItem:

@@ -1,0 +1,73 @@
+"""Checks a season against results that are computed without latchdb."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import subprocess
+import sys
+from collections import Counter
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+from ledger import PRIZE_CENTS, open_ledger
+from matches import draw_first_round
+from season import PAYER_COUNT, REGIONS, TOURNAMENT_COUNT, play_season
+
+import latchdb
+from latchdb.testing import start_cluster
+
+DIRECTORY = Path(__file__).parent
+PRIZE_WIN_COUNT = 3
+
+os.environ.setdefault("LATCHDB_BINARY", str(DIRECTORY.parents[1] / "target/debug/latchdb"))
+
+
+def compute_wins(seed: int) -> Counter[str]:
+    wins: Counter[str] = Counter()
+    for tournament_number in range(1, TOURNAMENT_COUNT + 1):
+        current_round = draw_first_round(seed, tournament_number)
+        while match_count := current_round.get_match_count():
+            winners = [current_round.play_match(index).winner for index in range(match_count)]
+            wins.update(winners)
+            current_round = replace(current_round, players=winners)
+    return wins
+
+
+def assert_each_prize_is_paid_once(ledger_path: Path, wins: Counter[str]) -> None:
+    expected_players = sorted(player for player, win_count in wins.items() if win_count >= PRIZE_WIN_COUNT)
+    with contextlib.closing(open_ledger(ledger_path)) as ledger:
+        assert dict(ledger.execute("SELECT player, cents FROM balances")) == dict.fromkeys(
+            expected_players, PRIZE_CENTS
+        )
+        assert sorted(player for (player,) in ledger.execute("SELECT player FROM payments")) == expected_players
+
+
+def test_season_pays_each_prize_once_through_crashes(tmp_path: Path, capfd: pytest.CaptureFixture[str]) -> None:
+    seed, ledger_path = 2, tmp_path / "ledger.sqlite"
+    with start_cluster(DIRECTORY / "schema.toml", REGIONS) as cluster:
+        leaderboard = play_season(cluster, seed, ledger_path)
+        with latchdb.Client(cluster.list_addresses("us")) as client:
+            keys = ["rounds_of_64:cup-1", "rounds_of_16:cup-1", "rounds_of_16:cup-1/ruling"]
+            first_round, disputed_round, ruling = client.submit_queries(map(latchdb.Final, keys), wait_seconds=60)
+
+    assert isinstance(first_round, latchdb.Sealed)
+    assert sum(value.endswith(b" by forfeit") for value in first_round.get_list()) == 1
+    assert disputed_round == latchdb.CONFLICT
+    assert isinstance(ruling, latchdb.Sealed)
+
+    wins = compute_wins(seed)
+    expected_ranking = sorted(wins.items(), key=lambda entry: (-entry[1], entry[0]))
+    assert [(player.decode(), win_count) for player, win_count in leaderboard.items()] == expected_ranking
+    assert_each_prize_is_paid_once(ledger_path, wins)
+
+    output = capfd.readouterr().out
+    assert output.count("crashes before-commit") == output.count("crashes before-acknowledgement") == PAYER_COUNT
+    assert output.count("already paid") >= PAYER_COUNT
+
+
+def test_script_runs_with_its_defaults(tmp_path: Path) -> None:
+    command = [sys.executable, str(DIRECTORY / "season.py"), "--ledger", "ledger.sqlite"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    assert_each_prize_is_paid_once(tmp_path / "ledger.sqlite", compute_wins(seed=1))
