@@ -9,7 +9,14 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 
-from ..errors import CommandError, InvalidRequestError, ProtocolError, RefusedError, UnknownOutcomeError, WrongRegionError
+from ..errors import (
+    CommandError,
+    InvalidRequestError,
+    ProtocolError,
+    RefusedError,
+    UnknownOutcomeError,
+    WrongRegionError,
+)
 from ..updates import Dot, Increment, Retry, Update
 from .batch import UpdateRequest, pack_updates, split_into_chunks
 from .encoding import encode_text

@@ -1,0 +1,227 @@
+//! Runs the commands of `clients/interop/conformance/suite.json` through the Rust client.
+//!
+//! The first line of standard input names a replica, and each further line is a command. Each command gets one line of
+//! standard output. All lines are JSON. The input comes from the test harness, so malformed input panics.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use latchdb_client::{
+    AdminRequest, AdminResponse, Answer, Client, ClientOptions, CommandError, Condition, ConnectError, Dot, FinalValue,
+    Finality, Operation, Outcome, Query, Target, Threshold, Update, Verdict, WriterId,
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+#[derive(Deserialize)]
+struct Endpoint {
+    address: String,
+    ca_file: String,
+    auth_token: Option<String>,
+    session: String,
+}
+
+/// Each character of its JSON string is one byte.
+#[derive(Default, Deserialize)]
+#[serde(from = "String")]
+struct ByteString(Vec<u8>);
+
+impl From<String> for ByteString {
+    fn from(text: String) -> ByteString {
+        ByteString(text.chars().map(|character| character.try_into().expect("a Latin-1 character")).collect())
+    }
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Step {
+    command: String,
+    key: ByteString,
+    at: Vec<ByteString>,
+    event_id: ByteString,
+    member: ByteString,
+    amount: Option<u64>,
+    writer_id: u64,
+    sequence: u64,
+    /// An integer, or the byte string of `fill`.
+    value: Value,
+    score: i64,
+    index: u32,
+    threshold: i64,
+    conditions: Vec<Step>,
+    trigger: String,
+    group: String,
+    shard_index: u32,
+    shard_count: Option<u32>,
+    /// An integer, or the byte string of `feed`.
+    cursor: Value,
+    count: Option<u32>,
+    wait_ms: u64,
+}
+
+impl Step {
+    fn build_target(&self) -> Target<'_> {
+        self.at.iter().fold(Target::new(&self.key.0), |target, segment| target.at(&segment.0))
+    }
+
+    /// Returns the targets of all thresholds in depth-first order.
+    fn list_targets(&self) -> Vec<Target<'_>> {
+        match self.command.as_str() {
+            "allof" | "anyof" => self.conditions.iter().flat_map(Step::list_targets).collect(),
+            _ => vec![self.build_target()],
+        }
+    }
+
+    fn build_condition<'a>(&'a self, targets: &mut std::slice::Iter<'a, Target<'a>>) -> Condition<'a> {
+        let mut list_operands = || self.conditions.iter().map(|operand| operand.build_condition(targets)).collect();
+        let threshold = match self.command.as_str() {
+            "allof" => return Condition::AllOf(list_operands()),
+            "anyof" => return Condition::AnyOf(list_operands()),
+            "atleast" => Threshold::AtLeast(self.threshold),
+            "atmost" => Threshold::AtMost(self.threshold),
+            "contains" => Threshold::Contains(&self.member.0),
+            command => panic!("unknown command {command:?}"),
+        };
+        targets.next().expect("a target for each threshold").build_condition(threshold)
+    }
+}
+
+fn parse_bytes(value: &Value) -> Vec<u8> {
+    ByteString::from(value.as_str().unwrap_or_default().to_owned()).0
+}
+
+fn format_bytes(bytes: &[u8]) -> Value {
+    bytes.iter().copied().map(char::from).collect::<String>().into()
+}
+
+fn format_value(value: &FinalValue) -> Value {
+    match value {
+        FinalValue::Empty => json!([]),
+        FinalValue::Integer(value) => json!(value),
+        FinalValue::List(elements) => elements.iter().map(|element| format_bytes(element)).collect(),
+        FinalValue::Entries(entries) => {
+            entries.iter().map(|(name, value)| json!([format_bytes(name), format_value(value)])).collect()
+        }
+    }
+}
+
+fn format_finality<T>(answer: Finality<T>, format_final: impl FnOnce(T) -> Value) -> Value {
+    match answer {
+        Finality::Pending => json!("not_yet_known"),
+        Finality::Final(answer) => format_final(answer),
+    }
+}
+
+fn format_outcome(outcome: Outcome, format_sealed: impl FnOnce(Value) -> Value) -> Value {
+    match outcome {
+        Outcome::Sealed(value) => format_sealed(format_value(&value)),
+        Outcome::Conflict => json!({"error": "CONFLICT"}),
+    }
+}
+
+async fn run_step(client: &Client, step: &Step) -> Result<Value, CommandError> {
+    let (target, key, amount) = (step.build_target(), &step.key.0, step.amount.unwrap_or(1));
+    let get_integer = || step.value.as_i64().expect("an integer value");
+    let outcome = match step.command.as_str() {
+        "tally" => client.tally_event(target, &step.event_id.0, amount).await,
+        "max" => client.raise_max(target, get_integer()).await,
+        "min" => client.lower_min(target, get_integer()).await,
+        "sadd" => client.add_member(target, &step.member.0).await,
+        "score" => client.submit_score(target, &step.member.0, step.score).await,
+        "fill" => client.fill_slot(key, step.index, parse_bytes(&step.value)).await,
+        "seal" => client.seal_key(key).await,
+        "incrby" => {
+            let dot = Dot { writer_id: WriterId(step.writer_id), sequence: step.sequence };
+            let operation = Operation::Increment { amount, dot };
+            client.submit_update(&Update { key, path: target.get_path(), operation }).await
+        }
+        "feedack" => {
+            let operation = Operation::FeedAck { trigger: &step.trigger, group: &step.group };
+            client.submit_update(&Update { key, path: target.get_path(), operation }).await
+        }
+        "writer" => match client.send_admin_request(AdminRequest::CreateWriter).await? {
+            AdminResponse::Writer { writer_id, .. } => {
+                return Ok(json!({"writer_id": writer_id.parse::<u64>().expect("a decimal writer_id")}));
+            }
+            response => panic!("unexpected response {response:?}"),
+        },
+        _ => return run_query(client, step).await,
+    };
+    outcome.into_result().map(|()| json!("ok"))
+}
+
+async fn run_query(client: &Client, step: &Step) -> Result<Value, CommandError> {
+    let (target, key, wait) = (step.build_target(), &step.key.0, Duration::from_millis(step.wait_ms));
+    Ok(match (step.command.as_str(), step.cursor.as_u64()) {
+        ("filled", _) => json!({"filled": client.get_filled_slots(key).await?}),
+        ("final", None) => format_finality(client.get_final(target, wait).await?, |outcome| {
+            format_outcome(outcome, |value| json!({"final": value}))
+        }),
+        ("final", Some(cursor)) => {
+            format_finality(client.get_final_page(target, cursor, step.count.unwrap_or(1000), wait).await?, |page| {
+                format_outcome(
+                    page.outcome,
+                    |value| json!({"page": value, "next_cursor": page.next_cursor.unwrap_or(0)}),
+                )
+            })
+        }
+        ("rank", _) => format_finality(client.get_rank(target, &step.member.0, wait).await?, |rank| {
+            rank.map_or(json!({"error": "NEVER"}), |rank| json!({"rank": [rank.rank, rank.score]}))
+        }),
+        ("conflicts", _) => format_finality(client.get_conflicts(key, wait).await?, |slots| {
+            let slots =
+                slots.into_iter().map(|slot| json!([slot.index, format_value(&FinalValue::List(slot.candidates))]));
+            json!({"conflicts": slots.collect::<Value>()})
+        }),
+        ("progress", _) => match client.submit_query(&Query::Progress { key, path: target.get_path() }, wait).await? {
+            Answer::Progress(lower_bound) => json!({"progress": lower_bound}),
+            Answer::Pending => json!("not_yet_known"),
+            answer => panic!("unexpected answer {answer:?}"),
+        },
+        ("feed", _) => {
+            let (trigger, group, cursor) = (&step.trigger, &step.group, &parse_bytes(&step.cursor));
+            let (shard_count, count) = (step.shard_count.unwrap_or(1), step.count.unwrap_or(100));
+            let query = Query::Feed { trigger, group, shard_index: step.shard_index, shard_count, cursor, count };
+            let Answer::Feed { cursor, events } = client.submit_query(&query, wait).await? else {
+                panic!("unexpected answer to FEED")
+            };
+            let events: Value = events.iter().map(|event| json!([format_bytes(&event.key), event.event_id])).collect();
+            json!({"cursor": format_bytes(&cursor), "events": events})
+        }
+        _ => match client.check_condition(step.build_condition(&mut step.list_targets().iter()), wait).await? {
+            Verdict::Yes => json!("yes"),
+            Verdict::NotYetKnown => json!("not_yet_known"),
+            Verdict::Never => json!({"error": "NEVER"}),
+        },
+    })
+}
+
+async fn connect_client(endpoint: &Endpoint) -> Result<Client, CommandError> {
+    let options =
+        ClientOptions { auth_token: endpoint.auth_token.clone(), ..ClientOptions::new_pinned(&endpoint.address) };
+    let options = options.load_credentials(Some(Path::new(&endpoint.ca_file)), None).expect("a readable ca_file");
+    match Client::connect(options).await {
+        Ok(client) => client.import_session(&endpoint.session),
+        Err(ConnectError::Rejected { error, .. }) => Err(error),
+        Err(error) => panic!("{error}"),
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let mut lines = std::io::stdin().lines().map(|line| line.expect("readable standard input"));
+    let endpoint: Endpoint = serde_json::from_str(&lines.next().expect("an endpoint")).expect("a valid endpoint");
+    let client = connect_client(&endpoint).await;
+    for line in lines {
+        let step: Step = serde_json::from_str(&line).expect("a valid step");
+        let start_time = Instant::now();
+        let result = match &client {
+            Ok(client) => run_step(client, &step).await,
+            Err(error) => Err(error.clone()),
+        };
+        let seconds = start_time.elapsed().as_secs_f64();
+        let result = result.unwrap_or_else(|error| json!({"error": error.code.as_str()}));
+        let session = client.as_ref().map_or(endpoint.session.clone(), Client::export_session);
+        println!("{}", json!({"result": result, "seconds": seconds, "session": session}));
+    }
+}
