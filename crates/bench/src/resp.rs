@@ -37,7 +37,7 @@ impl RespConnection {
         let handle_reply = |_, reply: Reply<'_>| {
             match reply {
                 Reply::Error(message) => bail!("{address} replied {}", message.escape_ascii()),
-                Reply::Integer(number) => writer_id = number.to_string(),
+                Reply::Bulk(text) => writer_id = String::from_utf8_lossy(text).into_owned(),
                 _ => {}
             }
             Ok(())

@@ -314,9 +314,8 @@ impl<'a> Handler<'a> {
         match (format, result) {
             (_, Err(error)) => writer.write_error(&error),
             (AdminFormat::Info, Ok(AdminResponse::Status(status))) => writer.write_bulk(format_info(&status, gateway)),
-            (AdminFormat::Writer, Ok(AdminResponse::Writer { writer_id, .. })) => {
-                writer.write_integer(writer_id.parse().expect("a writer_id is a decimal number below 2^63"));
-            }
+            // Not an integer: JavaScript clients round those above 2^53, which would give two writers one ID.
+            (AdminFormat::Writer, Ok(AdminResponse::Writer { writer_id, .. })) => writer.write_bulk(writer_id),
             (_, Ok(response)) => writer.write_admin_response(&response),
         }
     }
