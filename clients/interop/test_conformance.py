@@ -140,13 +140,14 @@ def test_sequential_commands_are_correct_and_timed(
     durations: dict[str, list[float]] = {"tally": [], "atleast": []}
     with open_driver(interface, build_endpoint(cluster, "eu-1"), "new") as driver:
         for count in range(1, TIMED_COMMAND_COUNT + 1):
-            for step, expected in [
-                ({"command": "tally", "event_id": str(count)}, "ok"),
-                ({"command": "atleast", "threshold": count}, "yes"),
-            ]:
-                result, seconds = driver.time_command({**step, "key": f"points:{interface}"})
+            steps: list[tuple[str, Step, str]] = [
+                ("tally", {"event_id": str(count)}, "ok"),
+                ("atleast", {"threshold": count}, "yes"),
+            ]
+            for command, fields, expected in steps:
+                result, seconds = driver.time_command({"command": command, "key": f"points:{interface}", **fields})
                 assert result == expected
-                durations[str(step["command"])].append(seconds * 1e6)
+                durations[command].append(seconds * 1e6)
     columns = [
         f"{command} p50 {statistics.median(values):6.0f} us, p99 {statistics.quantiles(values, n=100)[98]:6.0f} us"
         for command, values in durations.items()

@@ -69,7 +69,7 @@ class _RespDriver(Driver):
         has_after = not (self._has_connection_session or self._session is None)
         try:
             if step["command"] == "writer":
-                return {"writer_id": self._send_command("WRITER")}
+                return {"writer_id": int(self._send_command("WRITER"))}
             reply = self._send_command(
                 *_list_arguments(encode_byte_fields(step)), *["AFTER", self._session] * has_after
             )

@@ -24,6 +24,7 @@ def lose_increment_reply(client: latchdb.Client, proxy: DroppingProxy, key: str)
     proxy.drop_replies(key.encode())
     with pytest.raises(latchdb.UnknownOutcomeError) as raised:
         client.increment_counter(key, 5)
+    assert raised.value.retry is not None
     return raised.value.retry
 
 
@@ -73,8 +74,9 @@ def test_refusal_after_a_lost_reply_stays_unknown(
     with pytest.raises(latchdb.SealedError):
         client.add_member(f"badges:{name}", "late")
     proxy.drop_replies(name.encode())
-    with pytest.raises(latchdb.UnknownOutcomeError, match="then: SEALED"):
+    with pytest.raises(latchdb.UnknownOutcomeError, match="then: SEALED") as raised:
         client.add_member(f"badges:{name}", "late")
+    assert raised.value.retry is None
 
 
 def test_lost_writer_request_refuses_the_increment(

@@ -47,8 +47,11 @@ class UnknownOutcomeError(CommandError):
 
     code = "UNKNOWN"
     is_transient = True
-    retry: Retry
-    """Pass it to `submit_update`. It counts at most once with the original, whereas a new increment counts again."""
+    retry: Retry | None = None
+    """Pass it to `submit_update`. It counts at most once with the original, whereas a new increment counts again.
+
+    It is `None` if a later attempt got a permanent error such as `SEALED`, so that no retry can tell the outcome.
+    """
 
 
 class LaggingError(CommandError):
@@ -139,8 +142,10 @@ class BatchError(LatchdbError):
         return f"{len(self.failures)} of the updates were not acknowledged; the first, at index {index}: {error}"
 
     def list_retries(self) -> list[Retry]:
-        """Returns the updates whose outcome is unknown, for `submit_updates`."""
-        return [error.retry for error in self.failures.values() if isinstance(error, UnknownOutcomeError)]
+        """Returns the updates whose outcome is unknown and that have a retry, for `submit_updates`."""
+        return [
+            error.retry for error in self.failures.values() if isinstance(error, UnknownOutcomeError) and error.retry
+        ]
 
 
 ERROR_TYPES: tuple[type[CommandError], ...] = (

@@ -87,7 +87,10 @@ class UpdateItem:
             error = UnknownOutcomeError(self.error.message)
         else:
             error = UnknownOutcomeError(f"an earlier attempt may have taken effect; then: {self.error}")
-        error.retry = Retry(replace(self.update, dot=self.dot) if isinstance(self.update, Increment) else self.update)
+        if not self.is_finished:
+            error.retry = Retry(
+                replace(self.update, dot=self.dot) if isinstance(self.update, Increment) else self.update
+            )
         return error
 
 
