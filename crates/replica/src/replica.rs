@@ -26,8 +26,6 @@ use crate::status::{build_status, explain_key};
 use crate::updates::{Requester, UpdatePipeline};
 use crate::wire::{PeerMessage, encode_value};
 
-/// How long the replica may apply batches without a break before it sheds new updates.
-const APPLY_BACKLOG_TIMEOUT: Micros = 500 * MILLISECOND;
 const CATALOG_REQUEST_INTERVAL: Micros = 50 * MILLISECOND;
 const MAX_POSTPONED_BYTES: usize = 32 << 20;
 
@@ -51,8 +49,6 @@ pub struct Replica {
     postponed: PostponedMessages,
     next_timer_at: Micros,
     has_store_maintenance: bool,
-    /// When every received batch was last applied.
-    drained_at: Micros,
     next_writer_number: u64,
     log_bytes: u64,
     was_serving: bool,
@@ -81,7 +77,6 @@ impl Replica {
             postponed: PostponedMessages::default(),
             next_timer_at: now,
             has_store_maintenance: true,
-            drained_at: now,
             next_writer_number: node.random.random::<u64>() >> 1,
             log_bytes: log.get_size(),
             was_serving: false,
@@ -297,10 +292,6 @@ impl Replica {
     pub fn run_turn(&mut self, now: Micros) {
         self.set_time(now);
         self.node.apply_entries();
-        if !self.node.replicator.has_applicable_entries() {
-            self.drained_at = self.node.now;
-        }
-        self.updates.is_apply_overloaded = self.node.now > self.drained_at + APPLY_BACKLOG_TIMEOUT;
         if self.node.now >= self.next_timer_at {
             self.run_timers();
         }

@@ -176,8 +176,6 @@ pub(crate) struct UpdatePipeline {
     next_retry_at: Micros,
     retried_version: u64,
     delta: DeltaBuilder,
-    /// Set while this replica cannot apply batches as fast as the cluster commits them.
-    pub is_apply_overloaded: bool,
 }
 
 fn describe_refusal(refusal: Refusal) -> CommandError {
@@ -210,7 +208,7 @@ impl UpdatePipeline {
                 &part,
                 &CommandError::new(ErrorCode::Overloaded, "the update queue has reached update_queue_bytes"),
             );
-        } else if self.is_apply_overloaded {
+        } else if node.replicator.is_backlogged() {
             self.open.fail_part(
                 node,
                 &part,

@@ -6,7 +6,7 @@ use latchdb_command::{ReplicaId, StreamId};
 
 use crate::clock::Micros;
 use crate::context::{Context, MILLISECOND};
-use crate::entry::{Descriptor, Entry};
+use crate::entry::{Entry, Holder};
 use crate::message::Message;
 
 /// Candidates that are probed in each remote region, beyond those in use.
@@ -87,6 +87,14 @@ impl Broadcaster {
         self.relay_candidates.concat()
     }
 
+    /// Returns the peers that pass this replica's entries on: its forwarders, and the relays in use.
+    pub fn list_neighbors(&self, context: &Context) -> Vec<ReplicaId> {
+        let forwarders = context.get_grid().select_forwarders(context.replica, |peer| context.is_live(peer));
+        let copy_count = context.settings.wide_area_copies;
+        let relays = self.relay_candidates.iter().flat_map(|candidates| candidates.iter().take(copy_count).copied());
+        relays.chain(forwarders).collect()
+    }
+
     /// Queues an entry that this replica committed or decided.
     pub fn publish_entry(&mut self, context: &Context, entry: Entry) {
         if !self.relay_candidates.is_empty() {
@@ -136,7 +144,7 @@ impl Broadcaster {
         [self.row.get_deadline(tick), self.column.get_deadline(tick), remote, standby].into_iter().flatten().min()
     }
 
-    pub fn flush_frames(&mut self, context: &mut Context, own: Option<Descriptor>) {
+    pub fn flush_frames(&mut self, context: &mut Context, mirrored: Option<(Holder, StreamId, u64)>) {
         while let Some((_, entry)) = self.standby.pop_front_if(|waiting| waiting.0 <= context.now) {
             self.relay_entry(context, entry, 0);
         }
@@ -148,7 +156,7 @@ impl Broadcaster {
             context.outbox.multicast_message(forwarders, Message::Forward { entries });
         }
         if let Some(entries) = self.column.take_due_entries(context.now, context.get_broadcast_tick()) {
-            send_to_column(context, entries, own);
+            send_to_column(context, entries, mirrored);
         }
     }
 
@@ -168,19 +176,17 @@ impl Broadcaster {
     }
 }
 
-/// Sends `entries` down this replica's column. The mirrors of `own` have its batches, and get only the commit point.
-fn send_to_column(context: &mut Context, entries: Vec<Entry>, own: Option<Descriptor>) {
-    let is_mirror = |peer: &ReplicaId| {
-        own.is_some_and(|own| own.holders.iter().any(|&holder| holder.replica == *peer && context.is_running(holder)))
-    };
-    let (mirrors, others): (Vec<_>, Vec<_>) =
-        context.get_grid().list_column_peers(context.replica).partition(is_mirror);
-    if !mirrors.is_empty() {
+/// Sends `entries` down this replica's column. Its primary mirror gets only the commit point of the batches that it has.
+fn send_to_column(context: &mut Context, entries: Vec<Entry>, mirrored: Option<(Holder, StreamId, u64)>) {
+    let mut peers: Vec<ReplicaId> = context.get_grid().list_column_peers(context.replica).collect();
+    if let Some((mirror, stream, first)) = mirrored.filter(|mirrored| context.is_running(mirrored.0))
+        && let Some(index) = peers.iter().position(|&peer| peer == mirror.replica)
+    {
         let is_mirrored =
-            |entry: &&Entry| matches!(entry, Entry::Batch(batch) if own.is_some_and(|own| own.stream == batch.stream));
-        let commit = entries.iter().rfind(is_mirrored).map(|entry| (entry.get_stream(), entry.get_sequence()));
+            |entry: &&Entry| matches!(entry, Entry::Batch(batch) if batch.stream == stream && batch.sequence >= first);
+        let commit = entries.iter().rfind(is_mirrored).map(|entry| (stream, entry.get_sequence()));
         let unmirrored = entries.iter().filter(|entry| !is_mirrored(entry)).cloned().collect();
-        context.outbox.multicast_message(mirrors, Message::Frame { entries: unmirrored, commit });
+        context.outbox.send_message(peers.remove(index), Message::Frame { entries: unmirrored, commit });
     }
-    context.outbox.multicast_message(others, Message::Frame { entries, commit: None });
+    context.outbox.multicast_message(peers, Message::Frame { entries, commit: None });
 }

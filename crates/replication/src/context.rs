@@ -18,7 +18,7 @@ use crate::watermark::Scope;
 pub(crate) const MILLISECOND: Micros = 1000;
 pub(crate) const SECOND: Micros = 1000 * MILLISECOND;
 /// The mean interval between two frames of one replica, in its region and to other regions. A tick is one per peer.
-const FRAME_INTERVAL: Micros = 800;
+const FRAME_INTERVAL: Micros = 1500;
 
 pub(crate) struct Context {
     pub now: Micros,
@@ -113,7 +113,7 @@ impl Context {
     pub fn get_batch_interval(&self) -> Micros {
         let cluster_size = self.membership.get_member_regions().len() as u64;
         let minimum = if self.grids.len() > 1 { 1500 } else { 200 };
-        self.settings.batch_interval_us.unwrap_or((15 * cluster_size).clamp(minimum, 4000))
+        self.settings.batch_interval_us.unwrap_or((25 * cluster_size).clamp(minimum, 5000))
     }
 
     pub fn request_checkpoint(&mut self) {

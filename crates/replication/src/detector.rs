@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use latchdb_command::ReplicaId;
+use rand::RngExt;
 
 use crate::clock::Micros;
 use crate::context::{Context, MILLISECOND};
 use crate::message::{Message, PeerStatus};
 
 /// Bounds the probes per second to the peers that share no stream with this replica.
-const PROBE_INTERVAL_PER_PEER: Micros = 15 * MILLISECOND;
+const PROBE_INTERVAL_PER_PEER: Micros = 50 * MILLISECOND;
 /// The time for a peer whose connection was reset to answer over a new one.
 const RECONNECT_TIMEOUT: Micros = 300 * MILLISECOND;
 
@@ -83,21 +84,32 @@ impl FailureDetector {
     }
 }
 
-/// Probes the peers that are due: `partners` most often, then the rest of the region and `relays`.
-pub(crate) fn send_probes(context: &mut Context, partners: &[ReplicaId], relays: impl Iterator<Item = ReplicaId>) {
+/// Probes the peers that are due: the `partners` that share a stream most often, then the `neighbors` that pass frames
+/// on, then the rest of the region and of `relays`. A peer that is not live is probed like a neighbor.
+pub(crate) fn send_probes(
+    context: &mut Context,
+    partners: &[ReplicaId],
+    neighbors: &[ReplicaId],
+    relays: &[ReplicaId],
+) {
     let base_interval = context.settings.probe_interval_ms * MILLISECOND;
     let timeout = context.settings.failure_timeout_ms * MILLISECOND;
-    let targets: Vec<ReplicaId> = context.list_local_peers().chain(relays).collect();
+    let targets: Vec<ReplicaId> = context.list_local_peers().chain(relays.iter().copied()).collect();
     let slow_interval = base_interval.max(PROBE_INTERVAL_PER_PEER * targets.len() as u64);
+    let now = context.now;
     let mut destinations = Vec::new();
     for target in targets {
-        let interval = if partners.contains(&target) { base_interval } else { slow_interval };
+        let interval = if partners.contains(&target) {
+            base_interval
+        } else if neighbors.contains(&target) || !context.is_live(target) {
+            slow_interval.min(3 * base_interval)
+        } else {
+            slow_interval
+        };
         let timeout = if context.is_local(target) { timeout } else { 2 * timeout };
-        let now = context.now;
-        let jitter = (context.draw_deadline(interval / 8) - now).min(interval);
         let peer = context.detector.peers.entry(target).or_default();
         if now >= peer.next_probe_at || peer.next_probe_at > now + interval {
-            peer.next_probe_at = now + interval - jitter;
+            peer.next_probe_at = now + interval - context.random.random_range(0..=interval / 4);
             peer.lease = timeout + interval - base_interval;
             destinations.push(target);
         }

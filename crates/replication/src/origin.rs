@@ -17,6 +17,9 @@ use crate::watermark::Scope;
 
 /// The number of uncommitted batches. Beyond it, updates accumulate into a larger batch.
 const WINDOW_BATCH_COUNT: usize = 4;
+/// A batch goes to the second mirror too once the first has taken this long, plus twice its usual time.
+const MIN_HEDGE_DELAY: Micros = 2 * MILLISECOND;
+const MAX_HEDGE_DELAY: Micros = 40 * MILLISECOND;
 const RETRANSMIT_TIMEOUT: Micros = 100 * MILLISECOND;
 const ADMISSION_RETRY_INTERVAL: Micros = 50 * MILLISECOND;
 /// For this long after a sealable update, heartbeats run ahead of the next one, which saves its seal a network delay.
@@ -49,10 +52,20 @@ struct OwnStream {
     /// Whether the region had one failure group when the stream opened. Such a stream commits on the origin's disk
     /// alone, and carries only heartbeats and the catalog changes that give the region new replicas.
     is_unmirrored: bool,
-    uncommitted: VecDeque<Batch>,
+    /// Each with the time at which it was appended.
+    uncommitted: VecDeque<(Micros, Batch)>,
     committed: u64,
     /// The synced sequence of each holder.
     acknowledged: [u64; 3],
+    /// The index of the mirror that gets every batch. The other gets a batch only if this one is slow, which halves the
+    /// messages and the syncs of a commit. A `Close` needs no more: any two holders include one of every commit's two.
+    primary_index: usize,
+    /// The first batch of the run that the primary mirror has been sent.
+    primary_since: u64,
+    /// The last batch that the other mirror has been sent.
+    hedged: u64,
+    /// A moving average of the time from append to commit.
+    commit_latency: Micros,
     retransmit_at: Micros,
     /// The timestamp and the watermarks of the last batch.
     timestamp: Timestamp,
@@ -60,14 +73,24 @@ struct OwnStream {
 }
 
 impl OwnStream {
-    fn send_batch(&self, context: &mut Context, batch: &Batch) {
-        let lacking = self.descriptor.holders.iter().zip(self.acknowledged);
-        let destinations = lacking
-            .filter(|(holder, acknowledged)| holder.incarnation != 0 && *acknowledged < batch.sequence)
-            .map(|(holder, _)| holder.replica)
-            .collect();
+    /// Sends `batch` to the holders at `indexes` that lack it.
+    fn send_batch(&self, context: &mut Context, batch: &Batch, indexes: &[usize]) {
+        let lacking = indexes.iter().filter(|&&index| self.acknowledged[index] < batch.sequence);
+        let holders = lacking.map(|&index| self.descriptor.holders[index]);
+        let destinations = holders.filter(|holder| holder.incarnation != 0).map(|holder| holder.replica).collect();
         let append = Message::Append { descriptor: self.descriptor, committed: self.committed, batch: batch.clone() };
         context.outbox.multicast_message(destinations, append);
+    }
+
+    fn get_secondary_index(&self) -> usize {
+        3 - self.primary_index
+    }
+
+    /// Returns when the oldest batch that is on no mirror goes to the secondary one.
+    fn get_hedge_time(&self) -> Option<Micros> {
+        let covered = self.hedged.max(self.acknowledged[self.primary_index]);
+        let (appended_at, _) = self.uncommitted.iter().find(|(_, batch)| batch.sequence > covered)?;
+        Some(appended_at + (MIN_HEDGE_DELAY + 2 * self.commit_latency).min(MAX_HEDGE_DELAY))
     }
 }
 
@@ -123,6 +146,10 @@ impl Origin {
             uncommitted: VecDeque::new(),
             committed: 0,
             acknowledged: [0; 3],
+            primary_index: 1,
+            primary_since: 1,
+            hedged: 0,
+            commit_latency: MIN_HEDGE_DELAY,
             retransmit_at: 0,
             timestamp: 0,
             watermarks: [0; 2],
@@ -235,29 +262,68 @@ impl Origin {
             control: (control != Control::default()).then(|| Arc::new(control)),
             payload,
         };
-        own.send_batch(context, &batch);
+        own.send_batch(context, &batch, &[0, own.primary_index]);
         if own.uncommitted.is_empty() {
             own.retransmit_at = context.now + RETRANSMIT_TIMEOUT;
         }
         self.appended_at = context.now;
         let position = (batch.stream, batch.sequence);
-        own.uncommitted.push_back(batch);
+        own.uncommitted.push_back((context.now, batch));
         position
     }
 
     /// Returns the batches that this acknowledgement commits: those on the disks of the origin and of either mirror.
-    pub fn handle_appended(&mut self, now: Micros, source: ReplicaId, stream: StreamId, sequence: u64) -> Vec<Batch> {
+    pub fn handle_appended(
+        &mut self,
+        context: &mut Context,
+        source: ReplicaId,
+        stream: StreamId,
+        sequence: u64,
+    ) -> Vec<Batch> {
         let Some(own) = self.current.as_mut().filter(|own| own.descriptor.stream == stream) else { return Vec::new() };
         let Some(index) = own.descriptor.find_holder(source) else { return Vec::new() };
         own.acknowledged[index] = own.acknowledged[index].max(sequence);
+        if index == own.get_secondary_index() && sequence > own.acknowledged[own.primary_index].max(own.committed) {
+            // The secondary mirror has overtaken the primary, so they change roles.
+            for (_, batch) in own.uncommitted.iter().filter(|(_, batch)| batch.sequence > own.hedged) {
+                own.send_batch(context, batch, &[index]);
+            }
+            own.hedged = own.committed + own.uncommitted.len() as u64;
+            own.primary_since = own.committed + 1;
+            own.primary_index = index;
+        }
         let mirrored = if own.is_unmirrored { u64::MAX } else { own.acknowledged[1].max(own.acknowledged[2]) };
         let durable = own.acknowledged[0].min(mirrored);
         if durable <= own.committed {
             return Vec::new();
         }
-        own.retransmit_at = now + RETRANSMIT_TIMEOUT;
+        own.retransmit_at = context.now + RETRANSMIT_TIMEOUT;
         let newly_committed = durable - std::mem::replace(&mut own.committed, durable);
-        own.uncommitted.drain(..newly_committed as usize).collect()
+        own.commit_latency = (7 * own.commit_latency + (context.now - own.uncommitted[0].0).min(MAX_HEDGE_DELAY)) / 8;
+        own.uncommitted.drain(..newly_committed as usize).map(|(_, batch)| batch).collect()
+    }
+
+    pub fn get_hedge_time(&self) -> Option<Micros> {
+        self.current.as_ref()?.get_hedge_time()
+    }
+
+    /// Sends the uncommitted batches to the secondary mirror if the primary is slow.
+    pub fn hedge_batches(&mut self, context: &mut Context) {
+        if let Some(own) =
+            self.current.as_mut().filter(|own| own.get_hedge_time().is_some_and(|time| time <= context.now))
+        {
+            for (_, batch) in own.uncommitted.iter().filter(|(_, batch)| batch.sequence > own.hedged) {
+                own.send_batch(context, batch, &[own.get_secondary_index()]);
+            }
+            own.hedged = own.committed + own.uncommitted.len() as u64;
+        }
+    }
+
+    /// Returns the mirror that has been sent every batch of the stream from the returned sequence on.
+    pub fn get_primary_mirror(&self) -> Option<(Holder, StreamId, u64)> {
+        self.current
+            .as_ref()
+            .map(|own| (own.descriptor.holders[own.primary_index], own.descriptor.stream, own.primary_since))
     }
 
     pub fn retransmit_batches(&mut self, context: &mut Context) {
@@ -265,7 +331,7 @@ impl Origin {
             && let Some(own) = self.current.as_mut().filter(|own| context.now >= own.retransmit_at)
         {
             own.retransmit_at = context.now + 2 * RETRANSMIT_TIMEOUT;
-            own.uncommitted.iter().for_each(|batch| own.send_batch(context, batch));
+            own.uncommitted.iter().for_each(|(_, batch)| own.send_batch(context, batch, &[0, 1, 2]));
         }
     }
 

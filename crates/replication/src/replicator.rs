@@ -26,6 +26,7 @@ use crate::table::{StreamState, StreamTable};
 use crate::truncation::Truncator;
 use crate::watermark::Scope;
 
+const BACKLOG_TIMEOUT: Micros = 500 * MILLISECOND;
 const LOG_RETRY_INTERVAL: Micros = SECOND;
 /// A longer interval between two timer runs means that this process was paused.
 const STALL_THRESHOLD: Micros = 300 * MILLISECOND;
@@ -68,6 +69,8 @@ pub struct Replicator {
     log_failure: Option<LogFailure>,
     /// The applied bytes of this region when a majority of it was last reachable.
     majority_bytes: Option<u64>,
+    /// Since when `apply_entries` has always left work.
+    backlogged_since: Option<Micros>,
     next_timer_at: Micros,
     next_retirement_at: Micros,
     counters: ReplicationCounters,
@@ -114,6 +117,7 @@ impl Replicator {
             truncator: Truncator::default(),
             log_failure: None,
             majority_bytes: None,
+            backlogged_since: None,
             next_timer_at: now,
             next_retirement_at: now,
             counters: ReplicationCounters::default(),
@@ -181,9 +185,9 @@ impl Replicator {
         self.catch_up.is_serving()
     }
 
-    /// Whether `apply_entries` may have more to do.
-    pub fn has_applicable_entries(&self) -> bool {
-        self.inbox.has_work()
+    /// Whether this replica cannot apply batches as fast as the cluster commits them.
+    pub fn is_backlogged(&self) -> bool {
+        self.backlogged_since.is_some_and(|since| self.context.now > since + BACKLOG_TIMEOUT)
     }
 
     pub fn has_single_failure_group(&self) -> bool {
@@ -289,7 +293,7 @@ impl Replicator {
                 self.inbox.schedule_stream(descriptor.stream);
             }
             Message::Appended { stream, sequence } => {
-                for batch in self.origin.handle_appended(context.now, source, stream, sequence) {
+                for batch in self.origin.handle_appended(context, source, stream, sequence) {
                     self.held.raise_committed(stream, batch.sequence);
                     self.inbox.schedule_stream(stream);
                     self.broadcaster.publish_entry(context, Entry::Batch(batch));
@@ -453,6 +457,7 @@ impl Replicator {
             visit(region, entry);
         }
         self.context.table.refresh_watermarks();
+        self.backlogged_since = self.inbox.has_work().then(|| self.backlogged_since.unwrap_or(self.context.now));
     }
 
     fn cache_batch(&mut self, region: RegionId, batch: &Batch) {
@@ -546,12 +551,13 @@ impl Replicator {
         if self.get_heartbeat_time().is_some_and(|time| time <= self.context.now) {
             self.origin.append_batch(&mut self.context, Bytes::new(), false);
         }
+        self.origin.hedge_batches(&mut self.context);
         self.deliver_loopback();
-        self.broadcaster.flush_frames(&mut self.context, self.origin.get_descriptor());
+        self.broadcaster.flush_frames(&mut self.context, self.origin.get_primary_mirror());
     }
 
     fn run_periodic_work(&mut self) {
-        let is_current = self.catch_up.is_caught_up() && self.inbox.get_paused_regions().is_empty();
+        let is_current = self.catch_up.is_caught_up() && self.inbox.get_paused_regions().is_empty() && !self.is_backlogged();
         let own_region_bytes = self.get_own_region_bytes();
         let context = &mut self.context;
         let stall = context.now - self.next_timer_at;
@@ -578,7 +584,8 @@ impl Replicator {
 
         let relays = self.broadcaster.list_probed_relays();
         let partners: Vec<ReplicaId> = self.closer.list_open_streams().flat_map(Descriptor::list_replicas).collect();
-        send_probes(context, &partners, relays.iter().copied());
+        let neighbors = self.broadcaster.list_neighbors(context);
+        send_probes(context, &partners, &neighbors, &relays);
         if context.status.is_leaving && !self.origin.has_uncommitted_batches() {
             self.origin.abandon_stream(context);
         }
@@ -611,6 +618,7 @@ impl Replicator {
     pub fn get_next_deadline(&self) -> Micros {
         let deadlines = [
             self.get_heartbeat_time(),
+            self.origin.get_hedge_time(),
             self.broadcaster.get_deadline(&self.context),
             self.inbox.has_work().then_some(0),
         ];

@@ -16,6 +16,9 @@ use crate::metrics::Metrics;
 use crate::peer::PeerSender;
 use crate::system::{minimize_timer_slack, spawn_thread};
 
+/// A turn does about a millisecond of work, so a much longer one points to a starved or swapping machine.
+const SLOW_TURN_DURATION: Duration = Duration::from_millis(100);
+
 struct Driver {
     replica: Replica,
     /// The origin of the replica's clock.
@@ -71,6 +74,9 @@ impl Driver {
             self.replica.run_turn(now);
             self.dispatch_outputs();
             turn_end = Instant::now();
+            if turn_end - turn_start > SLOW_TURN_DURATION {
+                tracing::warn!(duration_ms = (turn_end - turn_start).as_millis(), "slow engine turn");
+            }
             self.metrics.engine_turn_seconds.observe((turn_end - turn_start).as_secs_f64());
         }
     }

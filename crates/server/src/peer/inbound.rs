@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
 use latchdb_replica::Lane;
+use socket2::{SockRef, Socket};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -23,6 +24,15 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
 /// A rejected peer retries several times a second.
 const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(5);
+
+/// On a one-way connection Linux acknowledges every message with a packet of its own, which costs as much CPU as the
+/// message. With this option it acknowledges every second one. The kernel clears the option, so each read renews it.
+fn delay_acknowledgements(socket: &Socket) {
+    #[cfg(target_os = "linux")]
+    let _ = socket.set_tcp_quickack(false);
+    #[cfg(not(target_os = "linux"))]
+    let _ = socket;
+}
 
 struct Acceptor {
     transport: Arc<Transport>,
@@ -56,6 +66,7 @@ impl Acceptor {
         accept_index: u64,
         handshake_permit: OwnedSemaphorePermit,
     ) {
+        let Ok(options) = SockRef::from(&socket).try_clone() else { return };
         let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept_handshake(socket, &self.transport)).await;
         drop(handshake_permit);
         let (stream, preamble) = match handshake {
@@ -72,7 +83,7 @@ impl Acceptor {
             biased;
             () = replaced.cancelled() => {}
             _ = members.wait_for(|members| !matches!(members.get(source_index), Some(Some(_)))) => {}
-            error = self.forward_messages(stream, preamble) => {
+            error = self.forward_messages(stream, &options, preamble) => {
                 if error.kind() == io::ErrorKind::InvalidData {
                     self.record_rejection(address, &error);
                 }
@@ -92,13 +103,19 @@ impl Acceptor {
         Some(token.clone())
     }
 
-    async fn forward_messages(&self, stream: Stream, Preamble { source, lane, .. }: Preamble) -> io::Error {
+    async fn forward_messages(
+        &self,
+        stream: Stream,
+        options: &Socket,
+        Preamble { source, lane, .. }: Preamble,
+    ) -> io::Error {
         let mut reader = FrameReader::new(stream);
         loop {
             let messages = match reader.read_messages().await {
                 Ok(messages) => messages,
                 Err(error) => return error,
             };
+            delay_acknowledgements(options);
             let byte_count: usize = messages.iter().map(|message| size_of::<Bytes>() + message.len()).sum();
             let permit_count = byte_count.min(get_queue_limit(lane)) as u32;
             let permit = self.budgets[lane as usize].clone().acquire_many_owned(permit_count).await;
