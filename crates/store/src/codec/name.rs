@@ -27,15 +27,42 @@ pub struct NameEncoder {
 
 #[inline(always)]
 fn count_common_prefix(left: &[u8], right: &[u8]) -> usize {
-    let mut length = 0;
-    for (left_word, right_word) in left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0) {
-        let difference = u64::from_le_bytes(*left_word) ^ u64::from_le_bytes(*right_word);
-        if difference != 0 {
-            return length + difference.trailing_zeros() as usize / 8;
+    let length = left.len().min(right.len());
+    let Some(last_offset) = length.checked_sub(8) else {
+        return left.iter().zip(right).take_while(|(left, right)| left == right).count();
+    };
+    let read_word = |name: &[u8], offset: usize| u64::from_le_bytes(*name[offset..].first_chunk().expect("in range"));
+    let mut offset = 0;
+    loop {
+        let difference = read_word(left, offset) ^ read_word(right, offset);
+        if difference != 0 || offset == last_offset {
+            return offset + difference.trailing_zeros() as usize / 8;
         }
-        length += 8;
+        // The last word may overlap the one before it.
+        offset = last_offset.min(offset + 8);
     }
-    length + left[length..].iter().zip(&right[length..]).take_while(|(left, right)| left == right).count()
+}
+
+/// Collects the low nibbles of 8 bytes whose high nibbles are zero.
+#[inline(always)]
+fn gather_nibbles(mut word: u64) -> u32 {
+    word = (word | word >> 4) & 0x00ff_00ff_00ff_00ff;
+    word = (word | word >> 8) & 0x0000_ffff_0000_ffff;
+    (word | word >> 16) as u32
+}
+
+/// Returns the nibbles of the last `digit_count` bytes of `name`, or `None` if they are too many or not all digits.
+#[inline(always)]
+fn pack_decimal(name: &[u8], digit_count: usize) -> Option<u64> {
+    if let (Some(&text), 1..=8) = (name.last_chunk(), digit_count) {
+        let values = (u64::from_le_bytes(text) ^ (ONES * u64::from(b'0'))) >> (64 - 8 * digit_count);
+        // Adding 6 carries into the high nibble of every value above 9.
+        let are_digits = (values | values.wrapping_add(ONES * 6)) & (ONES * 0xf0) == 0;
+        return are_digits.then(|| gather_nibbles(values).into());
+    }
+    let digits = &name[name.len() - digit_count..];
+    (digit_count < UUID_SUFFIX && digits.iter().all(u8::is_ascii_digit))
+        .then(|| digits.iter().rev().fold(0, |nibbles, digit| nibbles << 4 | u64::from(digit & 0xf)))
 }
 
 #[inline(always)]
@@ -57,10 +84,7 @@ fn pack_uuid(uuid: &[u8; UUID_LENGTH]) -> Option<[u8; 16]> {
         let [low, high] = offsets.map(|offset| u32::from_le_bytes(*uuid[offset..].first_chunk().expect("in range")));
         let text = u64::from(low) | u64::from(high) << 32;
         // A letter has bit 6 set, and its low nibble is 9 less than its value.
-        let mut word = ((text & (ONES * 0xf)) + (text >> 6 & ONES) * 9) & (ONES * 0xf);
-        word = (word | word >> 4) & 0x00ff_00ff_00ff_00ff;
-        word = (word | word >> 8) & 0x0000_ffff_0000_ffff;
-        *nibbles = ((word | word >> 16) as u32).to_le_bytes();
+        *nibbles = gather_nibbles(((text & (ONES * 0xf)) + (text >> 6 & ONES) * 9) & (ONES * 0xf)).to_le_bytes();
         is_valid &= expand_hexadecimal(u32::from_le_bytes(*nibbles)) == text.to_le_bytes();
     }
     is_valid.then_some(packed)
@@ -81,9 +105,8 @@ impl NameEncoder {
     pub fn put_name(&mut self, output: &mut Vec<u8>, name: &[u8]) {
         let prefix_length = count_common_prefix(&self.previous_name, name);
         let suffix = &name[prefix_length..];
-        if suffix.len() < UUID_SUFFIX && suffix.iter().all(u8::is_ascii_digit) {
+        if let Some(nibbles) = pack_decimal(name, suffix.len()) {
             put_lengths(output, prefix_length, suffix.len());
-            let nibbles = suffix.iter().rev().fold(0, |nibbles, digit| nibbles << 4 | u64::from(digit & 0xf));
             let end = output.len() + suffix.len().div_ceil(2);
             output.extend_from_slice(&nibbles.to_le_bytes());
             output.truncate(end);

@@ -42,8 +42,10 @@ impl Observers {
 }
 
 impl Keyspace {
-    /// Joins the usual update: a number whose entry is the target's candidate, needs no relocation, and was stamped in
-    /// `scan_epoch` or later. Returns `false`, and changes nothing, if the caller must use `join_update` instead.
+    /// Joins the usual update: a number whose entry is the target's candidate, has space, and is needed by no scan.
+    /// Returns `false`, and changes nothing, if the caller must use `join_update` instead.
+    ///
+    /// `scan_epoch` is the result of [`Scans::get_newest_start`].
     #[inline(always)]
     pub fn join_in_place(
         &mut self,
@@ -53,7 +55,10 @@ impl Keyspace {
         observers: &mut Observers,
     ) -> bool {
         let Some(id) = target.candidate else { return false };
-        let Some(mut entry) = self.table.open_entry(target.key, id, scan_epoch) else { return false };
+        let Some(mut entry) = self.table.open_entry(target.key, id) else { return false };
+        if entry.get_epoch() < scan_epoch && observers.scans.is_entry_needed(self.index, id, entry.get_epoch()) {
+            return false;
+        }
         let is_changed = match (self.layout, *update) {
             (Layout::Counter, Update::Increment { column, amount }) => inline_counter::add(entry.value, column, amount),
             (Layout::Max, Update::Max(number)) | (Layout::Min, Update::Min(number)) => {
@@ -147,7 +152,7 @@ impl Keyspace {
 
     #[inline(always)]
     fn preserve_inline_entry(&self, id: EntryId, entry: Entry<'_>, observers: &mut Observers) {
-        if observers.scans.is_entry_needed(self, id, entry) {
+        if observers.scans.is_entry_needed(self.index, id, entry.epoch) {
             observers.scans.preserve_entry(self, id, entry, None);
         }
     }
@@ -219,7 +224,7 @@ impl Keyspace {
         raise_cell: impl FnOnce(&mut Cell, &LatticeType) -> bool,
     ) {
         let found = self.table.confirm_entry(target.key, target.candidate);
-        let is_needed = found.is_some_and(|(id, entry)| observers.scans.is_entry_needed(self, id, entry));
+        let is_needed = found.is_some_and(|(id, entry)| observers.scans.is_entry_needed(self.index, id, entry.epoch));
         let mut new_cell = Cell::default();
         let cell = found.map_or(&mut new_cell, |(_, entry)| &mut self.cells[get_cell_index(entry)]);
         let old_cell = is_needed.then(|| cell.clone());

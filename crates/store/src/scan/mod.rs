@@ -16,7 +16,7 @@ pub use snapshot::SnapshotStep;
 use crate::cell::Cell;
 use crate::feed::{Feed, is_acknowledged};
 use crate::keyspace::{Keyspace, Keyspaces, Layout, get_cell_index};
-use crate::table::{Entry, EntryId};
+use crate::table::{Entry, EntryId, PrefetchQueue};
 use crate::table_id::TableId;
 use crate::{Epoch, STEP_BUDGET, Store};
 
@@ -59,13 +59,26 @@ pub struct Scans {
 
 impl Walk {
     #[inline(always)]
-    fn is_entry_needed(&self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) -> bool {
-        (self.since..self.start_epoch).contains(&entry.epoch)
-            && (keyspace.get_table_id().get_ordinal(), id) >= (self.ordinal, self.cursor)
+    fn is_entry_needed(&self, keyspace_index: u32, id: EntryId, epoch: Epoch) -> bool {
+        (self.since..self.start_epoch).contains(&epoch)
+            && (TableId::Keyspace(keyspace_index).get_ordinal(), id) >= (self.ordinal, self.cursor)
     }
 
     fn includes_keyspace(&self, keyspace: &Keyspace) -> bool {
         keyspace.retirement_epoch.is_none_or(|epoch| epoch >= self.start_epoch)
+    }
+}
+
+/// Cells are in the order of their entries, so a walk is about to read the values of the next ones.
+#[inline(always)]
+fn prefetch_later_values(keyspace: &Keyspace, cell_index: u32) {
+    const STRIDE: u32 = 32;
+    if cell_index.is_multiple_of(STRIDE) {
+        let (mut queue, cell_count) = (PrefetchQueue::default(), keyspace.cells.get_length() as u32);
+        for index in cell_index + STRIDE..cell_count.min(cell_index + 2 * STRIDE) {
+            queue.push_range(keyspace.cells[index].value.get_prefetch_range(None));
+        }
+        queue.issue_prefetches();
     }
 }
 
@@ -95,7 +108,10 @@ impl<S: Sink> Scan<S> {
             TableId::Keyspace(index) => match keyspaces.get(index as usize) {
                 Some(keyspace) if walk.includes_keyspace(keyspace) && sink.includes_keyspace(keyspace) => {
                     keyspace.table.visit_entries(&mut walk.cursor, epochs, budget, |entry| match keyspace.layout {
-                        Layout::Cell => sink.put_cell(keyspace, entry.name, &keyspace.cells[get_cell_index(entry)]),
+                        Layout::Cell => {
+                            prefetch_later_values(keyspace, get_cell_index(entry));
+                            sink.put_cell(keyspace, entry.name, &keyspace.cells[get_cell_index(entry)])
+                        }
                         _ => sink.put_inline_entry(keyspace, entry),
                     })
                 }
@@ -113,7 +129,7 @@ impl<S: Sink> Scan<S> {
     }
 
     fn preserve_entry(&mut self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>, old_cell: Option<&Cell>) {
-        if self.walk.is_entry_needed(keyspace, id, entry) && self.sink.includes_keyspace(keyspace) {
+        if self.walk.is_entry_needed(keyspace.index, id, entry.epoch) && self.sink.includes_keyspace(keyspace) {
             match old_cell {
                 Some(cell) => self.sink.put_cell(keyspace, entry.name, cell),
                 None => self.sink.put_inline_entry(keyspace, entry),
@@ -133,10 +149,10 @@ impl Scans {
         self.iter_walks().map(|walk| walk.start_epoch).max().unwrap_or(0)
     }
 
-    /// Returns whether a change to `entry` must be preceded by [`preserve_entry`](Scans::preserve_entry).
+    /// Returns whether a change to the entry `id`, whose stamp is `epoch`, must be preceded by [`preserve_entry`](Scans::preserve_entry).
     #[inline(always)]
-    pub fn is_entry_needed(&self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) -> bool {
-        self.iter_walks().any(|walk| walk.is_entry_needed(keyspace, id, entry))
+    pub fn is_entry_needed(&self, keyspace_index: u32, id: EntryId, epoch: Epoch) -> bool {
+        self.iter_walks().any(|walk| walk.is_entry_needed(keyspace_index, id, epoch))
     }
 
     /// `entry` still has its old stamp. `old_cell` is its old state in a keyspace of cells.

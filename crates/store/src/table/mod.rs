@@ -88,16 +88,11 @@ impl KeyTable {
         result
     }
 
-    /// Opens `candidate` for modification if it is the entry of `key`, and was stamped in `minimum_epoch` or later.
+    /// Opens `candidate` for modification if it is the entry of `key`.
     #[inline(always)]
-    pub fn open_entry(
-        &mut self,
-        key: HashedName<'_>,
-        candidate: EntryId,
-        minimum_epoch: Epoch,
-    ) -> Option<OpenEntry<'_>> {
+    pub fn open_entry(&mut self, key: HashedName<'_>, candidate: EntryId) -> Option<OpenEntry<'_>> {
         let (name, entry) = self.arena.open_entry(candidate);
-        (entry.get_epoch() >= minimum_epoch.max(FREE_EPOCH + 1) && is_same_name(name, key.name)).then_some(entry)
+        (entry.get_epoch() != FREE_EPOCH && is_same_name(name, key.name)).then_some(entry)
     }
 
     /// Completes a staged lookup. The table may have changed since `continue_probe` returned `candidate`.
