@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::disk::{corrupt_files, restore_disk, save_disk, wipe_disk};
-use crate::run::{Run, build_cluster_options};
+use crate::run::{GLOBAL_PROBES, Run, build_cluster_options};
 
 /// Limits that the workload reaches during a fault.
 const SMALL_LIMITS: &[&str] = &[
@@ -81,6 +81,20 @@ async fn inject_disk_fault(run: &Run, rng: &mut ChaCha8Rng) {
     }
 }
 
+/// Whatever came before, a cluster that reports no restart blocker must seal without any one replica.
+async fn seal_without_one_replica(run: &Run, rng: &mut ChaCha8Rng) {
+    run.wait_until_restartable().await;
+    let mut names = run.names.clone();
+    names.shuffle(rng);
+    match rng.random_range(0..3) {
+        0 => run.kill_replicas(&names[..1]),
+        1 => run.pause_replicas(&names[..1]),
+        _ => run.partition_network(&[names[0].clone(), names[1..].join(",")]).await,
+    }
+    run.wait_for_seal(&names[1], GLOBAL_PROBES).await;
+    run.heal_faults().await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn survives_random_overlapping_faults() {
     let seed = read_variable("LATCHDB_FAULT_SEED", 1);
@@ -113,6 +127,9 @@ async fn survives_random_overlapping_faults() {
         // Without a pause, the next fault interrupts the repair.
         if rng.random_bool(0.6) {
             run.apply_load(rng.random_range(0..2)).await;
+        }
+        if rng.random_bool(0.4) {
+            seal_without_one_replica(&run, &mut rng).await;
         }
     }
     inject_random_fault(&run, &mut rng).await;
