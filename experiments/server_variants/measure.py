@@ -29,8 +29,8 @@ WORKLOADS = {
 }
 
 
-def run_command(command: str, **options: Any) -> str:
-    return str(subprocess.run(command.split(), check=True, capture_output=True, text=True, **options).stdout)
+def run_command(command: str, env: dict[str, str] | None = None) -> str:
+    return str(subprocess.run(command.split(), check=True, capture_output=True, text=True, env=env).stdout)
 
 
 @contextlib.contextmanager
