@@ -73,7 +73,7 @@ branch. Owned leaves stay. Reconsider if snapshots show in the latency tail of a
 
 - A million members cost about seven times as much per update as a hundred. `std`'s `HashMap` shows a larger ratio, so
   the likely cause is cache misses. Prefetching across the updates of a batch is untried.
-- Dropping the last reference to the million-member map takes 15-19 ms, in one step.
+- Dropping the last reference to the million-member map takes 15-19 ms, in one step. `Releaser` frees it a leaf at a time.
 - The member hash has no seed, because it defines the canonical order. Members crafted to have equal 64-bit hashes stay
   correct, but share one leaf, where insertion takes linear time.
 - `get_heap_size` leaves out spare leaf capacity: it reports 57 bytes a member where 60.4 are allocated.

@@ -198,3 +198,19 @@ fn rejects_invalid_type_with_column_and_cause() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn releasing_large_value_takes_several_steps_and_leaves_clones_intact() {
+    let lattice_type = parse_type("map(max)");
+    let mut value = build_map(&lattice_type, 5000, Update::Max);
+    let (clone, digest) = (value.clone(), value.compute_digest(false));
+    value.apply_update(&lattice_type, [b"new".as_slice()], &Update::Max(1)).unwrap();
+    let count_steps = |value| {
+        let mut releaser = latchdb_lattice::Releaser::default();
+        releaser.push(value);
+        std::iter::repeat_with(|| releaser.poll()).take_while(|&has_worked| has_worked).count()
+    };
+    assert!(count_steps(value) < 50);
+    assert_eq!(clone.compute_digest(false), digest);
+    assert!(count_steps(clone) > 150);
+}

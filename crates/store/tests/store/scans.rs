@@ -164,3 +164,20 @@ fn digest_distinguishes_keyspaces_names_values_and_seals() {
         updates.chunks(1).chain([&[][..], &updates[6..]]).map(compute_digest).collect();
     assert_eq!(digests.len(), updates.len() + 2);
 }
+
+#[test]
+fn scan_is_exact_when_every_key_changes_while_it_is_paused() {
+    let mut replica = Replica::new(0);
+    let raise_all_keys = |replica: &mut Replica, number| {
+        let updates: Vec<_> =
+            (0..40_000).map(|name| create_update(format!("best:{name}"), Operation::Max(number))).collect();
+        replica.commit_updates(&updates, 1);
+    };
+    raise_all_keys(&mut replica, 1);
+    let expected = replica.compute_digest();
+    let (digest, snapshot, mut chunks) = (replica.begin_digest(), replica.begin_snapshot(0), Vec::new());
+    assert!(replica.poll_digest(digest).is_none() && !replica.step_snapshot(snapshot, &mut chunks));
+    raise_all_keys(&mut replica, 2);
+    replica.finish_snapshot(snapshot, &mut chunks);
+    assert_eq!([replica.finish_digest(digest), Replica::from_snapshot(1, &chunks).compute_digest()], [expected; 2]);
+}

@@ -128,3 +128,17 @@ fn keys_that_become_final_together_all_answer_at_once_and_all_fire() {
     assert_eq!(replica.take_triggered_watches(), watches);
     assert_eq!(replica.read_feed("closed", "ledger"), keys);
 }
+
+#[test]
+fn every_piece_of_a_large_sealed_value_closes_the_key() {
+    let mut replica = Replica::new(0);
+    let create_item = |index: u32| create_update("board:a", Operation::Max(1)).with_path([index.to_string()]);
+    replica.commit_updates(&(0..30_000).map(create_item).collect::<Vec<_>>(), 1);
+    replica.commit_update("board:a", Operation::Seal, 2);
+    let chunks = replica.take_snapshot(0);
+    assert!(chunks.len() > 1);
+    for chunk in chunks {
+        let state = get_state(&Replica::from_snapshot(1, &[chunk]), "board:a");
+        assert_eq!(state, KeyState::Closed { close_timestamp: 2, home_region: None });
+    }
+}
