@@ -65,7 +65,7 @@ Means of three runs, in ns an item. The first two columns ran side by side.
 | Install into an empty store | 437, 196, 148 | 387, 270, 157 |
 | Install with no change | 109, 89, 82 | 100, 100, 73 |
 
-| Bytes a key | 15-byte name | UUID name |
+| Bytes a key, after one update | 15-byte name | UUID name |
 |---|---|---|
 | `counter` | 45 to 51 | 75 |
 | `max` | 43 to 47 | 68 |

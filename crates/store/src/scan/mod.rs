@@ -149,7 +149,7 @@ impl Scans {
         self.iter_walks().map(|walk| walk.start_epoch).max().unwrap_or(0)
     }
 
-    /// Returns whether a change to the entry `id`, whose stamp is `epoch`, must be preceded by [`preserve_entry`](Scans::preserve_entry).
+    /// Returns whether a change to the entry `id`, whose stamp is `epoch`, must be preceded by `preserve_entry`.
     #[inline(always)]
     pub fn is_entry_needed(&self, keyspace_index: u32, id: EntryId, epoch: Epoch) -> bool {
         self.iter_walks().any(|walk| walk.is_entry_needed(keyspace_index, id, epoch))

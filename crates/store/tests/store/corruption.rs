@@ -19,7 +19,8 @@ fn generate_mutations() -> impl Strategy<Value = Vec<Mutation>> {
     let bytes = || prop_oneof![any::<u8>(), 0..4u8, Just(0xff)];
     let mutation = prop_oneof![
         6 => (any::<Index>(), bytes()).prop_map(|(index, byte)| Mutation::Replace(index, byte)),
-        2 => (any::<Index>(), prop::collection::vec(bytes(), 1..12)).prop_map(|(index, bytes)| Mutation::Insert(index, bytes)),
+        2 => (any::<Index>(), prop::collection::vec(bytes(), 1..12))
+            .prop_map(|(index, bytes)| Mutation::Insert(index, bytes)),
         1 => any::<Index>().prop_map(Mutation::Truncate),
     ];
     prop::collection::vec(mutation, 1..4)
@@ -53,7 +54,10 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases * 8, ..Default::default() })]
 
     #[test]
-    fn survives_corrupt_payload(updates in prop::collection::vec(generate_update(), 1..30), mutations in generate_mutations()) {
+    fn survives_corrupt_payload(
+        updates in prop::collection::vec(generate_update(), 1..30),
+        mutations in generate_mutations(),
+    ) {
         let mut replica = Replica::new(0);
         let payload = mutate_bytes(replica.prepare_batch(&updates, 1).0.payload, &mutations);
         let _ = replica.apply_deltas(&[Delta { region: RegionId(0), timestamp: 1, payload: &payload }]);
@@ -61,7 +65,10 @@ proptest! {
     }
 
     #[test]
-    fn survives_corrupt_chunk(updates in prop::collection::vec(generate_update(), 1..30), mutations in generate_mutations()) {
+    fn survives_corrupt_chunk(
+        updates in prop::collection::vec(generate_update(), 1..30),
+        mutations in generate_mutations(),
+    ) {
         let mut replica = Replica::new(0);
         let (batch, _) = replica.prepare_batch(&updates, 1);
         replica.apply_batches([&batch]);

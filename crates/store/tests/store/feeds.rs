@@ -131,7 +131,10 @@ fn backfill_finds_every_key_while_entries_are_relocated() {
             .collect()
     };
     replica.commit_updates(&create_updates(1, 0, |index| 1 + index % 2 * 10), 1);
-    let schema = "keyspaces.shots = { type = 'counter', progress_cap = 1000, triggers.ten = { at_least = 10, groups = ['new'] } }";
+    let schema = "[keyspaces.shots]
+        type = 'counter'
+        progress_cap = 1000
+        triggers.ten = { at_least = 10, groups = ['new'] }";
     replica.extend_schema(schema, Some(true));
     assert!(replica.run_maintenance());
     assert_eq!(replica.list_unacknowledged_keys("ten", "new", 1), None);
@@ -150,7 +153,9 @@ fn backfill_finds_every_key_while_entries_are_relocated() {
 fn group_without_backfill_is_readable_only_after_activation() {
     let mut replica = Replica::new(0);
     fire_prize(&mut replica, "old");
-    let schema = "keyspaces.wins = { type = 'tally(3)', triggers.prize = { at_least = 3, groups = ['payer', 'auditor', 'new'] } }";
+    let schema = "[keyspaces.wins]
+        type = 'tally(3)'
+        triggers.prize = { at_least = 3, groups = ['payer', 'auditor', 'new'] }";
     replica.extend_schema(schema, Some(false));
     replica.finish_maintenance();
     assert_eq!(replica.run_query(&create_feed_query("prize", "new", b"", 1)), Err(ErrorCode::Lagging));

@@ -1,5 +1,7 @@
 //! The origin's validation, dots, and the key table under growth.
 
+use std::collections::BTreeSet;
+
 use latchdb_command::{Answer, ErrorCode, Operation, RegionId};
 use latchdb_store::Exception;
 use proptest::prelude::*;
@@ -142,14 +144,20 @@ fn payload_packs_digits_uuids_and_runs_of_dots() {
     );
 }
 
+/// Shared prefixes of several lengths, then digits, mixed characters, or a UUID whose last digit may be invalid.
+const NAME_PATTERN: &str = concat!(
+    "(player:|p{970}|[a-f0-9-]{40})?",
+    "([0-9]{1,18}|[0-9:a-f]{1,9}|[0-9a-f]{8}(-[0-9a-f]{4}){4}[0-9a-f]{7}[/09:`afgA])"
+);
+
 proptest! {
     #[test]
     fn overlapping_runs_of_dots_count_once(runs in prop::collection::vec((1..150u64, 1..100u64), 1..8)) {
         let create_run = |&(first, length): &(u64, u64)| {
-            let updates: Vec<_> = (first..first + length).map(|sequence| create_update("shots:a", create_increment(0, sequence, sequence))).collect();
-            updates
+            let create_item = |sequence| create_update("shots:a", create_increment(0, sequence, sequence));
+            (first..first + length).map(create_item).collect::<Vec<_>>()
         };
-        let sequences: std::collections::BTreeSet<u64> = runs.iter().flat_map(|&(first, length)| first..first + length).collect();
+        let sequences: BTreeSet<u64> = runs.iter().flat_map(|&(first, length)| first..first + length).collect();
         let total = sequences.iter().sum::<u64>() as i64;
         // Hedged copies are accepted by origins that have not seen each other's batches.
         let batches: Vec<_> = runs.iter().map(|run| Replica::new(0).commit_updates(&create_run(run), 1)).collect();
@@ -163,11 +171,12 @@ proptest! {
 
     #[test]
     fn names_survive_deltas_and_snapshots(
-        names in prop::collection::btree_set("(player:|p{970}|[a-f0-9-]{40})?([0-9]{1,18}|[0-9:a-f]{1,9}|[0-9a-f]{8}(-[0-9a-f]{4}){4}[0-9a-f]{7}[/09:`afgA])", 1..100),
+        names in prop::collection::btree_set(NAME_PATTERN, 1..100),
     ) {
         let keys: Vec<_> = names.iter().map(|name| format!("best:{name}")).collect();
         let mut replica = Replica::new(0);
-        replica.commit_updates(&(0..).zip(&keys).map(|(index, key)| create_update(key, Operation::Max(index))).collect::<Vec<_>>(), 1);
+        let updates: Vec<_> = (0..).zip(&keys).map(|(index, key)| create_update(key, Operation::Max(index))).collect();
+        replica.commit_updates(&updates, 1);
         let mut copy = Replica::from_snapshot(0, &replica.take_snapshot(0));
         (0..).zip(&keys).for_each(|(index, key)| copy.assert_total(key, index));
         prop_assert_eq!(copy.get_statistics().key_count, keys.len() as u64);
