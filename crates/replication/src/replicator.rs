@@ -335,6 +335,7 @@ impl Replicator {
                 // A promise may freeze the stream until its `Close` is logged, and a queued one will not arrive again.
                 if let Some(close) = self.inbox.find_close(descriptor.stream) {
                     self.held.record_close(&mut self.context, close);
+                    self.inbox.schedule_stream(descriptor.stream);
                 }
                 if self.origin.get_descriptor() == Some(descriptor) {
                     self.origin.maintain_stream(&mut self.context, &self.held);
