@@ -16,7 +16,8 @@ use crate::message::{Gossip, Message};
 const BROADCAST_GRACE: Micros = 40 * MILLISECOND;
 /// How long a replica leaves a fetch from another region to the stream's relay, so that entries cross once.
 const RELAY_TIMEOUT: Micros = SECOND;
-const LOCAL_FETCH_TIMEOUT: Micros = 400 * MILLISECOND;
+const FETCH_TIMEOUT: Micros = 400 * MILLISECOND;
+/// While a large reply may be crossing regions, only local peers are asked for the same entries.
 const REMOTE_FETCH_TIMEOUT: Micros = 1500 * MILLISECOND;
 /// The size of the replies in flight, over all streams.
 const FETCH_WINDOW_BYTES: usize = 24 << 20;
@@ -46,6 +47,8 @@ struct Gap {
     /// Fetching starts if `due_sequence` is not received by `fetch_at`.
     due_sequence: u64,
     fetch_at: Micros,
+    /// No fetch goes to another region before this time.
+    remote_fetch_at: Micros,
     received: u64,
     progressed_at: Micros,
     /// The first sequence of the fetch in flight.
@@ -192,6 +195,7 @@ impl Repairer {
         if gap.requested.take_if(|first| *first == reply.first).is_none() {
             return;
         }
+        gap.remote_fetch_at = if context.is_local(reply.source) { gap.remote_fetch_at } else { 0 };
         if reply.has_entries {
             // The same supplier continues at once, even from another region.
             gap.fetch_at = context.now;
@@ -243,6 +247,7 @@ impl Gap {
             self.progressed_at = context.now;
             self.attempt_count = 0;
             self.evicted_by.clear();
+            self.remote_fetch_at = 0;
             if self.requested.take_if(|first| *first <= received).is_some() {
                 self.fetch_at = context.now + get_grace(context);
             }
@@ -268,8 +273,11 @@ impl Gap {
             .send_message(supplier, Message::Fetch { stream, first, last, committed: self.committed, max_bytes });
         self.requested = Some(first);
         self.attempt_count += 1;
-        self.fetch_at =
-            context.now + if context.is_local(supplier) { LOCAL_FETCH_TIMEOUT } else { REMOTE_FETCH_TIMEOUT };
+        self.fetch_at = context.now + FETCH_TIMEOUT;
+        // A holder that has advertised nothing is only a guess, and may be the failed origin.
+        if !context.is_local(supplier) && self.suppliers.iter().any(|known| known.0 == supplier) {
+            self.remote_fetch_at = context.now + REMOTE_FETCH_TIMEOUT;
+        }
         true
     }
 
@@ -287,7 +295,7 @@ impl Gap {
             let is_reachable = context.is_live(peer) || !context.detector.is_probed(peer);
             let is_allowed = peer != context.replica
                 && context.membership.is_member(peer)
-                && (may_cross_regions || context.is_local(peer));
+                && (context.is_local(peer) || (may_cross_regions && context.now >= self.remote_fetch_at));
             if is_reachable && is_allowed && !candidates.contains(&peer) {
                 candidates.push(peer);
             }
