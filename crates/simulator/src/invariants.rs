@@ -26,6 +26,14 @@ pub struct ProcessView {
     lowest_marks: [Marks; 2],
     digested_position: Option<Position>,
     held_bytes: usize,
+    /// A log is truncated by whole segments, so a process may start with more than its predecessor held.
+    replayed_bytes: usize,
+}
+
+impl ProcessView {
+    pub fn new(replica: &Replica) -> ProcessView {
+        ProcessView { replayed_bytes: replica.get_replicator().get_held_bytes(), ..ProcessView::default() }
+    }
 }
 
 struct StoredBatch {
@@ -189,7 +197,8 @@ impl Invariants {
             }
             let replicator = process.replica.get_replicator();
             let (held_bytes, inbox_bytes) = (replicator.get_held_bytes(), replicator.get_inbox_bytes());
-            ensure!(held_bytes <= self.max_held_bytes + slack, "unbounded_log", "n{node} holds {held_bytes} bytes");
+            let max_held_bytes = self.max_held_bytes.max(process.view.replayed_bytes);
+            ensure!(held_bytes <= max_held_bytes + slack, "unbounded_log", "n{node} holds {held_bytes} bytes");
             ensure!(
                 inbox_bytes <= self.max_inbox_bytes + slack,
                 "unbounded_inbox",

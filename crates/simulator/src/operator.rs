@@ -40,12 +40,14 @@ pub const OPERATION_KINDS: &[OperationKind] = &[
 pub struct Task {
     request: AdminRequest,
     new_keyspace: Option<&'static Keyspace>,
+    /// The region whose replicas receive the request, as long as it has any.
+    region: Option<usize>,
     attempt_count: u32,
 }
 
 impl Task {
     fn new(request: AdminRequest) -> Task {
-        Task { request, new_keyspace: None, attempt_count: 0 }
+        Task { request, new_keyspace: None, region: None, attempt_count: 0 }
     }
 }
 
@@ -127,13 +129,15 @@ impl Operator {
         define_member(self.member_count - 1, region, group_index)
     }
 
-    /// Removes the lost `nodes` from the cluster.
+    /// Removes the lost `nodes`, which are in one region, from the cluster.
     pub fn remove_nodes(&mut self, cluster: &mut Cluster, nodes: &[NodeIndex], is_declared_destroyed: bool) {
         let names: Vec<_> = nodes.iter().map(|&node| cluster.get_name(node).to_owned()).collect();
-        if is_declared_destroyed {
-            return self.send_task(cluster, Task::new(AdminRequest::DeclareDestroyed { names }));
-        }
-        names.into_iter().for_each(|name| self.send_task(cluster, Task::new(AdminRequest::RemoveReplica { name })));
+        let requests = match is_declared_destroyed {
+            true => vec![AdminRequest::DeclareDestroyed { names }],
+            false => names.into_iter().map(|name| AdminRequest::RemoveReplica { name }).collect(),
+        };
+        let region = Some(cluster.get_region(nodes[0]));
+        requests.into_iter().for_each(|request| self.send_task(cluster, Task { region, ..Task::new(request) }));
     }
 
     /// Returns the task that adds a replica to the region and the failure group of each of `nodes`.
@@ -153,7 +157,10 @@ impl Operator {
     }
 
     pub fn send_task(&mut self, cluster: &mut Cluster, task: Task) {
-        let node = self.random.choose_from(cluster.list_running_nodes()).unwrap_or(0);
+        let is_in_region = |&node: &NodeIndex| task.region.is_none_or(|region| cluster.get_region(node) == region);
+        let node = (self.random.choose_from(cluster.list_running_nodes().filter(is_in_region)))
+            .or_else(|| self.random.choose_from(cluster.list_running_nodes()))
+            .unwrap_or(0);
         let id = cluster.submit_admin_request(node, task.request.clone());
         self.attempts.insert(id, (Task { attempt_count: task.attempt_count + 1, ..task }, cluster.get_time()));
     }

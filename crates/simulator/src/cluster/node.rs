@@ -61,6 +61,7 @@ impl Process {
     pub fn new(started: (Replica, LogWorker, CheckpointWorker), clock: Clock) -> Process {
         let (replica, log_worker, checkpoint_worker) = started;
         Process {
+            view: ProcessView::new(&replica),
             replica,
             clock,
             wake_time: Micros::MAX,
@@ -75,7 +76,6 @@ impl Process {
             checkpoint_queue: VecDeque::new(),
             is_checkpoint_busy: false,
             request_deadlines: BTreeMap::new(),
-            view: ProcessView::default(),
         }
     }
 
