@@ -1,12 +1,15 @@
 //! `latchdb init` and `latchdb serve`, through the RESP and HTTP listeners of real processes.
 
+mod browser;
 mod clients;
 #[path = "../common/mod.rs"]
 mod common;
 mod http;
 mod lifecycle;
+mod monitoring;
 mod resp;
 mod security;
+mod status_page;
 
 use latchdb_cluster::{ClusterOptions, TestCluster};
 

@@ -14,11 +14,11 @@ use crate::build_options;
 use crate::clients::{HttpClient, RawConnection, run_redis_cli};
 use crate::common::{BINARY, assert_contains, run_latchdb};
 
-async fn start_secure_cluster() -> TestCluster {
+pub async fn start_secure_cluster() -> TestCluster {
     TestCluster::start(BINARY, &ClusterOptions { is_secure: true, ..build_options() }).await
 }
 
-fn read_secret(cluster: &Cluster, token_name: &str) -> String {
+pub fn read_secret(cluster: &Cluster, token_name: &str) -> String {
     fs::read_to_string(cluster.open_deployment().unwrap().get_token_path(token_name)).unwrap().trim().to_owned()
 }
 

@@ -1,9 +1,10 @@
-//! The HTTP/JSON API, with metrics and health checks.
+//! The HTTP/JSON API, with metrics, health checks and the status page.
 
 mod error;
 mod feed;
 mod guard;
 mod monitoring;
+mod page;
 mod queries;
 mod routes;
 mod scalars;

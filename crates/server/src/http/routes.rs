@@ -16,7 +16,7 @@ use utoipa_axum::routes;
 
 use super::error::{ApiError, ErrorReply};
 use super::guard::{JsonBody, reject_cross_site};
-use super::{feed, monitoring, queries, updates};
+use super::{feed, monitoring, page, queries, updates};
 use crate::gateway::Gateway;
 use crate::security::Identity;
 
@@ -45,6 +45,7 @@ pub(super) fn build_router(gateway: Arc<Gateway>, listen_address: SocketAddr) ->
 
     let requires_loopback_host = listen_address.ip().to_canonical().is_loopback() && !gateway.security.requires_token();
     router
+        .merge(page::build_router())
         .route("/openapi.json", get(move || std::future::ready(Json(document.clone()))))
         .fallback(async || ApiError::new_malformed(StatusCode::NOT_FOUND, "unknown path: see /openapi.json".to_owned()))
         .method_not_allowed_fallback(async |method: Method| {

@@ -1,0 +1,28 @@
+// Numbers as short text, and the order of names.
+
+const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const PLAIN_FORMAT = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
+
+/** Sorts eu-2 before eu-10. */
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
+export function formatCount(count) {
+  return COMPACT_FORMAT.format(count < 10 ? Math.round(count * 10) / 10 : Math.round(count));
+}
+
+export function formatBytes(byteCount) {
+  const exponent = Math.min(Math.floor(Math.log10(Math.max(byteCount, 1)) / 3), BYTE_UNITS.length - 1);
+  return `${PLAIN_FORMAT.format(Math.round(byteCount) / 1000 ** exponent)} ${BYTE_UNITS[exponent]}`;
+}
+
+export function formatDuration(durationMs) {
+  if (durationMs < 1000) return `${Math.round(durationMs)} ms`;
+  if (durationMs < 600e3) return `${PLAIN_FORMAT.format(Math.round(durationMs / 100) / 10)} s`;
+  if (durationMs < 7200e3) return `${Math.round(durationMs / 60e3)} min`;
+  return `${PLAIN_FORMAT.format(durationMs / 3600e3)} h`;
+}
+
+export function formatQuantity(count, noun) {
+  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}

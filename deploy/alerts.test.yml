@@ -1,0 +1,48 @@
+# Run with `promtool test rules`. Each test lists all alerts that fire.
+rule_files: [alerts.yml]
+
+tests:
+  - name: one dead replica only warns, and a dead region is critical
+    interval: 1m
+    input_series:
+      - { series: 'up{job="latchdb", region="eu", instance="eu-1"}', values: 0x10 }
+      - { series: 'up{job="latchdb", region="eu", instance="eu-2"}', values: 1x10 }
+      - { series: 'latchdb_ready{region="eu", instance="eu-2"}', values: 1x10 }
+      - { series: 'up{job="latchdb", region="us", instance="us-1"}', values: 0x10 }
+    promql_expr_test:
+      - expr: &firing count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LatchdbReplicaDown", region="eu"}', value: 1 }
+          - { labels: '{alertname="LatchdbReplicaDown", region="us"}', value: 1 }
+          - { labels: '{alertname="LatchdbRegionRefusesUpdates", region="us"}', value: 1 }
+
+  - name: seals are stalled only where no replica makes progress
+    interval: 1m
+    input_series:
+      - { series: 'latchdb_closed_keys{region="eu", instance="eu-1"}', values: 9x10 }
+      - { series: 'latchdb_seal_lag_seconds{region="eu", instance="eu-1"}', values: 1x10 }
+      - { series: 'latchdb_closed_keys{region="us", instance="us-1"}', values: 9x10 }
+      - { series: 'latchdb_seal_lag_seconds{region="us", instance="us-1"}', values: 90x10 }
+      - { series: 'latchdb_closed_keys{region="us", instance="us-2"}', values: 9x10 }
+      - { series: 'latchdb_seal_lag_seconds{region="us", instance="us-2"}', values: 0x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LatchdbSealsStalled", region="eu"}', value: 1 }
+
+  - name: failed updates alert above one percent
+    interval: 1m
+    input_series:
+      - { series: 'latchdb_acknowledged_updates_total{region="eu"}', values: 0+1000x10 }
+      - { series: 'latchdb_refused_updates_total{region="eu"}', values: 0+8x10 }
+      - { series: 'latchdb_unknown_updates_total{region="eu"}', values: 0+8x10 }
+      - { series: 'latchdb_acknowledged_updates_total{region="us"}', values: 0+1000x10 }
+      - { series: 'latchdb_refused_updates_total{region="us"}', values: 0+8x10 }
+      - { series: 'latchdb_unknown_updates_total{region="us"}', values: 0x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LatchdbUpdatesFailing", region="eu"}', value: 1 }

@@ -1,0 +1,108 @@
+# Example alert rules. They expect the job name and the region label of prometheus.yml.
+# A critical alert needs action now. A warning can wait for working hours.
+groups:
+  - name: latchdb-availability
+    rules:
+      - alert: LatchdbReplicaDown
+        expr: up{job="latchdb"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes. Restart or replace it."
+
+      - alert: LatchdbRegionRefusesUpdates
+        expr: count by (region) (up{job="latchdb"}) unless count by (region) (latchdb_ready == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No replica in {{ $labels.region }} accepts every update. Its status page gives the reason."
+
+      - alert: LatchdbReplicaNotReady
+        expr: latchdb_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is catching up or refusing updates."
+
+      - alert: LatchdbUpdatesFailing
+        expr: >-
+          sum by (region) (rate(latchdb_refused_updates_total[2m]) + rate(latchdb_unknown_updates_total[2m]))
+          > 0.01 * sum by (region) (rate(latchdb_acknowledged_updates_total[2m]))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Failed update attempts in {{ $labels.region }} exceed 1% of the acknowledged ones."
+
+      - alert: LatchdbConnectionsRejected
+        expr: rate(latchdb_rejected_client_connections_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is at its connection limit."
+
+  - name: latchdb-replication
+    rules:
+      - alert: LatchdbSealsStalled
+        expr: min by (region) (latchdb_closed_keys) > 0 and min by (region) (latchdb_seal_lag_seconds) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Closed keys are not becoming final in {{ $labels.region }}. The status page names the streams."
+
+      - alert: LatchdbMembersUnreachable
+        expr: max by (region) (latchdb_unreachable_members) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A replica in {{ $labels.region }} cannot reach {{ $value }} of its peers."
+
+      - alert: LatchdbReplicationLagging
+        expr: max by (region) (latchdb_member_lag_seconds) > 10
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A replica in {{ $labels.region }} is {{ $value | humanizeDuration }} behind on some member's stream."
+
+      - alert: LatchdbPeersRejected
+        expr: rate(latchdb_rejected_peer_connections_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} rejects peer connections. Check certificates, versions and cluster IDs."
+
+  - name: latchdb-integrity
+    rules:
+      - alert: LatchdbAlarm
+        expr: latchdb_alarms > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reports a disk fault or a digest mismatch. Its status page has the details."
+
+      - alert: LatchdbDigestMismatch
+        expr: increase(latchdb_digest_mismatches_total[15m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} differed from a peer at the same frontier. A client may have reused a dot."
+
+      - alert: LatchdbLogNotTruncated
+        expr: latchdb_log_bytes > 1.5 * 2^30
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The log of {{ $labels.instance }} has {{ $value | humanize1024 }}B. Check its region's checkpoints."
+
+  - name: latchdb-latency
+    rules:
+      - alert: LatchdbSlowDisk
+        expr: histogram_quantile(0.99, rate(latchdb_log_sync_duration_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 log sync of {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+
+      - alert: LatchdbEngineSaturated
+        expr: rate(latchdb_engine_turn_duration_seconds_sum[5m]) > 0.85
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The engine thread of {{ $labels.instance }} is busy {{ $value | humanizePercentage }} of the time."
