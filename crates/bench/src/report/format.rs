@@ -10,6 +10,7 @@ use crate::latency::LatencySummary;
 fn get_metric_label(metric: Metric) -> &'static str {
     match metric {
         Metric::Acknowledgement => "acknowledgement",
+        Metric::SuccessfulAcknowledgement => "  successes only",
         Metric::Threshold => "threshold answer, each replica",
         Metric::ThresholdExcess => "  minus one-way delay",
         Metric::SlowestThreshold => "threshold answer, slowest replica",

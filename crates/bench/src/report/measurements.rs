@@ -16,6 +16,8 @@ const MAX_INTERVAL_COUNT: u64 = 600;
 #[serde(rename_all = "snake_case")]
 pub enum Metric {
     Acknowledgement,
+    /// `Acknowledgement` without its misses.
+    SuccessfulAcknowledgement,
     /// One sample for each probe and live replica.
     Threshold,
     /// `Threshold` minus the one-way delay from the deciding update's region to the replica's.

@@ -119,13 +119,9 @@ impl Sender {
             updates.retain(|_| indexes.next().and_then(|index| failed_indexes.next_if_eq(&index)).is_none());
         }
         let get_scheduled_us = |update: &ScheduledUpdate| update.time_us;
-        record_latencies(
-            &mut records.measurements,
-            Metric::Acknowledgement,
-            &updates,
-            get_scheduled_us,
-            Some(complete_us),
-        );
+        for metric in [Metric::Acknowledgement, Metric::SuccessfulAcknowledgement] {
+            record_latencies(&mut records.measurements, metric, &updates, get_scheduled_us, Some(complete_us));
+        }
         records.measurements.record_replies(complete_us, updates.len() as u64, 0);
         *self.acknowledged_score.lock().expect("a sender panicked") =
             updates.iter().find_map(|update| match update.write {

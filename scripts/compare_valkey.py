@@ -9,7 +9,6 @@ import argparse
 import contextlib
 import itertools
 import json
-import os
 import shutil
 import signal
 import socket
@@ -22,11 +21,12 @@ from collections.abc import Iterator
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
-REPLICA_COUNT = 3
+from pinned_cluster import DEFAULT_BINARY, REPLICA_COUNT, CoreAssignment, assign_cores, run_command, start_cluster
+
 CORES_PER_REPLICA = 2
-MIN_GENERATOR_CORE_COUNT = 2
 START_TIMEOUT_S = 60
-TRIAL_DURATION_S = 3
+TRIAL_DURATION_S = 2
+WARMUP_S = 1
 # Connections and items per pipeline.
 PIPELINED_SHAPES = [(12, 250), (12, 2000), (48, 2000), (24, 16000)]
 UNPIPELINED_SHAPES = [(240, 1), (2400, 1)]
@@ -80,21 +80,13 @@ class Measurement:
 @dataclass(frozen=True)
 class Options:
     latchdb: str
-    replica_cores: list[str]
-    generator_cores: str
+    cores: CoreAssignment
     directory: str | None
     cases: list[str]
     repeat_count: int
     duration_s: int
     key_arguments: list[str]
     output: str | None
-
-
-def run_command(*arguments: str) -> str:
-    process = subprocess.run(arguments, capture_output=True, text=True, check=False)
-    if process.returncode != 0:
-        sys.exit(f"{' '.join(arguments)} failed:\n{process.stdout}{process.stderr}")
-    return process.stdout
 
 
 def find_free_ports(count: int) -> list[int]:
@@ -120,7 +112,7 @@ def start_valkey(options: Options, directory: Path, io_thread_count: int) -> Ite
     """Yields the arguments that direct the generator to a new primary and its replicas."""
     ports = find_free_ports(REPLICA_COUNT)
     with contextlib.ExitStack() as stack:
-        for port, cores in zip(ports, options.replica_cores, strict=True):
+        for port, cores in zip(ports, options.cores.replicas, strict=True):
             data_directory = directory / str(port)
             data_directory.mkdir()
             config = f"{VALKEY_CONFIG}port {port}\nio-threads {io_thread_count}\nlogfile valkey.log\n"
@@ -141,19 +133,8 @@ def start_valkey(options: Options, directory: Path, io_thread_count: int) -> Ite
 @contextlib.contextmanager
 def start_latchdb(options: Options, directory: Path, interface: str) -> Iterator[list[str]]:
     """Yields the arguments that direct the generator to a new cluster."""
-    schema_path, manifest_path = directory / "schema.toml", directory / "cluster/cluster.json"
-    schema_path.write_text(run_command(options.latchdb, "bench", "schema"))
-    cluster = [options.latchdb, "cluster", "--directory", str(manifest_path.parent)]
-    try:
-        # A replica sizes its thread pool at start-up, from the cores that it may use.
-        start = ["start", "--schema", str(schema_path), "--no-proxy"]
-        run_command("taskset", "-c", options.replica_cores[0], *cluster, *start)
-        replicas = json.loads(manifest_path.read_text())["replicas"]
-        for replica, cores in zip(replicas, options.replica_cores, strict=True):
-            run_command("taskset", "--all-tasks", "--cpu-list", "--pid", cores, str(replica["pid"]))
+    with start_cluster(options.latchdb, directory, options.cores) as manifest_path:
         yield ["--cluster", str(manifest_path), "--interface", interface]
-    finally:
-        subprocess.run([*cluster, "stop"], capture_output=True, check=False)
 
 
 def measure_settings(options: Options, case: Case, settings: Settings, duration_s: int, seed: int) -> Measurement:
@@ -164,11 +145,12 @@ def measure_settings(options: Options, case: Case, settings: Settings, duration_
             system = start_latchdb(options, Path(directory), settings.interface)
         with system as target_arguments:
             output = run_command(
-                *["taskset", "-c", options.generator_cores, options.latchdb, "bench", "saturate", "--json"],
+                *["taskset", "-c", options.cores.generator, options.latchdb, "bench", "saturate", "--json"],
                 *[*target_arguments, *case.arguments, *options.key_arguments],
                 f"--connections={settings.connection_count}",
                 f"--pipeline={settings.pipeline_length}",
                 f"--duration-s={duration_s}",
+                f"--warmup-s={WARMUP_S}",
                 f"--seed={seed}",
             )
     report = json.loads(output)
@@ -206,8 +188,7 @@ def print_comparison(case_name: str, runs: dict[Settings, list[Measurement]]) ->
 
 def parse_options() -> Options:
     parser = argparse.ArgumentParser(description=__doc__)
-    default_binary = Path(__file__).resolve().parent.parent / "target/release/latchdb"
-    parser.add_argument("--latchdb", default=str(default_binary), help="the binary (default: the release build)")
+    parser.add_argument("--latchdb", default=DEFAULT_BINARY, help="the binary (default: the release build)")
     parser.add_argument("--directory", help="where to create the data directories; it must be on a real disk")
     parser.add_argument("--cases", nargs="+", choices=list(CASES), default=list(CASES))
     parser.add_argument("--repeats", type=int, default=3, help="runs of each system, at least 3")
@@ -221,15 +202,9 @@ def parse_options() -> Options:
     for program in ["taskset", "valkey-server", arguments.latchdb]:
         if shutil.which(program) is None:
             parser.error(f"cannot find the program {program}")
-    cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
-    server_core_count = REPLICA_COUNT * CORES_PER_REPLICA
-    if len(cores) < server_core_count + MIN_GENERATOR_CORE_COUNT:
-        parser.error(f"{len(cores)} cores are available: expected {server_core_count + MIN_GENERATOR_CORE_COUNT}")
-    starts = range(0, server_core_count, CORES_PER_REPLICA)
     return Options(
         latchdb=arguments.latchdb,
-        replica_cores=[",".join(cores[start : start + CORES_PER_REPLICA]) for start in starts],
-        generator_cores=",".join(cores[server_core_count:]),
+        cores=assign_cores(CORES_PER_REPLICA),
         directory=arguments.directory,
         cases=arguments.cases,
         repeat_count=arguments.repeats,
@@ -244,7 +219,7 @@ def main() -> None:
     # Unwinding stops the servers.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     print(run_command("valkey-server", "--version").strip())
-    print(f"replicas on cores {' and '.join(options.replica_cores)}; generator on {options.generator_cores}")
+    print(f"replicas on cores {' and '.join(options.cores.replicas)}; generator on {options.cores.generator}")
     records = []
     for case_name in options.cases:
         runs = compare_systems(options, CASES[case_name])
