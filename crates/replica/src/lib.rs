@@ -16,6 +16,7 @@ mod operations;
 mod queries;
 mod replica;
 mod settings;
+mod shedding;
 mod startup;
 mod status;
 mod updates;

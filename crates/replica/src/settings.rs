@@ -16,6 +16,8 @@ pub struct Settings {
     pub log_segment_bytes: u64,
     /// The size of the updates that may wait for a batch. Beyond it, updates get `OVERLOADED`.
     pub update_queue_bytes: usize,
+    /// Under sustained overload, an update that has waited this long for a batch gets `OVERLOADED`.
+    pub overload_queue_timeout_ms: u64,
     /// The number of query requests that may wait. Beyond it, a request that would wait gets `OVERLOADED`.
     pub max_waiting_requests: usize,
     pub replication: ReplicationSettings,
@@ -29,6 +31,7 @@ impl Default for Settings {
             checkpoint_log_bytes: 256 << 20,
             log_segment_bytes: latchdb_storage::LogOptions::default().segment_bytes,
             update_queue_bytes: 32 << 20,
+            overload_queue_timeout_ms: 50,
             max_waiting_requests: 2_000_000,
             replication: ReplicationSettings::default(),
         }

@@ -16,15 +16,19 @@ use latchdb_store::{DeltaBuilder, Exception, OriginContext};
 use crate::forward::Forwarder;
 use crate::interface::RequestId;
 use crate::node::{MILLISECOND, Node, REQUEST_TIMEOUT, SECOND};
+use crate::shedding::OverloadDetector;
 use crate::wire::PeerMessage;
 
 /// About a millisecond of validation.
 const MAX_BATCH_UPDATE_COUNT: u32 = 16_384;
+/// While joins are behind, an origin appends nothing beyond this many unapplied updates of its own. The excess then
+/// waits in the queue, where it can still be refused, and not in every replica's log.
+const MAX_UNAPPLIED_UPDATE_COUNT: u32 = MAX_BATCH_UPDATE_COUNT;
 const MAX_BATCH_BYTES: usize = 1 << 20;
 const DEFERRAL_RETRY_INTERVAL: Micros = 5 * MILLISECOND;
 /// Admission normally takes milliseconds. After this long, the client is better off at another replica.
 const ADMISSION_TIMEOUT: Micros = SECOND;
-/// An update that has waited this long for a batch is shed, which bounds the latency under overload.
+/// An update that has waited this long for a batch is shed, even without sustained overload.
 const QUEUE_TIMEOUT: Micros = SECOND;
 const NOT_ON_TWO_DISKS: CommandError = CommandError {
     code: ErrorCode::Unknown,
@@ -122,6 +126,18 @@ impl OpenRequests {
     }
 
     pub fn fail_part(&mut self, node: &mut Node, part: &Part, error: &CommandError) {
+        // Refusing a whole request must cost much less than accepting it, so this case takes constant time.
+        let update_count = part.updates.get_count();
+        if let Requester::Client(id) = self.get_request(part).requester
+            && part.indexes.is_none()
+            && part.excluded.is_empty()
+            && update_count > 1
+            && error.code != ErrorCode::Unknown
+        {
+            self.requests.remove(&part.request);
+            node.counters.refused_updates += u64::from(update_count);
+            return node.send_response(id, ResponseBody::Failed(error.clone()));
+        }
         self.resolve_part(node, part, part.list_offsets().map(|offset| (offset, error.clone())));
     }
 
@@ -161,6 +177,7 @@ impl OpenRequests {
 struct PendingBatch {
     stream: StreamId,
     sequence: u64,
+    update_count: u32,
     parts: Vec<Part>,
 }
 
@@ -170,6 +187,7 @@ pub(crate) struct UpdatePipeline {
     pub forwarder: Forwarder,
     queue: VecDeque<Part>,
     queue_bytes: usize,
+    overload: OverloadDetector,
     pending: Vec<PendingBatch>,
     deferred: Vec<Part>,
     /// The time of the next retry of `deferred`, and the table version of the last.
@@ -245,6 +263,7 @@ impl UpdatePipeline {
             std::mem::take(&mut self.deferred).into_iter().for_each(|part| self.enqueue_part(part));
         }
         if self.queue.is_empty() {
+            self.overload.record_queue(node.now, true);
             return;
         }
         if let Some(refusal) = node.replicator.find_refusal() {
@@ -259,9 +278,19 @@ impl UpdatePipeline {
                 }
             }
         }
-        if !self.queue.is_empty() && node.replicator.get_append_time().is_some_and(|time| time <= node.now) {
-            self.append_batch(node);
+        if self.overload.is_overloaded(node.now) {
+            self.shed_queued_parts(node);
         }
+        if self.get_append_time(node).is_some_and(|time| time <= node.now) {
+            self.append_batch(node);
+            self.overload.record_queue(node.now, self.queue.is_empty());
+        }
+    }
+
+    fn get_append_time(&self, node: &Node) -> Option<Micros> {
+        let is_throttled = node.replicator.has_unapplied_entries()
+            && self.pending.iter().map(|batch| batch.update_count).sum::<u32>() >= MAX_UNAPPLIED_UPDATE_COUNT;
+        node.replicator.get_append_time().filter(|_| !self.queue.is_empty() && !is_throttled)
     }
 
     fn get_retry_time(&self, node: &Node) -> Option<Micros> {
@@ -269,8 +298,7 @@ impl UpdatePipeline {
     }
 
     pub fn get_deadline(&self, node: &Node) -> Option<Micros> {
-        let append_time = node.replicator.get_append_time().filter(|_| !self.queue.is_empty());
-        append_time.into_iter().chain(self.get_retry_time(node)).min()
+        self.get_append_time(node).into_iter().chain(self.get_retry_time(node)).min()
     }
 
     fn resolve_batches(&mut self, node: &mut Node) {
@@ -335,7 +363,7 @@ impl UpdatePipeline {
             let has_sealable_update = self.delta.has_sealable_update();
             let (stream, sequence) =
                 node.replicator.append_batch(Bytes::from(self.delta.finish()), has_sealable_update);
-            self.pending.push(PendingBatch { stream, sequence, parts });
+            self.pending.push(PendingBatch { stream, sequence, update_count, parts });
         }
     }
 
@@ -386,13 +414,21 @@ impl UpdatePipeline {
                 .for_each(|part| self.open.fail_part(node, &part, &NOT_ON_TWO_DISKS));
         }
         self.pending.retain(|batch| !batch.parts.is_empty());
+        self.shed_queued_parts(node);
+        self.forwarder.expire_parts(node, &mut self.open);
+    }
+
+    fn shed_queued_parts(&mut self, node: &mut Node) {
+        let now = node.now;
+        let overload_timeout = node.settings.overload_queue_timeout_ms.saturating_mul(MILLISECOND).min(QUEUE_TIMEOUT);
+        let timeout = if self.overload.is_overloaded(now) { overload_timeout } else { QUEUE_TIMEOUT };
         let error = CommandError::new(ErrorCode::Overloaded, "the update waited too long for a batch");
         let is_expired = |part: &mut Part| {
-            now >= part.received_at + if part.indexes.is_none() { QUEUE_TIMEOUT } else { REQUEST_TIMEOUT }
+            now >= part.received_at
+                + if part.indexes.is_none() && !part.is_privileged { timeout } else { REQUEST_TIMEOUT }
         };
         while let Some(part) = self.dequeue_part(is_expired) {
             self.open.fail_part(node, &part, &error);
         }
-        self.forwarder.expire_parts(node, &mut self.open);
     }
 }

@@ -190,6 +190,11 @@ impl Replicator {
         self.backlogged_since.is_some_and(|since| self.context.now > since + BACKLOG_TIMEOUT)
     }
 
+    /// Whether the last call of `apply_entries` left committed entries unapplied.
+    pub fn has_unapplied_entries(&self) -> bool {
+        self.backlogged_since.is_some()
+    }
+
     pub fn has_single_failure_group(&self) -> bool {
         self.context.has_single_failure_group()
     }
@@ -558,7 +563,8 @@ impl Replicator {
     }
 
     fn run_periodic_work(&mut self) {
-        let is_current = self.catch_up.is_caught_up() && self.inbox.get_paused_regions().is_empty() && !self.is_backlogged();
+        let is_current =
+            self.catch_up.is_caught_up() && self.inbox.get_paused_regions().is_empty() && !self.is_backlogged();
         let own_region_bytes = self.get_own_region_bytes();
         let context = &mut self.context;
         let stall = context.now - self.next_timer_at;

@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::connection::Connection;
 use super::endpoint::{EndpointState, Endpoints};
 use super::hedge_budget::HedgeBudget;
+use super::overload_budget::OverloadBudget;
 use super::{ConnectError, RetrySchedule, lock_mutex};
 use crate::ClientOptions;
 
@@ -51,6 +52,7 @@ pub(crate) struct Pool {
     endpoints: Arc<Endpoints>,
     cluster_id: ClusterId,
     pub(super) hedge_budget: HedgeBudget,
+    pub(crate) overload_budget: OverloadBudget,
     pub(super) request_count: AtomicU64,
     pub(super) retry_count: AtomicU64,
     pub(super) hedge_count: AtomicU64,
@@ -83,6 +85,7 @@ impl Pool {
             endpoints,
             cluster_id,
             hedge_budget: HedgeBudget::default(),
+            overload_budget: OverloadBudget::default(),
             request_count: 0.into(),
             retry_count: 0.into(),
             hedge_count: 0.into(),

@@ -60,7 +60,11 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
         if let Err(error) = submission.run_round(shared, &mut schedule).await {
             submission.record_unsent_round(error);
         }
-        if !submission.statuses.iter().any(ItemStatus::is_retryable) || !schedule.wait_for_retry().await {
+        let is_within_budget = shared.pool.overload_budget.record_attempt(submission.is_refused_as_overloaded());
+        if !is_within_budget
+            || !submission.statuses.iter().any(ItemStatus::is_retryable)
+            || !schedule.wait_for_retry().await
+        {
             break;
         }
     }
@@ -68,6 +72,15 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
 }
 
 impl Submission {
+    /// Whether some item is `OVERLOADED`, and giving up would leave no outcome unknown that a retry could settle.
+    fn is_refused_as_overloaded(&self) -> bool {
+        let is_overloaded =
+            |status: &ItemStatus| matches!(status, ItemStatus::Failed(error) if error.code == ErrorCode::Overloaded);
+        let is_unsettled =
+            |(status, history): (&ItemStatus, &ItemHistory)| history.may_have_effect && status.is_retryable();
+        self.statuses.iter().any(is_overloaded) && !self.statuses.iter().zip(&self.histories).any(is_unsettled)
+    }
+
     /// Whether the item at `index` needs another attempt, and may have it in `region`.
     fn is_sendable(&self, index: usize, region: &str) -> bool {
         self.statuses[index].is_retryable()

@@ -39,7 +39,9 @@ impl Writer {
     pub(super) fn reserve_sequences(&self, count: usize) -> impl Iterator<Item = u64> + Send + use<> {
         let mut sequences = lock_mutex(&self.sequences);
         let retained_count = sequences.released.len().saturating_sub(count);
-        let reused = sequences.released.split_off(retained_count);
+        let mut reused = sequences.released.split_off(retained_count);
+        // Concurrent requests release their sequences interleaved, and consecutive ones are cheaper to encode and join.
+        reused.sort();
         let first_new = sequences.last_issued + 1;
         sequences.last_issued += (count - reused.len()) as u64;
         reused.into_iter().chain(first_new..sequences.last_issued + 1)
