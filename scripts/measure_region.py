@@ -132,7 +132,9 @@ def main() -> None:
     ):
         manifest = json.loads(path.read_text())
         pid = manifest["replicas"][0]["pid"]
-        os.environ.update({f"LATCHDB_{key.upper()}": manifest[key] for key in ["ca_file", "token_file"] if manifest[key]})
+        os.environ.update(
+            {f"LATCHDB_{key.upper()}": manifest[key] for key in ["ca_file", "token_file"] if manifest[key]}
+        )
         generator = ["taskset", "-c", cores.generator, arguments.generator or arguments.latchdb, "bench"]
         for step in arguments.steps:
             subcommand, *step_arguments = shlex.split(step)
@@ -141,7 +143,9 @@ def main() -> None:
                 continue
             step_arguments += shlex.split(arguments.dataset_arguments) if subcommand in ("preload", "run") else []
             step_arguments += shlex.split(arguments.run_arguments) if subcommand in ("run", "saturate") else []
-            report, cpu_use = run_generator([*generator, subcommand, "--json", f"--cluster={path}", *step_arguments], pid)
+            report, cpu_use = run_generator(
+                [*generator, subcommand, "--json", f"--cluster={path}", *step_arguments], pid
+            )
             print(f"{step}: {format_report(subcommand, report)} cpu {cpu_use}", flush=True)
 
 
