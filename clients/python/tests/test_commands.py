@@ -159,6 +159,22 @@ def test_waiting_and_cancelled_queries_do_not_block_a_connection(cluster: LocalC
     asyncio.run(run_test())
 
 
+def test_client_works_after_all_other_tasks_are_cancelled(cluster: LocalCluster, name: str) -> None:
+    async def run_test() -> None:
+        async with latchdb.AsyncClient(cluster.list_addresses("eu"), FAULT_OPTIONS) as client:
+            for step_count in range(1, 6):
+                update = asyncio.create_task(client.tally_event(f"wins:{name}", "match-1"))
+                for _ in range(step_count):
+                    await asyncio.sleep(0)
+                for task in asyncio.all_tasks() - {asyncio.current_task()}:
+                    task.cancel()
+                await asyncio.wait([update])
+                await asyncio.wait_for(client.tally_event(f"wins:{name}", "match-1"), WAIT_SECONDS)
+            assert await client.get_progress(f"wins:{name}") == 1
+
+    asyncio.run(run_test())
+
+
 def test_sessions_share_one_writer(cluster: LocalCluster, create_client: ClientFactory, name: str) -> None:
     [address] = cluster.list_addresses("eu-1")
 

@@ -57,6 +57,16 @@ def test_retry_counts_once_in_another_client(
     assert seal_and_read(other_client, f"shots:{name}") == 5
 
 
+def test_dot_of_an_unknown_increment_is_not_reused(
+    create_client: ClientFactory, proxy: DroppingProxy, name: str
+) -> None:
+    client = create_client(proxy.address, SINGLE_ATTEMPT_OPTIONS)
+    retry = lose_increment_reply(client, proxy, f"shots:{name}")
+    client.increment_counter(f"shots:{name}", 100)
+    client.submit_update(retry)
+    assert seal_and_read(client, f"shots:{name}") == 105
+
+
 def test_retry_that_cannot_be_sent_stays_unknown(
     cluster: LocalCluster, create_client: ClientFactory, proxy: DroppingProxy, name: str
 ) -> None:
@@ -101,6 +111,9 @@ def test_session_never_reads_backward_across_a_partition(
             us_client.create_session(token).get_progress(f"wins:{name}")
         failover_client = create_client(cluster.list_addresses("us-1", "eu")).create_session(token)
         assert failover_client.get_progress(f"wins:{name}") == 1
+        # If the lagging replica held the query for its whole wait, this would take an hour.
+        waiting_client = create_client(cluster.list_addresses("us-1", "eu")).create_session(token)
+        assert waiting_client.check_at_least(f"wins:{name}", 1, wait_seconds=3600) == latchdb.YES
     finally:
         cluster.run_action("heal")
     assert us_client.create_session(token).check_at_least(f"wins:{name}", 1, wait_seconds=WAIT_SECONDS) == latchdb.YES

@@ -68,20 +68,20 @@ class _QueryOperation(_ReadOperation):
     async def run_until_decided(self) -> None:
         """Repeats the undecided queries until the wait ends or an error occurs."""
         while True:
-            await self._router.run_operation(self, self._get_request_wait_seconds())
-            if not self.is_finished() or self._get_request_wait_seconds() == 0:
+            await self._router.run_operation(self, self._get_remaining_seconds())
+            if not self.is_finished() or self._get_remaining_seconds() == 0:
                 return
             self._open_indexes = [index for index, result in enumerate(self.results) if _is_undecided(result)]
             if self.is_finished():
                 return
 
-    def _get_request_wait_seconds(self) -> float:
-        return min(max(self._wait_end - self._router.transport.get_time(), 0.0), _MAX_REQUEST_WAIT_SECONDS)
+    def _get_remaining_seconds(self) -> float:
+        return max(self._wait_end - self._router.transport.get_time(), 0.0)
 
     async def run_attempt(self, route: Route) -> None:
         sent_token = self._session.token
         items = b"".join([self._items[index] for index in self._open_indexes])
-        wait_ms = math.ceil(self._get_request_wait_seconds() * 1000)
+        wait_ms = math.ceil(min(self._get_remaining_seconds(), _MAX_REQUEST_WAIT_SECONDS) * 1000)
         reply = await route.exchange_request(QueryRequest(items, len(self._open_indexes), wait_ms, sent_token))
         if reply.token is not None:
             self._session.advance_token(sent_token, reply.token)

@@ -78,6 +78,9 @@ class BlockingConnection:
                 return replies[0][1]
 
     def release_connection(self) -> None:
+        if not self._is_reusable:
+            # The idle connections have probably failed too, and each would take a silence timeout to show it.
+            self._transport.close_idle_connections(self.address)
         if not (self._is_reusable and self._transport.store_idle_connection(self)):
             self.close_socket()
 
@@ -140,12 +143,18 @@ class BlockingTransport:
             connections.append(connection)
             return True
 
+    def close_idle_connections(self, address: Address) -> None:
+        with self._lock:
+            connections = self._idle_connections.pop(address, [])
+        for connection in connections:
+            connection.close_socket()
+
     def close_connections(self) -> None:
         with self._lock:
             self._is_closed = True
-            for connections in self._idle_connections.values():
-                while connections:
-                    connections.pop().close_socket()
+            addresses = list(self._idle_connections)
+        for address in addresses:
+            self.close_idle_connections(address)
 
     def _take_idle_connection(self, address: Address) -> BlockingConnection | None:
         with self._lock:

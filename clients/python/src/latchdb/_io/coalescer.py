@@ -21,13 +21,11 @@ class UpdateCoalescer:
         """Returns once `item` has its outcome. Cancellation does not withdraw the update."""
         loop = asyncio.get_running_loop()
         if not self._queued:
-            task = loop.create_task(self._send_queued_updates())
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            loop.call_soon(self._send_queued_updates)
         future = self._queued[item] = loop.create_future()
         await future
 
-    async def _send_queued_updates(self) -> None:
+    def _send_queued_updates(self) -> None:
         futures, self._queued = self._queued, {}
 
         def resolve_finished_items() -> None:
@@ -35,16 +33,18 @@ class UpdateCoalescer:
                 if item.is_finished and not future.done():
                     future.set_result(None)
 
-        try:
-            await run_updates(self._router, self._writers, list(futures), resolve_finished_items)
-        except Exception as error:  # noqa: BLE001 (every waiting caller receives it)
+        def resolve_remaining_items(task: asyncio.Task[None]) -> None:
+            self._tasks.discard(task)
             for future in futures.values():
-                if not future.done():
+                if future.done():
+                    continue
+                if task.cancelled():
+                    future.cancel()
+                elif (error := task.exception()) is not None:
                     future.set_exception(error)
-        else:
-            for future in futures.values():
-                if not future.done():
+                else:
                     future.set_result(None)
-        finally:
-            for future in futures.values():
-                future.cancel()
+
+        task = asyncio.create_task(run_updates(self._router, self._writers, list(futures), resolve_finished_items))
+        self._tasks.add(task)
+        task.add_done_callback(resolve_remaining_items)
