@@ -1,0 +1,58 @@
+# Bugs in the replication protocol, and what found them
+
+Of the first 1,000 simulated schedules, 24 failed. "Rate" is the share of
+schedules that failed at the time. A check name is that of the simulator; "review" means reading the code, usually while
+tracing another failure.
+
+## Wrong answers and lost updates
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A state delta brings keys from every region, but counter columns only from some, so the token made afterwards covers more than the state holds. It still named its issuer. A client replaced another replica's token with it, was served without a comparison, and read 777 after 844. | `monotonic_reads`, 1 in 85,000. It needed two concurrent queries of one session at two replicas, one of them just after a delta. | Such a token has no issuer. The new check `unjustified_issuer` finds the same bug in the third schedule. |
+| A forwarded update that was answered `SEALED` did not wait for the home region's frontier, so the session then read the key as pending. | Review, prompted by `monotonic_reads` failures whose first cause was a simulated client that dropped the token of a failed request. | `SEALED` waits like an acknowledgement. |
+| After two failure groups were declared destroyed, the forced close committed batches that only the survivor stored, and they were acknowledged. | `single_copy`, 4 in 1,000 | They are answered `UNKNOWN`. |
+| A fetch for a retired stream claimed that everything received so far was committed, the `Close` included. A holder could then apply the discarded batch at the sequence of the `Close`. | Review of a `not_ready` trace: `committed: 6` for a stream of 5 batches | That fetch no longer exists. |
+| A forced close promised a length that was applied in memory only, or merely known to be committed. After a power loss nobody could supply the batches. | Review | The promise waits for a checkpoint, and covers only what is on disk. |
+| My fix for the previous bug took the longest contiguous log. Two mirrors can each miss batches that the other has, so it could drop an acknowledged batch. | Review, before any schedule reached it | The proposer merges the reported batches. |
+| A duplicate of a forwarded request was handled again if either process had restarted. One copy could be refused while the other took effect. | Review. TCP never duplicates, but the replica's contract allows it. | A forward names its target's incarnation, and is deduplicated for each sender process. |
+
+## Stalls
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A restarted mirror refuses batches. Until the next probe, the origin answered each refusal with a new stream that named the old process again: 380 generations in four seconds. | The traces of `not_ready` failures | The refusal carries the incarnation, and resets the failure detector. |
+| Missing retired streams were found one batch at a time, at a round trip and a grace period for each link, and had no supplier if the blocked stream was the replica's own. | `not_ready` and `not_converged`, 13 in 1,000 | Gossip replies name every retired stream that the requester lacks. |
+| Truncation needs the checkpoints of a majority, but only a replica whose own log was large hurried. A busy origin refused updates for up to two minutes. | `not_ready`, 3 in 1,000 | The checkpoint query says that it is urgent. |
+| With one failure group left in a region, nothing could commit, not even the catalog change that adds replacements. Seals stalled in every region. | `replacement_stalled`, 3 in 1,000 | Such a region commits heartbeats and catalog changes on one disk, and refuses client updates. |
+| The last survivor of a region could not catch up after a restart, and refused `declare-destroyed` because it was catching up. | `removal_stalled`, 2 in 3,500 | The command needs only the failure detector. |
+| A `Fetch`, or a `Close` that did not fit the inbox, committed logged batches without scheduling their stream. Repair saw no gap, and they were never applied. | `not_converged`, 2 in 3,000 | Both schedule the stream. |
+| A forced `Prepare` froze a stream whose `Close` was already queued, and would not arrive again. | `not_converged`, 1 in 200,000 | The queued `Close` is logged. |
+| That fix repeated the bug before it: it logged the `Close` and did not schedule the stream. | `session_not_served`, 1 in 50,000 | It schedules the stream. |
+| With failure groups of 2, 1 and 1 replicas, losing the large one left a minority, which soon refused all updates. | `not_ready`, 2 in 10,000 | Each failure group has one vote. |
+| A mirror with a full log was named like an unreachable one, so its vote was never certain. One more failure left the stream open for good. | `seals_stalled`, 2 in 10,000 | It is named by its incarnation. |
+| With `inbox_bytes` below the state delta threshold, a full inbox took one entry for each round trip. | `not_converged`, 1 in 6,000 | A backlog that does not fit takes a state delta. |
+| Two replicas that were cut off admitted each other's uncounted streams without end, until their logs were full. | `not_quiet`, 1 in 3,000. I added the check after a local cluster was seen using a full core during a partition; I did not confirm that this was the cause. | Only a counted stream admits. |
+| An isolated origin appended retirements that could not commit. | `not_quiet`, 1 in 50,000 | It waits for a mirror. |
+| A deferred update was queued again behind a younger one, and missed its reply deadline. | `late_reply`, 1 in 85,000 | The queue stays in order of arrival. |
+| One fetch to a failed origin in another region blocked its gap for 1.5 s, although a local peer had the batch by then. | `seals_stalled`, 1 in 480,000 | Local peers are asked meanwhile. |
+
+## Found and not fixed
+
+- A replica with an empty disk, whose configuration names no living peer, cannot rejoin: it rejects the replicas that
+  replaced them. It needs a current join catalog, which the simulated operator supplies.
+- A session whose token covers batches that were lost with two destroyed disks gets `LAGGING` for good. It is never
+  served an older state, but the error does not say that a new session is needed.
+
+## Failures that were the simulator's
+
+Each of these changed a check or a scenario, so each is listed.
+
+| Failure | Why it was not a bug | Change |
+|---|---|---|
+| Seals took over 3 s after an outage, with a 60 KB log or a 1 KB state delta threshold. | Heartbeats alone exceed such limits. The 3 s are promised for the defaults. | Timed schedules keep the default limits. All others still shrink them. |
+| A batch was applied beyond a forced `Close`. | Only the destroyed replicas had applied it, which is the loss that the operator accepts. | Before more than one failure group is lost, the frontiers become equal. |
+| A partitioned replica kept sending fetches. | It knew of an entry on the other side. | During a partition, only logged batches count as activity. |
+| A restarted replica held more than the log limit. | Segments are deleted whole, and deleted ones may return after a power loss. | The bound starts at what the process replayed. |
+| A feed scan never ended. | The client moved to another replica for every page, and a cursor restarts there. | It moves for one page in ten. |
+| A removal never succeeded in five regions. | The operator asked replicas of other regions. | It asks the right region. |
+| A final read got `OVERLOADED`. | `max_waiting_requests` was as low as 1. | The reply is allowed. |
