@@ -13,6 +13,10 @@ use crate::wire::encode_value;
 
 /// Holds the scan to about a third of the engine thread.
 const STEP_INTERVAL: Micros = 900;
+/// While received batches wait to be applied, a checkpoint takes only enough steps to finish at all.
+const BUSY_STEP_INTERVAL: Micros = 20 * MILLISECOND;
+/// The interval between checkpoints doubles at this many keys, so that their share of the CPU stays near 1%.
+const KEYS_PER_INTERVAL: u64 = 6_000_000;
 const MAX_PENDING_COMMAND_COUNT: usize = 16;
 /// The delay of a checkpoint that truncation or durability is waiting for.
 const URGENT_DELAY: Micros = SECOND;
@@ -69,7 +73,8 @@ impl Checkpointer {
             return;
         }
         if self.due_at.is_none() {
-            self.due_at = Some(node.draw_deadline(node.settings.checkpoint_interval_ms * MILLISECOND));
+            let interval_count = 1 + node.store.get_statistics().key_count / KEYS_PER_INTERVAL;
+            self.due_at = Some(node.draw_deadline(interval_count * node.settings.checkpoint_interval_ms * MILLISECOND));
         }
         if node.replicator.is_checkpoint_urgent() {
             self.request_checkpoint(node);
@@ -111,6 +116,7 @@ impl Checkpointer {
         if self.get_deadline().is_some_and(|deadline| deadline <= node.now)
             && let Some(running) = &mut self.running
             && let Some(scan) = running.scan
+            && (!node.replicator.has_applicable_entries() || node.now >= running.next_step_at + BUSY_STEP_INTERVAL)
         {
             running.next_step_at = node.now + STEP_INTERVAL;
             match node.store.poll_snapshot(scan) {

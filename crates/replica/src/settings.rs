@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct Settings {
     /// At this size of the store, updates that allocate are refused.
     pub memory_limit_bytes: Option<u64>,
-    /// A changed state is checkpointed after between one and two times this interval.
+    /// A changed state is checkpointed after between one and two times this interval, which is longer by
+    /// its own length for every 6 million keys.
     pub checkpoint_interval_ms: u64,
     /// A checkpoint also starts when the log has grown by this much since the last one.
     pub checkpoint_log_bytes: u64,

@@ -1,6 +1,6 @@
 //! Sends committed entries to every peer in the region, and to relays that do the same in the other regions.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use latchdb_command::{ReplicaId, StreamId};
 
@@ -8,6 +8,7 @@ use crate::clock::Micros;
 use crate::context::{Context, MILLISECOND};
 use crate::entry::{Entry, Holder};
 use crate::message::Message;
+use crate::stream_map::StreamMap;
 
 /// Candidates that are probed in each remote region, beyond those in use.
 const SPARE_RELAY_COUNT: usize = 2;
@@ -70,7 +71,7 @@ pub(crate) struct Broadcaster {
     remote: FrameQueue,
     /// Entries for which this replica is a backup relay, with the time at which it gives up on the primary.
     standby: VecDeque<(Micros, Entry)>,
-    fanned_out: BTreeMap<StreamId, SequenceWindow>,
+    fanned_out: StreamMap<SequenceWindow>,
     /// For each remote region, the probed relays in order of preference.
     relay_candidates: Vec<Vec<ReplicaId>>,
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use latchdb_command::{RegionId, StreamId};
 
 use crate::entry::Batch;
+use crate::stream_map::StreamMap;
 
 #[derive(Default)]
 struct RegionBudget {
@@ -16,7 +17,7 @@ struct RegionBudget {
 /// Each region has its own budget, so that the last batches of a region that is cut off stay available.
 #[derive(Default)]
 pub(crate) struct BatchCache {
-    streams: BTreeMap<StreamId, VecDeque<Batch>>,
+    streams: StreamMap<VecDeque<Batch>>,
     budgets: BTreeMap<RegionId, RegionBudget>,
 }
 

@@ -65,6 +65,10 @@ impl Batch {
         }
     }
 
+    pub(crate) fn clone_header(&self) -> Batch {
+        Batch { control: self.control.clone(), payload: Bytes::new(), ..*self }
+    }
+
     pub fn get_size(&self) -> usize {
         Self::OVERHEAD_BYTES + self.payload.len()
     }

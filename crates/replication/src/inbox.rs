@@ -1,24 +1,47 @@
 //! Committed entries that wait for their turn to be applied.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use latchdb_command::{RegionSet, StreamId};
 
 use crate::context::Context;
 use crate::entry::{Close, Entry};
 use crate::holder::HeldStreams;
+use crate::stream_map::StreamMap;
 
 #[derive(Default)]
 struct StreamQueue {
-    entries: BTreeMap<u64, Entry>,
+    /// Sorted by sequence. An entry usually goes to the back, and leaves from the front.
+    entries: VecDeque<Entry>,
     /// Every entry up to this sequence is applied or queued.
     contiguous: u64,
     is_scheduled: bool,
 }
 
+impl StreamQueue {
+    fn find_index(&self, sequence: u64) -> Result<usize, usize> {
+        self.entries.binary_search_by_key(&sequence, Entry::get_sequence)
+    }
+
+    fn get_entry(&self, sequence: u64) -> Option<&Entry> {
+        self.entries.get(self.find_index(sequence).ok()?)
+    }
+
+    /// Returns the entry that `entry` replaces.
+    fn insert_entry(&mut self, entry: Entry) -> Option<Entry> {
+        match self.find_index(entry.get_sequence()) {
+            Ok(index) => Some(std::mem::replace(&mut self.entries[index], entry)),
+            Err(index) => {
+                self.entries.insert(index, entry);
+                None
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Inbox {
-    queues: BTreeMap<StreamId, StreamQueue>,
+    queues: StreamMap<StreamQueue>,
     /// Streams whose next entry may be available, in round-robin order.
     scheduled: VecDeque<StreamId>,
     /// Streams whose next entry waits for the `Close` of another stream.
@@ -68,7 +91,7 @@ impl Inbox {
         let limit = context.settings.inbox_bytes * if fills_gap { 2 } else { 1 };
         if self.byte_count < limit || sequence == applied + 1 {
             self.byte_count += entry.get_size();
-            self.byte_count -= queue.entries.insert(sequence, entry).map_or(0, |replaced| replaced.get_size());
+            self.byte_count -= queue.insert_entry(entry).map_or(0, |replaced| replaced.get_size());
         }
         // A `Close` that does not fit here may still be in the log, and commits the batches before it.
         self.schedule_stream(stream);
@@ -78,7 +101,7 @@ impl Inbox {
     pub fn get_received_sequence(&mut self, context: &Context, held: &HeldStreams, stream: StreamId) -> u64 {
         let queue = self.queues.entry(stream).or_default();
         queue.contiguous = queue.contiguous.max(context.table.get_sequence(stream));
-        while queue.entries.contains_key(&(queue.contiguous + 1))
+        while queue.get_entry(queue.contiguous + 1).is_some()
             || held.get_committed_entry(stream, queue.contiguous + 1).is_some()
         {
             queue.contiguous += 1;
@@ -88,19 +111,20 @@ impl Inbox {
 
     /// Returns the sequence of the first queued entry after `sequence`.
     pub fn find_next_sequence(&self, stream: StreamId, sequence: u64) -> Option<u64> {
-        self.queues.get(&stream)?.entries.range(sequence + 1..).next().map(|(&next, _)| next)
+        let entries = &self.queues.get(&stream)?.entries;
+        entries.get(entries.partition_point(|entry| entry.get_sequence() <= sequence)).map(Entry::get_sequence)
     }
 
     /// Returns the `Close` of `stream` if it is queued.
     pub fn find_close(&self, stream: StreamId) -> Option<&Close> {
-        self.queues.get(&stream)?.entries.values().rev().find_map(|entry| match entry {
+        self.queues.get(&stream)?.entries.iter().rev().find_map(|entry| match entry {
             Entry::Close(close) => Some(&**close),
             Entry::Batch(_) => None,
         })
     }
 
     pub fn get_entry(&self, stream: StreamId, sequence: u64) -> Option<&Entry> {
-        self.queues.get(&stream)?.entries.get(&sequence)
+        self.queues.get(&stream)?.get_entry(sequence)
     }
 
     /// Whether the next entry of some stream waits for the `Close` of another.
@@ -129,8 +153,8 @@ impl Inbox {
         let sequence = state.map_or(0, |state| state.sequence) + 1;
         let is_closed = state.is_some_and(|state| state.close.is_some());
         let queue = self.queues.get_mut(&stream)?;
-        while let Some(stale) = queue.entries.first_entry().filter(|first| is_closed || *first.key() < sequence) {
-            self.byte_count -= stale.remove().get_size();
+        while let Some(stale) = queue.entries.pop_front_if(|first| is_closed || first.get_sequence() < sequence) {
+            self.byte_count -= stale.get_size();
         }
         if is_closed {
             self.queues.remove(&stream);
@@ -140,12 +164,14 @@ impl Inbox {
             return None;
         }
         // The log comes first: after a forced close it holds the `Close` at a sequence that a lost batch also had.
-        let entry = held.get_committed_entry(stream, sequence).or_else(|| queue.entries.get(&sequence).cloned())?;
-        if context.table.find_missing_dependency(&entry).is_some() {
+        let logged = held.get_committed_entry(stream, sequence);
+        let entry = logged.as_ref().or(queue.entries.front().filter(|first| first.get_sequence() == sequence))?;
+        if context.table.find_missing_dependency(entry).is_some() {
             self.blocked.insert(stream);
             return None;
         }
-        self.byte_count -= queue.entries.remove(&sequence).map_or(0, |queued| queued.get_size());
-        Some(entry)
+        let queued = queue.entries.pop_front_if(|first| first.get_sequence() == sequence);
+        self.byte_count -= queued.as_ref().map_or(0, Entry::get_size);
+        logged.or(queued)
     }
 }

@@ -101,15 +101,18 @@ pub enum Message {
 
     /// Committed entries for a peer in the same region. `commit` stands for batches that the peer mirrors.
     Frame {
+        #[serde(with = "crate::entry_list")]
         entries: Vec<Entry>,
         commit: Option<(StreamId, u64)>,
     },
     /// Committed entries for a peer in the same row of the region's grid, which sends them down its column.
     Forward {
+        #[serde(with = "crate::entry_list")]
         entries: Vec<Entry>,
     },
     /// Committed entries for a relay, which fans them out in its region after a delay that grows with `rank`.
     Relay {
+        #[serde(with = "crate::entry_list")]
         entries: Vec<Entry>,
         rank: u8,
     },
@@ -155,6 +158,7 @@ pub enum Message {
     Fetched {
         stream: StreamId,
         first: u64,
+        #[serde(with = "crate::entry_list")]
         entries: Vec<Entry>,
         applied: u64,
         descriptor: Option<Descriptor>,

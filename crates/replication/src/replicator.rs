@@ -185,6 +185,11 @@ impl Replicator {
         self.catch_up.is_serving()
     }
 
+    /// Whether `apply_entries` may have more to do.
+    pub fn has_applicable_entries(&self) -> bool {
+        self.inbox.has_work()
+    }
+
     /// Whether this replica cannot apply batches as fast as the cluster commits them.
     pub fn is_backlogged(&self) -> bool {
         self.backlogged_since.is_some_and(|since| self.context.now > since + BACKLOG_TIMEOUT)

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::{Batch, Close, Descriptor, Entry};
 use crate::membership::Membership;
+use crate::stream_map::StreamMap;
 use crate::watermark::{Marks, Scope, compute_inherited_marks};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,14 +101,14 @@ pub enum BatchOutcome {
 #[derive(Debug, Default)]
 pub struct StreamTable {
     streams: Vec<StreamState>,
-    indexes: BTreeMap<StreamId, usize>,
+    indexes: StreamMap<usize>,
     /// The streams that are not retired.
     active: BTreeMap<StreamId, usize>,
     /// The genesis stream of each region. Those of the first `initial_region_count` regions are the global roots.
     genesis_indexes: Vec<usize>,
     initial_region_count: usize,
-    /// By scope, the counted streams and the marks that they inherit.
-    counted: [BTreeMap<usize, Marks>; 2],
+    /// By scope, the indexes of the counted streams in order, and the marks that they inherit.
+    counted: [Vec<(usize, Marks)>; 2],
     is_topology_stale: bool,
     global_marks: Marks,
     regional_marks: Vec<Marks>,
@@ -319,7 +320,7 @@ impl StreamTable {
         self.regional_marks = regional;
     }
 
-    fn compute_counted_streams(&self, scope: Scope) -> BTreeMap<usize, Marks> {
+    fn compute_counted_streams(&self, scope: Scope) -> Vec<(usize, Marks)> {
         let root_count = if scope == Scope::Global { self.initial_region_count } else { self.genesis_indexes.len() };
         let list_edges = |index: usize| {
             let state = &self.streams[index];
@@ -340,7 +341,7 @@ impl StreamTable {
 
     /// Returns the counted streams of `scope`, each with its own marks or the inherited ones, whichever are greater.
     pub fn list_counted_streams(&self, scope: Scope) -> impl Iterator<Item = (&StreamState, Marks)> {
-        self.counted[scope.get_index()].iter().map(move |(&index, inherited)| {
+        self.counted[scope.get_index()].iter().map(move |&(index, inherited)| {
             let state = &self.streams[index];
             (state, inherited.join(state.marks[scope.get_index()]))
         })
@@ -348,7 +349,8 @@ impl StreamTable {
 
     /// Returns what `stream` inherits, or `None` if it is not counted.
     pub fn get_inherited_marks(&self, stream: StreamId, scope: Scope) -> Option<Marks> {
-        self.counted[scope.get_index()].get(self.indexes.get(&stream)?).copied()
+        let counted = &self.counted[scope.get_index()];
+        Some(counted[counted.binary_search_by_key(self.indexes.get(&stream)?, |entry| entry.0).ok()?].1)
     }
 
     /// Returns the watermark (`timestamp`) and the finality watermark (`watermark`) of `scope`, seen from `region`.
