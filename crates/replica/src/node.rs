@@ -25,8 +25,8 @@ pub(crate) const MILLISECOND: Micros = 1000;
 pub(crate) const SECOND: Micros = 1000 * MILLISECOND;
 /// Leaves the interfaces a margin within the 5 s in which every command replies.
 pub(crate) const REQUEST_TIMEOUT: Micros = 3500 * MILLISECOND;
-/// About half a millisecond of joins.
-const APPLY_BYTES_PER_TURN: usize = 128 << 10;
+/// About half a millisecond of joins. A commit waits for five turns, at its origin and at its mirror.
+const APPLY_BYTES_PER_TURN: usize = 32 << 10;
 
 /// Where a snapshot stands in every stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -78,6 +78,13 @@ impl Inbox {
         }
     }
 
+    /// Moves `stream` ahead of the others, because clients wait for it.
+    pub fn prioritize_stream(&mut self, stream: StreamId) {
+        self.schedule_stream(stream);
+        self.scheduled.retain(|&scheduled| scheduled != stream);
+        self.scheduled.push_front(stream);
+    }
+
     /// Queues `entry` unless it is known, or the inbox is full and it cannot be applied at once.
     pub fn insert_entry(&mut self, context: &Context, entry: Entry) {
         let (stream, sequence) = (entry.get_stream(), entry.get_sequence());

@@ -305,7 +305,7 @@ impl Replicator {
             Message::Appended { stream, sequence } => {
                 for batch in self.origin.handle_appended(context, source, stream, sequence) {
                     self.held.raise_committed(stream, batch.sequence);
-                    self.inbox.schedule_stream(stream);
+                    self.inbox.prioritize_stream(stream);
                     self.broadcaster.publish_entry(context, Entry::Batch(batch));
                 }
             }

@@ -181,6 +181,11 @@ impl StreamTable {
         self.list_active_streams().map(|state| (state.descriptor.stream, state.sequence)).collect()
     }
 
+    /// Returns the position of every stream, retired ones included.
+    pub fn get_full_frontier(&self) -> Frontier {
+        self.streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect()
+    }
+
     pub fn dominates(&self, frontier: &Frontier) -> bool {
         frontier.get_positions().iter().all(|&(stream, sequence)| self.get_sequence(stream) >= sequence)
     }

@@ -46,9 +46,9 @@ impl EpochHistory {
         }
     }
 
-    /// Returns the latest epoch at whose start the state was within `expanded`, and the frontier of that state.
-    pub fn find_base(&self, expanded: &Frontier) -> (Epoch, Frontier) {
-        let sample = self.samples.iter().rfind(|sample| expanded.dominates(&sample.visible));
+    /// Returns the latest epoch at whose start the state was within `full_frontier`, and the frontier of that state.
+    pub fn find_base(&self, full_frontier: &Frontier) -> (Epoch, Frontier) {
+        let sample = self.samples.iter().rfind(|sample| full_frontier.dominates(&sample.visible));
         sample.map_or((0, Frontier::default()), |sample| (sample.epoch, sample.visible.clone()))
     }
 }

@@ -32,7 +32,8 @@ pub(crate) struct DeltaId {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DeltaRequest {
-    /// What the requester has applied.
+    /// What the requester has applied. It lists retired streams too: a source that was cut off has not seen their
+    /// retirement, and would fall back to a base from before they were opened.
     frontier: Frontier,
     /// The snapshot must dominate `frontier` in this region.
     region: RegionId,

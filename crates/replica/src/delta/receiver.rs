@@ -144,8 +144,12 @@ impl DeltaReceiver {
         let existing: RegionSet = node.replicator.get_membership().list_regions().collect();
         let paused = RegionSet(lagging.0 | !existing.0);
         node.replicator.set_paused_regions(paused);
-        DeltaMessage::Request(DeltaRequest { frontier: node.replicator.get_table().get_frontier(), region, is_full })
-            .send_to(node, source);
+        DeltaMessage::Request(DeltaRequest {
+            frontier: node.replicator.get_table().get_full_frontier(),
+            region,
+            is_full,
+        })
+        .send_to(node, source);
         self.phase = Phase::Requested { source, paused, region, deadline: node.now + OFFER_TIMEOUT };
     }
 

@@ -85,13 +85,13 @@ impl DeltaSource {
         if !table.dominates(&required) {
             return None;
         }
-        let expanded = table.expand_frontier(&request.frontier);
         let is_shareable = |snapshot: &&mut Snapshot| {
             let is_newer = |state: &latchdb_replication::StreamState| {
-                state.region == request.region && state.sequence > expanded.get_sequence(state.descriptor.stream)
+                state.region == request.region
+                    && state.sequence > request.frontier.get_sequence(state.descriptor.stream)
             };
             node.now < snapshot.created_at + SHARING_PERIOD
-                && expanded.dominates(&snapshot.offer.base)
+                && request.frontier.dominates(&snapshot.offer.base)
                 && snapshot.applied.dominates(&required)
                 && snapshot.offer.position.streams.iter().any(is_newer)
         };
@@ -105,7 +105,8 @@ impl DeltaSource {
         if node.is_installing || self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
             return None;
         }
-        let (epoch, base) = if request.is_full { (0, Frontier::default()) } else { self.history.find_base(&expanded) };
+        let (epoch, base) =
+            if request.is_full { (0, Frontier::default()) } else { self.history.find_base(&request.frontier) };
         let id = DeltaId { source: node.id, number: node.random.random() };
         let offer = DeltaOffer { id, base, position: node.get_snapshot_position() };
         tracing::info!(epoch, "taking a snapshot for a state delta");
