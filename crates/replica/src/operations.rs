@@ -226,7 +226,8 @@ pub(crate) fn remove_replicas(
     };
     let replicas: Vec<ReplicaId> = names.iter().map(find_member).collect::<Result<_, _>>()?;
     // The last survivor of a region cannot catch up until the destroyed replicas are removed.
-    if !node.replicator.is_serving() && !(is_destroyed && node.replicator.has_probed_peers()) {
+    let may_remove = node.replicator.is_serving() || (is_destroyed && node.replicator.has_probed_peers());
+    if !may_remove {
         return refuse("this replica is catching up".to_owned());
     }
     for (name, &replica) in names.iter().zip(&replicas).filter(|(_, replica)| membership.is_member(**replica)) {

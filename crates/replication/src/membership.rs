@@ -147,3 +147,37 @@ impl Membership {
         2 * included_weight + tie_breaker > members.iter().map(get_weight).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_region(group_sizes: &[usize]) -> Membership {
+        let mut membership = Membership::default();
+        for (group, &size) in group_sizes.iter().enumerate() {
+            for _ in 0..size {
+                membership.add_member(RegionId(0), &group.to_string());
+            }
+        }
+        membership
+    }
+
+    #[test]
+    fn majority_survives_loss_of_any_failure_group() {
+        let membership = build_region(&[5, 1, 1]);
+        for lost_group in 0..3 {
+            assert!(membership.is_majority(RegionId(0), |member| membership.get_failure_group(member) != lost_group));
+        }
+    }
+
+    #[test]
+    fn exactly_one_side_of_every_split_is_a_majority() {
+        for group_sizes in [&[2, 1, 1][..], &[2, 2, 2], &[3, 2, 1, 1], &[1, 1, 1, 1]] {
+            let membership = build_region(group_sizes);
+            for side in 0..1u32 << group_sizes.iter().sum::<usize>() {
+                let is_majority = |bits: u32| membership.is_majority(RegionId(0), |member| bits >> member.0 & 1 == 1);
+                assert_ne!(is_majority(side), is_majority(!side), "group_sizes {group_sizes:?}, side {side:b}");
+            }
+        }
+    }
+}
