@@ -39,3 +39,6 @@ fetch to a failed origin appeared only with four regions.
   updates too. The rule matters only if a heartbeat can pass the validated update, which the final mutation allows.
 - A mutation seemed to be caught by a seed that failed without it too. The script now replays the seed on the
   unmodified code.
+- I expected replayed messages after a restart to expose the duplicate forward. A mutation that restores that bug
+  survived 20,000 schedules: the target must fail between its commit and its reply, and every retry must be refused too.
+  The mutation is not in the list, and that fix rests on reasoning.
