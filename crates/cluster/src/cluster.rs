@@ -187,7 +187,7 @@ impl Cluster {
         .await
     }
 
-    /// Kills every process. With no replica left to hand streams over to, a graceful shutdown would only time out.
+    /// Kills every process. With no replica left to hand streams over to, a graceful shutdown would gain nothing.
     pub fn stop_all(&self) -> Result<()> {
         kill_processes(&Process::list_all(&self.directory))
     }

@@ -33,6 +33,8 @@ pub struct ClusterOptions {
     pub has_proxy: bool,
     /// TOML lines for every replica's configuration, such as `settings.memory_limit_bytes = 1000000`.
     pub config_overrides: Vec<String>,
+    /// The backup to restore. It replaces `schema`.
+    pub backup_file: Option<PathBuf>,
 }
 
 impl ClusterOptions {
@@ -47,6 +49,7 @@ impl ClusterOptions {
             is_secure: false,
             has_proxy: true,
             config_overrides: Vec::new(),
+            backup_file: None,
         }
     }
 
@@ -127,8 +130,12 @@ pub(crate) fn create_files(directory: &Path, options: &ClusterOptions) -> Result
     let overrides = format!("replicas = []\n{}", options.config_overrides.join("\n"));
     let mut topology: Topology = toml::from_str(&overrides).with_operation("apply the configuration overrides")?;
     topology.replicas = replicas.iter().map(LocalReplica::to_topology_replica).collect();
-    let init_options =
-        InitOptions { topology, schema: options.schema.clone(), is_secure: options.is_secure, ..Default::default() };
+    let init_options = InitOptions {
+        topology,
+        schema: options.schema.clone(),
+        is_secure: options.is_secure,
+        backup_file: options.backup_file.clone(),
+    };
     let deployment = initialize_cluster(&get_deployment_path(directory), init_options)?;
     assign_paths(&mut replicas, &deployment);
 
@@ -161,6 +168,7 @@ pub(crate) fn reuse_files(directory: &Path, options: &ClusterOptions) -> Result<
             ("base_port", options.base_port.is_none() || options.base_port == first_port),
             ("tls", manifest.ca_file.is_some() == options.is_secure),
             ("no_proxy", manifest.replicas.iter().all(|replica| replica.is_proxied() == options.has_proxy)),
+            ("restore", options.backup_file.is_none()),
             ("set", options.config_overrides.is_empty()),
         ];
         if let Some((parameter, _)) = comparisons.iter().find(|(_, is_equal)| !is_equal) {

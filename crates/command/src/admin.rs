@@ -1,6 +1,11 @@
 //! Operator requests and their reports. They travel as JSON.
 
-use serde::{Deserialize, Serialize};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::CommandError;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "request", rename_all = "snake_case")]
@@ -19,10 +24,19 @@ pub enum AdminRequest {
     RetireKeyspace { keyspace: String },
     /// Adds replicas, and any region that they name for the first time. Returns `Done`.
     AddReplicas { replicas: Vec<MemberDefinition> },
-    /// Removes a replica that has stopped. Returns `Done`.
+    /// Returns `JoinCatalog`.
+    GetJoinCatalog,
+    /// Removes a replica that has stopped. Returns `Done` once two failure groups have logged the removal.
     RemoveReplica { name: String },
-    /// Declares that the disks of these replicas will never return. Returns `Done`.
+    /// Declares that the disks of these replicas will never return. Returns like `RemoveReplica`.
     DeclareDestroyed { names: Vec<String> },
+    /// Catches up with every reachable member, and starts a snapshot. Returns `BackupStarted`.
+    BeginBackup,
+    /// Returns `BackupChunks`. `chunk_index` is the number of chunks that the client has received.
+    ReadBackup { backup_id: u64, chunk_index: u64 },
+    /// Commits packed updates, each in one batch with the acknowledgements of the events that it fires by itself, so
+    /// that no consumer receives those events. Returns `Imported`.
+    ImportBaseline { updates: Binary },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +52,42 @@ pub enum AdminResponse {
     Schema(String),
     /// One line for each change that took effect.
     Done(Vec<String>),
+    JoinCatalog {
+        /// What a replica needs besides the genesis in order to find the current members.
+        catalog: Binary,
+        /// The replicas that must vote to start a region which has not started yet.
+        founders: Vec<String>,
+    },
+    BackupStarted {
+        backup_id: u64,
+        /// The first chunk of the backup.
+        header: Binary,
+    },
+    BackupChunks {
+        chunks: Vec<Binary>,
+        is_finished: bool,
+    },
+    /// Lists the updates that are not acknowledged, by index.
+    Imported {
+        failures: Vec<(u32, CommandError)>,
+    },
+}
+
+/// Bytes, which are base64 in JSON.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Binary(pub Bytes);
+
+impl Serialize for Binary {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&STANDARD.encode(&self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for Binary {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Binary, D::Error> {
+        let bytes = STANDARD.decode(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)?;
+        Ok(Binary(bytes.into()))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +118,8 @@ pub struct Status {
     pub digest: Option<String>,
     pub key_count: u64,
     pub memory_bytes: u64,
+    /// The value of `memory_bytes` at which updates that allocate are refused.
+    pub memory_limit_bytes: Option<u64>,
     pub log_bytes: u64,
     pub catalog_version: u32,
     /// Keys that are closed and not yet final.

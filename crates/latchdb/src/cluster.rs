@@ -83,8 +83,11 @@ struct StartArguments {
     #[arg(long, default_value_t = 3)]
     replicas_per_region: usize,
     /// The schema file.
-    #[arg(long)]
-    schema: PathBuf,
+    #[arg(long, required_unless_present = "restore")]
+    schema: Option<PathBuf>,
+    /// Start from this backup, with its schema. --regions must list its regions.
+    #[arg(long, value_name = "FILE", conflicts_with = "schema")]
+    restore: Option<PathBuf>,
     /// The first of 4 consecutive ports per replica plus one, RESP ports first. The default is free ports.
     #[arg(long)]
     base_port: Option<u16>,
@@ -156,10 +159,10 @@ async fn run_action(directory: &Path, action: Action) -> anyhow::Result<()> {
 }
 
 async fn start_cluster(binary: &Path, directory: &Path, arguments: StartArguments) -> anyhow::Result<()> {
-    let schema_path = &arguments.schema;
+    let read_schema = |path| std::fs::read_to_string(path).with_context(|| format!("cannot read --schema {path:?}"));
     let options = ClusterOptions {
-        schema: std::fs::read_to_string(schema_path)
-            .with_context(|| format!("cannot read --schema {schema_path:?}"))?,
+        schema: arguments.schema.as_ref().map(read_schema).transpose()?.unwrap_or_default(),
+        backup_file: arguments.restore,
         regions: arguments.regions,
         replicas_per_region: arguments.replicas_per_region,
         base_port: arguments.base_port,

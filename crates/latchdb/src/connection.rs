@@ -1,11 +1,15 @@
 //! The connection arguments of every subcommand that talks to a running cluster.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use clap::Args;
-use latchdb_client::{AdminRequest, AdminResponse, Client, ClientOptions};
+use latchdb_client::{AdminRequest, AdminResponse, BatchOutcome, Client, ClientOptions, CommandError, UpdateBatch};
+use latchdb_command::admin::Status;
+use tokio::runtime::{Builder, Runtime};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
 pub struct ConnectionArguments {
@@ -18,7 +22,7 @@ pub struct ConnectionArguments {
     /// The file that holds an access token.
     #[arg(long, global = true, env = "LATCHDB_TOKEN_FILE")]
     token_file: Option<PathBuf>,
-    /// How long to wait for the reply to one request.
+    /// How long to wait for one request to succeed.
     #[arg(long, global = true, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     timeout_seconds: u64,
 }
@@ -27,17 +31,92 @@ impl ConnectionArguments {
     pub fn build_client_options(&self) -> anyhow::Result<ClientOptions> {
         // Clap cannot require an argument that is global.
         let address = self.address.as_ref().ok_or_else(|| anyhow!("--address or LATCHDB_ADDRESS is required"))?;
+        self.build_options_for_address(address)
+    }
+
+    fn build_options_for_address(&self, address: &str) -> anyhow::Result<ClientOptions> {
         let timeout = Duration::from_secs(self.timeout_seconds);
         let options =
             ClientOptions { request_timeout: timeout, silence_timeout: timeout, ..ClientOptions::new([address]) };
         Ok(options.load_credentials(self.ca_file.as_deref(), self.token_file.as_deref())?)
     }
 
+    pub fn open_connection(&self) -> anyhow::Result<Connection> {
+        Connection::open(self.build_client_options()?)
+    }
+
+    /// Connects to another replica with the same credentials.
+    pub fn open_connection_to_address(&self, address: &str) -> anyhow::Result<Connection> {
+        Connection::open(self.build_options_for_address(address)?)
+    }
+
     /// Connects, sends `request` and blocks until its response. Do not call it from asynchronous code.
     pub fn send_request(&self, request: AdminRequest) -> anyhow::Result<AdminResponse> {
         let options = self.build_client_options()?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async { Ok(Client::connect(options).await?.send_admin_request(request).await?) })
+    }
+}
+
+/// A blocking connection to one replica. Do not use it from asynchronous code.
+pub struct Connection {
+    client: Client,
+    runtime: Runtime,
+    timeout: Duration,
+}
+
+impl Connection {
+    fn open(options: ClientOptions) -> anyhow::Result<Connection> {
+        let (runtime, timeout) = (Builder::new_current_thread().enable_all().build()?, options.request_timeout);
+        let options = ClientOptions { max_retry_count: 0, is_hedging_enabled: false, ..options };
+        Ok(Connection { client: runtime.block_on(Client::connect(options))?, runtime, timeout })
+    }
+
+    /// Returns the value of `--timeout-seconds`.
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// Makes one attempt.
+    pub fn send_request(&self, request: AdminRequest) -> Result<AdminResponse, CommandError> {
+        self.runtime.block_on(self.client.send_admin_request(request))
+    }
+
+    /// Makes one attempt.
+    pub fn submit_updates(&self, batch: UpdateBatch) -> BatchOutcome {
+        self.runtime.block_on(self.client.submit_updates(batch))
+    }
+
+    /// Repeats the idempotent `request` after each transient error, until the timeout.
+    pub fn retry_request(&self, request: &AdminRequest) -> Result<AdminResponse, CommandError> {
+        retry_until_timeout(self.timeout, || self.send_request(request.clone()))
+    }
+
+    pub fn get_status(&self) -> anyhow::Result<Status> {
+        match self.retry_request(&AdminRequest::GetStatus { include_digest: false })? {
+            AdminResponse::Status(status) => Ok(*status),
+            response => Err(build_response_error(&response)),
+        }
+    }
+}
+
+/// Repeats `attempt` after each transient error, and prints each new reason for waiting.
+pub fn retry_until_timeout<T>(
+    timeout: Duration,
+    mut attempt: impl FnMut() -> Result<T, CommandError>,
+) -> Result<T, CommandError> {
+    let (deadline, mut last_error) = (Instant::now() + timeout, None);
+    loop {
+        match attempt() {
+            Err(error) if error.code.is_transient() && Instant::now() < deadline => {
+                if last_error.as_ref() != Some(&error) {
+                    eprintln!("waiting: {}", error.message);
+                }
+                last_error = Some(error);
+                std::thread::sleep(RETRY_INTERVAL);
+            }
+            result => return result,
+        }
     }
 }
 

@@ -9,12 +9,19 @@ use latchdb_server::{InitOptions, Topology, initialize_cluster};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// TOML file with one [[replicas]] table per replica
-    #[arg(long, value_name = "FILE")]
-    topology: PathBuf,
     /// TOML file with the initial keyspaces
     #[arg(long, value_name = "FILE")]
     schema: PathBuf,
+    #[command(flatten)]
+    deployment: DeploymentArguments,
+}
+
+/// The arguments that `init` and `restore` share.
+#[derive(clap::Args)]
+pub struct DeploymentArguments {
+    /// TOML file with one [[replicas]] table per replica
+    #[arg(long, value_name = "FILE")]
+    topology: PathBuf,
     /// Empty or absent directory for the cluster's files
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: PathBuf,
@@ -24,12 +31,14 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let options = InitOptions {
-        topology: Topology::load(&arguments.topology)?,
-        schema: fs::read_to_string(&arguments.schema).with_context(|| arguments.schema.display().to_string())?,
-        is_secure: !arguments.insecure,
-        event_seed: None,
-    };
+    let schema = fs::read_to_string(&arguments.schema).with_context(|| arguments.schema.display().to_string())?;
+    create_deployment(&arguments.deployment, InitOptions { schema, ..InitOptions::default() })
+}
+
+/// `content` gives the schema or the backup.
+pub fn create_deployment(arguments: &DeploymentArguments, content: InitOptions) -> anyhow::Result<ExitCode> {
+    let options =
+        InitOptions { topology: Topology::load(&arguments.topology)?, is_secure: !arguments.insecure, ..content };
     let directory = initialize_cluster(&arguments.output_directory, options)?;
 
     let genesis = directory.get_genesis();

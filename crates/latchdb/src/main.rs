@@ -1,12 +1,19 @@
 //! The `latchdb` command line. Each subcommand is one module with an `Arguments` type and a `run_command` function.
 
+mod backup;
 mod bench;
 mod check;
 mod cluster;
+mod confirmation;
 mod connection;
 mod demo;
 mod explain;
+mod export;
+mod import;
 mod init;
+mod replica;
+mod restore;
+mod row;
 mod schema;
 mod serve;
 mod status;
@@ -21,7 +28,7 @@ use clap::{Parser, Subcommand};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
-#[command(name = "latchdb", version, about)]
+#[command(name = "latchdb", version, long_version = describe_versions(), about)]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
@@ -45,10 +52,28 @@ enum Command {
     Explain(explain::Arguments),
     /// Show or change the schema of a running cluster.
     Schema(schema::Arguments),
+    /// Add, remove or replace the replicas of a running cluster.
+    Replica(replica::Arguments),
+    /// Write a point-in-time backup of a running cluster.
+    Backup(backup::Arguments),
+    /// Create a new cluster from a backup.
+    Restore(restore::Arguments),
+    /// Write every value as JSON Lines or CSV, from a backup or a running replica.
+    Export(export::Arguments),
+    /// Load rows from CSV or JSON Lines. It is safe to repeat.
+    Import(import::Arguments),
     /// Check a history against the guarantees, or record one.
     Check(check::Arguments),
     /// Generate load, measure it and verify the answers.
     Bench(bench::Arguments),
+}
+
+/// Names the formats that decide whether two releases can run in one cluster, and read each other's files.
+fn describe_versions() -> &'static str {
+    let (wire, storage, backup) =
+        (latchdb_server::WIRE_VERSION, latchdb_storage::FORMAT_VERSION, latchdb_replica::BACKUP_VERSION);
+    let release = env!("CARGO_PKG_VERSION");
+    format!("{release} (wire version {wire}, storage version {storage}, backup version {backup})").leak()
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -60,6 +85,11 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Token(arguments) => token::run_command(arguments),
         Command::Status(arguments) => status::run_command(arguments),
         Command::Explain(arguments) => explain::run_command(arguments),
+        Command::Replica(arguments) => replica::run_command(arguments),
+        Command::Backup(arguments) => backup::run_command(arguments),
+        Command::Restore(arguments) => restore::run_command(arguments),
+        Command::Export(arguments) => export::run_command(arguments),
+        Command::Import(arguments) => import::run_command(arguments),
         Command::Check(arguments) => check::run_command(arguments),
         Command::Schema(arguments) => schema::run_command(arguments),
         Command::Bench(arguments) => bench::run_command(arguments),

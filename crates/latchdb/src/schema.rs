@@ -1,13 +1,13 @@
 //! `latchdb schema`: shows and changes the schema of a running cluster.
 
-use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::{Args, Subcommand};
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 
+use crate::confirmation::require_confirmation;
 use crate::connection::{ConnectionArguments, build_response_error};
 
 #[derive(Args)]
@@ -51,7 +51,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         },
         Action::Retire { keyspace, yes } => {
             if !yes {
-                confirm_retirement(&keyspace)?;
+                let warning =
+                    format!("retiring keyspace {keyspace:?} deletes its data on every replica and cannot be undone");
+                require_confirmation(&warning, &keyspace)?;
             }
             AdminRequest::RetireKeyspace { keyspace }
         }
@@ -63,13 +65,4 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         response => return Err(build_response_error(&response)),
     }
     Ok(ExitCode::SUCCESS)
-}
-
-fn confirm_retirement(keyspace: &str) -> anyhow::Result<()> {
-    let warning = format!("retiring keyspace {keyspace:?} deletes its data on every replica and cannot be undone");
-    ensure!(std::io::stdin().is_terminal(), "{warning}: pass --yes to confirm");
-    eprint!("warning: {warning}.\nType the keyspace name to confirm: ");
-    let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
-    ensure!(answer.trim() == keyspace, "the confirmation {answer:?} does not match; nothing was retired");
-    Ok(())
 }

@@ -53,6 +53,7 @@ fn format_status(status: &Status) -> String {
         ("key_count", Some(status.key_count.to_string())),
         ("closed_key_count", Some(status.closed_key_count.to_string())),
         ("memory", Some(format_bytes(status.memory_bytes))),
+        ("memory_limit", status.memory_limit_bytes.map(format_bytes)),
         ("log", Some(format_bytes(status.log_bytes))),
         ("updates", Some(update_counts)),
     ];

@@ -183,14 +183,24 @@ fn apply_schema_changes(changes: &[SchemaChange], store: &mut Store) {
     }
 }
 
+fn evaluate_catalog_query(store: &mut Store, query: &Query<'_>) -> Option<Result<Answer, CommandError>> {
+    let mut packer = QueryPacker::default();
+    packer.push(query).ok()?;
+    let mut results = Vec::new();
+    store.evaluate_queries(&packer.finish(), true, &mut results, None);
+    results.pop()
+}
+
+/// Whether `store` has a proposal for change `version`, which closes its key.
+pub(crate) fn is_change_proposed(store: &mut Store, version: u32) -> bool {
+    let answer = evaluate_catalog_query(store, &Query::Filled { key: &format_catalog_key(version) });
+    matches!(answer, Some(Ok(Answer::Filled(indexes))) if !indexes.is_empty())
+}
+
 /// Returns change `version` if its key is final in `store`.
 pub(crate) fn read_final_change(store: &mut Store, version: u32) -> Option<CatalogChange> {
     let key = format_catalog_key(version);
-    let mut packer = QueryPacker::default();
-    packer.push(&Query::Final { key: &key, path: Path::ROOT, cursor: None, count: None }).ok()?;
-    let mut results = Vec::new();
-    store.evaluate_queries(&packer.finish(), true, &mut results, None);
-    match results.pop()? {
+    match evaluate_catalog_query(store, &Query::Final { key: &key, path: Path::ROOT, cursor: None, count: None })? {
         Ok(Answer::Final(FinalValue::List(values))) => {
             Some(postcard::from_bytes(values.first()?).unwrap_or(CatalogChange::Void))
         }

@@ -12,7 +12,7 @@ use crate::node::{MILLISECOND, Node, SECOND, SnapshotPosition};
 use crate::wire::encode_value;
 
 /// Holds the scan to about a third of the engine thread.
-const STEP_INTERVAL: Micros = 900;
+pub(crate) const STEP_INTERVAL: Micros = 900;
 /// While received batches wait to be applied, a checkpoint takes only enough steps to finish at all.
 const BUSY_STEP_INTERVAL: Micros = 20 * MILLISECOND;
 /// The interval between checkpoints doubles at this many keys, so that their share of the CPU stays near 1%.

@@ -33,7 +33,7 @@ pub enum Input {
         peer: ReplicaId,
     },
     Disk(DiskEvent),
-    /// Hand over all streams, then output `ShutdownReady`.
+    /// Hand over all streams that a peer can take, then output `ShutdownReady`.
     BeginShutdown,
 }
 

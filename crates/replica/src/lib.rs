@@ -4,6 +4,7 @@
 //! `poll_output` until `None`, then wait for an input or for `get_next_deadline`.
 
 mod audit;
+mod backup;
 mod catalog;
 mod checkpoint;
 mod delta;
@@ -11,17 +12,21 @@ mod disk;
 mod forward;
 mod genesis;
 mod interface;
+mod memory;
 mod node;
 mod operations;
 mod queries;
+mod removal;
 mod replica;
 mod settings;
 mod shedding;
 mod startup;
 mod status;
+mod survey;
 mod updates;
 mod wire;
 
+pub use backup::{BACKUP_VERSION, BackupHeader};
 pub use disk::{CheckpointCommand, CheckpointWorker, DiskEvent, LogCommand, LogWorker};
 pub use genesis::{Genesis, StartError, validate_genesis};
 pub use interface::{Input, Output, RequestId};

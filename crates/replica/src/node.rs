@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use latchdb_command::admin::{AdminResponse, Counters};
 use latchdb_command::{
-    ClusterId, CommandError, Frontier, RegionId, RegionSet, ReplicaId, Response, ResponseBody, SessionToken,
+    ClusterId, CommandError, Frontier, RegionId, RegionSet, ReplicaId, Response, ResponseBody, SessionToken, Timestamp,
 };
 use latchdb_replication::{
     self as replication, Entry, Membership, Micros, Replicator, Scope, StreamState, are_valid_streams,
@@ -163,13 +163,19 @@ impl Node {
         self.propagate_frontier();
     }
 
-    /// Updates everything that is derived from the stream table.
-    fn propagate_frontier(&mut self) {
+    /// Returns the global finality watermark, and that of each region.
+    pub fn get_finality_watermarks(&self) -> (Timestamp, Vec<Timestamp>) {
         let table = self.replicator.get_table();
         let regions = self.replicator.get_membership().list_regions();
-        let regional: Vec<u64> =
-            regions.map(|region| table.get_lowest_marks(Scope::Regional, region).watermark).collect();
-        self.store.advance_finality(table.get_lowest_marks(Scope::Global, self.region).watermark, &regional);
+        let regional = regions.map(|region| table.get_lowest_marks(Scope::Regional, region).watermark);
+        (table.get_lowest_marks(Scope::Global, self.region).watermark, regional.collect())
+    }
+
+    /// Updates everything that is derived from the stream table.
+    fn propagate_frontier(&mut self) {
+        let (global, regional) = self.get_finality_watermarks();
+        self.store.advance_finality(global, &regional);
+        let table = self.replicator.get_table();
         self.ahead.retain(|stream, sequence| table.get_sequence(stream) < sequence);
         self.catalog.apply_due_activations(&mut self.store, |frontier| table.dominates(frontier));
     }

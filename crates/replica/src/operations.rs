@@ -1,9 +1,9 @@
-//! Operator requests that change the schema or the members.
+//! Operator requests that change the schema or add members.
 //!
 //! Each step plans against the current catalog, so a request that timed out or lost a race can simply be repeated.
 
-use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
-use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, ReplicaId, Update, UpdatePacker};
+use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, MemberDefinition};
+use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, Update, UpdatePacker};
 use latchdb_replication::Micros;
 use latchdb_schema::SchemaChange;
 
@@ -209,55 +209,16 @@ fn plan_additions(node: &Node, replicas: &[MemberDefinition]) -> Result<Step, Co
     Ok(Step::Propose(CatalogChange::AddReplicas(added), description))
 }
 
-/// Removes replicas. Removal is not a catalog change, because it must work while seals are stuck.
-///
-/// Unless their disks are declared destroyed, no open stream may depend on them, and three failure groups must remain.
-pub(crate) fn remove_replicas(
-    node: &mut Node,
-    names: &[String],
-    is_destroyed: bool,
-) -> Result<AdminResponse, CommandError> {
-    let refuse = |message: String| Err(CommandError::new(ErrorCode::Refused, message));
-    let membership = node.replicator.get_membership();
-    let find_member = |name: &String| {
-        node.catalog
-            .find_member(name)
-            .ok_or_else(|| CommandError::new_malformed(format!("no replica is named {name:?}")))
-    };
-    let replicas: Vec<ReplicaId> = names.iter().map(find_member).collect::<Result<_, _>>()?;
-    // The last survivor of a region cannot catch up until the destroyed replicas are removed.
-    let may_remove = node.replicator.is_serving() || (is_destroyed && node.replicator.has_probed_peers());
-    if !may_remove {
-        return refuse("this replica is catching up".to_owned());
+/// Returns what the directory of a new replica needs.
+pub(crate) fn describe_join(node: &Node) -> Result<AdminResponse, CommandError> {
+    if !node.replicator.is_serving() {
+        return Err(CommandError::new(ErrorCode::Refused, "this replica is catching up"));
     }
-    for (name, &replica) in names.iter().zip(&replicas).filter(|(_, replica)| membership.is_member(**replica)) {
-        if node.replicator.is_reachable(replica) == Some(true) {
-            return refuse(format!("replica {name:?} is running; stop it first"));
-        }
-        let region = membership.get_region(replica);
-        if region != node.region && !node.list_reachable_members(region).is_empty() {
-            return refuse(format!(
-                "send the request to a replica in the region of {name:?}, which can tell whether it is running"
-            ));
-        }
-        if is_destroyed {
-            continue;
-        }
-        if membership.list_failure_groups(region).iter().filter(|group| **group != [replica]).count() < 3 {
-            return refuse(format!(
-                "without {name:?} its region would have fewer than 3 failure groups; add a replica first"
-            ));
-        }
-        let mut streams = node.replicator.get_table().list_active_streams();
-        if streams.any(|state| {
-            state.close.is_none()
-                && state.descriptor.holders.iter().any(|holder| holder.replica == replica && holder.incarnation != 0)
-        }) {
-            return refuse(format!(
-                "replica {name:?} still holds an open stream; retry shortly, or declare its disk destroyed"
-            ));
-        }
-    }
-    node.replicator.remove_members(&replicas);
-    Ok(AdminResponse::Done(names.iter().map(|name| format!("removed replica {name}")).collect()))
+    let streams = node.replicator.get_table().list_active_streams();
+    let unstarted = streams.filter(|state| state.descriptor.is_genesis() && state.close.is_none());
+    let founders = unstarted.flat_map(|state| state.descriptor.holders);
+    Ok(AdminResponse::JoinCatalog {
+        catalog: Binary(encode_value(&node.catalog.get_changes())),
+        founders: founders.map(|founder| node.catalog.get_member(founder.replica).name.clone()).collect(),
+    })
 }

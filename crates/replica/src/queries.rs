@@ -35,11 +35,13 @@ struct LaggingQuery {
     token: Option<Arc<SessionToken>>,
     /// The positions of the token before this index are covered.
     position_index: usize,
+    /// A state delta can install a key before the acknowledgement that was committed with it, so events wait for its end.
+    has_feed_events: bool,
 }
 
 impl LaggingQuery {
     fn is_covered(&mut self, node: &Node) -> bool {
-        if !node.replicator.is_serving() {
+        if !node.replicator.is_serving() || (self.has_feed_events && node.is_installing) {
             return false;
         }
         let Some(token) = self.token.as_ref().filter(|token| token.issuer != node.issuer) else { return true };
@@ -84,7 +86,7 @@ impl QueryPipeline {
                 ResponseBody::Failed(CommandError::new_malformed("the session token is from another cluster")),
             );
         }
-        let mut request = LaggingQuery { id, token, position_index: 0 };
+        let mut request = LaggingQuery { id, token, position_index: 0, has_feed_events: false };
         let is_covered = request.is_covered(node);
         if self.open.len() >= node.settings.max_waiting_requests && (wait_ms > 0 || !is_covered) {
             let error = CommandError::new(
@@ -139,7 +141,7 @@ impl QueryPipeline {
                 self.ready.push_back(request.id);
             } else if node.now >= self.open[&request.id].lag_until {
                 self.open.remove(&request.id);
-                let reason = if node.replicator.is_serving() {
+                let reason = if node.replicator.is_serving() && !request.has_feed_events {
                     "this replica is behind the session token"
                 } else {
                     "this replica is catching up"
@@ -182,6 +184,11 @@ impl QueryPipeline {
         let mut results = Vec::with_capacity(request.queries.get_count() as usize);
         let is_waiting = node.now < request.wait_until;
         node.store.evaluate_queries(&request.queries, false, &mut results, is_waiting.then_some(&mut request.watches));
+        let has_events = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if !events.is_empty());
+        if node.is_installing && results.iter().any(has_events) {
+            request.watches.clear();
+            return self.lagging.push(LaggingQuery { id, token: None, position_index: 0, has_feed_events: true });
+        }
         // The store answers `LAGGING` for a final value that it is still sorting.
         let is_lagging = node.now < request.lag_until
             && results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging));

@@ -12,17 +12,21 @@ use latchdb_storage::FileSystem;
 use rand::RngExt;
 
 use crate::audit::Auditor;
+use crate::backup::BackupSource;
 use crate::checkpoint::Checkpointer;
 use crate::delta::DeltaExchange;
 use crate::disk::{CheckpointWorker, DiskEvent, DiskOutcome, LogWorker};
 use crate::forward::NOT_CONFIRMED;
 use crate::genesis::StartError;
 use crate::interface::{Input, Output, RequestId};
+use crate::memory::check_memory;
 use crate::node::{MILLISECOND, Node};
-use crate::operations::{Operations, remove_replicas};
+use crate::operations::{Operations, describe_join};
 use crate::queries::QueryPipeline;
+use crate::removal::Removals;
 use crate::startup::{StartOptions, load_node};
 use crate::status::{build_status, explain_key};
+use crate::survey::answer_survey;
 use crate::updates::{Requester, UpdatePipeline};
 use crate::wire::{PeerMessage, encode_value};
 
@@ -43,6 +47,8 @@ pub struct Replica {
     updates: UpdatePipeline,
     queries: QueryPipeline,
     operations: Operations,
+    removals: Removals,
+    backups: BackupSource,
     checkpointer: Checkpointer,
     deltas: DeltaExchange,
     auditor: Auditor,
@@ -71,6 +77,8 @@ impl Replica {
             updates: UpdatePipeline::default(),
             queries: QueryPipeline::default(),
             operations: Operations::default(),
+            removals: Removals::default(),
+            backups: BackupSource::new(options.genesis),
             checkpointer: Checkpointer::default(),
             deltas: DeltaExchange::default(),
             auditor: Auditor::default(),
@@ -191,8 +199,17 @@ impl Replica {
                 Ok(AdminResponse::Writer { writer_id, region: node.catalog.get_member(node.id).region.clone() })
             }
             AdminRequest::GetSchema => Ok(AdminResponse::Schema(node.store.get_schema().format_toml())),
-            AdminRequest::RemoveReplica { name } => remove_replicas(node, &[name], false),
-            AdminRequest::DeclareDestroyed { names } => remove_replicas(node, &names, true),
+            AdminRequest::GetJoinCatalog => describe_join(node),
+            AdminRequest::RemoveReplica { name } => return self.removals.submit_request(node, id, vec![name], false),
+            AdminRequest::DeclareDestroyed { names } => return self.removals.submit_request(node, id, names, true),
+            AdminRequest::BeginBackup => return self.backups.begin_backup(node, id),
+            AdminRequest::ReadBackup { backup_id, chunk_index } => {
+                return self.backups.read_backup(node, id, backup_id, chunk_index);
+            }
+            AdminRequest::ImportBaseline { updates } => match PackedUpdates::parse(updates.0) {
+                Ok(updates) => return self.updates.submit_request(node, Requester::Baseline(id), updates),
+                Err(error) => Err(error),
+            },
             AdminRequest::ApplySchema { .. }
             | AdminRequest::RetireKeyspace { .. }
             | AdminRequest::AddReplicas { .. } => {
@@ -238,6 +255,11 @@ impl Replica {
                 if issuer == node.issuer {
                     self.updates.forwarder.handle_reply(id, failures, frontier);
                 }
+            }
+            PeerMessage::Survey { id, removed } => answer_survey(node, source, id, &removed),
+            PeerMessage::SurveyReply { id, report } => {
+                self.removals.handle_report(source, id, &report);
+                self.backups.handle_report(node, source, id, &report);
             }
             PeerMessage::ReportDigest { position_hash, digest } => {
                 if !self.deltas.is_receiving() && self.auditor.check_report(node, source, position_hash, digest) {
@@ -304,6 +326,7 @@ impl Replica {
         self.queries.run_turn(node);
         node.replicator.run_timers();
         self.checkpointer.run_turn(node);
+        self.backups.run_turn(node);
         if let Some((digest, requests)) = self.auditor.run_turn(node) {
             requests.into_iter().for_each(|id| self.send_status(id, Some(digest)));
         }
@@ -318,6 +341,9 @@ impl Replica {
         self.updates.expire_parts(node);
         self.queries.check_lagging_requests(node);
         self.operations.run_timers(node, &mut self.updates);
+        self.removals.run_timers(node);
+        self.backups.run_timers(node);
+        self.updates.is_memory_exhausted = check_memory(node);
         self.deltas.run_timers(node);
         self.auditor.run_timers(node);
         // A replica that has caught up may be the second copy of batches that its disk had lost.
@@ -329,7 +355,7 @@ impl Replica {
         if node.replicator.find_refusal() != Some(Refusal::LogFailed) {
             node.alarms.remove("log_failed");
         }
-        if self.is_shutting_down && self.updates.is_idle() && node.replicator.has_handed_over() {
+        if self.is_shutting_down && self.updates.is_idle() && !node.replicator.is_handover_pending() {
             self.is_shutting_down = false;
             node.outputs.push_back(Output::ShutdownReady);
         }
@@ -346,6 +372,7 @@ impl Replica {
             self.updates.get_deadline(&self.node),
             self.queries.get_deadline(),
             self.checkpointer.get_deadline(),
+            self.backups.get_deadline(),
             self.deltas.get_deadline(),
             (self.has_store_maintenance || self.auditor.has_work()).then_some(0),
         ];

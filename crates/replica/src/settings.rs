@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// At this size of the store, updates that allocate are refused.
+    /// At this size of the store, updates that allocate are refused. The server derives a default from the machine.
     pub memory_limit_bytes: Option<u64>,
     /// A changed state is checkpointed after between one and two times this interval, which is longer by
     /// its own length for every 6 million keys.

@@ -76,6 +76,7 @@ pub(crate) fn build_status(node: &Node, digest: Option<u128>) -> Status {
         digest: digest.map(|digest| format!("{digest:032x}")),
         key_count: statistics.key_count,
         memory_bytes: statistics.memory_bytes,
+        memory_limit_bytes: node.settings.memory_limit_bytes,
         catalog_version: node.catalog.get_version(),
         closed_key_count: statistics.closed_key_count,
         writer_count: statistics.writer_count,

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use latchdb_command::admin::AdminResponse;
 use latchdb_command::{
     CommandError, ErrorCode, PackedUpdates, RegionId, ReplicaId, ResponseBody, StreamId, UpdatePacker,
 };
@@ -45,6 +46,8 @@ pub(crate) enum Requester {
     },
     /// An operator request of this replica, which may write to the catalog.
     Operation(RequestId),
+    /// An `ImportBaseline` request.
+    Baseline(RequestId),
 }
 
 struct OpenRequest {
@@ -64,6 +67,7 @@ pub(crate) struct Part {
     /// The sorted offsets of the updates that have left this part.
     excluded: Vec<u32>,
     is_privileged: bool,
+    is_baseline: bool,
 }
 
 impl Part {
@@ -166,6 +170,7 @@ impl OpenRequests {
                 frontier.retain(|stream, _| node.is_local(stream.get_origin()));
                 node.send_message(source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
             }
+            Requester::Baseline(id) => node.send_admin_response(id, Ok(AdminResponse::Imported { failures })),
             Requester::Operation(id) => {
                 self.operation_results.push((id, failures.pop().map_or(Ok(()), |failure| Err(failure.1))))
             }
@@ -194,6 +199,7 @@ pub(crate) struct UpdatePipeline {
     next_retry_at: Micros,
     retried_version: u64,
     delta: DeltaBuilder,
+    pub is_memory_exhausted: bool,
 }
 
 fn describe_refusal(refusal: Refusal) -> CommandError {
@@ -219,6 +225,7 @@ impl UpdatePipeline {
             indexes: None,
             excluded: Vec::new(),
             is_privileged,
+            is_baseline: matches!(requester, Requester::Baseline(_)),
         };
         if self.queue_bytes > node.settings.update_queue_bytes {
             self.open.fail_part(
@@ -330,8 +337,6 @@ impl UpdatePipeline {
 
     /// Validates queued updates and appends them, in one step.
     fn append_batch(&mut self, node: &mut Node) {
-        let memory_bytes = node.settings.memory_limit_bytes.map(|_| node.store.get_statistics().memory_bytes);
-        let is_memory_exhausted = memory_bytes.is_some() && memory_bytes >= node.settings.memory_limit_bytes;
         let [is_admitted_globally, is_admitted_regionally] =
             Scope::BOTH.map(|scope| node.replicator.is_admitted(scope));
         let (mut parts, mut exceptions, mut update_count) = (Vec::new(), Vec::new(), 0);
@@ -345,8 +350,9 @@ impl UpdatePipeline {
                 replica_regions: node.replicator.get_membership().get_member_regions(),
                 is_admitted_globally,
                 is_admitted_regionally,
-                is_memory_exhausted: is_memory_exhausted && !part.is_privileged,
+                is_memory_exhausted: self.is_memory_exhausted && !part.is_privileged,
                 is_privileged: part.is_privileged,
+                is_baseline: part.is_baseline,
             };
             let depends_on_delta =
                 node.store.prepare_updates(&part.updates, &context, &mut self.delta, &mut exceptions);

@@ -1,12 +1,13 @@
 //! The encoding of peer messages. The transport adds framing, checksums and the wire version.
 
 use bytes::Bytes;
-use latchdb_command::{CommandError, Frontier};
+use latchdb_command::{CommandError, Frontier, ReplicaId};
 use latchdb_replication::{Lane, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::CatalogChange;
 use crate::delta::DeltaMessage;
+use crate::survey::PeerReport;
 
 /// The maximum size of a peer message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -35,6 +36,15 @@ pub(crate) enum PeerMessage {
     ReportDigest {
         position_hash: u128,
         digest: u128,
+    },
+    /// Asks for a `SurveyReply`, after the receiver has removed the members `removed`.
+    Survey {
+        id: u64,
+        removed: Vec<ReplicaId>,
+    },
+    SurveyReply {
+        id: u64,
+        report: PeerReport,
     },
 }
 

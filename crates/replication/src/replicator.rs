@@ -67,6 +67,8 @@ pub struct Replicator {
     catch_up: CatchUp,
     truncator: Truncator,
     log_failure: Option<LogFailure>,
+    /// The record of the newest removal, until it is synced.
+    removal_ticket: Option<SyncTicket>,
     /// The applied bytes of this region when a majority of it was last reachable.
     majority_bytes: Option<u64>,
     /// Since when `apply_entries` has always left work.
@@ -116,6 +118,7 @@ impl Replicator {
             catch_up: CatchUp::new(now),
             truncator: Truncator::default(),
             log_failure: None,
+            removal_ticket: None,
             majority_bytes: None,
             backlogged_since: None,
             next_timer_at: now,
@@ -230,9 +233,19 @@ impl Replicator {
             self.broadcaster.update_membership(&self.context);
             // This replica may now have one of the last copies of what the removed ones stored.
             self.context.request_checkpoint();
-            self.context.outbox.write_record(Record::Removed(self.context.membership.list_removed()));
+            self.write_removals();
             self.context.outbox.push_output(Output::MembershipChanged);
         }
+    }
+
+    fn write_removals(&mut self) {
+        let record = Record::Removed(self.context.membership.list_removed());
+        self.removal_ticket = Some(self.context.outbox.write_record(record));
+    }
+
+    /// Whether the log has every removal that this replica knows of.
+    pub fn are_removals_durable(&self) -> bool {
+        self.removal_ticket.is_none()
     }
 
     pub fn handle_disconnect(&mut self, peer: ReplicaId) {
@@ -243,7 +256,11 @@ impl Replicator {
     pub fn handle_sync(&mut self, ticket: SyncTicket) {
         if self.log_failure.take_if(|failure| failure.probe_ticket.is_some_and(|probe| probe <= ticket)).is_some() {
             self.context.status.can_vote = true;
+            if self.removal_ticket.is_some() {
+                self.write_removals();
+            }
         }
+        self.removal_ticket.take_if(|removal| self.log_failure.is_none() && *removal <= ticket);
         self.context.outbox.handle_sync(ticket);
         self.deliver_loopback();
     }
@@ -643,10 +660,17 @@ impl Replicator {
         self.context.status.can_mirror = false;
     }
 
-    /// Whether every stream of this replica is closed.
-    pub fn has_handed_over(&self) -> bool {
-        self.origin.get_descriptor().is_none()
-            && self.closer.list_open_streams().all(|open| open.stream.get_origin() != self.context.replica)
+    /// Whether a stream of this replica is open, and a mirror that is not leaving could close it now.
+    pub fn is_handover_pending(&self) -> bool {
+        let context = &self.context;
+        let find_voter = |mirror: &Holder| context.get_live_status(mirror.replica).filter(|status| status.can_vote);
+        let mut streams = self.closer.list_open_streams().copied().chain(self.origin.get_descriptor());
+        streams.any(|Descriptor { holders: [origin, mirrors @ ..], .. }| {
+            let has_quorum = mirrors.iter().any(|&mirror| context.is_running(mirror))
+                || mirrors.iter().all(|mirror| find_voter(mirror).is_some());
+            let has_proposer = mirrors.iter().filter_map(find_voter).any(|status| !status.is_leaving);
+            origin.replica == context.replica && has_quorum && has_proposer
+        })
     }
 
     /// Returns a holder whose state makes it unsafe to stop this replica: their stream could not be closed without it.

@@ -12,6 +12,12 @@ impl Schema {
         Schema::default().build_plan(text, regions, None).map(|planner| planner.planned)
     }
 
+    /// Parses the output of `format_toml`, whose home regions are known to be valid. Indexes are not preserved.
+    pub fn parse_formatted(text: &str) -> Result<Schema, SchemaError> {
+        let tables = SchemaFile::parse(text)?.keyspaces.into_values();
+        Schema::parse(text, &tables.filter_map(|table| table.home_region).collect::<Vec<_>>())
+    }
+
     /// Returns the changes that add the definitions in the TOML `text` to this schema. A definition that the schema
     /// already has needs no change, and one that `text` omits is kept.
     ///

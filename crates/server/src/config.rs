@@ -11,6 +11,7 @@ use crate::{ServerError, files};
 
 /// The name of the configuration file in a replica directory.
 pub const CONFIG_FILE_NAME: &str = "latchdb.toml";
+pub(crate) const JOIN_CATALOG_FILE: &str = "join-catalog.bin";
 
 /// Relative paths are relative to the configuration file. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,7 +20,7 @@ pub struct Config {
     pub name: String,
     pub data_directory: PathBuf,
     pub genesis_file: PathBuf,
-    /// The catalog at the time when this replica was added. An initial member has none.
+    /// The members and schema changes since genesis. The default is `join-catalog.bin`, if it exists.
     pub join_catalog_file: Option<PathBuf>,
     /// The hashes and rights of the access tokens. Without it, every client has every right.
     pub tokens_file: Option<PathBuf>,
@@ -88,6 +89,9 @@ impl Config {
         let path = if path.is_dir() { path.join(CONFIG_FILE_NAME) } else { path.to_owned() };
         let mut config: Config = files::read_toml(&path)?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
+        if config.join_catalog_file.is_none() && base_directory.join(JOIN_CATALOG_FILE).exists() {
+            config.join_catalog_file = Some(JOIN_CATALOG_FILE.into());
+        }
         let mut paths = vec![&mut config.data_directory, &mut config.genesis_file];
         paths.extend(&mut config.join_catalog_file);
         paths.extend(&mut config.tokens_file);

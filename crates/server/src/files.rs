@@ -55,6 +55,15 @@ pub(crate) fn create_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> 
     create().map_err(|error| ServerError::from_file(path, error))
 }
 
+/// Creates or atomically replaces the public file `name` in `directory`.
+pub(crate) fn replace_file(directory: &Path, name: &str, content: &[u8]) -> Result<(), ServerError> {
+    let (path, partial_path) = (directory.join(name), directory.join(format!("{name}.partial")));
+    let _ = fs::remove_file(&partial_path);
+    create_file(&partial_path, content, PUBLIC_MODE)?;
+    fs::rename(partial_path, &path).map_err(|error| ServerError::from_file(&path, error))?;
+    sync_directory(directory)
+}
+
 pub(crate) fn create_toml_file(path: &Path, value: &impl Serialize) -> Result<(), ServerError> {
     create_file(path, toml::to_string(value).map_err(|error| ServerError::from_file(path, error))?, PUBLIC_MODE)
 }

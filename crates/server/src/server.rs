@@ -19,7 +19,7 @@ use crate::peer::{LANES, PeerSender, Transport, serve_peers};
 use crate::resp::RespProtocol;
 use crate::security::Security;
 use crate::socket::BoundSocket;
-use crate::{Config, ServerError, files, system};
+use crate::{Config, ServerError, files, memory, system};
 
 /// How long clients get to receive their last replies, and then peers their last messages.
 const CLIENT_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -104,7 +104,7 @@ impl Server {
             genesis: genesis.clone(),
             name: config.name.clone(),
             join_catalog,
-            settings: config.settings.clone(),
+            settings: memory::fit_settings(config.settings.clone(), memory::find_usable_bytes()),
             seed: rand::random(),
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_micros() as u64),
         };

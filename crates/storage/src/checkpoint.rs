@@ -1,4 +1,4 @@
-//! The checkpoint file: compressed chunks and an end marker, replaced atomically.
+//! The checkpoint file: compressed chunks and an end marker, replaced atomically. A backup has the same layout.
 
 use std::io;
 use std::sync::Arc;
@@ -9,7 +9,6 @@ use crate::{File, FileSystem};
 
 const MAGIC: &Magic = b"LTCHCKPT";
 const NAME: &str = "checkpoint";
-const PARTIAL_NAME: &str = "checkpoint.partial";
 
 /// The maximum uncompressed size of a chunk.
 pub const MAX_CHUNK_BYTES: usize = 1 << 30;
@@ -30,6 +29,8 @@ const RELEASE_STEP_BYTES: u64 = 16 << 20;
 pub struct CheckpointWriter {
     file_system: Arc<dyn FileSystem>,
     file: Box<dyn File>,
+    name: String,
+    partial_name: String,
     salt: u64,
     length: u64,
     buffer: Vec<u8>,
@@ -39,10 +40,19 @@ pub struct CheckpointWriter {
 
 impl CheckpointWriter {
     pub fn create(file_system: Arc<dyn FileSystem>) -> io::Result<CheckpointWriter> {
-        let file = file_system.create_file(PARTIAL_NAME)?;
+        CheckpointWriter::create_named(file_system, MAGIC, NAME.to_owned())
+    }
+
+    pub(crate) fn create_named(
+        file_system: Arc<dyn FileSystem>,
+        magic: &Magic,
+        name: String,
+    ) -> io::Result<CheckpointWriter> {
+        let partial_name = format!("{name}.partial");
+        let file = file_system.create_file(&partial_name)?;
         let salt = file_system.generate_salt();
-        let buffer = encode_header(MAGIC, salt);
-        Ok(CheckpointWriter { file_system, file, salt, length: 0, buffer, has_failed: false })
+        let buffer = encode_header(magic, salt);
+        Ok(CheckpointWriter { file_system, file, name, partial_name, salt, length: 0, buffer, has_failed: false })
     }
 
     /// Compresses, checksums and writes one chunk.
@@ -71,8 +81,8 @@ impl CheckpointWriter {
         self.check_not_failed()?;
         self.encode_chunk(&[], END_MARKER_LENGTH);
         self.file.write_all_at(&self.buffer, self.length)?;
-        let previous = self.file_system.open_file(NAME)?;
-        install_file(&*self.file_system, &*self.file, PARTIAL_NAME, NAME)?;
+        let previous = self.file_system.open_file(&self.name)?;
+        install_file(&*self.file_system, &*self.file, &self.partial_name, &self.name)?;
         // After an error, closing the file releases the remaining blocks at once.
         let _ = previous.as_deref().map(release_blocks);
         Ok(())
@@ -103,7 +113,7 @@ fn release_blocks(file: &dyn File) -> io::Result<()> {
 impl Drop for CheckpointWriter {
     fn drop(&mut self) {
         // A partial file that remains is replaced by the next writer.
-        let _ = self.file_system.remove_file(PARTIAL_NAME);
+        let _ = self.file_system.remove_file(&self.partial_name);
     }
 }
 
@@ -117,12 +127,10 @@ pub enum CheckpointError {
     Io(#[from] io::Error),
 }
 
-fn describe_corruption(offset: u64, reason: &str) -> CheckpointError {
-    CheckpointError::Corrupt(format!("the checkpoint is corrupt at offset {offset}: {reason}"))
-}
-
 pub struct CheckpointReader {
     file: Box<dyn File>,
+    /// What error messages call the file.
+    kind: &'static str,
     size: u64,
     salt: u64,
     offset: u64,
@@ -134,10 +142,23 @@ impl CheckpointReader {
         let Some(file) = file_system.open_file(NAME)? else { return Ok(None) };
         // The previous process may have crashed after the rename, and the caller deletes log segments on this evidence.
         file_system.sync_directory()?;
-        let mut reader = CheckpointReader { size: file.get_size()?, file, salt: 0, offset: HEADER_BYTES as u64 };
+        CheckpointReader::read_header(file, MAGIC, NAME).map(Some)
+    }
+
+    pub(crate) fn read_header(
+        file: Box<dyn File>,
+        magic: &Magic,
+        kind: &'static str,
+    ) -> Result<CheckpointReader, CheckpointError> {
+        let mut reader = CheckpointReader { size: file.get_size()?, file, kind, salt: 0, offset: HEADER_BYTES as u64 };
         let header = reader.read_range(0, HEADER_BYTES)?;
-        reader.salt = decode_header(MAGIC, NAME, &header)?.ok_or_else(|| describe_corruption(0, "invalid header"))?;
-        Ok(Some(reader))
+        reader.salt =
+            decode_header(magic, kind, &header)?.ok_or_else(|| reader.describe_corruption(0, "invalid header"))?;
+        Ok(reader)
+    }
+
+    fn describe_corruption(&self, offset: u64, reason: &str) -> CheckpointError {
+        CheckpointError::Corrupt(format!("the {} is corrupt at offset {offset}: {reason}", self.kind))
     }
 
     /// Returns the chunks in the order of writing, and `None` only after a valid end marker.
@@ -146,18 +167,18 @@ impl CheckpointReader {
         let header = self.read_range(offset, CHUNK_HEADER_BYTES)?;
         let compressed = self.read_range(offset + CHUNK_HEADER_BYTES as u64, read_u32(&header, 4) as usize)?;
         if compute_checksum(self.salt, offset, &[&header[4..], &compressed]) != read_u32(&header, 0) {
-            return Err(describe_corruption(offset, "checksum mismatch"));
+            return Err(self.describe_corruption(offset, "checksum mismatch"));
         }
         let length = match read_u32(&header, 8) {
             END_MARKER_LENGTH => return Ok(None),
             length => length as usize,
         };
         if length > MAX_CHUNK_BYTES.min(compressed.len() * MAX_COMPRESSION_RATIO) {
-            return Err(describe_corruption(offset, &format!("chunk length {length} is out of range")));
+            return Err(self.describe_corruption(offset, &format!("chunk length {length} is out of range")));
         }
         let mut chunk = vec![0; length];
         if lz4_flex::block::decompress_into(&compressed, &mut chunk).ok() != Some(length) {
-            return Err(describe_corruption(offset, "invalid compressed data"));
+            return Err(self.describe_corruption(offset, "invalid compressed data"));
         }
         self.offset += (CHUNK_HEADER_BYTES + compressed.len()) as u64;
         Ok(Some(chunk))
@@ -165,7 +186,7 @@ impl CheckpointReader {
 
     fn read_range(&self, offset: u64, length: usize) -> Result<Vec<u8>, CheckpointError> {
         if offset + length as u64 > self.size {
-            return Err(describe_corruption(offset, &format!("{length} bytes extend past the end of the file")));
+            return Err(self.describe_corruption(offset, &format!("{length} bytes extend past the end of the file")));
         }
         let mut bytes = vec![0; length];
         self.file.read_exact_at(&mut bytes, offset)?;

@@ -2,7 +2,7 @@
 
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -40,11 +40,22 @@ impl DiskFileSystem {
         }
     }
 
+    /// Opens an existing directory that other processes may use too.
+    pub(crate) fn open_unlocked(path: &Path) -> io::Result<DiskFileSystem> {
+        let directory = fs::File::open(path).map_err(|error| add_context(error, "open directory", path))?;
+        Ok(DiskFileSystem { path: path.to_owned(), directory })
+    }
+
     fn open_with_options(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<Box<dyn File>> {
         let path = self.path.join(name);
         let file = options.read(true).write(true).open(&path).map_err(|error| add_context(error, "open", &path))?;
         Ok(Box::new(DiskFile { file, path }))
     }
+}
+
+pub(crate) fn open_read_only(path: &Path) -> io::Result<Box<dyn File>> {
+    let file = fs::File::open(path).map_err(|error| add_context(error, "open", path))?;
+    Ok(Box::new(DiskFile { file, path: path.to_owned() }))
 }
 
 /// Creates `path` and its missing ancestors, and syncs each new directory entry.
@@ -62,7 +73,7 @@ fn add_context(error: io::Error, operation: &str, path: &Path) -> io::Error {
 impl FileSystem for DiskFileSystem {
     fn create_file(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.remove_file(name)?;
-        self.open_with_options(name, fs::OpenOptions::new().create_new(true))
+        self.open_with_options(name, fs::OpenOptions::new().create_new(true).mode(0o600))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {

@@ -3,7 +3,7 @@
 use std::io;
 
 /// The format that this release writes. The header layout is the same in every version.
-const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 1;
 
 const COPY_BYTES: usize = 24;
 

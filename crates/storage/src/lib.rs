@@ -3,6 +3,7 @@
 //! All I/O goes through [`FileSystem`], so the same code runs on a disk ([`DiskFileSystem`]) and under simulated faults
 //! ([`MemoryFileSystem`]). `docs/storage-format.md` specifies the formats.
 
+mod backup;
 mod checkpoint;
 mod disk;
 mod file_system;
@@ -13,9 +14,11 @@ mod segment;
 mod segment_pool;
 mod small_file;
 
+pub use backup::{create_backup_file, open_backup_file};
 pub use checkpoint::{CheckpointError, CheckpointReader, CheckpointWriter, MAX_CHUNK_BYTES, discard_checkpoint};
 pub use disk::DiskFileSystem;
 pub use file_system::{File, FileSystem};
+pub use header::FORMAT_VERSION;
 pub use log::{Log, LogOptions};
 pub use memory::MemoryFileSystem;
 pub use segment::{LogRecord, MAX_PAYLOAD_BYTES};

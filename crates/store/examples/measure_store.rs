@@ -205,6 +205,7 @@ fn prepare_payload(
         is_admitted_regionally: true,
         is_memory_exhausted: false,
         is_privileged: false,
+        is_baseline: false,
     };
     let mut exceptions = Vec::new();
     store.prepare_updates(updates, &context, builder, &mut exceptions);

@@ -14,6 +14,7 @@
 mod apply;
 mod cell;
 mod codec;
+mod export;
 mod feed;
 mod install;
 mod keyspace;
@@ -28,6 +29,7 @@ mod watch;
 
 pub use codec::DecodeError;
 pub use codec::delta::{Delta, DeltaBuilder};
+pub use export::StoredKey;
 pub use keyspace::CATALOG_KEYSPACE;
 pub use prepare::{Exception, OriginContext};
 pub use query::{KeyReport, KeyState};

@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 use latchdb_command::{
-    CommandError, Dot, ErrorCode, Operation, PackedUpdates, RegionId, Update, WriterId, quote_bytes,
+    CommandError, Dot, ErrorCode, Operation, PackedUpdates, Path, RegionId, Update, WriterId, quote_bytes,
 };
 use latchdb_lattice::{self as lattice, Lattice, LatticeType};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -27,6 +27,8 @@ pub struct OriginContext<'a> {
     pub is_memory_exhausted: bool,
     /// Whether the request comes from the replica itself: it may name `$catalog` and acknowledge inactive groups.
     pub is_privileged: bool,
+    /// Whether each update also acknowledges the events that it would fire by itself, in the same delta.
+    pub is_baseline: bool,
 }
 
 /// Why an update is neither in the delta nor already contained in the state.
@@ -151,6 +153,9 @@ impl Preparation<'_> {
             }
         };
         if is_contained {
+            if self.context.is_baseline {
+                self.acknowledge_baseline(update, &lattice_update, keyspace, target, true);
+            }
             return Ok(());
         }
         // An increment of 0 changes no key. It is sent only so that its writer's sequence has no gap.
@@ -158,8 +163,36 @@ impl Preparation<'_> {
         if is_changing_key && (keyspace.definition.is_sealable || self.context.is_memory_exhausted) {
             self.admit_update(update, keyspace, &keyspace.read_key(target))?;
         }
+        if self.context.is_baseline {
+            self.acknowledge_baseline(update, &lattice_update, keyspace, target, false);
+        }
         self.delta.put_record(keyspace.index, target.key.name, update.path, &Change::Update(lattice_update), dot);
         Ok(())
+    }
+
+    /// Acknowledges, for every group, the events that `lattice_update` fires on an empty key.
+    ///
+    /// An update that enters the delta repeats acknowledgements that this replica has applied, because another replica
+    /// may apply this delta before theirs.
+    #[cold]
+    fn acknowledge_baseline(
+        &mut self,
+        update: &Update<'_>,
+        lattice_update: &lattice::Update<'_>,
+        keyspace: &Keyspace,
+        target: &Target<'_>,
+        is_contained: bool,
+    ) {
+        let mut cell = Cell::default();
+        let _ = cell.value.apply_update(keyspace.get_type(), update.path.iter(), lattice_update);
+        let fired = keyspace.triggers.iter().filter(|trigger| keyspace.has_fired(trigger, &cell));
+        for &group_index in fired.flat_map(|trigger| &trigger.group_indexes) {
+            let state = self.store.observers.feeds[group_index as usize].get_event_state(target.key);
+            if !is_contained || state != EventState::Acknowledged {
+                let change = Change::FeedAck { group_index };
+                self.delta.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
+            }
+        }
     }
 
     #[inline(always)]
@@ -167,6 +200,10 @@ impl Preparation<'_> {
         match (&keyspace.definition.home_region, keyspace.home_region) {
             (None, _) => Ok(()),
             (_, Some(region)) if region == self.context.region => Ok(()),
+            (Some(name), Some(_)) if self.context.is_baseline => {
+                let message = format!("import keyspace {:?} in its home region {name:?}", keyspace.definition.name);
+                Err(CommandError::new_malformed(message).into())
+            }
             (_, Some(region)) => Err(Exception::Forward(region)),
             (Some(name), None) => {
                 Err(CommandError::new(ErrorCode::Refused, format!("home region {name:?} has no replicas")).into())
@@ -269,11 +306,15 @@ impl Preparation<'_> {
     }
 }
 
-/// Returns whether `update` creates a key, a member or an event, rather than changing a number that exists.
+/// Returns whether `update` creates a key, a member or an event, rather than changing a number that exists. The
+/// empty slots of an existing key count as allocated, so that a round that has started can become final.
 fn is_allocating(update: &Update<'_>, lattice_type: &LatticeType, cell: &Cell) -> bool {
     match update.operation {
         Operation::Increment { .. } | Operation::Max(_) | Operation::Min(_) | Operation::Seal => {
             cell.value.get_path(lattice_type, update.path.iter()).is_bottom()
+        }
+        Operation::Fill { index, .. } => {
+            !matches!(&cell.value, lattice::Value::Slots(slots) if !slots.is_filled(index))
         }
         _ => true,
     }

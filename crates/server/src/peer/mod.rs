@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub use handshake::WIRE_VERSION;
 pub(crate) use inbound::serve_peers;
 pub(crate) use sender::PeerSender;
 

@@ -13,13 +13,14 @@ use std::path::{Path, PathBuf};
 use latchdb_command::ClusterId;
 use latchdb_replica::{Genesis, Settings, initialize_data_directory, validate_genesis};
 
+use super::restore::{restore_checkpoint, verify_backup};
 use super::{Topology, TopologyReplica, authority};
+use crate::config::JOIN_CATALOG_FILE;
 use crate::files::{self, PUBLIC_MODE, SECRET_MODE};
 use crate::security::{ALL_KEYSPACES, Right, TokenEntry, TokensFile};
 use crate::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, PeerTlsConfig, ServerError};
 
 const GENESIS_FILE: &str = "genesis.json";
-const JOIN_CATALOG_FILE: &str = "join-catalog.bin";
 const CA_FILE: &str = "ca.pem";
 const TOKENS_FILE: &str = "tokens.toml";
 const CERTIFICATE_FILE: &str = "replica.pem";
@@ -35,12 +36,12 @@ const INITIAL_TOKENS: [(&str, &[Right]); 3] =
 #[derive(Clone, Debug, Default)]
 pub struct InitOptions {
     pub topology: Topology,
-    /// The initial schema as TOML.
+    /// The initial schema as TOML. A backup brings its own.
     pub schema: String,
     /// Whether to generate a certificate authority, certificates and access tokens.
     pub is_secure: bool,
-    /// The event seed of the cluster that is being restored. `None` draws a new one.
-    pub event_seed: Option<u64>,
+    /// The backup whose data every replica starts with.
+    pub backup_file: Option<PathBuf>,
 }
 
 /// What the directory of a replica that is added to a running cluster needs besides its addresses.
@@ -50,6 +51,8 @@ pub struct JoinOptions {
     pub join_catalog: Vec<u8>,
     /// Whether the replica's region is created together with it. See `initialize_data_directory`.
     pub is_region_founder: bool,
+    /// See `InitOptions::backup_file`. Only the initial members of a cluster have one.
+    pub backup_file: Option<PathBuf>,
     pub limits: Limits,
     pub settings: Settings,
 }
@@ -62,14 +65,17 @@ pub struct ClusterDirectory {
 
 /// Creates a cluster with a random identity in `output_directory`, which must be empty or absent.
 pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Result<ClusterDirectory, ServerError> {
-    let InitOptions { topology, schema, is_secure, event_seed } = options;
+    let InitOptions { topology, schema, is_secure, backup_file } = options;
     topology.validate()?;
-    let genesis = Genesis {
+    let mut genesis = Genesis {
         cluster_id: ClusterId(rand::random_range(1..=u64::MAX)),
-        event_seed: event_seed.unwrap_or_else(rand::random),
+        event_seed: rand::random(),
         members: topology.replicas.iter().map(TopologyReplica::to_member).collect(),
         schema,
     };
+    if let Some(path) = &backup_file {
+        genesis = verify_backup(path)?.derive_genesis(genesis.cluster_id, genesis.members)?;
+    }
     validate_genesis(&genesis)?;
 
     files::create_empty_directory(output_directory)?;
@@ -79,7 +85,7 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
         directory.create_secrets()?;
     }
     let Topology { replicas, limits, settings } = topology;
-    let join_options = JoinOptions { join_catalog: Vec::new(), is_region_founder: true, limits, settings };
+    let join_options = JoinOptions { join_catalog: Vec::new(), is_region_founder: true, backup_file, limits, settings };
     for replica in &replicas {
         directory.create_replica_directory(replica, &join_options)?;
     }
@@ -158,6 +164,9 @@ impl ClusterDirectory {
             files::create_file(&path.join(JOIN_CATALOG_FILE), &options.join_catalog, PUBLIC_MODE)?;
         }
         let file_system = files::open_data_directory(&path.join(DATA_DIRECTORY))?;
+        if let Some(backup_file) = &options.backup_file {
+            restore_checkpoint(backup_file, &self.genesis, file_system.clone())?;
+        }
         if options.is_region_founder {
             initialize_data_directory(file_system, self.genesis.cluster_id, &replica.name)?;
         }
@@ -166,6 +175,17 @@ impl ClusterDirectory {
         files::sync_directory(&path)?;
         files::sync_directory(&self.path.join(REPLICAS_DIRECTORY))?;
         Ok(path)
+    }
+
+    /// Writes `join_catalog` into each replica directory that is still here, and next to them for the others. Returns
+    /// the path of that copy. A replica that loses its data finds only the peers that its genesis or this file names.
+    pub fn update_join_catalogs(&self, join_catalog: &[u8]) -> Result<PathBuf, ServerError> {
+        let replicas_path = self.path.join(REPLICAS_DIRECTORY);
+        let replica_paths = std::fs::read_dir(replicas_path).into_iter().flatten().flatten().map(|entry| entry.path());
+        for path in replica_paths.filter(|path| path.join(CONFIG_FILE_NAME).exists()).chain([self.path.clone()]) {
+            files::replace_file(&path, JOIN_CATALOG_FILE, join_catalog)?;
+        }
+        Ok(self.path.join(JOIN_CATALOG_FILE))
     }
 
     fn create_secrets(&self) -> Result<(), ServerError> {

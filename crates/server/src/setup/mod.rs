@@ -2,6 +2,7 @@
 
 mod authority;
 mod cluster_directory;
+mod restore;
 mod topology;
 
 pub use cluster_directory::{ClusterDirectory, InitOptions, JoinOptions, initialize_cluster};

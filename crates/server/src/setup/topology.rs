@@ -43,7 +43,7 @@ impl Topology {
         files::read_toml(path)
     }
 
-    pub(super) fn validate(&self) -> Result<(), ServerError> {
+    pub fn validate(&self) -> Result<(), ServerError> {
         let mut addresses = HashSet::new();
         for replica in &self.replicas {
             replica.validate()?;

@@ -214,6 +214,11 @@ impl Store {
         }
     }
 
+    /// Returns the size of what the running snapshot `scan` has encoded and not yet returned.
+    pub fn get_snapshot_backlog(&mut self, scan: ScanId) -> usize {
+        find_scan(&mut self.observers.scans.snapshots, scan).sink.get_memory_bytes()
+    }
+
     /// Starts a point-in-time digest of the keys, values and feed acknowledgements of all user keyspaces. Stores that
     /// have applied the same batches and schema changes have equal digests, whatever the order and the route.
     pub fn begin_digest(&mut self) -> ScanId {

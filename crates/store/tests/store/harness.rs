@@ -122,6 +122,7 @@ impl Replica {
             is_admitted_regionally: true,
             is_memory_exhausted: false,
             is_privileged: false,
+            is_baseline: false,
         };
         let mut replica = Replica { store: Store::new(ClusterId(11), 22), context };
         REGION_NAMES.iter().for_each(|name| replica.add_region(name));

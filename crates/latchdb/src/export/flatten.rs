@@ -1,0 +1,74 @@
+//! Turns a nested value into rows.
+
+use std::io;
+
+use latchdb_lattice::{Lattice, LatticeType, Value};
+use latchdb_schema::Keyspace;
+use latchdb_store::StoredKey;
+
+#[derive(Clone, Copy)]
+pub enum Content<'a> {
+    /// A key that was sealed without a value.
+    Empty,
+    Number(i64),
+    Member(&'a [u8]),
+    Score(&'a [u8], i64),
+    Slot(u32, &'a [u8]),
+}
+
+pub struct Row<'a> {
+    pub key: &'a [u8],
+    pub path: Vec<&'a [u8]>,
+    pub content: Content<'a>,
+    /// `open`, `final` or `conflict`.
+    pub state: &'static str,
+}
+
+type Visitor<'v> = dyn FnMut(&Row<'_>) -> io::Result<()> + 'v;
+
+/// Calls `visit` at least once. A disputed slot has one row for each of its values.
+pub fn visit_rows(keyspace: &Keyspace, stored: &StoredKey<'_>, visit: &mut Visitor<'_>) -> io::Result<()> {
+    let state = match stored.value {
+        _ if !stored.is_final => "open",
+        Value::Slots(slots) if slots.has_conflict() => "conflict",
+        _ => "final",
+    };
+    let key = [keyspace.name.as_bytes(), b":", stored.name].concat();
+    let mut row = Row { key: &key, path: Vec::new(), content: Content::Empty, state };
+    visit_value(&mut row, stored.value, &keyspace.lattice_type, visit)
+}
+
+fn visit_value<'a>(
+    row: &mut Row<'a>,
+    value: &'a Value,
+    lattice_type: &'a LatticeType,
+    visit: &mut Visitor<'_>,
+) -> io::Result<()> {
+    let mut visit_child = |(segment, child, child_type): (&'a [u8], &'a Value, &'a LatticeType)| {
+        row.path.push(segment);
+        visit_value(row, child, child_type, visit)?;
+        row.path.pop();
+        Ok(())
+    };
+    let contents: Vec<Content<'a>> = match (value, lattice_type) {
+        (Value::Map(map), LatticeType::Map(element)) => {
+            return map.iter().map(|(member, child)| (member, child, &**element)).try_for_each(visit_child);
+        }
+        (Value::Record(record), LatticeType::Record(fields)) => {
+            let mut fields = fields.iter().enumerate().filter(|(index, _)| !record.get(*index).is_bottom());
+            return fields.try_for_each(|(index, field)| {
+                visit_child((field.name.as_bytes(), record.get(index), &field.lattice_type))
+            });
+        }
+        (Value::Set(set), _) => set.iter().map(Content::Member).collect(),
+        (Value::Top(top), _) => top.get_entries().iter().map(|x| Content::Score(&x.member, x.score)).collect(),
+        (Value::Slots(slots), _) => (slots.list_candidates().into_iter())
+            .flat_map(|(index, candidates)| candidates.into_iter().map(move |value| Content::Slot(index, value)))
+            .collect(),
+        _ => vec![value.get_number(lattice_type).map_or(Content::Empty, Content::Number)],
+    };
+    contents.into_iter().try_for_each(|content| {
+        row.content = content;
+        visit(row)
+    })
+}

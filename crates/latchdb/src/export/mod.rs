@@ -1,0 +1,95 @@
+//! `latchdb export`: loads a snapshot into memory, and writes its values as rows.
+
+mod flatten;
+mod writer;
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use latchdb_command::RegionSet;
+use latchdb_replica::BackupHeader;
+use latchdb_storage::open_backup_file;
+use latchdb_store::Store;
+
+use self::flatten::visit_rows;
+use self::writer::RowWriter;
+use crate::backup::{Download, warn_about_unreachable_replicas};
+use crate::connection::ConnectionArguments;
+use crate::row::Format;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// Read this backup instead of a running replica.
+    #[arg(long, value_name = "FILE")]
+    backup_file: Option<PathBuf>,
+    /// The file to create. The default is standard output.
+    #[arg(long, value_name = "FILE")]
+    output_file: Option<PathBuf>,
+    /// The default follows the extension of --output-file, and is jsonl without one.
+    #[arg(long)]
+    format: Option<Format>,
+    /// Export only this keyspace. Repeatable.
+    #[arg(long = "keyspace", value_name = "NAME")]
+    keyspaces: Vec<String>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let format = match &arguments.output_file {
+        Some(path) => Format::choose_for_file(arguments.format, path)?,
+        None => arguments.format.unwrap_or(Format::Jsonl),
+    };
+    let store = match &arguments.backup_file {
+        Some(path) => {
+            let mut reader = open_backup_file(path)?;
+            load_store(&reader.read_chunk()?.unwrap_or_default(), || Ok(reader.read_chunk()?))?
+        }
+        None => {
+            let mut download = Download::begin(arguments.connection.open_connection()?)?;
+            load_store(&download.header.0.clone(), || download.read_chunk())?
+        }
+    };
+    for name in &arguments.keyspaces {
+        ensure!(store.get_schema().find_keyspace(name.as_bytes()).is_some(), "no keyspace is named {name:?}");
+    }
+    let output: Box<dyn Write> = match &arguments.output_file {
+        Some(path) => Box::new(File::create_new(path).with_context(|| format!("cannot create {path:?}"))?),
+        None => Box::new(io::stdout().lock()),
+    };
+    match write_rows(&store, &arguments.keyspaces, format, BufWriter::new(output)) {
+        // The reader of a pipe, such as `head`, may stop early.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
+        result => eprintln!("Exported {} rows.", result.context("cannot write the export")?),
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn load_store(header: &[u8], mut read_chunk: impl FnMut() -> anyhow::Result<Option<Vec<u8>>>) -> anyhow::Result<Store> {
+    let header = BackupHeader::decode(header)?;
+    warn_about_unreachable_replicas(&header.unreachable);
+    let mut store = header.create_store()?;
+    while let Some(chunk) = read_chunk()? {
+        store.install_chunk(&chunk, RegionSet::ALL)?;
+    }
+    header.apply_finality(&mut store);
+    Ok(store)
+}
+
+/// Writes the keyspaces `names`, or all of them, and returns the number of rows.
+fn write_rows(store: &Store, names: &[String], format: Format, output: impl Write) -> io::Result<u64> {
+    let (mut writer, mut row_count) = (RowWriter::new(format, output)?, 0);
+    let keyspaces = store.get_schema().get_keyspaces().iter();
+    for keyspace in keyspaces.filter(|keyspace| names.is_empty() || names.contains(&keyspace.name)) {
+        store.visit_keys(keyspace, |stored| {
+            visit_rows(keyspace, &stored, &mut |row| {
+                row_count += 1;
+                writer.write_row(row)
+            })
+        })?;
+    }
+    writer.flush().map(|()| row_count)
+}

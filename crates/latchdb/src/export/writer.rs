@@ -1,0 +1,102 @@
+//! Encodes rows as CSV or JSON Lines.
+
+use std::io::{self, Write};
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use serde::Serialize;
+
+use super::flatten::{Content, Row};
+use crate::row::{BASE64_ENCODING, Format, escape_formula};
+
+const CSV_COLUMNS: [&str; 7] = ["key", "path", "member", "index", "value", "state", "encoding"];
+
+/// A number is a decimal string, which a JSON reader with 53-bit integers cannot round.
+#[derive(Serialize)]
+struct TextRow {
+    key: String,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    path: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    member: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    index: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value: Option<String>,
+    state: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    encoding: Option<&'static str>,
+}
+
+impl TextRow {
+    /// `escape` applies to each text that a client chose, other than the segments of the path.
+    fn new(row: &Row<'_>, escape: fn(&str) -> String) -> TextRow {
+        let (member, slot, number) = match row.content {
+            Content::Empty => (None, None, None),
+            Content::Number(number) => (None, None, Some(number)),
+            Content::Member(member) => (Some(member), None, None),
+            Content::Score(member, score) => (Some(member), None, Some(score)),
+            Content::Slot(index, value) => (None, Some((index, value)), None),
+        };
+        let mut texts = row.path.iter().copied().chain([row.key]).chain(member).chain(slot.map(|slot| slot.1));
+        let is_binary = texts.any(|text| str::from_utf8(text).is_err());
+        let encode_text =
+            |bytes: &[u8]| if is_binary { STANDARD.encode(bytes) } else { String::from_utf8_lossy(bytes).into_owned() };
+        let escape_text = |bytes: &[u8]| escape(&encode_text(bytes));
+        TextRow {
+            key: escape_text(row.key),
+            path: row.path.iter().copied().map(encode_text).collect(),
+            member: member.map(escape_text),
+            index: slot.map(|slot| slot.0),
+            value: number.map(|number| number.to_string()).or(slot.map(|slot| escape_text(slot.1))),
+            state: row.state,
+            encoding: is_binary.then_some(BASE64_ENCODING),
+        }
+    }
+}
+
+pub enum RowWriter<W: Write> {
+    Csv(Box<csv::Writer<W>>),
+    Jsonl(W),
+}
+
+/// Keeps the kind of an I/O error, which the conversion of the `csv` crate drops.
+fn convert_csv_error(error: csv::Error) -> io::Error {
+    match error.kind() {
+        csv::ErrorKind::Io(cause) => io::Error::new(cause.kind(), error),
+        _ => error.into(),
+    }
+}
+
+impl<W: Write> RowWriter<W> {
+    pub fn new(format: Format, output: W) -> io::Result<RowWriter<W>> {
+        if format == Format::Jsonl {
+            return Ok(RowWriter::Jsonl(output));
+        }
+        // Quoting every text keeps it in one cell even in a spreadsheet that also splits at semicolons or tabs.
+        let mut writer = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::NonNumeric).from_writer(output);
+        writer.write_record(CSV_COLUMNS).map_err(convert_csv_error)?;
+        Ok(RowWriter::Csv(Box::new(writer)))
+    }
+
+    pub fn write_row(&mut self, row: &Row<'_>) -> io::Result<()> {
+        match self {
+            RowWriter::Jsonl(output) => {
+                serde_json::to_writer(&mut *output, &TextRow::new(row, str::to_owned))?;
+                output.write_all(b"\n")
+            }
+            RowWriter::Csv(writer) => {
+                let TextRow { key, path, member, index, value, state, encoding } = TextRow::new(row, escape_formula);
+                let path = if path.is_empty() { None } else { Some(serde_json::to_string(&path)?) };
+                writer.serialize((key, path, member, index, value, state, encoding)).map_err(convert_csv_error)
+            }
+        }
+    }
+
+    pub fn flush(&mut self) -> io::Result<()> {
+        match self {
+            RowWriter::Csv(writer) => writer.flush(),
+            RowWriter::Jsonl(output) => output.flush(),
+        }
+    }
+}

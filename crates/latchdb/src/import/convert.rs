@@ -1,0 +1,172 @@
+//! Validates rows against the schema, and turns them into idempotent updates.
+
+use std::collections::HashSet;
+use std::str::FromStr;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use latchdb_command::{Operation, Path, Update, UpdatePacker, get_keyspace, quote_bytes};
+use latchdb_lattice::LatticeType;
+use latchdb_schema::{Keyspace, Schema, Trigger, TriggerCondition};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::Interpretation;
+use super::reader::Row;
+use crate::row::BASE64_ENCODING;
+
+/// Converts the rows of one pass over a file.
+pub struct Converter<'a> {
+    schema: &'a Schema,
+    options: &'a Interpretation,
+    /// The hashes of the tallies that may have only one row.
+    single_row_tallies: HashSet<u128>,
+}
+
+/// The fields of a row that depend on its type. Each is taken by the type that needs it, and none may remain.
+struct Fields {
+    row: Row,
+    is_base64: bool,
+}
+
+impl Fields {
+    fn decode_text(&self, name: &str, text: Option<String>) -> anyhow::Result<Vec<u8>> {
+        let text = text.with_context(|| format!("{name} is missing"))?;
+        match self.is_base64 {
+            true => STANDARD.decode(&text).map_err(|_| anyhow!("{name} is {text:?}: expected base64")),
+            false => Ok(text.into_bytes()),
+        }
+    }
+
+    fn take_text(&mut self, name: &str, select: fn(&mut Row) -> &mut Option<String>) -> anyhow::Result<Vec<u8>> {
+        let text = select(&mut self.row).take();
+        self.decode_text(name, text)
+    }
+
+    fn take_score(&mut self) -> anyhow::Result<i64> {
+        parse_number("value", self.row.value.take(), "a 64-bit integer")
+    }
+
+    fn find_unused_field(&self) -> Option<&'static str> {
+        let Row { member, index, value, event_id, .. } = &self.row;
+        let fields = [("member", member), ("index", index), ("value", value), ("event_id", event_id)];
+        fields.into_iter().find(|field| field.1.is_some()).map(|field| field.0)
+    }
+}
+
+fn parse_number<T: FromStr>(name: &str, text: Option<String>, expected: &str) -> anyhow::Result<T> {
+    let text = text.with_context(|| format!("{name} is missing"))?;
+    text.trim().parse().map_err(|_| anyhow!("{name} is {text:?}: expected {expected} in plain digits"))
+}
+
+impl<'a> Converter<'a> {
+    pub fn new(schema: &'a Schema, options: &'a Interpretation) -> Converter<'a> {
+        Converter { schema, options, single_row_tallies: HashSet::new() }
+    }
+
+    /// Appends the one update of `row` to `packer`.
+    pub fn convert_row(&mut self, mut row: Row, packer: &mut UpdatePacker) -> anyhow::Result<()> {
+        let (encoding, segments) = (row.encoding.take(), std::mem::take(&mut row.path));
+        if let Some(encoding) = encoding.as_ref().filter(|encoding| *encoding != BASE64_ENCODING) {
+            bail!("encoding is {encoding:?}: expected {BASE64_ENCODING:?} or none");
+        }
+        let mut fields = Fields { row, is_base64: encoding.is_some() };
+        let mut key = fields.take_text("key", |row| &mut row.key)?;
+        if let Some(keyspace) = &self.options.keyspace {
+            key = [keyspace.as_bytes(), b":", &key].concat();
+        }
+        let keyspace = self.find_keyspace(&key)?;
+        self.check_triggers(keyspace)?;
+        let segments: Vec<_> =
+            segments.into_iter().map(|segment| fields.decode_text("path", Some(segment))).collect::<Result<_, _>>()?;
+        let mut path_buffer = Vec::new();
+        let path = Path::pack(&segments, &mut path_buffer);
+        let leaf_type = keyspace.lattice_type.resolve_path(path.iter())?;
+
+        let text;
+        let operation = match leaf_type {
+            LatticeType::Tally { .. } => {
+                let amount = parse_number("value", fields.row.value.take(), "a non-negative integer")?;
+                text = self.select_event_id(&mut fields, &key, path)?;
+                Operation::Tally { event_id: &text, amount }
+            }
+            LatticeType::Max => Operation::Max(fields.take_score()?),
+            LatticeType::Min => Operation::Min(fields.take_score()?),
+            LatticeType::Set => {
+                text = fields.take_text("member", |row| &mut row.member)?;
+                Operation::Add { member: &text }
+            }
+            LatticeType::Top { .. } => {
+                text = fields.take_text("member", |row| &mut row.member)?;
+                Operation::Score { member: &text, score: fields.take_score()? }
+            }
+            LatticeType::Slots { slot_count } => {
+                let index = parse_number("index", fields.row.index.take(), "a non-negative integer")?;
+                ensure!(index < *slot_count, "index is {index}: expected less than {slot_count}");
+                text = fields.take_text("value", |row| &mut row.value)?;
+                Operation::Fill { index, value: &text }
+            }
+            LatticeType::Counter => bail!(
+                "key {} is a counter, to which a repeated import would add twice: use a keyspace of type tally",
+                quote_bytes(&key)
+            ),
+            LatticeType::Map(_) | LatticeType::Record(_) => {
+                bail!("key {} has type {leaf_type} at this path: extend path to a value inside it", quote_bytes(&key))
+            }
+        };
+        if let Some(name) = fields.find_unused_field() {
+            bail!("{name} is set, but type {leaf_type} has none");
+        }
+        packer.push(&Update { key: &key, path, operation }).map_err(|error| anyhow!(error.message))
+    }
+
+    fn find_keyspace(&self, key: &[u8]) -> anyhow::Result<&'a Keyspace> {
+        let name = get_keyspace(key);
+        ensure!(key.len() > name.len() + 1, "key is {}: expected keyspace:name, or --keyspace", quote_bytes(key));
+        self.schema.find_keyspace(name).with_context(|| format!("no keyspace is named {}", quote_bytes(name)))
+    }
+
+    /// An import must not fire a trigger unless the operator asks for that.
+    fn check_triggers(&self, keyspace: &Keyspace) -> anyhow::Result<()> {
+        for trigger in self.schema.iter_triggers(keyspace).filter(|_| !self.options.deliver_events) {
+            let (name, trigger_name) = (&keyspace.name, &trigger.name);
+            ensure!(
+                self.options.acknowledge_events,
+                "keyspace {name:?} has the trigger {trigger_name:?}: pass --acknowledge-events if the old system has \
+                 already acted on these values, or --deliver-events"
+            );
+            ensure!(
+                !needs_several_rows(keyspace, trigger),
+                "trigger {trigger_name:?} fires on several rows together, which --acknowledge-events does not cover: \
+                 import into a keyspace without it, and then add it with `schema apply --no-backfill`"
+            );
+        }
+        Ok(())
+    }
+
+    fn select_event_id(&mut self, fields: &mut Fields, key: &[u8], path: Path<'_>) -> anyhow::Result<Vec<u8>> {
+        let has_own_id = fields.row.event_id.is_some();
+        if !has_own_id || self.options.acknowledge_events {
+            let hash = xxh3_128(&[&key.len().to_le_bytes(), key, path.as_bytes()].concat());
+            ensure!(
+                self.single_row_tallies.insert(hash),
+                "key {} has an earlier row: with --event-id or --acknowledge-events, give each tally's total in one row",
+                quote_bytes(key)
+            );
+        }
+        match &self.options.event_id {
+            _ if has_own_id => fields.take_text("event_id", |row| &mut row.event_id),
+            Some(event_id) => Ok(event_id.clone().into_bytes()),
+            None => bail!("a tally needs an event_id: add that column, or pass --event-id"),
+        }
+    }
+}
+
+fn needs_several_rows(keyspace: &Keyspace, trigger: &Trigger) -> bool {
+    let target_type = keyspace.lattice_type.resolve_path(trigger.iter_path());
+    matches!(
+        (target_type, &trigger.condition),
+        (Ok(LatticeType::Set | LatticeType::Map(_)), TriggerCondition::AtLeast(2..))
+            | (Ok(LatticeType::Slots { .. }), _)
+    )
+}

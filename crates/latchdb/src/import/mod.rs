@@ -1,0 +1,92 @@
+//! `latchdb import`: validates a whole file, and then writes its rows as idempotent updates.
+
+mod convert;
+mod reader;
+mod upload;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use latchdb_command::UpdatePacker;
+use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_schema::Schema;
+
+use self::convert::Converter;
+use self::reader::visit_rows;
+use self::upload::Upload;
+use crate::connection::{Connection, ConnectionArguments, build_response_error};
+use crate::row::Format;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// A CSV file with a header, or a JSON Lines file.
+    input_file: PathBuf,
+    /// The default follows the file's extension.
+    #[arg(long)]
+    format: Option<Format>,
+    #[command(flatten)]
+    interpretation: Interpretation,
+    /// Validate the file, and write nothing.
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(clap::Args)]
+struct Interpretation {
+    /// Prefix each key with this keyspace and a colon.
+    #[arg(long, value_name = "NAME")]
+    keyspace: Option<String>,
+    /// The event ID of tally rows without their own. Use the same one whenever you repeat the import.
+    #[arg(long, value_name = "ID")]
+    event_id: Option<String>,
+    /// Deliver no event that an imported value fires by itself, such as a prize that was already paid.
+    #[arg(long, conflicts_with = "deliver_events")]
+    acknowledge_events: bool,
+    /// Deliver the events that imported values fire.
+    #[arg(long)]
+    deliver_events: bool,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let Arguments { input_file, interpretation, .. } = &arguments;
+    let format = Format::choose_for_file(arguments.format, input_file)?;
+    let connection = arguments.connection.open_connection()?;
+    let schema = fetch_schema(&connection)?;
+
+    let (mut converter, mut row_count) = (Converter::new(&schema, interpretation), 0);
+    visit_rows(input_file, format, |line_number, row| {
+        row_count += 1;
+        converter.convert_row(row, &mut UpdatePacker::default()).with_context(|| format!("line {line_number}"))
+    })
+    .with_context(|| format!("nothing was imported from {input_file:?}"))?;
+    ensure!(row_count > 0, "{input_file:?} has no rows");
+    if arguments.dry_run {
+        println!("{row_count} rows are valid. Nothing was written.");
+        return Ok(ExitCode::SUCCESS);
+    }
+
+    let style = ProgressStyle::with_template("{bar:40} {human_pos} of {human_len} rows, {eta} left")?;
+    let progress = ProgressBar::new(row_count).with_style(style);
+    let mut upload = Upload::new(&connection, interpretation.acknowledge_events, progress);
+    converter = Converter::new(&schema, interpretation);
+    let rejected_count = visit_rows(input_file, format, |line_number, row| {
+        upload.push_row(line_number, |packer| converter.convert_row(row, packer))
+    })
+    .and_then(|()| upload.finish())
+    .context("the import is incomplete, and is safe to repeat")?;
+    ensure!(rejected_count == 0, "{rejected_count} of {row_count} rows were rejected; the others are imported");
+    println!("Imported {row_count} rows.");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn fetch_schema(connection: &Connection) -> anyhow::Result<Schema> {
+    ensure!(connection.get_status()?.is_serving, "the replica is catching up, so its schema may lack a trigger");
+    match connection.retry_request(&AdminRequest::GetSchema)? {
+        AdminResponse::Schema(text) => Ok(Schema::parse_formatted(&text)?),
+        response => Err(build_response_error(&response)),
+    }
+}

@@ -1,0 +1,126 @@
+//! Reads the rows of a CSV or JSON Lines file.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::Path;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use serde::{Deserialize, Deserializer};
+
+use crate::row::{Format, unescape_formula};
+
+/// `state` is in an export, and is ignored.
+const COLUMNS: [&str; 8] = ["key", "path", "member", "index", "value", "event_id", "encoding", "state"];
+/// Holds a slot value of the maximum size even if every byte is escaped.
+const MAX_LINE_BYTES: u64 = 1 << 20;
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Row {
+    #[serde(deserialize_with = "deserialize_scalar")]
+    pub key: Option<String>,
+    pub path: Vec<String>,
+    #[serde(deserialize_with = "deserialize_scalar")]
+    pub member: Option<String>,
+    #[serde(deserialize_with = "deserialize_scalar")]
+    pub index: Option<String>,
+    #[serde(deserialize_with = "deserialize_scalar")]
+    pub value: Option<String>,
+    #[serde(deserialize_with = "deserialize_scalar")]
+    pub event_id: Option<String>,
+    pub encoding: Option<String>,
+    state: Option<String>,
+}
+
+fn deserialize_scalar<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
+    match serde_json::Value::deserialize(deserializer)? {
+        serde_json::Value::Null => Ok(None),
+        serde_json::Value::String(text) => Ok(Some(text)),
+        serde_json::Value::Number(number) if !number.is_f64() => Ok(Some(number.to_string())),
+        other => Err(serde::de::Error::custom(format!("{other} is not a string or a 64-bit integer"))),
+    }
+}
+
+/// Calls `visit` with each row and its line number. An error of the file itself names its line.
+pub fn visit_rows(
+    path: &Path,
+    format: Format,
+    visit: impl FnMut(u64, Row) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+    ensure!(file.metadata()?.is_file(), "{path:?} is not a regular file, and an import reads its file twice");
+    let text = BufReader::new(DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file));
+    match format {
+        Format::Csv => visit_csv_rows(text, visit),
+        Format::Jsonl => visit_json_rows(text, visit),
+    }
+}
+
+fn visit_json_rows(
+    mut text: impl BufRead,
+    mut visit: impl FnMut(u64, Row) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut line = Vec::new();
+    for line_number in 1.. {
+        line.clear();
+        match text.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? as u64 {
+            0 => break,
+            MAX_LINE_BYTES => bail!("line {line_number} exceeds the limit of {MAX_LINE_BYTES} bytes"),
+            _ if line.trim_ascii().is_empty() => continue,
+            // Serde would also accept an array, and assign its elements by position.
+            _ => ensure!(line.trim_ascii().starts_with(b"{"), "line {line_number}: expected one JSON object per line"),
+        }
+        let row = serde_json::from_slice(line.trim_ascii_end())
+            .map_err(|error| anyhow!("line {line_number}: {}", error.to_string().replace(" at line 1 ", " at ")))?;
+        visit(line_number, row)?;
+    }
+    Ok(())
+}
+
+fn visit_csv_rows(mut text: impl BufRead, mut visit: impl FnMut(u64, Row) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    // No column name contains a delimiter, so the header shows which one the file uses.
+    let delimiter = text.fill_buf()?.iter().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
+    let mut reader = csv::ReaderBuilder::new().delimiter(delimiter).flexible(true).from_reader(text);
+    let columns: Vec<String> = reader.headers()?.iter().map(|name| name.trim().to_lowercase()).collect();
+    for (index, name) in columns.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
+        ensure!(COLUMNS.contains(&name.as_str()), "the header has the column {name:?}: expected some of {COLUMNS:?}");
+        ensure!(!columns[..index].contains(name), "the header has the column {name:?} twice");
+    }
+    for record in reader.records() {
+        let record = record?;
+        let line_number = record.position().map_or(0, csv::Position::line);
+        if record.iter().any(|cell| !cell.trim().is_empty()) {
+            visit(line_number, parse_record(&columns, &record).with_context(|| format!("line {line_number}"))?)?;
+        }
+    }
+    Ok(())
+}
+
+/// An empty cell is an absent field.
+fn parse_record(columns: &[String], record: &csv::StringRecord) -> anyhow::Result<Row> {
+    let mut row = Row::default();
+    for (index, cell) in record.iter().enumerate().filter(|(_, cell)| !cell.is_empty()) {
+        let column = columns.get(index).map_or("", String::as_str);
+        let field = match column {
+            "key" | "member" | "event_id" if cell.trim() != cell => {
+                bail!("{column} {cell:?} starts or ends with white space: remove it, or use JSON Lines to keep it")
+            }
+            "key" => &mut row.key,
+            "member" => &mut row.member,
+            "event_id" => &mut row.event_id,
+            "index" => &mut row.index,
+            "value" => &mut row.value,
+            "encoding" => &mut row.encoding,
+            "state" => &mut row.state,
+            "path" => {
+                row.path = serde_json::from_str(cell)
+                    .map_err(|_| anyhow!("path is {cell:?}: expected a JSON array of strings"))?;
+                continue;
+            }
+            _ => bail!("cell {} is {cell:?}, but the header names no column for it", index + 1),
+        };
+        *field = Some(unescape_formula(cell).to_owned());
+    }
+    Ok(row)
+}

@@ -1,0 +1,180 @@
+//! `latchdb replica`: changes the members of a running cluster. Every action is safe to repeat.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use latchdb_client::{CommandError, ErrorCode};
+use latchdb_command::admin::{AdminRequest, AdminResponse, Status};
+use latchdb_server::{ClusterDirectory, JoinOptions, Topology, TopologyReplica};
+
+use crate::confirmation::require_confirmation;
+use crate::connection::{Connection, ConnectionArguments, build_response_error, retry_until_timeout};
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Add replicas or a region, and write a directory for each new replica.
+    Add(Addition),
+    /// Remove a stopped replica. No acknowledged update is lost.
+    Remove { name: String },
+    /// Add replicas, wait until they have been started and are ready, and then remove the stopped replica NAME.
+    Replace {
+        name: String,
+        #[command(flatten)]
+        addition: Addition,
+        /// How long to wait for the new replicas.
+        #[arg(long, default_value_t = 3600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+        start_timeout_seconds: u64,
+    },
+    /// Give up the disks of replicas that will never return, so that seals go on. Acknowledged updates can be lost.
+    DeclareDestroyed {
+        #[arg(required = true)]
+        names: Vec<String>,
+        /// Do not ask for confirmation.
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Wait until stopping the replica at --address would stall no write or seal, or fail at the timeout.
+    CheckRestart,
+}
+
+#[derive(Args)]
+struct Addition {
+    /// A TOML file with one [[replicas]] table per new replica. A new region needs three failure groups.
+    #[arg(long, value_name = "FILE")]
+    topology: PathBuf,
+    /// The output directory of `latchdb init`.
+    #[arg(long, value_name = "DIRECTORY")]
+    cluster_directory: PathBuf,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let connection = arguments.connection.open_connection()?;
+    match arguments.action {
+        Action::Add(addition) => drop(add_replicas(&connection, &addition)?),
+        Action::Remove { name } => apply_change(&connection, &AdminRequest::RemoveReplica { name })?,
+        Action::Replace { name, addition, start_timeout_seconds } => {
+            let is_member = connection.get_status()?.members.iter().any(|member| member.name == name);
+            ensure!(is_member, "no member is named {name:?}; if it is already removed, use `replica add`");
+            for replica in add_replicas(&connection, &addition)? {
+                wait_until_ready(&arguments.connection, &replica, Duration::from_secs(start_timeout_seconds))?;
+            }
+            apply_change(&connection, &AdminRequest::RemoveReplica { name })?;
+        }
+        Action::DeclareDestroyed { names, yes } => {
+            if !yes {
+                require_confirmation(&describe_destruction(&names), &names.join(" "))?;
+            }
+            apply_change(&connection, &AdminRequest::DeclareDestroyed { names })?;
+        }
+        Action::CheckRestart => {
+            let name = retry_until_timeout(connection.get_timeout(), || check_restart(connection.get_status()));
+            println!("{} is safe to restart.", name.context("the replica is not safe to restart")?);
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn describe_destruction(names: &[String]) -> String {
+    format!(
+        "declaring {} destroyed gives up every acknowledged update that only those disks hold. Keys are then sealed \
+         without such updates, and an answer that those replicas gave may be contradicted. They can never rejoin, even \
+         if their disks return",
+        names.join(", ")
+    )
+}
+
+fn apply_change(connection: &Connection, request: &AdminRequest) -> anyhow::Result<()> {
+    match connection.retry_request(request)? {
+        AdminResponse::Done(changes) => changes.iter().for_each(|change| println!("{change}")),
+        response => return Err(build_response_error(&response)),
+    }
+    Ok(())
+}
+
+fn add_replicas(connection: &Connection, addition: &Addition) -> anyhow::Result<Vec<TopologyReplica>> {
+    let (topology, directory) =
+        (Topology::load(&addition.topology)?, ClusterDirectory::open(&addition.cluster_directory)?);
+    topology.validate()?;
+    ensure!(!topology.replicas.is_empty(), "{:?} lists no replica", addition.topology);
+    let (expected_id, status) = (format!("{:016x}", directory.get_genesis().cluster_id.0), connection.get_status()?);
+    ensure!(
+        status.cluster_id == expected_id,
+        "--address leads to cluster {}, but --cluster-directory belongs to cluster {expected_id}",
+        status.cluster_id
+    );
+    let replicas = topology.replicas.iter().map(TopologyReplica::to_member).collect();
+    apply_change(connection, &AdminRequest::AddReplicas { replicas })?;
+
+    let (catalog, founders) = match connection.retry_request(&AdminRequest::GetJoinCatalog)? {
+        AdminResponse::JoinCatalog { catalog, founders } => (catalog.0, founders),
+        response => return Err(build_response_error(&response)),
+    };
+    for replica in topology.replicas.iter().filter(|replica| !directory.get_config_path(&replica.name).exists()) {
+        let options = JoinOptions {
+            join_catalog: catalog.to_vec(),
+            is_region_founder: founders.contains(&replica.name),
+            backup_file: None,
+            limits: topology.limits.clone(),
+            settings: topology.settings.clone(),
+        };
+        directory.create_replica_directory(replica, &options)?;
+    }
+    let catalog_path = directory.update_join_catalogs(&catalog)?;
+    println!("Move each directory to its machine, and run `latchdb serve --config DIRECTORY` there:");
+    for replica in &topology.replicas {
+        println!("  {}", directory.get_replica_directory(&replica.name).display());
+    }
+    println!("Copy {} into the directory of every other replica. None needs a restart.", catalog_path.display());
+    Ok(topology.replicas)
+}
+
+fn build_transient_error(reason: String) -> CommandError {
+    CommandError::new(ErrorCode::Refused, reason)
+}
+
+fn check_readiness(status: anyhow::Result<Status>) -> Result<Status, CommandError> {
+    let status = status.map_err(|error| build_transient_error(format!("{error:#}")))?;
+    if status.is_ready {
+        return Ok(status);
+    }
+    let reason = status.refusal_reason.unwrap_or_else(|| "its stream is not admitted yet".to_owned());
+    Err(build_transient_error(format!("{} is not ready: {reason}", status.name)))
+}
+
+fn wait_until_ready(
+    arguments: &ConnectionArguments,
+    replica: &TopologyReplica,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    let TopologyReplica { name, resp_address, .. } = replica;
+    let status = retry_until_timeout(timeout, || {
+        check_readiness(
+            arguments.open_connection_to_address(resp_address).and_then(|connection| connection.get_status()),
+        )
+    });
+    let status = status.with_context(|| format!("{name} did not become ready, so nothing was removed"))?;
+    ensure!(status.name == *name, "resp_address {resp_address} leads to {}: expected {name}", status.name);
+    Ok(())
+}
+
+/// Returns the replica's name if it is safe to stop.
+fn check_restart(status: anyhow::Result<Status>) -> Result<String, CommandError> {
+    let Status { name, region, failure_group, members, restart_blocker, .. } = check_readiness(status)?;
+    let mut other_groups = members.iter().filter(|x| x.region == region && x.failure_group != failure_group);
+    let unreachable = other_groups.find(|member| member.is_reachable == Some(false));
+    match restart_blocker.or(unreachable.map(|member| format!("{} is unreachable", member.name))) {
+        Some(reason) => Err(build_transient_error(reason)),
+        None => Ok(name),
+    }
+}

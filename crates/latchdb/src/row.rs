@@ -1,0 +1,58 @@
+//! The rows of `export` and `import`. A row is one number, member or slot value of a key.
+
+use std::path::Path;
+
+use anyhow::anyhow;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Format {
+    Csv,
+    /// JSON Lines: one object per line.
+    Jsonl,
+}
+
+impl Format {
+    /// Returns `explicit`, or the format that the extension of `path` names.
+    pub fn choose_for_file(explicit: Option<Format>, path: &Path) -> anyhow::Result<Format> {
+        match (explicit, path.extension().unwrap_or_default().to_ascii_lowercase().to_str()) {
+            (Some(format), _) => Ok(format),
+            (None, Some("csv" | "tsv")) => Ok(Format::Csv),
+            (None, Some("jsonl" | "ndjson")) => Ok(Format::Jsonl),
+            _ => Err(anyhow!("the name {path:?} does not end in .csv or .jsonl: pass --format")),
+        }
+    }
+}
+
+/// The `encoding` of a row whose key, path, member or slot value is not UTF-8. All of those are then in base64.
+pub const BASE64_ENCODING: &str = "base64";
+
+/// Whether a spreadsheet could evaluate `text` once its leading apostrophes are removed.
+fn is_formula(text: &str) -> bool {
+    let text = text.trim_start_matches('\'');
+    text.starts_with(['\t', '\r', '\n']) || text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
+}
+
+/// Keeps a spreadsheet from evaluating the CSV cell `text`.
+pub fn escape_formula(text: &str) -> String {
+    if is_formula(text) { format!("'{text}") } else { text.to_owned() }
+}
+
+/// Inverts `escape_formula`.
+pub fn unescape_formula(cell: &str) -> &str {
+    cell.strip_prefix('\'').filter(|text| is_formula(text)).unwrap_or(cell)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escapes_formulas_reversibly() {
+        for (text, expected) in
+            [("ada", "ada"), ("=1+1", "'=1+1"), (" @x", "' @x"), ("\t1", "'\t1"), ("'-1", "''-1"), ("'t", "'t")]
+        {
+            assert_eq!(escape_formula(text), expected);
+            assert_eq!(unescape_formula(expected), text);
+        }
+    }
+}

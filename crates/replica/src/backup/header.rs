@@ -1,0 +1,121 @@
+//! The first chunk of a backup, and what a restore or an export derives from it.
+
+use bytes::Bytes;
+use latchdb_command::admin::MemberDefinition;
+use latchdb_command::{ClusterId, Frontier, ReplicaId, Timestamp};
+use latchdb_replication::StreamState;
+use latchdb_store::Store;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Catalog, CatalogChange, is_change_proposed};
+use crate::checkpoint::CheckpointHeader;
+use crate::genesis::{Genesis, StartError};
+use crate::node::{Node, SnapshotPosition};
+use crate::wire::encode_value;
+
+/// The version of the header that this release writes and reads.
+pub const BACKUP_VERSION: u32 = 1;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BackupHeader {
+    genesis: Genesis,
+    catalog: Vec<CatalogChange>,
+    /// Whether the snapshot has a proposal for the change after `catalog`.
+    is_next_change_proposed: bool,
+    /// Indexed by `RegionId`, which is also the index of a counter's column.
+    regions: Vec<String>,
+    max_timestamp: Timestamp,
+    finality_watermarks: (Timestamp, Vec<Timestamp>),
+    pub key_count: u64,
+    /// The replica that took the snapshot.
+    pub source: String,
+    /// The members that did not report their frontier. Updates that they had acknowledged may be missing.
+    pub unreachable: Vec<String>,
+}
+
+impl BackupHeader {
+    /// Describes a snapshot that starts in the same turn.
+    pub(super) fn new(node: &mut Node, genesis: &Genesis, unreachable: &[ReplicaId]) -> BackupHeader {
+        let is_next_change_proposed = is_change_proposed(&mut node.store, node.catalog.get_version() + 1);
+        let get_name = |&replica: &ReplicaId| node.catalog.get_member(replica).name.clone();
+        BackupHeader {
+            genesis: genesis.clone(),
+            catalog: node.catalog.get_changes().to_vec(),
+            is_next_change_proposed,
+            regions: node.catalog.get_regions().to_vec(),
+            max_timestamp: node.replicator.get_table().get_max_timestamp(),
+            finality_watermarks: node.get_finality_watermarks(),
+            key_count: node.store.get_statistics().key_count,
+            source: get_name(&node.id),
+            unreachable: unreachable.iter().map(get_name).collect(),
+        }
+    }
+
+    pub(super) fn encode(&self) -> Bytes {
+        encode_value(&(BACKUP_VERSION, self))
+    }
+
+    pub fn decode(chunk: &[u8]) -> Result<BackupHeader, StartError> {
+        let describe_error = |error| StartError(format!("the backup header is malformed: {error}"));
+        match postcard::take_from_bytes(chunk).map_err(describe_error)? {
+            (BACKUP_VERSION, remainder) => postcard::from_bytes(remainder).map_err(describe_error),
+            (version, _) => Err(StartError(format!("the backup has version {version}: expected {BACKUP_VERSION}"))),
+        }
+    }
+
+    /// Returns an empty store with the backup's schema. Install the chunks, and then call `apply_finality`.
+    pub fn create_store(&self) -> Result<Store, StartError> {
+        let (mut catalog, _, mut store) = Catalog::load_genesis(&self.genesis)?;
+        for change in &self.catalog {
+            catalog.apply_change(change.clone(), &mut store);
+        }
+        Ok(store)
+    }
+
+    /// Makes those keys final that were final at the source.
+    pub fn apply_finality(&self, store: &mut Store) {
+        store.advance_finality(self.finality_watermarks.0, &self.finality_watermarks.1);
+    }
+
+    /// Returns the genesis of a new cluster that can start from this backup. Its regions keep their IDs, its keyspaces
+    /// their indexes, and its feed events their IDs.
+    pub fn derive_genesis(
+        &self,
+        cluster_id: ClusterId,
+        mut members: Vec<MemberDefinition>,
+    ) -> Result<Genesis, StartError> {
+        if let Some(region) = self.regions.iter().find(|region| members.iter().all(|member| member.region != **region))
+        {
+            let regions = &self.regions;
+            return Err(StartError(format!("the topology lacks region {region:?}: the backup needs {regions:?}")));
+        }
+        let find_region_index = |name: &String| self.regions.iter().position(|region| region == name);
+        members.sort_by_key(|member| find_region_index(&member.region).unwrap_or(usize::MAX));
+        Ok(Genesis { cluster_id, members, ..self.genesis.clone() })
+    }
+
+    /// Returns the chunk that replaces this header in the first checkpoint of every member of `genesis`, which is a
+    /// result of `derive_genesis`.
+    pub fn encode_checkpoint_header(&self, genesis: &Genesis) -> Result<Bytes, StartError> {
+        // Each change keeps its version, because the snapshot holds the `$catalog` keys.
+        let translate_change = |change: &CatalogChange| match change.clone() {
+            CatalogChange::AddReplicas(_) => CatalogChange::Void,
+            CatalogChange::Activate { changes, .. } => {
+                CatalogChange::Activate { changes, frontier: Frontier::default() }
+            }
+            change => change,
+        };
+        // An undecided proposal would become final in the new cluster, and could add members of the old one.
+        let overruled = self.is_next_change_proposed.then_some(CatalogChange::Void);
+        let (_, membership, _) = Catalog::load_genesis(genesis)?;
+        let streams: Vec<_> = (membership.list_regions())
+            .map(|region| StreamState::new_restored(&membership, region, self.max_timestamp))
+            .collect();
+        let visible = streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect();
+        Ok(encode_value(&CheckpointHeader {
+            catalog: self.catalog.iter().map(translate_change).chain(overruled).collect(),
+            removed: Vec::new(),
+            position: SnapshotPosition { streams, visible },
+        }))
+    }
+}
