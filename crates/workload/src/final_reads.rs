@@ -27,11 +27,11 @@ pub(crate) async fn read_converged_state(
     session_scans: &[ShardScan],
 ) -> Result<(), WorkloadError> {
     let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
-    let requests = recorder.list_all_requests();
+    let (requests, members) = (recorder.list_all_requests(), recorder.list_members());
     loop {
         let (digest, obstacle) = wait_for_convergence(recorder, deadline).await;
-        let reads = recorder.endpoints.iter().enumerate().map(|(index, endpoint)| {
-            let continued_scans = session_scans.iter().skip(index).step_by(recorder.endpoints.len()).cloned();
+        let reads = members.iter().enumerate().map(|(index, endpoint)| {
+            let continued_scans = session_scans.iter().skip(index).step_by(members.len()).cloned();
             let new_scans = FEEDS.iter().flat_map(|&feed| start_scan(recorder, feed, 1 + index as u32 % 2));
             read_replica(recorder, endpoint, &requests, continued_scans.chain(new_scans).collect())
         });
@@ -70,7 +70,8 @@ async fn wait_for_convergence(recorder: &Recorder, deadline: Instant) -> (Option
             };
             Some(format!("replica {} {obstacle}", endpoint.name))
         };
-        let obstacles: Vec<_> = recorder.endpoints.iter().zip(&statuses).filter_map(describe_obstacle).collect();
+        let obstacles: Vec<_> =
+            recorder.list_members().into_iter().zip(&statuses).filter_map(describe_obstacle).collect();
         if obstacles.is_empty() || Instant::now() >= deadline {
             return (digest, (!obstacles.is_empty()).then(|| obstacles.join("; ")));
         }
@@ -88,7 +89,7 @@ async fn fetch_statuses(recorder: &Recorder) -> Vec<Result<Status, String>> {
         recorder.log.append_event(&Event::Digest(Digest { replica, invoke_us, complete_us, digest }));
         Ok(status)
     };
-    join_all(recorder.endpoints.iter().map(fetch_status)).await
+    join_all(recorder.list_members().into_iter().map(fetch_status)).await
 }
 
 async fn read_replica(

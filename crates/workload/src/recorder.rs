@@ -28,6 +28,8 @@ pub(crate) struct Recorder {
     pub failover_endpoints: Vec<Endpoint>,
     pub log: HistoryLog,
     pub is_stopping: AtomicBool,
+    /// The names of the replicas that have left the cluster.
+    pub removed_replicas: Mutex<Vec<String>>,
     next_id: AtomicU64,
     requests: Mutex<Requests>,
     /// The increments with a known dot that may have taken effect.
@@ -42,6 +44,12 @@ struct Requests {
 }
 
 impl Recorder {
+    /// Returns the endpoints of the replicas that must converge.
+    pub fn list_members(&self) -> Vec<&Endpoint> {
+        let removed_replicas = lock_mutex(&self.removed_replicas);
+        self.endpoints.iter().filter(|endpoint| !removed_replicas.contains(&endpoint.name)).collect()
+    }
+
     pub fn new(
         options: WorkloadOptions,
         endpoints: Vec<Endpoint>,
@@ -56,6 +64,7 @@ impl Recorder {
             options,
             log,
             is_stopping: AtomicBool::new(false),
+            removed_replicas: Mutex::default(),
             next_id,
             requests: Mutex::default(),
             increments: Mutex::default(),

@@ -14,7 +14,7 @@ use crate::convert::convert_error_code;
 use crate::endpoint::Endpoint;
 use crate::final_reads::read_converged_state;
 use crate::log::HistoryLog;
-use crate::recorder::Recorder;
+use crate::recorder::{Recorder, lock_mutex};
 use crate::scan::ShardScan;
 use crate::session::Session;
 use crate::setup::{announce_phase, install_schema, register_recorder, settle_updates, wait_for_recorders};
@@ -69,6 +69,11 @@ impl Workload {
     pub fn record_fault(&self, description: &str) {
         let time_us = self.recorder.log.get_time_us();
         self.recorder.log.append_event(&Event::Fault { time_us, description: description.to_owned() });
+    }
+
+    /// Excludes the replica `name`, which has left the cluster, from the final reads. Sessions keep trying it.
+    pub fn record_removal(&self, name: &str) {
+        lock_mutex(&self.recorder.removed_replicas).push(name.to_owned());
     }
 
     /// Call this when no fault remains.
@@ -128,7 +133,7 @@ impl Workload {
         quiesce_us: u64,
         scans: &[ShardScan],
     ) -> Result<(), WorkloadError> {
-        let replicas = self.recorder.endpoints.iter().map(|endpoint| endpoint.name.clone()).collect();
+        let replicas = self.recorder.list_members().iter().map(|endpoint| endpoint.name.clone()).collect();
         self.recorder.log.append_event(&Event::Quiesce { time_us: quiesce_us, replicas });
         self.pass_barrier(phase).await?;
         read_converged_state(&self.recorder, scans).await

@@ -2,9 +2,13 @@
 //!
 //! A failing test keeps its history and the replicas' logs, and prints their directory.
 
+mod backup;
 mod command_line;
 mod disk;
+mod membership;
 mod network;
+mod operator;
 mod process;
 mod random;
 mod run;
+mod transfer;

@@ -185,6 +185,8 @@ impl Run {
         unexercised_checks.retain(|check| !OPTIONAL_CHECKS.contains(check));
         assert_eq!(unexercised_checks, []);
 
+        // This includes the replicas that joined after the workload started.
+        self.cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap();
         let mut counters = Vec::new();
         for name in &self.names {
             let log = fs::read_to_string(self.cluster.get_log_path(name)).unwrap();
@@ -204,7 +206,7 @@ impl Run {
         wait_until(&format!("{name} {description}"), check_status).await;
     }
 
-    fn record_fault(&self, kind: &str, names: &[impl AsRef<str>]) {
+    pub fn record_fault(&self, kind: &str, names: &[impl AsRef<str>]) {
         let description = format!("{kind} {:?}", names.iter().map(AsRef::as_ref).collect::<Vec<_>>());
         println!("{description}");
         self.get_workload().record_fault(&description);

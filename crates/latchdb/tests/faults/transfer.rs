@@ -1,0 +1,116 @@
+//! Imports, exports and the memory limit, on a cluster under load.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use latchdb_client::{Client, ErrorCode, FeedOptions, Finality, Operation, Path, Update, UpdateBatch, Verdict};
+use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_until};
+
+use crate::operator::run_operator_command;
+use crate::run::{BINARY, Run, build_cluster_options};
+
+const SCHEMA: &str = "
+[keyspaces.wins]
+type = 'tally'
+triggers.prize = { at_least = 100, groups = ['payer'] }
+
+[keyspaces.rounds]
+type = 'slots(2)'
+
+[keyspaces.shots]
+type = 'counter'
+sealable = true
+";
+
+async fn list_prizes(client: &Client) -> BTreeSet<String> {
+    let mut consumer = client.create_feed_consumer(FeedOptions::new("prize", "payer"));
+    let events = consumer.receive_events(Duration::ZERO).await.unwrap_or_default();
+    events.into_iter().map(|event| String::from_utf8(event.key).unwrap()).collect()
+}
+
+/// The region that is cut off receives the import as a state delta, whose chunks hold keys before acknowledgements.
+#[tokio::test(flavor = "multi_thread")]
+async fn imports_baseline_without_showing_paid_prizes_to_any_payer() {
+    let mut options = build_cluster_options(&["eu", "us"], 3);
+    options.schema += SCHEMA;
+    let run = Run::start_with_options(&options, |_| {}).await;
+    let rows = (0..60_000).map(|index| format!("player-{index},{}\n", index % 200));
+    std::fs::write(run.cluster.get_directory().join("wins.csv"), format!("key,value\n{}", String::from_iter(rows)))
+        .unwrap();
+    let is_importing = AtomicBool::new(true);
+    let watch_feed = async |name: &str| {
+        let client = run.cluster.connect_pinned_client(name).await.unwrap();
+        while is_importing.load(Ordering::Relaxed) {
+            assert_eq!(list_prizes(&client).await, BTreeSet::new(), "{name} delivered paid prizes");
+        }
+    };
+    let import_rows = async {
+        let command = "import wins.csv --keyspace wins --event-id redis --acknowledge-events";
+        run.partition_network(&["eu", "us"]).await;
+        // Once the failure detector has dropped the relays, no batch waits in a connection for the heal.
+        run.apply_load(4).await;
+        for name in ["eu-1", "eu-2"] {
+            assert!(run_operator_command(&run.cluster, name, command).await.unwrap().contains("Imported 60000 rows"));
+        }
+        run.heal_faults().await;
+        let client = run.cluster.connect_client(&["us-1"]).await.unwrap();
+        assert_eq!(client.check_at_least("wins:player-59999", 199, WAIT_TIMEOUT).await.unwrap(), Verdict::Yes);
+        run.apply_load(1).await;
+        is_importing.store(false, Ordering::Relaxed);
+    };
+    tokio::join!(watch_feed("eu-1"), watch_feed("eu-3"), watch_feed("us-1"), import_rows);
+    assert!(run.cluster.get_status("us-1", false).await.unwrap().counters.state_deltas > 0);
+
+    // Only the player who crosses the threshold after the import wins a prize.
+    let client = run.cluster.connect_client(&["us-1"]).await.unwrap();
+    for key in ["wins:player-98", "wins:player-99", "wins:player-100"] {
+        client.tally_event(key, "match-1", 1).await.into_result().unwrap();
+    }
+    assert_eq!(list_prizes(&client).await, BTreeSet::from(["wins:player-99".to_owned()]));
+    let rows = run_operator_command(&run.cluster, "eu-1", "export --output-file wins.jsonl --keyspace wins").await;
+    assert!(rows.unwrap().contains("Exported 59700 rows"));
+    let rows = std::fs::read_to_string(run.cluster.get_directory().join("wins.jsonl")).unwrap();
+    assert!(rows.contains(r#"{"key":"wins:player-98","value":"99","state":"open"}"#));
+    run.check_history().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_growth_at_memory_limit_and_keeps_serving() {
+    let config_overrides = vec!["settings.memory_limit_bytes = 16000000".into()];
+    let cluster =
+        TestCluster::start(BINARY, &ClusterOptions { config_overrides, ..ClusterOptions::new(&["eu"], SCHEMA) }).await;
+    let client = cluster.connect_pinned_client("eu-1").await.unwrap();
+    client.increment_counter("shots:old", 1).await.into_result().unwrap();
+    client.fill_slot("rounds:started", 0, "a").await.into_result().unwrap();
+    assert_eq!(cluster.get_status("eu-1", false).await.unwrap().alarms, Vec::<String>::new());
+
+    let mut key_indexes = 0..2_000_000;
+    let error = loop {
+        let mut batch = UpdateBatch::default();
+        for index in key_indexes.by_ref().take(2000) {
+            let operation = Operation::Tally { event_id: b"match-1", amount: 1 };
+            batch.push(&Update { key: format!("wins:{index}").as_bytes(), path: Path::ROOT, operation }).unwrap();
+        }
+        assert!(!batch.is_empty(), "the limit was never reached");
+        match client.submit_updates(batch).await.into_result() {
+            Err(error) if error.message.contains("memory limit") => break error,
+            _ => {}
+        }
+    };
+    assert_eq!(error.code, ErrorCode::Overloaded);
+    let status = cluster.get_status("eu-1", false).await.unwrap();
+    assert!(status.alarms.iter().any(|alarm| alarm.contains("has reached memory_limit_bytes")), "{status:?}");
+
+    client.increment_counter("shots:old", 1).await.into_result().unwrap();
+    client.seal_key("shots:old").await.into_result().unwrap();
+    client.fill_slot("rounds:started", 1, "b").await.into_result().unwrap();
+    for key in ["shots:old", "rounds:started"] {
+        assert!(matches!(client.get_final(key, WAIT_TIMEOUT).await.unwrap(), Finality::Final(_)));
+    }
+    assert_eq!(client.check_at_least("shots:old", 2, Duration::ZERO).await.unwrap(), Verdict::Yes);
+    assert_eq!(client.fill_slot("rounds:new", 0, "a").await.into_result().unwrap_err().code, ErrorCode::Overloaded);
+
+    run_operator_command(&cluster, "eu-1", "schema retire wins --yes").await.unwrap();
+    wait_until("growth resumes", async || client.fill_slot("rounds:new", 0, "a").await.into_result()).await;
+}
