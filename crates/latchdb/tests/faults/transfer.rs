@@ -29,7 +29,7 @@ async fn list_prizes(client: &Client) -> BTreeSet<String> {
     events.into_iter().map(|event| String::from_utf8(event.key).unwrap()).collect()
 }
 
-/// The region that is cut off receives the import as a state delta, whose chunks hold keys before acknowledgements.
+/// The replica that is cut off receives the import as a state delta, whose chunks hold keys before acknowledgements.
 #[tokio::test(flavor = "multi_thread")]
 async fn imports_baseline_without_showing_paid_prizes_to_any_payer() {
     let mut options = build_cluster_options(&["eu", "us"], 3);
@@ -47,9 +47,9 @@ async fn imports_baseline_without_showing_paid_prizes_to_any_payer() {
     };
     let import_rows = async {
         let command = "import wins.csv --keyspace wins --event-id redis --acknowledge-events";
-        run.partition_network(&["eu", "us"]).await;
-        // Once the failure detector has dropped the relays, no batch waits in a connection for the heal.
-        run.apply_load(4).await;
+        run.partition_network(&["us-1", "eu,us-2,us-3"]).await;
+        // Once the failure detector has dropped us-1, no batch waits in a connection for the heal.
+        run.apply_load(3).await;
         for name in ["eu-1", "eu-2"] {
             assert!(run_operator_command(&run.cluster, name, command).await.unwrap().contains("Imported 60000 rows"));
         }

@@ -1,0 +1,160 @@
+//! The file formats of `import` and `export`, and the rejection of bad files and backups.
+
+mod common;
+
+use std::fs;
+
+use common::{BINARY, RespConnection, WAIT_MS, assert_contains, run_latchdb};
+use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT};
+
+const SCHEMA: &str = r#"
+[keyspaces]
+wins = { type = "tally", triggers.prize = { at_least = 100, groups = ["payer"] } }
+badges = { type = "set", triggers.collector = { at_least = 3, groups = ["payer"] } }
+friends = { type = "set" }
+rounds = { type = "slots(2)" }
+leaders = { type = "top(2)" }
+seasons = { type = "map(record(best: max, fastest: min))", sealable = true }
+shots = { type = "counter" }
+"#;
+
+/// Sorted, in the exact form of an export.
+const ROWS: &str = r#"{"key":"ZnJpZW5kczphZGE=","member":"/wA=","state":"open","encoding":"base64"}
+{"key":"friends:ada","member":"=HYPERLINK(\"x\"),\n;é","state":"open"}
+{"key":"leaders:may","member":"ada","value":"-5","state":"open"}
+{"key":"rounds:1","index":0,"value":"+ada","state":"final"}
+{"key":"rounds:1","index":1,"value":"'@bob","state":"final"}
+{"key":"rounds:2","index":1,"value":"a","state":"open"}
+{"key":"seasons:1","path":["ada","best"],"value":"9223372036854775807","state":"open"}
+{"key":"seasons:1","path":["ada","fastest"],"value":"-3","state":"open"}
+"#;
+
+async fn start_cluster() -> TestCluster {
+    TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], SCHEMA)).await
+}
+
+fn run_command(cluster: &TestCluster, arguments: &str) -> Result<String, String> {
+    let address = cluster.find_replica("eu-1").unwrap().resp_address;
+    run_latchdb(cluster.get_directory(), &format!("{arguments} --address {address}"))
+}
+
+fn import_file(cluster: &TestCluster, arguments: &str, content: impl AsRef<[u8]>) -> Result<String, String> {
+    fs::write(cluster.get_directory().join(arguments.split(' ').next().unwrap()), content).unwrap();
+    run_command(cluster, &format!("import {arguments}"))
+}
+
+fn export_sorted_rows(cluster: &TestCluster) -> String {
+    let mut rows: Vec<_> = run_command(cluster, "export").unwrap().lines().map(|line| format!("{line}\n")).collect();
+    rows.sort();
+    rows.concat()
+}
+
+async fn wait_for_round(cluster: &TestCluster) {
+    let connection = RespConnection::open(cluster, "eu-1").await;
+    assert_eq!(
+        connection.run_command::<Vec<String>>(&format!("FINAL rounds:1 WAIT {WAIT_MS}")).await,
+        ["+ada", "'@bob"]
+    );
+}
+
+#[tokio::test]
+async fn round_trips_every_type_through_both_formats() {
+    let source = start_cluster().await;
+    for _ in 0..2 {
+        assert_eq!(import_file(&source, "rows.jsonl", ROWS).unwrap(), "Imported 8 rows.\n");
+        wait_for_round(&source).await;
+        assert_eq!(export_sorted_rows(&source), ROWS);
+    }
+    let csv = run_command(&source, "export --format csv").unwrap();
+    assert_contains(&csv, r#""friends:ada","","'=HYPERLINK(""x""),"#);
+    assert_contains(&csv, r#""rounds:1","","",0,"'+ada","final","""#);
+    assert_contains(&csv, r#""leaders:may","","ada","",-5,"open","""#);
+
+    let copy = source.start_sibling(BINARY, &ClusterOptions::new(&["eu"], SCHEMA)).await;
+    import_file(&copy, "rows.csv", csv).unwrap();
+    wait_for_round(&copy).await;
+    assert_eq!(export_sorted_rows(&copy), ROWS);
+
+    let late_rows = "key,index,value\nrounds:1,0,eve\nrounds:2,0,b\n";
+    let error = import_file(&copy, "late.csv", late_rows).unwrap_err();
+    assert_contains(&error, "line 2: SEALED");
+    assert_contains(&error, "1 of 2 rows were rejected");
+}
+
+#[tokio::test]
+async fn reads_csv_as_spreadsheets_save_it() {
+    let cluster = start_cluster().await;
+    let utf16: Vec<u8> = "\u{feff}key\tvalue\r\nzoë\t3\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for content in [&utf16[..], "\u{feff}Value ; Key\r\n120;ada\r\n;\r\n".as_bytes()] {
+        import_file(&cluster, "wins.csv --keyspace wins --event-id redis --deliver-events", content).unwrap();
+    }
+    let expected = r#"{"key":"wins:ada","value":"120","state":"open"}
+{"key":"wins:zoë","value":"3","state":"open"}
+"#;
+    assert_eq!(export_sorted_rows(&cluster), expected);
+    assert_eq!(
+        RespConnection::open(&cluster, "eu-1").await.read_feed("prize", "payer", WAIT_MS).await[0].0,
+        "wins:ada"
+    );
+}
+
+#[tokio::test]
+async fn writes_nothing_from_file_with_one_bad_row() {
+    let cluster = start_cluster().await;
+    let baseline = "bad.csv --event-id redis --acknowledge-events";
+    for (arguments, row, expected) in [
+        (baseline, "wins:bob,,1.5", "line 3: value is \"1.5\": expected a non-negative integer"),
+        (baseline, "wins:bob,,-1", "line 3: value is \"-1\""),
+        (baseline, "wins:bob,,", "line 3: value is missing"),
+        (baseline, "wins:bob,,1,000", "line 3: cell 4 is \"000\""),
+        (baseline, "wins:bob,x,1", "line 3: member is set"),
+        (baseline, "wins:bob ,,1", "line 3: key \"wins:bob \" starts or ends with white space"),
+        (baseline, "wins:bob,,1\nwins:bob,,2", "line 4: key \"wins:bob\" has an earlier row"),
+        (baseline, "bob,,1", "expected keyspace:name"),
+        (baseline, "losses:bob,,1", "no keyspace is named \"losses\""),
+        (baseline, "shots:bob,,1", "use a keyspace of type tally"),
+        (baseline, "seasons:1,,1", "extend path"),
+        (baseline, "badges:bob,gold,", "fires on several rows together"),
+        ("bad.csv --event-id redis", "wins:bob,,1", "pass --acknowledge-events"),
+        ("bad.csv --deliver-events", "wins:bob,,1", "pass --event-id"),
+        ("bad.jsonl", "", "line 1: expected one JSON object per line"),
+        ("bad.txt", "", "pass --format"),
+    ] {
+        let content = format!("key,member,value\nfriends:ada,bob,\n{row}\n");
+        assert_contains(&import_file(&cluster, arguments, content).unwrap_err(), expected);
+    }
+    assert_contains(&import_file(&cluster, "bad.csv", "key,wins\n").unwrap_err(), "has the column \"wins\"");
+    assert_eq!(cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap().key_count, 0);
+}
+
+#[tokio::test]
+async fn restores_only_intact_backup_into_its_regions() {
+    let cluster = start_cluster().await;
+    import_file(&cluster, "rows.jsonl", ROWS).unwrap();
+    run_command(&cluster, "backup good.backup").unwrap();
+    let directory = cluster.get_directory();
+    let restore_backup = |name: &str, region: &str| {
+        let describe_replica = |index| {
+            let addresses =
+                ["peer", "resp", "http"].map(|kind| format!("{kind}_address = '{kind}{index}.invalid:1'\n"));
+            format!(
+                "[[replicas]]\nname = 'r{index}'\nregion = '{region}'\nfailure_group = 'g{index}'\n{}",
+                addresses.concat()
+            )
+        };
+        fs::write(directory.join("topology.toml"), [1, 2, 3].map(describe_replica).concat()).unwrap();
+        run_latchdb(directory, &format!("restore {name} --topology topology.toml --output-directory restored"))
+    };
+    let backup = fs::read(directory.join("good.backup")).unwrap();
+    let mut altered = backup.clone();
+    altered[backup.len() - 20] ^= 1;
+    for damaged in [&altered[..], &backup[..backup.len() - 12], b"key,value\n"] {
+        fs::write(directory.join("damaged.backup"), damaged).unwrap();
+        assert_contains(&restore_backup("damaged.backup", "eu").unwrap_err(), "the backup is corrupt at offset");
+        assert_contains(&run_command(&cluster, "export --backup-file damaged.backup").unwrap_err(), "is corrupt");
+    }
+    assert_contains(&restore_backup("good.backup", "us").unwrap_err(), "the topology lacks region \"eu\"");
+    assert!(!directory.join("restored").exists());
+    assert_contains(&restore_backup("good.backup", "eu").unwrap(), "with 3 replicas");
+    assert!(directory.join("restored/replicas/r3/data/checkpoint").exists());
+}
