@@ -35,27 +35,27 @@ async fn imports_baseline_without_showing_paid_prizes_to_any_payer() {
     let mut options = build_cluster_options(&["eu", "us"], 3);
     options.schema += SCHEMA;
     let run = Run::start_with_options(&options, |_| {}).await;
-    let rows = (0..60_000).map(|index| format!("player-{index},{}\n", index % 200));
+    // The names are long, so that the import overflows the queues toward the replica and cannot arrive by broadcast.
+    let format_key = |index: u32| format!("wins:{index:x<400}");
+    let rows = (0..60_000).map(|index| format!("{},{}\n", format_key(index), index % 200));
     std::fs::write(run.cluster.get_directory().join("wins.csv"), format!("key,value\n{}", String::from_iter(rows)))
         .unwrap();
     let is_importing = AtomicBool::new(true);
     let watch_feed = async |name: &str| {
         let client = run.cluster.connect_pinned_client(name).await.unwrap();
         while is_importing.load(Ordering::Relaxed) {
-            assert_eq!(list_prizes(&client).await, BTreeSet::new(), "{name} delivered paid prizes");
+            assert_eq!(list_prizes(&client).await.len(), 0, "{name} delivered paid prizes");
         }
     };
     let import_rows = async {
-        let command = "import wins.csv --keyspace wins --event-id redis --acknowledge-events";
+        let command = "import wins.csv --event-id redis --acknowledge-events";
         run.partition_network(&["us-1", "eu,us-2,us-3"]).await;
-        // Once the failure detector has dropped us-1, no batch waits in a connection for the heal.
-        run.apply_load(3).await;
         for name in ["eu-1", "eu-2"] {
             assert!(run_operator_command(&run.cluster, name, command).await.unwrap().contains("Imported 60000 rows"));
         }
         run.heal_faults().await;
         let client = run.cluster.connect_client(&["us-1"]).await.unwrap();
-        assert_eq!(client.check_at_least("wins:player-59999", 199, WAIT_TIMEOUT).await.unwrap(), Verdict::Yes);
+        assert_eq!(client.check_at_least(&format_key(59_999), 199, WAIT_TIMEOUT).await.unwrap(), Verdict::Yes);
         run.apply_load(1).await;
         is_importing.store(false, Ordering::Relaxed);
     };
@@ -64,14 +64,14 @@ async fn imports_baseline_without_showing_paid_prizes_to_any_payer() {
 
     // Only the player who crosses the threshold after the import wins a prize.
     let client = run.cluster.connect_client(&["us-1"]).await.unwrap();
-    for key in ["wins:player-98", "wins:player-99", "wins:player-100"] {
-        client.tally_event(key, "match-1", 1).await.into_result().unwrap();
+    for key in [98, 99, 100].map(format_key) {
+        client.tally_event(&key, "match-1", 1).await.into_result().unwrap();
     }
-    assert_eq!(list_prizes(&client).await, BTreeSet::from(["wins:player-99".to_owned()]));
+    assert_eq!(list_prizes(&client).await, BTreeSet::from([format_key(99)]));
     let rows = run_operator_command(&run.cluster, "eu-1", "export --output-file wins.jsonl --keyspace wins").await;
     assert!(rows.unwrap().contains("Exported 59700 rows"));
     let rows = std::fs::read_to_string(run.cluster.get_directory().join("wins.jsonl")).unwrap();
-    assert!(rows.contains(r#"{"key":"wins:player-98","value":"99","state":"open"}"#));
+    assert!(rows.contains(&format!(r#"{{"key":"{}","value":"99","state":"open"}}"#, format_key(98))));
     run.check_history().await;
 }
 
