@@ -34,6 +34,7 @@ pub(crate) fn prepare_delta(store: &mut Store, updates: &PackedUpdates) -> Vec<u
         is_admitted_regionally: true,
         is_memory_exhausted: false,
         is_privileged: false,
+        is_baseline: false,
     };
     let mut builder = DeltaBuilder::default();
     store.prepare_updates(updates, &context, &mut builder, &mut Vec::new());
