@@ -2,21 +2,26 @@
 
 use std::panic::catch_unwind;
 
+use latchdb_command::encoding::put_varint;
 use latchdb_fuzz_targets::{TARGETS, find_target};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-/// The varints of `u32::MAX` and `u64::MAX`, and the same bounds in decimal.
-const EXTREME_NUMBERS: [&[u8]; 4] =
-    [b"\xff\xff\xff\xff\x0f", b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01", b"4294967295", b"18446744073709551615"];
+/// 2^62 - 1 is the highest number that a peer message may hold.
+const EXTREME_NUMBERS: [u64; 7] = [0, 300, u16::MAX as u64, u32::MAX as u64, (1 << 62) - 1, i64::MAX as u64, u64::MAX];
 
 fn mutate_input(input: &mut Vec<u8>, donor: &[u8], random: &mut ChaCha8Rng) {
     let start = random.random_range(0..=input.len());
-    let (removed_count, inserted) = match random.random_range(0..8) {
+    let (removed_count, inserted) = match random.random_range(0..11) {
         0 | 1 => (1, vec![random.random()]),
         2 | 3 => (1, vec![random.random_range(0..8)]),
-        4 => (1, EXTREME_NUMBERS.choose(random).unwrap().to_vec()),
+        4 => (1, EXTREME_NUMBERS.choose(random).unwrap().to_string().into_bytes()),
+        7..=9 => {
+            let mut varint = Vec::new();
+            put_varint(&mut varint, *EXTREME_NUMBERS.choose(random).unwrap());
+            (1 + input[start..].iter().take_while(|&&byte| byte >= 0x80).count(), varint)
+        }
         5 => (random.random_range(1..16), Vec::new()),
         6 => (0, donor.iter().copied().skip(random.random_range(0..=donor.len())).take(16).collect()),
         _ => (input.len(), Vec::new()),

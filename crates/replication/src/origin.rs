@@ -282,6 +282,10 @@ impl Origin {
     ) -> Vec<Batch> {
         let Some(own) = self.current.as_mut().filter(|own| own.descriptor.stream == stream) else { return Vec::new() };
         let Some(index) = own.descriptor.find_holder(source) else { return Vec::new() };
+        // Recording a sequence that was never appended would commit later batches before the holder has them.
+        if sequence > own.committed + own.uncommitted.len() as u64 {
+            return Vec::new();
+        }
         own.acknowledged[index] = own.acknowledged[index].max(sequence);
         if index == own.get_secondary_index() && sequence > own.acknowledged[own.primary_index].max(own.committed) {
             // The secondary mirror has overtaken the primary, so they change roles.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::entry::{Batch, Close, Descriptor, Entry};
 use crate::membership::Membership;
 use crate::stream_map::StreamMap;
+use crate::validation::are_in_range;
 use crate::watermark::{Marks, Scope, compute_inherited_marks};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,14 +73,23 @@ impl StreamState {
     }
 }
 
-/// Whether the table `streams` of a snapshot names only known replicas, and every stream that it refers to.
+/// Whether the table `streams` of a snapshot names only known replicas, lists every stream that it refers to, and has
+/// no number that could overflow.
 pub fn are_valid_streams(streams: &[StreamState], membership: &Membership) -> bool {
     let ids: BTreeSet<StreamId> = streams.iter().map(|state| state.descriptor.stream).collect();
+    let byte_count = streams.iter().map(|state| state.byte_count).fold(0, u64::saturating_add);
     ids.len() == streams.len()
+        && are_in_range([byte_count])
         && streams.iter().all(|state| {
             let successor = state.close.and_then(|close| close.successor).map(|successor| successor.stream);
             membership.is_valid_descriptor(&state.descriptor)
                 && membership.get_stream_region(state.descriptor.stream) == state.region
+                && are_in_range([
+                    state.sequence,
+                    state.get_timestamp(),
+                    state.update_timestamp,
+                    state.sealable_timestamp,
+                ])
                 && state.close.is_none_or(|close| membership.is_valid_close(&close))
                 && state
                     .admissions
@@ -286,7 +296,8 @@ impl StreamTable {
             let index = self.insert_stream(state.descriptor, state.region);
             let own = &mut self.streams[index];
             assert!(state.sequence >= own.sequence, "adopted state is behind in {:?}", state.descriptor);
-            self.region_bytes[usize::from(state.region.0)] += state.byte_count - own.byte_count;
+            let region_bytes = &mut self.region_bytes[usize::from(state.region.0)];
+            *region_bytes = *region_bytes - own.byte_count + state.byte_count;
             *own = state.clone();
             self.observe_timestamps(index);
         }
@@ -388,5 +399,32 @@ impl StreamTable {
     /// Returns a number that increases with every change.
     pub fn get_version(&self) -> u64 {
         self.version
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_membership() -> Membership {
+        let mut membership = Membership::default();
+        for failure_group in ["a", "b", "c"] {
+            membership.add_member(RegionId(0), failure_group);
+        }
+        membership
+    }
+
+    #[test]
+    fn rejects_a_snapshot_whose_numbers_could_overflow() {
+        let membership = build_membership();
+        let valid = StreamState::new_restored(&membership, RegionId(0), 5);
+        assert!(are_valid_streams(std::slice::from_ref(&valid), &membership));
+        for state in [
+            StreamState { sequence: u64::MAX, ..valid.clone() },
+            StreamState { byte_count: u64::MAX, ..valid.clone() },
+            StreamState::new_restored(&membership, RegionId(0), u64::MAX),
+        ] {
+            assert!(!are_valid_streams(&[state], &membership));
+        }
     }
 }

@@ -13,7 +13,7 @@ use crate::message::{Ballot, CloseValue, Message};
 /// Leaves room to add to any sequence, timestamp, round or generation.
 const MAX_NUMBER: u64 = 1 << 62;
 
-fn are_in_range<const N: usize>(numbers: [u64; N]) -> bool {
+pub(crate) fn are_in_range<const N: usize>(numbers: [u64; N]) -> bool {
     numbers.iter().all(|&number| number < MAX_NUMBER)
 }
 
