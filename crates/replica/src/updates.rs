@@ -399,7 +399,15 @@ impl UpdatePipeline {
     pub fn expire_parts(&mut self, node: &mut Node) {
         let now = node.now;
         let is_admitted = Scope::BOTH.into_iter().all(|scope| node.replicator.is_admitted(scope));
-        let (timeout, error) = if is_admitted {
+        let (timeout, error) = if node.replicator.is_behind_promise() {
+            (
+                0,
+                CommandError::new(
+                    ErrorCode::Refused,
+                    "this replica is behind, and accepts no updates to sealable keys",
+                ),
+            )
+        } else if is_admitted {
             (
                 REQUEST_TIMEOUT,
                 CommandError::new(ErrorCode::Unknown, "the key is closed and not yet final; retry the same update"),

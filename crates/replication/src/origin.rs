@@ -99,13 +99,26 @@ pub(crate) struct Origin {
     clock: HybridClock,
     /// Control records for the next batch.
     control: Control,
+    /// The highest watermarks that a batch of this region has shown.
+    peer_watermarks: [Timestamp; 2],
+    /// Set while this replica is behind on applying. It then shows `peer_watermarks` instead of its own, so that seals
+    /// do not wait for it, and keeps that promise by accepting no sealable update until it has reached them.
+    pub is_promising_ahead: bool,
     appended_at: Micros,
     next_admission_request_at: Micros,
 }
 
 impl Origin {
     pub fn new(clock: HybridClock) -> Origin {
-        Origin { current: None, clock, control: Control::default(), appended_at: 0, next_admission_request_at: 0 }
+        Origin {
+            current: None,
+            clock,
+            control: Control::default(),
+            peer_watermarks: [0; 2],
+            is_promising_ahead: false,
+            appended_at: 0,
+            next_admission_request_at: 0,
+        }
     }
 
     pub fn get_descriptor(&self) -> Option<Descriptor> {
@@ -210,6 +223,18 @@ impl Origin {
     pub fn is_admitted(&self, context: &Context, scope: Scope) -> bool {
         let inherited = self.get_descriptor().and_then(|own| context.table.get_inherited_marks(own.stream, scope));
         inherited.is_some_and(|inherited| context.get_watermark(scope) >= inherited.watermark)
+            && !self.is_behind_promise(context, scope)
+    }
+
+    pub fn is_behind_promise(&self, context: &Context, scope: Scope) -> bool {
+        self.current.as_ref().is_some_and(|own| context.get_watermark(scope) < own.watermarks[scope.get_index()])
+    }
+
+    /// Notes the watermarks of a committed batch of this region.
+    pub fn observe_watermarks(&mut self, batch: &Batch) {
+        for (scope, highest) in Scope::BOTH.into_iter().zip(&mut self.peer_watermarks) {
+            *highest = batch.get_marks(scope).watermark.max(*highest);
+        }
     }
 
     /// Returns when the next batch may be appended, or `None` while there is no stream or its window is full.
@@ -251,7 +276,10 @@ impl Origin {
     ) -> (StreamId, u64) {
         let own = self.current.as_mut().expect("append_batch requires a stream");
         own.timestamp = self.clock.issue_timestamp(context.now, context.table.get_max_timestamp());
-        own.watermarks = Scope::BOTH.map(|scope| context.get_watermark(scope).min(own.timestamp));
+        own.watermarks = Scope::BOTH.map(|scope| {
+            let promised = if self.is_promising_ahead { self.peer_watermarks[scope.get_index()] } else { 0 };
+            context.get_watermark(scope).max(promised).max(own.watermarks[scope.get_index()]).min(own.timestamp)
+        });
         let control = std::mem::take(&mut self.control);
         let batch = Batch {
             stream: own.descriptor.stream,

@@ -26,6 +26,8 @@ use crate::table::{StreamState, StreamTable};
 use crate::truncation::Truncator;
 use crate::watermark::Scope;
 
+/// How long a replica may apply without a break before it stops holding seals back, and before it sheds updates.
+const PROMISE_TIMEOUT: Micros = 100 * MILLISECOND;
 const BACKLOG_TIMEOUT: Micros = 500 * MILLISECOND;
 const LOG_RETRY_INTERVAL: Micros = SECOND;
 /// A longer interval between two timer runs means that this process was paused.
@@ -410,8 +412,10 @@ impl Replicator {
 
     fn receive_entry(&mut self, source: ReplicaId, entry: Entry) {
         let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
-        if let Entry::Close(close) = &entry {
-            self.held.record_close(&mut self.context, close);
+        match &entry {
+            Entry::Close(close) => self.held.record_close(&mut self.context, close),
+            Entry::Batch(batch) if self.context.is_local(stream.get_origin()) => self.origin.observe_watermarks(batch),
+            Entry::Batch(_) => {}
         }
         self.inbox.insert_entry(&self.context, entry);
         self.check_gap(source, stream, sequence);
@@ -486,6 +490,8 @@ impl Replicator {
         }
         self.context.table.refresh_watermarks();
         self.backlogged_since = self.inbox.has_work().then(|| self.backlogged_since.unwrap_or(self.context.now));
+        self.origin.is_promising_ahead = !self.inbox.get_paused_regions().is_empty()
+            || self.backlogged_since.is_some_and(|since| self.context.now > since + PROMISE_TIMEOUT);
     }
 
     fn cache_batch(&mut self, region: RegionId, batch: &Batch) {
@@ -551,6 +557,11 @@ impl Replicator {
     /// Whether the next batch may carry updates to the sealable keys of `scope`.
     pub fn is_admitted(&self, scope: Scope) -> bool {
         self.origin.is_admitted(&self.context, scope)
+    }
+
+    /// Whether this replica has shown a watermark that it has not reached, and therefore accepts no sealable update.
+    pub fn is_behind_promise(&self) -> bool {
+        Scope::BOTH.into_iter().any(|scope| self.origin.is_behind_promise(&self.context, scope))
     }
 
     /// Returns when `append_batch` may be called, or `None` until earlier batches commit.
