@@ -163,12 +163,12 @@ impl Candidate {
         if !context.membership.is_member(stream_origin.replica) {
             return Some(stagger);
         }
-        // Only a mirror that the origin chose judges its silence. Otherwise a replica that is cut off from the origin
-        // alone would close each of its streams in turn.
-        let is_certain = descriptor.holders.contains(&context.get_identity());
+        // The second mirror may have been unreachable when the stream opened, so it judges the origin's silence only once
+        // it has heard from it. Otherwise a replica that is cut off from the origin alone would close each of its streams.
         let is_confirmed = context.detector.is_confirmed_since(stream_origin.replica, self.first_seen_at);
+        let may_judge = descriptor.holders.contains(&context.get_identity()) && (rank == 1 || is_confirmed);
         match context.get_live_status(stream_origin.replica) {
-            None if is_certain => return Some(stagger + if is_confirmed { 0 } else { COMPETITOR_TIMEOUT }),
+            None if may_judge => return Some(stagger + if is_confirmed { 0 } else { COMPETITOR_TIMEOUT }),
             Some(status) if is_confirmed && status.incarnation != stream_origin.incarnation => return Some(stagger),
             Some(status) if is_confirmed && status.active_generation > descriptor.generation => {
                 return Some(stagger + if status.is_leaving { 0 } else { COMPETITOR_TIMEOUT });
@@ -184,7 +184,7 @@ impl Candidate {
                 .any(|(state, marks)| state.descriptor.stream == descriptor.stream && marks.meet(expected) != expected)
         };
         // A stream that has just become counted needs a moment to show its marks.
-        (is_certain && Scope::BOTH.into_iter().zip(expected).any(is_lagging)).then_some(stagger + COMPETITOR_TIMEOUT)
+        (may_judge && Scope::BOTH.into_iter().zip(expected).any(is_lagging)).then_some(stagger + COMPETITOR_TIMEOUT)
     }
 
     /// Returns the quorum that the reachable acceptors can form.

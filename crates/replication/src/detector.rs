@@ -35,6 +35,11 @@ impl FailureDetector {
         self.peers.get(&replica).filter(|peer| now < peer.live_until).map(|peer| peer.status)
     }
 
+    /// Returns the incarnation of `replica` that answered last, or 0.
+    pub fn get_last_incarnation(&self, replica: ReplicaId) -> u64 {
+        self.peers.get(&replica).map_or(0, |peer| peer.status.incarnation)
+    }
+
     /// Whether the status of `replica` is known to be newer than `time`.
     pub fn is_confirmed_since(&self, replica: ReplicaId, time: Micros) -> bool {
         self.peers.get(&replica).is_some_and(|peer| peer.confirmed_at > time)

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::watermark::{Marks, Scope};
 
-/// One process of a replica. Incarnation 0 names a replica that was unreachable when the stream opened.
+/// One process of a replica. Incarnation 0 names a replica that the origin of a stream had not heard from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Holder {
     pub replica: ReplicaId,

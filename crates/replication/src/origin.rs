@@ -441,12 +441,14 @@ fn select_mirrors(context: &Context) -> [Holder; 2] {
             let status = context.get_live_status(replica).filter(|status| status.can_vote && !status.is_leaving)?;
             Some(Holder { replica, incarnation: status.incarnation })
         });
-        let unreachable = Holder { replica: group[own_index % group.len()], incarnation: 0 };
+        // A replica that is only cut off returns as the same process, whose vote on the `Close` is then certain.
+        let replica = group[own_index % group.len()];
+        let unreachable = Holder { replica, incarnation: context.detector.get_last_incarnation(replica) };
         // A process whose log is full is still a certain vote on the `Close`, and mirrors again once it has truncated.
         processes.min_by_key(|&process| !can_mirror(context, process)).unwrap_or(unreachable)
     };
     let mut mirrors: Vec<Holder> = groups.iter().skip(1).map(select_from_group).collect();
-    mirrors.sort_by_key(|&mirror| (!can_mirror(context, mirror), mirror.incarnation == 0));
+    mirrors.sort_by_key(|&mirror| (!can_mirror(context, mirror), !context.is_running(mirror)));
     // While a destroyed failure group has no replacement, a removed member stands in for it.
     let founders = context.membership.get_founders(context.region).iter();
     let removed = founders.filter(|&&founder| !context.membership.is_member(founder));
