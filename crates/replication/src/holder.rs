@@ -18,6 +18,8 @@ pub enum Record {
     Batch {
         batch: Batch,
         committed: u64,
+        /// Present while no batch is committed. If the first record is corrupt, no peer may know of the stream.
+        descriptor: Option<Box<Descriptor>>,
     },
     Promise {
         descriptor: Descriptor,
@@ -84,7 +86,6 @@ impl HeldStream {
     }
 
     fn insert_batch(&mut self, batch: Batch) {
-        self.descriptor = self.descriptor.or(batch.control.as_ref().and_then(|control| control.descriptor));
         self.byte_count += batch.get_size();
         self.byte_count -= self.batches.insert(batch.sequence, batch).map_or(0, |replaced| replaced.get_size());
     }
@@ -153,7 +154,8 @@ impl HeldStreams {
         }
         let held = self.streams.entry(record.get_position().0).or_default();
         match record {
-            Record::Batch { batch, committed } => {
+            Record::Batch { batch, committed, descriptor } => {
+                held.descriptor = held.descriptor.or(descriptor.as_deref().copied());
                 held.insert_batch(batch);
                 held.raise_committed(committed);
             }
@@ -213,7 +215,8 @@ impl HeldStreams {
         // A committed batch is still stored, since this replica applies it from here.
         if batch.sequence <= held.get_length() + 1 && !held.batches.contains_key(&batch.sequence) {
             let committed = held.committed;
-            self.write_record(context, Record::Batch { batch, committed });
+            let descriptor = (committed == 0).then(|| Box::new(descriptor));
+            self.write_record(context, Record::Batch { batch, committed, descriptor });
         }
         let sequence = self.streams[&stream].get_length();
         context.outbox.send_after_sync(origin, Message::Appended { stream, sequence });

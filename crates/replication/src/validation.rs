@@ -114,7 +114,11 @@ impl Membership {
 
     pub(crate) fn is_valid_record(&self, record: &Record) -> bool {
         match record {
-            Record::Batch { batch, committed } => self.is_valid_batch(batch) && *committed < MAX_NUMBER,
+            Record::Batch { batch, committed, descriptor } => {
+                self.is_valid_batch(batch)
+                    && *committed < MAX_NUMBER
+                    && descriptor.iter().all(|own| own.stream == batch.stream && self.is_valid_descriptor(own))
+            }
             Record::Promise { descriptor, ballot, .. } => {
                 self.is_valid_descriptor(descriptor) && self.is_valid_vote(ballot, None)
             }
