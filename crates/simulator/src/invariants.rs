@@ -204,6 +204,9 @@ impl Invariants {
                 "unbounded_inbox",
                 "n{node} queues {inbox_bytes} bytes"
             );
+            if replicator.is_behind_promise() {
+                coverage.count_event("protocol.watermark_promised_ahead");
+            }
             if held_bytes < std::mem::replace(&mut process.view.held_bytes, held_bytes) {
                 coverage.count_event("protocol.truncation");
             }

@@ -30,6 +30,8 @@ pub enum Round {
     Outage { extent: OutageExtent, is_replaced: bool },
     /// Machines fail for good amid other faults, and an operator declares their disks destroyed.
     Destruction(OutageExtent),
+    /// Two replicas of a healthy cluster are cut off, one right after the other.
+    Isolations,
     /// Nothing happens, and the cluster must go quiet.
     Idle,
 }
@@ -114,7 +116,9 @@ fn generate_members(random: &mut Random) -> Vec<MemberDefinition> {
         let larger_weight = if region_count == 1 || region_index == 0 { 4 } else { 1 };
         let sizes =
             [(3, 40), (4, 6 * larger_weight), (5, 2 * larger_weight), (6, larger_weight), (7, larger_weight / 2)];
-        let size = random.choose_weighted(&sizes);
+        // Above 12 replicas, a region fans out through a grid.
+        let is_large = region_index == 0 && region_count <= 2 && random.draw_range(1..=200) == 1;
+        let size = if is_large { random.draw_range(13..=17) as usize } else { random.choose_weighted(&sizes) };
         let group_count = if size > 3 && random.draw_percent(25) { 4 } else { 3 };
         for index in 0..size {
             members.push(define_member(members.len(), region, index % group_count));
@@ -148,6 +152,7 @@ fn generate_rounds(random: &mut Random, has_several_regions: bool) -> Vec<Round>
             (OutageExtent::TwoFailureGroups, 1),
             (OutageExtent::Region, 2 * u32::from(has_several_regions)),
         ]))),
+        7 => Some(Round::Isolations),
         _ => None,
     };
     if let Some(outage) = outage {
@@ -166,7 +171,7 @@ fn generate_rounds(random: &mut Random, has_several_regions: bool) -> Vec<Round>
 /// Shrinks the limits so that a few updates reach them, and usually lengthens the ticks so that a run is cheap.
 fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round], has_large_values: bool) -> Settings {
     // The time in which seals resume is promised for the default timeouts and limits. Heartbeats alone reach tiny ones.
-    let is_timed = rounds.iter().any(|round| matches!(round, Round::Outage { .. }));
+    let is_timed = rounds.iter().any(|round| matches!(round, Round::Outage { .. } | Round::Isolations));
     let mut settings = Settings { log_segment_bytes: random.draw_logarithmic(512..=8_192), ..Settings::default() };
     if random.draw_percent(85) || rounds.iter().any(|round| matches!(round, Round::Destruction(_))) {
         settings.checkpoint_interval_ms = random.draw_logarithmic(200..=4_000);

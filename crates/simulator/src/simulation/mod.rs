@@ -78,6 +78,7 @@ impl Simulation {
                 Round::Faults { duration, operations } => self.run_fault_round(duration, &operations)?,
                 Round::Outage { extent, is_replaced } => self.run_outage_round(extent, is_replaced)?,
                 Round::Destruction(extent) => self.run_destruction_round(extent)?,
+                Round::Isolations => self.run_isolation_round()?,
                 Round::Idle => self.run_idle_round()?,
             }
         }

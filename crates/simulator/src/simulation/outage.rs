@@ -4,7 +4,7 @@ use latchdb_checker::CONVERGENCE_LIMIT_US;
 use latchdb_checker::history::{Answer, Event, Request};
 
 use super::Simulation;
-use crate::cluster::{NodeIndex, StopKind};
+use crate::cluster::{NodeIndex, StopKind, list_two_way_links};
 use crate::scenario::OutageExtent;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::violation::{Violation, violation};
@@ -12,6 +12,7 @@ use crate::workload::keyspaces::PROBE_KEYSPACE;
 
 /// Seals resume within this time of losing one replica or one failure group.
 const SEAL_RESUMPTION_LIMIT: Micros = 3 * SECOND;
+const MAX_CHECKPOINT_WAIT_COUNT: usize = 10;
 const PROBE_RETRY_INTERVAL: Micros = 200 * MILLISECOND;
 
 impl Simulation {
@@ -21,7 +22,9 @@ impl Simulation {
         self.clients.start_workload(&mut self.cluster);
         self.run_for(delay)?;
         self.lose_nodes(&victims)?;
-        self.check_seal_resumption()?;
+        let survivors = Vec::from_iter(self.cluster.list_nodes());
+        self.max_seal_delay = self.max_seal_delay.max(self.time_seal(&survivors, SEAL_RESUMPTION_LIMIT)?);
+        self.cluster.coverage.count_event("check.seals_resume_after_outage");
         self.clients.stop_workload(&mut self.cluster);
         if is_replaced {
             self.replace_nodes(&victims)?;
@@ -43,8 +46,7 @@ impl Simulation {
             self.run_for(before_loss)?;
         } else {
             // Beyond one failure group, an update survives only if it has reached the disk of another replica.
-            self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_different_position())?;
-            self.wait_for_checkpoints()?;
+            self.wait_until_checkpointed()?;
             self.begin_fault_phase(before_declaration);
         }
         self.lose_nodes(&victims)?;
@@ -64,6 +66,40 @@ impl Simulation {
                 self.cluster.get_node_mut(node).join_catalog.clone_from(&join_catalog);
             }
         }
+        self.wait_until_converged()?;
+        self.run_final_reads()
+    }
+
+    /// Waits until every replica has checkpointed the frontier that all of them are at.
+    fn wait_until_checkpointed(&mut self) -> Result<(), Violation> {
+        for _ in 0..MAX_CHECKPOINT_WAIT_COUNT {
+            self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_different_position())?;
+            let logged_batch_count = self.cluster.logged_batch_count;
+            self.wait_for_checkpoints()?;
+            if self.cluster.logged_batch_count == logged_batch_count && self.find_different_position().is_none() {
+                return Ok(());
+            }
+        }
+        Err(violation!("not_quiet", "the replicas keep logging batches"))
+    }
+
+    /// Isolates one replica, and then another as the first returns. Seals must resume each time.
+    pub(super) fn run_isolation_round(&mut self) -> Result<(), Violation> {
+        let first = self.choose_victims(OutageExtent::Replica)[0];
+        let siblings = self.cluster.list_region_nodes(self.cluster.get_region(first));
+        let second = self.random.choose_from(siblings.into_iter().filter(|&node| node != first)).unwrap_or(first);
+        self.clients.start_workload(&mut self.cluster);
+        // The replica that returns has to catch up as well, for which the limit is that of convergence.
+        for (isolated, limit) in [(first, SEAL_RESUMPTION_LIMIT), (second, CONVERGENCE_LIMIT_US)] {
+            let others = Vec::from_iter(self.cluster.list_nodes().filter(|&node| node != isolated));
+            let links = list_two_way_links(&[isolated], &others);
+            self.cluster.trace_phase(|| format!("isolate n{isolated}"));
+            self.cluster.network.cut_links(&links);
+            self.time_seal(&others, limit)?;
+            self.cluster.network.restore_links(&links);
+        }
+        self.cluster.coverage.count_event("check.seals_resume_after_isolations");
+        self.clients.stop_workload(&mut self.cluster);
         self.wait_until_converged()?;
         self.run_final_reads()
     }
@@ -98,14 +134,13 @@ impl Simulation {
         victims
     }
 
-    /// Fills a key right after the failure, and expects it to be final at every replica within the limit.
-    fn check_seal_resumption(&mut self) -> Result<(), Violation> {
+    /// Fills a key right after the failure, and returns the time until it is final at all of `nodes`.
+    fn time_seal(&mut self, nodes: &[NodeIndex], limit: Micros) -> Result<Micros, Violation> {
         let (failed_at, first_event) = (self.cluster.get_time(), self.clients.history.len());
         let key = format!("{}:{failed_at}", PROBE_KEYSPACE.name);
-        let replica_count = self.cluster.list_running_nodes().count();
-        self.clients.send_probe_queries(&mut self.cluster, &key, (SEAL_RESUMPTION_LIMIT / MILLISECOND) as u32);
-        while self.cluster.get_time() < failed_at + SEAL_RESUMPTION_LIMIT {
-            self.clients.send_probe_update(&mut self.cluster, &key);
+        self.clients.send_probe_queries(&mut self.cluster, nodes, &key, (limit / MILLISECOND) as u32);
+        while self.cluster.get_time() < failed_at + limit {
+            self.clients.send_probe_update(&mut self.cluster, nodes, &key);
             self.run_for(PROBE_RETRY_INTERVAL)?;
             let get_final_time = |event: &Event| match event {
                 Event::Query(query) if matches!(query.answer, Answer::Final(_)) => {
@@ -115,13 +150,11 @@ impl Simulation {
                 _ => None,
             };
             let final_times: Vec<_> = self.clients.history[first_event..].iter().filter_map(get_final_time).collect();
-            if let Some(last_time) = final_times.get(replica_count - 1) {
-                self.max_seal_delay = self.max_seal_delay.max(last_time - failed_at);
-                self.cluster.coverage.count_event("check.seals_resume_after_outage");
-                return Ok(());
+            if let Some(last_time) = final_times.get(nodes.len() - 1) {
+                return Ok(last_time - failed_at);
             }
         }
-        Err(violation!("seals_stalled", "{key} is not final everywhere {SEAL_RESUMPTION_LIMIT} us after an outage"))
+        Err(violation!("seals_stalled", "{key} is not final everywhere {limit} us after a failure"))
     }
 
     /// Repeats the request until every replica has removed `nodes`.

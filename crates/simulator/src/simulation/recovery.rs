@@ -181,7 +181,8 @@ impl Simulation {
         self.cluster.trace_phase(|| format!("cut {links:?}"));
         self.cluster.network.cut_links(&links);
         let key = format!("{}:{}", PROBE_KEYSPACE.name, self.cluster.get_time());
-        self.clients.send_probe_update(&mut self.cluster, &key);
+        let nodes = Vec::from_iter(self.cluster.list_nodes());
+        self.clients.send_probe_update(&mut self.cluster, &nodes, &key);
         // A replica keeps asking for entries that it knows to be on the other side, so repair messages do not count.
         self.wait_until_quiet(|cluster| cluster.logged_batch_count)?;
         self.cluster.network.restore_links(&links);

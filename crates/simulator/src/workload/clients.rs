@@ -36,6 +36,7 @@ pub enum ClientTimer {
     Cancel { id: RequestId },
 }
 
+#[derive(Default)]
 struct Client {
     region: usize,
     /// `None` until a replica has issued a writer ID.
@@ -91,7 +92,7 @@ impl Clients {
     pub fn new(mut random: Random, options: ClientOptions, keyspaces: &[(&'static Keyspace, u32)]) -> Clients {
         let mut generator = Generator::new(random.fork(), options.slot_padding_bytes);
         keyspaces.iter().for_each(|&(keyspace, weight)| generator.add_keyspace(keyspace, weight));
-        let clients = (0..options.client_count).map(|_| Client { region: 0, next_dot: None, token: None, step: 0 });
+        let clients = (0..options.client_count).map(|_| Client::default());
         Clients {
             random,
             generator,
@@ -119,7 +120,7 @@ impl Clients {
 
     pub fn start_workload(&mut self, cluster: &mut Cluster) {
         self.phase_number += 1;
-        (0..self.clients.len()).for_each(|client| self.schedule_burst(cluster, client));
+        (0..self.options.client_count).for_each(|client| self.schedule_burst(cluster, client));
     }
 
     /// Stops new requests and retries, and disconnects from waiting queries.
@@ -242,6 +243,17 @@ impl Clients {
             let timer = ClientTimer::SendUpdates { client, items: items.clone(), attempt_number: MAX_ATTEMPT_COUNT };
             cluster.set_timer(self.random.draw_logarithmic(10..=500 * MILLISECOND), Timer::Client(timer));
         }
+        self.send_updates_to(cluster, client, node, items, attempt_number);
+    }
+
+    fn send_updates_to(
+        &mut self,
+        cluster: &mut Cluster,
+        client: usize,
+        node: NodeIndex,
+        items: Vec<UpdateItem>,
+        attempt_number: u32,
+    ) {
         let id = cluster.submit_request(node, Request::Updates(pack_updates(&items)));
         for item in &items {
             cluster.trace_event(node, || format!("request {id}: {} {:?} {:?}", item.key, item.path, item.operation));
@@ -291,18 +303,22 @@ impl Clients {
         }
     }
 
-    /// Fills `key`, which is in `PROBE_KEYSPACE`, at any replica.
-    pub fn send_probe_update(&mut self, cluster: &mut Cluster, key: &str) {
+    /// Fills `key`, which is in `PROBE_KEYSPACE`, at one of `nodes`.
+    pub fn send_probe_update(&mut self, cluster: &mut Cluster, nodes: &[NodeIndex], key: &str) {
         let operation = Operation::Fill { index: 0, value: "probe".to_owned() };
         let item = UpdateItem { keyspace: PROBE_KEYSPACE, key: key.to_owned(), path: Vec::new(), operation };
-        self.send_updates(cluster, 0, vec![item], MAX_ATTEMPT_COUNT);
+        let node = self.random.choose_item(nodes);
+        self.send_updates_to(cluster, 0, node, vec![item], MAX_ATTEMPT_COUNT);
     }
 
-    /// Waits up to `wait_ms` at every running replica for `key` to become final.
-    pub fn send_probe_queries(&mut self, cluster: &mut Cluster, key: &str, wait_ms: u32) {
-        for node in Vec::from_iter(cluster.list_running_nodes()) {
+    /// Waits up to `wait_ms` at each of `nodes` for `key` to become final.
+    pub fn send_probe_queries(&mut self, cluster: &mut Cluster, nodes: &[NodeIndex], key: &str, wait_ms: u32) {
+        // A new session, since an older token may cover batches that only an unreachable replica has applied.
+        let client = self.clients.len();
+        self.clients.push(Client::default());
+        for &node in nodes {
             let requests = vec![history::Request::Final { key: key.to_owned(), path: Vec::new() }];
-            self.send_queries_to(cluster, 0, node, QueryCall { requests, wait_ms, ..QueryCall::default() });
+            self.send_queries_to(cluster, client, node, QueryCall { requests, wait_ms, ..QueryCall::default() });
         }
     }
 
