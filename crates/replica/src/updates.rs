@@ -295,7 +295,7 @@ impl UpdatePipeline {
     }
 
     fn get_append_time(&self, node: &Node) -> Option<Micros> {
-        let is_throttled = node.replicator.has_unapplied_entries()
+        let is_throttled = node.replicator.has_applicable_entries()
             && self.pending.iter().map(|batch| batch.update_count).sum::<u32>() >= MAX_UNAPPLIED_UPDATE_COUNT;
         node.replicator.get_append_time().filter(|_| !self.queue.is_empty() && !is_throttled)
     }

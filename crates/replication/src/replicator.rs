@@ -200,11 +200,6 @@ impl Replicator {
         self.backlogged_since.is_some_and(|since| self.context.now > since + BACKLOG_TIMEOUT)
     }
 
-    /// Whether the last call of `apply_entries` left committed entries unapplied.
-    pub fn has_unapplied_entries(&self) -> bool {
-        self.backlogged_since.is_some()
-    }
-
     pub fn has_single_failure_group(&self) -> bool {
         self.context.has_single_failure_group()
     }

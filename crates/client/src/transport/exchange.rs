@@ -41,7 +41,12 @@ impl Pool {
         mut handle_result: impl FnMut(AttemptResult) -> ControlFlow<()>,
     ) {
         self.request_count.fetch_add(1, Ordering::Relaxed);
-        self.hedge_budget.record_request();
+        let item_count = match request {
+            BatchRequest::Updates(updates) => updates.get_count(),
+            BatchRequest::Queries { queries, .. } => queries.get_count(),
+            BatchRequest::Admin(_) => 1,
+        };
+        self.hedge_budget.record_request(item_count);
         let hedge_class = class.filter(|_| self.get_options().is_hedging_enabled);
         let mut hedge_delay =
             hedge_class.map(|class| route.connection.access_health(|health| health.get_hedge_delay(class)));
@@ -54,7 +59,7 @@ impl Pool {
                     return;
                 }
             } else if let Some(class) = hedge_class.filter(|_| wakeup_at < deadline) {
-                if let Some(route) = self.admit_hedge(&attempts, &used_routes, class) {
+                if let Some(route) = self.admit_hedge(&attempts, &used_routes, class, item_count) {
                     used_routes.push(route.clone());
                     attempts.push(Attempt::start(route, request, Some(class)));
                 }
@@ -71,13 +76,19 @@ impl Pool {
     }
 
     /// Marks the replicas of the overdue `attempts` that have stalled, and returns a route if a hedge is allowed.
-    fn admit_hedge(&self, attempts: &[Attempt], used_routes: &[Route], class: LatencyClass) -> Option<Route> {
+    fn admit_hedge(
+        &self,
+        attempts: &[Attempt],
+        used_routes: &[Route],
+        class: LatencyClass,
+        item_count: u32,
+    ) -> Option<Route> {
         let mut is_stalled = false;
         for attempt in attempts {
             is_stalled |= attempt.route.connection.access_health(|health| health.detect_stall(class, Instant::now()));
         }
         let route = self.select_hedge_route(used_routes).filter(|_| used_routes.len() < MAX_ATTEMPTS_PER_EXCHANGE)?;
-        self.hedge_budget.try_withdraw(is_stalled).then(|| {
+        self.hedge_budget.try_withdraw(item_count, is_stalled).then(|| {
             self.hedge_count.fetch_add(1, Ordering::Relaxed);
             route
         })

@@ -2,7 +2,9 @@
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
-/// Each request earns one credit, so hedges add at most 5% in the long run.
+/// A request counts once for each this many items, because a hedge costs its replica time in proportion to its size.
+const ITEMS_PER_WEIGHT: u32 = 64;
+/// Each request earns one credit per weight, so hedges add at most 5% in the long run.
 const CREDITS_PER_HEDGE: u32 = 20;
 /// Credits that only hedges away from a stalled replica may use: enough for all the requests in flight when it died.
 const RESERVED_CREDITS: u32 = 4096 * CREDITS_PER_HEDGE;
@@ -19,14 +21,16 @@ impl Default for HedgeBudget {
 }
 
 impl HedgeBudget {
-    pub(super) fn record_request(&self) {
-        self.update_credits(|credits| (credits < MAX_CREDITS).then_some(credits + 1));
+    pub(super) fn record_request(&self, item_count: u32) {
+        let weight = compute_weight(item_count);
+        self.update_credits(|credits| (credits < MAX_CREDITS).then_some((credits + weight).min(MAX_CREDITS)));
     }
 
     /// Pays for one hedge, or returns `false`.
-    pub(super) fn try_withdraw(&self, is_stalled: bool) -> bool {
+    pub(super) fn try_withdraw(&self, item_count: u32, is_stalled: bool) -> bool {
+        let cost = compute_weight(item_count) * CREDITS_PER_HEDGE;
         let floor = if is_stalled { 0 } else { RESERVED_CREDITS };
-        self.update_credits(|credits| credits.checked_sub(CREDITS_PER_HEDGE).filter(|&credits| credits >= floor))
+        self.update_credits(|credits| credits.checked_sub(cost).filter(|&credits| credits >= floor))
     }
 
     fn update_credits(&self, update: impl FnMut(u32) -> Option<u32>) -> bool {
@@ -34,12 +38,22 @@ impl HedgeBudget {
     }
 }
 
+fn compute_weight(item_count: u32) -> u32 {
+    item_count.div_ceil(ITEMS_PER_WEIGHT).max(1)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     fn count_hedges(budget: &HedgeBudget, request_count: u32, is_stalled: bool) -> usize {
-        (0..request_count).inspect(|_| budget.record_request()).filter(|_| budget.try_withdraw(is_stalled)).count()
+        (0..request_count).inspect(|_| budget.record_request(1)).filter(|_| budget.try_withdraw(1, is_stalled)).count()
+    }
+
+    #[test]
+    fn large_requests_exhaust_the_reserve_in_proportion_to_their_size() {
+        let budget = HedgeBudget::default();
+        assert_eq!((0..4096).filter(|_| budget.try_withdraw(16_384, true)).count(), 16);
     }
 
     #[test]
