@@ -85,7 +85,7 @@ async fn round_trips_every_type_through_both_formats() {
 async fn reads_csv_as_spreadsheets_save_it() {
     let cluster = start_cluster().await;
     let utf16: Vec<u8> = "\u{feff}key\tvalue\r\nzoë\t3\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
-    for content in [&utf16[..], "\u{feff}Value ; Key\r\n120;ada\r\n;\r\n".as_bytes()] {
+    for content in [&utf16[..], "\u{feff}Value ; Key\r\n120;ada\r\n;\r\n".as_bytes(), b"key;value\nada;5"] {
         import_file(&cluster, "wins.csv --keyspace wins --event-id redis --deliver-events", content).unwrap();
     }
     let expected = r#"{"key":"wins:ada","value":"120","state":"open"}

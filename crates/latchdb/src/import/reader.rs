@@ -80,8 +80,11 @@ fn visit_json_rows(
 
 fn visit_csv_rows(mut text: impl BufRead, mut visit: impl FnMut(u64, Row) -> anyhow::Result<()>) -> anyhow::Result<()> {
     // No column name contains a delimiter, so the header shows which one the file uses.
-    let delimiter = text.fill_buf()?.iter().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
-    let mut reader = csv::ReaderBuilder::new().delimiter(delimiter).flexible(true).from_reader(text);
+    let mut header = Vec::new();
+    text.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut header)?;
+    let delimiter = header.iter().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
+    let mut reader =
+        csv::ReaderBuilder::new().delimiter(delimiter).flexible(true).from_reader(header.as_slice().chain(text));
     let columns: Vec<String> = reader.headers()?.iter().map(|name| name.trim().to_lowercase()).collect();
     for (index, name) in columns.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
         ensure!(COLUMNS.contains(&name.as_str()), "the header has the column {name:?}: expected some of {COLUMNS:?}");

@@ -103,7 +103,8 @@ async fn resumes_seals_after_two_failure_groups_are_declared_destroyed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rebuilds_lost_region() {
-    let options = build_cluster_options(&["eu", "us"], 3);
+    let mut options = build_cluster_options(&["eu", "us"], 3);
+    options.schema += "\n[keyspaces.us_rounds]\ntype = 'slots(1)'\nhome_region = 'us'\n";
     let mut run = Run::start_with_options(&options, |workload| workload.client_options.addresses.truncate(3)).await;
     run.kill_replicas(&["us"]);
     run_operator_command(&run.cluster, "eu-1", "replica declare-destroyed us-1 us-2 us-3 --yes").await.unwrap();
@@ -111,6 +112,8 @@ async fn rebuilds_lost_region() {
     add_replicas(&mut run, "eu-1", "us", &[("us-4", "us-a"), ("us-5", "us-b"), ("us-6", "us-c")]).await;
     record_removals(&mut run, &["us-1", "us-2", "us-3"]);
     run.wait_for_seal("us-5", GLOBAL_PROBES).await;
+    let client = run.cluster.connect_pinned_client("us-5").await.unwrap();
+    println!("HOME {:?}", client.fill_slot("us_rounds:1", 0, "value").await.into_result());
     run.check_history().await;
 }
 

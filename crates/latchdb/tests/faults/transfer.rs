@@ -10,10 +10,11 @@ use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_until};
 use crate::operator::run_operator_command;
 use crate::run::{BINARY, Run, build_cluster_options};
 
+/// A snapshot interleaves keyspaces and groups by index. The first keyspace precedes the third group.
 const SCHEMA: &str = "
-[keyspaces.wins]
+[keyspaces.all_wins]
 type = 'tally'
-triggers.prize = { at_least = 100, groups = ['payer'] }
+triggers.prize = { at_least = 100, groups = ['audit', 'mail', 'payer'] }
 
 [keyspaces.rounds]
 type = 'slots(2)'
@@ -23,8 +24,9 @@ type = 'counter'
 sealable = true
 ";
 
+/// Reads in a new session, because a session that has seen part of a state delta waits for the rest.
 async fn list_prizes(client: &Client) -> BTreeSet<String> {
-    let mut consumer = client.create_feed_consumer(FeedOptions::new("prize", "payer"));
+    let mut consumer = client.create_session().create_feed_consumer(FeedOptions::new("prize", "payer"));
     let events = consumer.receive_events(Duration::ZERO).await.unwrap_or_default();
     events.into_iter().map(|event| String::from_utf8(event.key).unwrap()).collect()
 }
@@ -36,7 +38,7 @@ async fn imports_baseline_without_showing_paid_prizes_to_any_payer() {
     options.schema += SCHEMA;
     let run = Run::start_with_options(&options, |_| {}).await;
     // The names are long, so that the import overflows the queues toward the replica and cannot arrive by broadcast.
-    let format_key = |index: u32| format!("wins:{index:x<400}");
+    let format_key = |index: u32| format!("all_wins:{index:x<400}");
     let rows = (0..60_000).map(|index| format!("{},{}\n", format_key(index), index % 200));
     std::fs::write(run.cluster.get_directory().join("wins.csv"), format!("key,value\n{}", String::from_iter(rows)))
         .unwrap();
@@ -68,7 +70,7 @@ async fn imports_baseline_without_showing_paid_prizes_to_any_payer() {
         client.tally_event(&key, "match-1", 1).await.into_result().unwrap();
     }
     assert_eq!(list_prizes(&client).await, BTreeSet::from([format_key(99)]));
-    let rows = run_operator_command(&run.cluster, "eu-1", "export --output-file wins.jsonl --keyspace wins").await;
+    let rows = run_operator_command(&run.cluster, "eu-1", "export --output-file wins.jsonl --keyspace all_wins").await;
     assert!(rows.unwrap().contains("Exported 59700 rows"));
     let rows = std::fs::read_to_string(run.cluster.get_directory().join("wins.jsonl")).unwrap();
     assert!(rows.contains(&format!(r#"{{"key":"{}","value":"99","state":"open"}}"#, format_key(98))));
@@ -90,7 +92,7 @@ async fn refuses_growth_at_memory_limit_and_keeps_serving() {
         let mut batch = UpdateBatch::default();
         for index in key_indexes.by_ref().take(2000) {
             let operation = Operation::Tally { event_id: b"match-1", amount: 1 };
-            batch.push(&Update { key: format!("wins:{index}").as_bytes(), path: Path::ROOT, operation }).unwrap();
+            batch.push(&Update { key: format!("all_wins:{index}").as_bytes(), path: Path::ROOT, operation }).unwrap();
         }
         assert!(!batch.is_empty(), "the limit was never reached");
         match client.submit_updates(batch).await.into_result() {
@@ -111,6 +113,6 @@ async fn refuses_growth_at_memory_limit_and_keeps_serving() {
     assert_eq!(client.check_at_least("shots:old", 2, Duration::ZERO).await.unwrap(), Verdict::Yes);
     assert_eq!(client.fill_slot("rounds:new", 0, "a").await.into_result().unwrap_err().code, ErrorCode::Overloaded);
 
-    run_operator_command(&cluster, "eu-1", "schema retire wins --yes").await.unwrap();
+    run_operator_command(&cluster, "eu-1", "schema retire all_wins --yes").await.unwrap();
     wait_until("growth resumes", async || client.fill_slot("rounds:new", 0, "a").await.into_result()).await;
 }

@@ -1,0 +1,42 @@
+# Backups and baseline imports
+
+## What a backup contains
+
+A snapshot of one replica lacks what another region acknowledged in the last one-way delay, or during a partition.
+
+| Option | Outcome |
+|---|---|
+| Snapshot at once | Built as a mutation of the final code. With a 400 ms round trip, the test's backup lacked an increment that was acknowledged before the command began. |
+| The command collects a session token from every replica | Not built. The catalog has only peer addresses, so the operator would have to list every client address, and a forgotten one would go unnoticed. |
+| The source surveys its peers | Chosen. The members are known exactly, and so are those that did not answer. The same message confirms that a removal is logged at a second failure group. |
+
+The client pulls chunks, so that a slow or dead client stops the scan instead of filling a queue. A stopped scan still
+buffers overwritten keys, hence the idle timeout and the backlog limit.
+
+A restore copies the chunks unchanged and replaces the header. The restored data counts as batch 1 of each region's
+genesis stream. No replica can supply that batch, so a wiped replica falls back to a state delta. The cost of copying
+unchanged is that counter columns keep their region IDs, so a restore needs every region of the source. Dropping a region
+would leave a column that no stream covers, and that a region added later would take over.
+
+## Importing counts whose prizes are paid
+
+| Option | Window in which a payer sees a paid prize |
+|---|---|
+| Import, then `FEEDACK` | Between the two. The payer would have to be stopped everywhere. |
+| Acknowledge first, then import | Another replica applies streams in any order, so it can see the count first if the import fails over. |
+| Import, then add the trigger without backfill | None, but a player whom the import lifts over the threshold (98 old and 2 new wins) is never paid. Kept as the advice for triggers that need several rows. |
+| One batch for the update and its acknowledgements | Chosen. |
+
+One batch was not enough. A state delta installs table by table while the replica answers queries, so a key can arrive
+before its acknowledgement. `FEED` now holds events back during an installation. Without that rule, the test's payer
+received a full page of 100 paid prizes.
+
+That test passed twice with the rule removed before it could fail. First its payer reused one session, and a session that
+has seen part of a state delta waits for the rest. Then its group happened to precede its keyspace in the snapshot.
+Before either, three attempts failed to cause a state delta at all: the partitioned connection buffered the whole import
+and delivered it at the heal. The test now overflows that queue with long keys.
+
+## Figures
+
+One run, development build, three local replicas on a 32-core machine with a load average near 55, 2,000,000 tallies
+with sequential names: import 10.3 s, backup 1.3 s, CSV export from the backup 3.0 s.
