@@ -69,6 +69,8 @@ pub struct Replicator {
     catch_up: CatchUp,
     truncator: Truncator,
     log_failure: Option<LogFailure>,
+    /// Heartbeats may exceed the log limit, so that seals continue, but only by half. The mirrors then close the stream.
+    is_log_overfull: bool,
     /// The record of the newest removal, until it is synced.
     removal_ticket: Option<SyncTicket>,
     /// The applied bytes of this region when a majority of it was last reachable.
@@ -120,6 +122,7 @@ impl Replicator {
             catch_up: CatchUp::new(now),
             truncator: Truncator::default(),
             log_failure: None,
+            is_log_overfull: false,
             removal_ticket: None,
             majority_bytes: None,
             backlogged_since: None,
@@ -574,7 +577,7 @@ impl Replicator {
 
     fn get_heartbeat_time(&self) -> Option<Micros> {
         // The source of a state delta must dominate this region's streams, so this one holds still meanwhile.
-        let is_silent = self.is_own_region_paused() || self.context.status.is_leaving;
+        let is_silent = self.is_own_region_paused() || self.context.status.is_leaving || self.is_log_overfull;
         self.origin.get_heartbeat_time(&self.context).filter(|_| !is_silent)
     }
 
@@ -607,7 +610,9 @@ impl Replicator {
         {
             failure.probe_ticket = Some(context.outbox.write_record(Record::Probe));
         }
-        let is_log_full = self.held.get_byte_count(|_| true) > context.settings.log_limit_bytes;
+        let (held_bytes, limit_bytes) = (self.held.get_byte_count(|_| true), context.settings.log_limit_bytes);
+        let is_log_full = held_bytes > limit_bytes;
+        self.is_log_overfull = held_bytes > limit_bytes.saturating_add(limit_bytes / 2);
         context.status.can_mirror = !context.status.is_leaving && !is_log_full;
         if context.membership.is_majority(context.region, |member| context.is_live(member))
             || !self.catch_up.is_serving()
