@@ -229,3 +229,31 @@ async fn secure_cluster_requires_tls_and_a_valid_token() {
     let error = Client::connect(ClientOptions { tls: None, ..options }).await.unwrap_err();
     assert!(error.to_string().contains("TLS"), "{error}");
 }
+
+#[tokio::test]
+async fn event_is_acknowledged_although_the_preferred_replica_has_not_seen_it() {
+    let cluster = start_cluster(&["eu", "us"]).await;
+    cluster.partition_network(&["eu", "us"]).await.unwrap();
+    let writer = cluster.connect_client(&["eu"]).await.unwrap();
+    writer.tally_event("wins:ada", "match-1", 2).await.into_result().unwrap();
+    let options = FeedOptions::new("prize", "payer");
+    let events = writer.create_feed_consumer(options.clone()).receive_events(WAIT_TIMEOUT).await.unwrap();
+    assert_eq!(events.len(), 1);
+
+    let pinned = cluster.connect_pinned_client("us-1").await.unwrap().create_feed_consumer(options.clone());
+    assert_eq!(pinned.acknowledge_events(&events).await.unwrap_err().code, ErrorCode::Lagging);
+    let mut roaming = cluster.connect_client(&["us-1", "eu-2"]).await.unwrap().create_feed_consumer(options);
+    assert_eq!(roaming.acknowledge_events(&events).await, Ok(()));
+    assert_eq!(roaming.receive_events(NO_WAIT).await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn acknowledgement_of_a_final_key_that_never_fired_is_rejected_permanently() {
+    let keyspace = r#"best = { type = "max", sealable = true, triggers.high = { at_least = 9, groups = ["payer"] } }"#;
+    let cluster = TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], &format!("{SCHEMA}{keyspace}"))).await;
+    let client = cluster.connect_pinned_client("eu-1").await.unwrap();
+    let operation = Operation::FeedAck { trigger: "high", group: "payer" };
+    let acknowledgement = Update { key: b"best:ada", path: Path::ROOT, operation };
+    assert_eq!(seal_and_read(&client, "best:ada").await, FinalValue::Empty);
+    assert_eq!(client.submit_update(&acknowledgement).await.into_result().unwrap_err().code, ErrorCode::Malformed);
+}

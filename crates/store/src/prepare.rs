@@ -288,12 +288,20 @@ impl Preparation<'_> {
         }
         match self.store.observers.feeds[group.index as usize].get_event_state(target.key) {
             EventState::Acknowledged => return Ok(()),
-            // Maintenance may not have added the event yet.
-            EventState::Absent if !keyspace.has_fired(trigger, &keyspace.read_key(target)) => {
-                let problem = format!("has not fired trigger {trigger_name:?} at this replica");
-                return Err(reject_update(ErrorCode::Malformed, update.key, &problem));
+            EventState::Pending => {}
+            EventState::Absent => {
+                // Maintenance may not have added the event yet.
+                let cell = keyspace.read_key(target);
+                if !keyspace.has_fired(trigger, &cell) {
+                    // Another replica may have delivered the event, so only a final key is rejected permanently.
+                    let (code, problem) = if cell.is_final(keyspace.watermark) {
+                        (ErrorCode::Malformed, format!("is final and has not fired trigger {trigger_name:?}"))
+                    } else {
+                        (ErrorCode::Lagging, format!("has not fired trigger {trigger_name:?} at this replica"))
+                    };
+                    return Err(reject_update(code, update.key, &problem));
+                }
             }
-            EventState::Absent | EventState::Pending => {}
         }
         self.delta.put_record(
             keyspace.index,

@@ -26,7 +26,8 @@ fn acknowledgement_requires_the_event_and_applies_to_one_group() {
     let mut replica = Replica::new(0);
     replica.commit_update("wins:a", create_tally("e1"), 1);
     let malformed = Outcome::Rejected(ErrorCode::Malformed);
-    assert_eq!(replica.validate_update(create_update("wins:a", ACKNOWLEDGEMENT)), malformed);
+    let lagging = Outcome::Rejected(ErrorCode::Lagging);
+    assert_eq!(replica.validate_update(create_update("wins:a", ACKNOWLEDGEMENT)), lagging);
     fire_prize(&mut replica, "a");
     assert_eq!(replica.validate_update(create_update("shots:a", ACKNOWLEDGEMENT)), malformed);
     assert_eq!(
