@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use latchdb_client::{
     AdminRequest, AdminResponse, Answer, Client, ClientOptions, CommandError, Condition, ConnectError, Dot, FinalValue,
-    Finality, Operation, Outcome, Query, Target, Threshold, Update, Verdict, WriterId,
+    Finality, Operation, Outcome, Progress, Query, Target, Threshold, Update, Verdict, WriterId,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -173,10 +173,10 @@ async fn run_query(client: &Client, step: &Step) -> Result<Value, CommandError> 
                 slots.into_iter().map(|slot| json!([slot.index, format_value(&FinalValue::List(slot.candidates))]));
             json!({"conflicts": slots.collect::<Value>()})
         }),
-        ("progress", _) => match client.submit_query(&Query::Progress { key, path: target.get_path() }, wait).await? {
-            Answer::Progress(lower_bound) => json!({"progress": lower_bound}),
-            Answer::Pending => json!("not_yet_known"),
-            answer => panic!("unexpected answer {answer:?}"),
+        ("progress", _) => match client.get_progress(target).await? {
+            Progress::AtLeast(lower_bound) => json!({"progress": lower_bound}),
+            Progress::NotYetKnown => json!("not_yet_known"),
+            Progress::Never => json!({"error": "NEVER"}),
         },
         ("feed", _) => {
             let (trigger, group, cursor) = (&step.trigger, &step.group, &parse_bytes(&step.cursor));

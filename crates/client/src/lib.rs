@@ -22,7 +22,7 @@ pub use latchdb_command::{
     Path, Query, QueryPacker, Threshold, Update, WriterId,
 };
 pub use options::{ClientOptions, TlsOptions};
-pub use query::{DisputedSlot, FinalPage, Finality, Outcome, Rank, Verdict};
+pub use query::{DisputedSlot, FinalPage, Finality, Outcome, Progress, Rank, Verdict};
 pub use target::Target;
 pub use transport::{ConnectError, Statistics};
 pub use update::{BatchOutcome, UpdateBatch, UpdateFailure, UpdateOutcome};

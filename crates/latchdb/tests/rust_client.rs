@@ -173,7 +173,7 @@ async fn session_is_refused_by_a_lagging_region_and_fails_over_to_one_that_has_i
     let token = writer.export_session();
 
     let pinned = cluster.connect_pinned_client("us-1").await.unwrap();
-    assert_eq!(pinned.get_progress("wins:ada").await, Ok(0));
+    assert_eq!(pinned.get_progress("wins:ada").await, Ok(Progress::AtLeast(0)));
     pinned.join_session(&token).unwrap();
     assert_eq!(pinned.get_progress("wins:ada").await.unwrap_err().code, ErrorCode::Lagging);
     let roaming = cluster.connect_client(&["us-1", "eu-2"]).await.unwrap().import_session(&token).unwrap();

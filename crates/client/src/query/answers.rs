@@ -14,6 +14,16 @@ pub enum Verdict {
     Never,
 }
 
+/// A lower bound of a value that has a cap. Only a `max` that has no value gives a variant other than `AtLeast`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum Progress {
+    AtLeast(i64),
+    NotYetKnown,
+    /// The key is final without a value.
+    Never,
+}
+
 /// An answer that exists only once its key is final.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use latchdb_command::{Answer, CommandError, Condition, ErrorCode, FinalValue, Query, Threshold};
 
 use crate::transport::build_unexpected_reply_error;
-use crate::{Client, DisputedSlot, FinalPage, Finality, Outcome, Rank, Target, Verdict};
+use crate::{Client, DisputedSlot, FinalPage, Finality, Outcome, Progress, Rank, Target, Verdict};
 
 /// A method with `wait` returns as soon as its answer is decided, or after `wait` with the undecided answer.
 impl Client {
@@ -47,13 +47,13 @@ impl Client {
         }
     }
 
-    /// Returns a lower bound of a value that has a cap. It is for display: the true value may be higher. A `max`
-    /// that has no value yet gives `i64::MIN`.
-    pub async fn get_progress(&self, target: impl Into<Target<'_>>) -> Result<i64, CommandError> {
+    /// Returns a lower bound of a value that has a cap. It is for display: the true value may be higher.
+    pub async fn get_progress(&self, target: impl Into<Target<'_>>) -> Result<Progress, CommandError> {
         let target = target.into();
         match self.submit_query(&Query::Progress { key: target.key, path: target.get_path() }, Duration::ZERO).await {
-            Ok(Answer::Progress(lower_bound)) => Ok(lower_bound),
-            Ok(Answer::Pending) => Ok(i64::MIN),
+            Ok(Answer::Progress(lower_bound)) => Ok(Progress::AtLeast(lower_bound)),
+            Ok(Answer::Pending) => Ok(Progress::NotYetKnown),
+            Err(error) if error.code == ErrorCode::Never => Ok(Progress::Never),
             other => reject_answer(other),
         }
     }

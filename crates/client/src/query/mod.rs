@@ -4,5 +4,5 @@ mod answers;
 mod methods;
 mod submission;
 
-pub use answers::{DisputedSlot, FinalPage, Finality, Outcome, Rank, Verdict};
+pub use answers::{DisputedSlot, FinalPage, Finality, Outcome, Progress, Rank, Verdict};
 pub(crate) use submission::QueryResults;

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::future::try_join_all;
-use latchdb_client::{Client, CommandError, DisputedSlot, FeedOptions, FinalValue, Finality, Outcome, Verdict};
+use latchdb_client::{
+    Client, CommandError, DisputedSlot, FeedOptions, FinalValue, Finality, Outcome, Progress, Verdict,
+};
 use latchdb_cluster::{Cluster, ClusterOptions, WAIT_TIMEOUT};
 
 use super::narrator::Narrator;
@@ -89,7 +91,8 @@ impl Tournament {
             .await?;
         self.cluster.wait_until_converged(WAIT_TIMEOUT).await?;
         let get_progress = async |client: &Client| client.get_progress(PLAYER_KEY).await;
-        self.check_replicas("PROGRESS wins:ada", get_progress, 99, "99 wins from 198 deliveries").await?;
+        self.check_replicas("PROGRESS wins:ada", get_progress, Progress::AtLeast(99), "99 wins from 198 deliveries")
+            .await?;
         let check_prize = async |client: &Client| client.check_at_least(PLAYER_KEY, 100, PENDING_WAIT).await;
         self.check_replicas("ATLEAST wins:ada 100", check_prize, Verdict::NotYetKnown, "not yet known").await?;
 
