@@ -1,6 +1,6 @@
 //! Merges concurrent single calls into batches.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use latchdb_command::CommandError;
@@ -42,24 +42,38 @@ impl<B, R> Ticket<B, R> {
     }
 }
 
+/// The newest batch of one partition.
+struct OpenBatch<B, R> {
+    partition: Vec<u8>,
+    shared: Weak<SharedBatch<B, R>>,
+}
+
+impl<B, R> OpenBatch<B, R> {
+    fn is_unsent(&self) -> bool {
+        self.shared.upgrade().is_some_and(|shared| lock_mutex(&shared.contents).is_some())
+    }
+}
+
 pub(crate) struct Batcher<B, R> {
-    newest_batch: Mutex<std::sync::Weak<SharedBatch<B, R>>>,
+    open_batches: Mutex<Vec<OpenBatch<B, R>>>,
     in_flight_slots: Arc<Semaphore>,
 }
 
 impl<B, R> Default for Batcher<B, R> {
     fn default() -> Batcher<B, R> {
-        Batcher { newest_batch: Mutex::default(), in_flight_slots: Arc::new(Semaphore::new(UNDELAYED_BATCH_COUNT)) }
+        Batcher { open_batches: Mutex::default(), in_flight_slots: Arc::new(Semaphore::new(UNDELAYED_BATCH_COUNT)) }
     }
 }
 
 impl<B: Batch, R: Send + Sync + 'static> Batcher<B, R> {
-    /// Adds one item with `push_item`, and holds `permit` until its batch ends.
+    /// Adds one item with `push_item`, and holds `permit` until its batch ends. Only items with the same
+    /// `partition` share a batch.
     ///
     /// If the item opens a batch, the function from `build_executor` runs that batch in a task of its own, so that the
     /// cancellation of one caller does not affect the others.
     pub(crate) fn add_item<E, F>(
         &self,
+        partition: &[u8],
         permit: OwnedSemaphorePermit,
         push_item: impl FnOnce(&mut B) -> Result<(), CommandError>,
         build_executor: impl FnOnce() -> E,
@@ -68,8 +82,9 @@ impl<B: Batch, R: Send + Sync + 'static> Batcher<B, R> {
         E: FnOnce(B) -> F + Send + 'static,
         F: Future<Output = R> + Send + 'static,
     {
-        let mut newest_batch = lock_mutex(&self.newest_batch);
-        if let Some(shared) = newest_batch.upgrade() {
+        let mut open_batches = lock_mutex(&self.open_batches);
+        let newest_batch = open_batches.iter().find(|open| open.partition == partition);
+        if let Some(shared) = newest_batch.and_then(|open| open.shared.upgrade()) {
             let mut guard = lock_mutex(&shared.contents);
             if let Some(contents) = guard.as_mut()
                 && !contents.batch.is_full()
@@ -86,8 +101,9 @@ impl<B: Batch, R: Send + Sync + 'static> Batcher<B, R> {
         push_item(&mut batch)?;
         let shared =
             Arc::new(SharedBatch { contents: Mutex::new(Some(Contents { batch, permit })), result: SetOnce::new() });
-        *newest_batch = Arc::downgrade(&shared);
-        drop(newest_batch);
+        open_batches.retain(|open| open.partition != partition && open.is_unsent());
+        open_batches.push(OpenBatch { partition: partition.to_vec(), shared: Arc::downgrade(&shared) });
+        drop(open_batches);
         tokio::spawn(run_batch(shared.clone(), self.in_flight_slots.clone(), build_executor()));
         Ok(Ticket { shared, item_index: 0 })
     }

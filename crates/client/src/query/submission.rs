@@ -57,7 +57,7 @@ impl Client {
             let client = self.clone();
             |mut packer: QueryPacker| async move { client.run_queries(packer.finish(), Duration::ZERO).await }
         };
-        let ticket = self.session.query_batcher.add_item(permit, |packer| packer.push(query), build_executor)?;
+        let ticket = self.session.query_batcher.add_item(&[], permit, |packer| packer.push(query), build_executor)?;
         ticket.wait_for_result().await.as_ref().map_err(Clone::clone)?[ticket.item_index as usize].clone()
     }
 

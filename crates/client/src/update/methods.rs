@@ -1,6 +1,6 @@
 //! The update methods of `Client`.
 
-use latchdb_command::{CommandError, Operation, Update};
+use latchdb_command::{CommandError, Operation, Update, get_keyspace};
 
 use super::submission::run_submission;
 use crate::{BatchOutcome, Client, Target, UpdateBatch, UpdateOutcome};
@@ -15,7 +15,7 @@ impl Client {
         outcome
     }
 
-    /// Sends `update` in one request with those of concurrent calls. An increment keeps the caller's dot.
+    /// Sends `update` in one request with the concurrent calls for its keyspace. An increment keeps the caller's dot.
     pub async fn submit_update(&self, update: &Update<'_>) -> UpdateOutcome {
         let operand_bytes = match update.operation {
             Operation::Tally { event_id: bytes, .. }
@@ -24,7 +24,7 @@ impl Client {
             | Operation::Fill { value: bytes, .. } => bytes.len(),
             _ => 0,
         };
-        self.submit_batched_update(update.key.len() + operand_bytes, |batch| batch.push(update)).await
+        self.submit_batched_update(update.key, operand_bytes, |batch| batch.push(update)).await
     }
 
     /// Counts `amount` once for `event_id`, however often and wherever it is submitted.
@@ -40,10 +40,8 @@ impl Client {
     /// Adds `amount` to a counter. Each call is a new increment: retry an unknown one through its `retry` batch.
     pub async fn increment_counter(&self, target: impl Into<Target<'_>>, amount: u64) -> UpdateOutcome {
         let target = target.into();
-        self.submit_batched_update(target.key.len(), |batch| {
-            batch.push_increment(target.key, target.get_path(), amount)
-        })
-        .await
+        self.submit_batched_update(target.key, 0, |batch| batch.push_increment(target.key, target.get_path(), amount))
+            .await
     }
 
     pub async fn raise_max(&self, target: impl Into<Target<'_>>, value: i64) -> UpdateOutcome {
@@ -82,17 +80,20 @@ impl Client {
         self.submit_update(&Update { key: target.key, path: target.get_path(), operation }).await
     }
 
+    /// A request returns as a whole. Each keyspace therefore has its own requests, so that one whose home region is
+    /// distant or unreachable, or whose seals are stalled, delays no other.
     async fn submit_batched_update(
         &self,
-        byte_count: usize,
+        key: &[u8],
+        operand_bytes: usize,
         push_update: impl FnOnce(&mut UpdateBatch) -> Result<(), CommandError>,
     ) -> UpdateOutcome {
-        let permit = self.shared.request_limit.acquire_permit(1, byte_count).await;
+        let permit = self.shared.request_limit.acquire_permit(1, key.len() + operand_bytes).await;
         let build_executor = || {
             let shared = self.shared.clone();
             |batch| async move { run_submission(&shared, batch).await }
         };
-        let ticket = match self.shared.update_batcher.add_item(permit, push_update, build_executor) {
+        let ticket = match self.shared.update_batcher.add_item(get_keyspace(key), permit, push_update, build_executor) {
             Ok(ticket) => ticket,
             Err(error) => return UpdateOutcome::Refused(error),
         };

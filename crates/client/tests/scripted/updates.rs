@@ -234,6 +234,21 @@ async fn concurrent_calls_share_requests_and_get_their_own_outcomes() {
 }
 
 #[tokio::test]
+async fn stalled_update_does_not_delay_a_concurrent_call_for_another_keyspace() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    replicas[0].set_script(|request| match request {
+        BatchRequest::Updates(updates) if updates.iter().any(|update| update.key == b"remote:a") => Reaction::Hold,
+        _ => Reaction::Succeed,
+    });
+    let client = connect_client(&replicas, |_| {}).await;
+    tokio::select! {
+        biased;
+        outcome = client.raise_max("remote:a", 1) => panic!("the stalled update ended first: {outcome:?}"),
+        outcome = client.raise_max("best:a", 1) => assert!(outcome.is_acknowledged(), "{outcome:?}"),
+    }
+}
+
+#[tokio::test]
 async fn cancelled_call_does_not_affect_the_others_in_its_batch() {
     let replicas = start_replicas(["eu-a-1"]).await;
     replicas[0].set_reaction(Reaction::Hold);
