@@ -19,7 +19,7 @@ use crate::catalog::{Catalog, CatalogChange, read_final_change};
 use crate::disk::{LogAction, LogCommand, LogPayload};
 use crate::interface::{Output, RequestId};
 use crate::settings::Settings;
-use crate::wire::PeerMessage;
+use crate::wire::{MessageHeader, PeerMessage};
 
 pub(crate) const MILLISECOND: Micros = 1000;
 pub(crate) const SECOND: Micros = 1000 * MILLISECOND;
@@ -94,6 +94,22 @@ impl Node {
             tracing::error!(kind, description, "alarm");
             self.alarms.insert(kind, description);
         }
+    }
+
+    /// Returns whether `peer`, which sent `history_ids`, can have this replica's history. Raises an alarm otherwise.
+    pub fn check_history(&mut self, peer: ReplicaId, history_ids: &[u8]) -> bool {
+        const ALARM_KIND: &str = "history_mismatch";
+        let Some(region) = self.replicator.get_table().find_diverged_region(history_ids) else { return true };
+        if !self.alarms.contains_key(ALARM_KIND) {
+            let description = format!(
+                "replica {:?} has another history of region {:?}, and its messages are dropped: one of the two \
+                 histories was started from copies of newly initialized data directories",
+                self.catalog.get_member(peer).name,
+                self.catalog.get_regions()[usize::from(region.0)]
+            );
+            self.raise_alarm(ALARM_KIND, description);
+        }
+        false
     }
 
     /// Returns a frontier that covers everything in the store.
@@ -235,7 +251,8 @@ impl Node {
     }
 
     pub fn multicast_message(&mut self, destinations: Vec<ReplicaId>, message: &PeerMessage) {
-        let encoded = message.encode(self.catalog.get_version());
+        let history_ids = self.replicator.get_table().get_history_ids();
+        let encoded = message.encode(MessageHeader { catalog_version: self.catalog.get_version(), history_ids });
         self.counters.peer_bytes_sent += (encoded.len() * destinations.len()) as u64;
         self.outputs.push_back(Output::Send { destinations, lane: message.get_lane(), message: encoded });
     }

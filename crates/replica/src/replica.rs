@@ -226,15 +226,18 @@ impl Replica {
 
     fn handle_message(&mut self, source: ReplicaId, encoded: Bytes) {
         let node = &mut self.node;
-        let Ok((catalog_version, message)) = PeerMessage::decode(&encoded) else {
+        let Ok((header, message)) = PeerMessage::decode(&encoded) else {
             return tracing::warn!(source = source.0, "dropped a malformed peer message");
         };
+        if !node.check_history(source, header.history_ids) {
+            return;
+        }
         match message {
             PeerMessage::Catalog(changes) => {
                 node.extend_catalog(changes);
                 self.release_postponed_messages();
             }
-            _ if catalog_version > node.catalog.get_version() => self.postpone_message(source, encoded),
+            _ if header.catalog_version > node.catalog.get_version() => self.postpone_message(source, encoded),
             PeerMessage::RequestCatalog => {
                 node.send_message(source, PeerMessage::Catalog(node.catalog.get_changes().to_vec()))
             }

@@ -12,6 +12,15 @@ use crate::survey::PeerReport;
 /// The maximum size of a peer message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MessageHeader<'a> {
+    /// A receiver handles the message only once it has this version, and therefore knows every replica and keyspace
+    /// that the message can name.
+    pub catalog_version: u32,
+    /// The sender's `StreamTable::get_history_ids`. A receiver with another history drops the message.
+    pub history_ids: &'a [u8],
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PeerMessage {
     Replication(Message),
@@ -57,13 +66,11 @@ impl PeerMessage {
         }
     }
 
-    /// A receiver handles the message only once it has the sender's `catalog_version`, and therefore knows every
-    /// replica and keyspace that the message can name.
-    pub fn encode(&self, catalog_version: u32) -> Bytes {
-        encode_value(&(catalog_version, self))
+    pub fn encode(&self, header: MessageHeader<'_>) -> Bytes {
+        encode_value(&(header, self))
     }
 
-    pub fn decode(bytes: &[u8]) -> postcard::Result<(u32, PeerMessage)> {
+    pub fn decode(bytes: &[u8]) -> postcard::Result<(MessageHeader<'_>, PeerMessage)> {
         postcard::from_bytes(bytes)
     }
 }
@@ -71,7 +78,7 @@ impl PeerMessage {
 /// Formats an encoded peer message for a trace.
 pub fn describe_message(encoded: &[u8]) -> String {
     match PeerMessage::decode(encoded) {
-        Ok((catalog_version, message)) => format!("catalog {catalog_version} {message:?}"),
+        Ok((header, message)) => format!("catalog {} {message:?}", header.catalog_version),
         Err(error) => format!("malformed: {error}"),
     }
 }

@@ -59,6 +59,11 @@ impl StreamState {
         }
     }
 
+    fn compute_history_id(&self) -> HistoryId {
+        let successor = self.close.and_then(|close| close.successor);
+        successor.map_or(UNKNOWN_HISTORY, |first| (first.stream.0 as u32).max(1).to_le_bytes())
+    }
+
     pub fn get_batch_count(&self) -> u64 {
         self.close.map_or(self.sequence, |close| close.length)
     }
@@ -108,6 +113,10 @@ pub enum BatchOutcome {
     Discarded,
 }
 
+/// Random bits of the first stream of a region. It is `UNKNOWN_HISTORY` until the `Close` that names it is applied.
+type HistoryId = [u8; 4];
+const UNKNOWN_HISTORY: HistoryId = [0; 4];
+
 #[derive(Debug, Default)]
 pub struct StreamTable {
     streams: Vec<StreamState>,
@@ -117,6 +126,8 @@ pub struct StreamTable {
     /// The genesis stream of each region. Those of the first `initial_region_count` regions are the global roots.
     genesis_indexes: Vec<usize>,
     initial_region_count: usize,
+    /// By region, identifies the `Close` of its genesis stream.
+    history_ids: Vec<HistoryId>,
     /// By scope, the indexes of the counted streams in order, and the marks that they inherit.
     counted: [Vec<(usize, Marks)>; 2],
     is_topology_stale: bool,
@@ -323,6 +334,8 @@ impl StreamTable {
         }
         if std::mem::take(&mut self.is_topology_stale) {
             self.counted = Scope::BOTH.map(|scope| self.compute_counted_streams(scope));
+            self.history_ids =
+                self.genesis_indexes.iter().map(|&index| self.streams[index].compute_history_id()).collect();
         }
         self.global_marks =
             self.list_counted_streams(Scope::Global).map(|(_, marks)| marks).reduce(Marks::meet).unwrap_or_default();
@@ -375,6 +388,19 @@ impl StreamTable {
             Scope::Global => self.global_marks,
             Scope::Regional => self.regional_marks[usize::from(region.0)],
         }
+    }
+
+    /// Returns the argument for a peer's `find_diverged_region`.
+    pub fn get_history_ids(&self) -> &[u8] {
+        self.history_ids.as_flattened()
+    }
+
+    /// Returns a region whose genesis stream has another `Close` at the peer that sent `history_ids`. That takes a
+    /// second set of holders that may vote on it, such as copies of newly initialized data directories.
+    pub fn find_diverged_region(&self, history_ids: &[u8]) -> Option<RegionId> {
+        let mut pairs = self.history_ids.iter().zip(history_ids.as_chunks().0);
+        let index = pairs.position(|(own, other)| own != other && ![own, other].contains(&&UNKNOWN_HISTORY))?;
+        Some(RegionId(index as u8))
     }
 
     /// Returns the size of the applied entries of each region.
