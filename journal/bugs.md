@@ -36,6 +36,16 @@ tracing another failure.
 | A deferred update was queued again behind a younger one, and missed its reply deadline. | `late_reply`, 1 in 85,000 | The queue stays in order of arrival. |
 | One fetch to a failed origin in another region blocked its gap for 1.5 s, although a local peer had the batch by then. | `seals_stalled`, 1 in 480,000 | Local peers are asked meanwhile. |
 
+## Found by reading the interfaces
+
+| Bug | Fix |
+|---|---|
+| `SESSION token` followed by `SESSION` returned the connection's older token, if the same process had issued both. A pooled client that exported it could then read backward at another replica. | The two are joined. |
+| The reply to an update with `AFTER` dropped that token if neither had an issuer, as during a state delta. | Issuer 0 never counts as equal. |
+| A hedged or failed-over `FEEDACK` got a permanent `ERR` from a replica that had not seen the crossing. | `LAGGING`, unless the key is final. Waiting at the replica was rejected: no wait covers a partition. |
+| Three copies of new data directories started a second history, and nothing showed it. | Each peer message carries 4 bytes per region that identify its genesis `Close`. |
+| In the Rust client, an update with an unreachable home region held all calls of its request until the timeout. | Single calls are batched by keyspace. |
+
 ## Found and not fixed
 
 - A replica with an empty disk, whose configuration names no living peer, cannot rejoin: it rejects the replicas that

@@ -200,10 +200,12 @@ impl Gateway {
     }
 }
 
-/// Returns a token that covers `after` and `response_token`, which describes a later state if their issuers are equal.
+/// Returns a token that covers `after` and `response_token`, which answered a request that was sent with `after`. It
+/// therefore describes a later state if one process issued both.
 pub(crate) fn join_tokens(after: Option<&SessionToken>, response_token: Arc<SessionToken>) -> Arc<SessionToken> {
+    let is_superseded = |after: &SessionToken| after.issuer != 0 && after.issuer == response_token.issuer;
     match after {
-        Some(after) if after.issuer != response_token.issuer && !response_token.covers(after) => {
+        Some(after) if !is_superseded(after) && !response_token.covers(after) => {
             let mut token = Arc::unwrap_or_clone(response_token);
             token.join(after);
             Arc::new(token)

@@ -4,8 +4,6 @@ use std::sync::Arc;
 
 use latchdb_command::{ClusterId, CommandError, ErrorCode, Response, ResponseBody, SessionToken};
 
-use crate::gateway::join_tokens;
-
 /// Covers every response on its connection, including those from before `SESSION`.
 ///
 /// The token of a response describes the state of this process, which never moves backward. It therefore replaces the
@@ -42,8 +40,13 @@ impl Session {
 
     pub fn get_token(&self, cluster_id: ClusterId) -> Arc<SessionToken> {
         match (&self.local, &self.imported) {
-            (Some(local), imported) => join_tokens(imported.as_deref(), local.clone()),
-            (None, Some(imported)) => imported.clone(),
+            // `imported` may be the newer one even if this process issued it, on another connection.
+            (Some(local), Some(imported)) if !local.covers(imported) => {
+                let mut token = SessionToken::clone(local);
+                token.join(imported);
+                Arc::new(token)
+            }
+            (Some(token), _) | (None, Some(token)) => token.clone(),
             (None, None) => Arc::new(SessionToken { cluster_id, ..SessionToken::default() }),
         }
     }

@@ -236,6 +236,31 @@ fn joins_the_after_token_into_the_reply_to_an_update() {
 }
 
 #[test]
+fn joins_the_after_token_when_neither_token_has_an_issuer() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    let (after, token) = (build_token(0, 2), Arc::new(build_token(0, 1)));
+    harness.send_input(&format!("MAX k 1 AFTER {}\r\n", after.format_text()));
+    let response = Response { body: ResponseBody::Updates { failures: Vec::new() }, token: token.clone() };
+    harness.handler.handle_completion(harness.unanswered.remove(0).0, Completion::Response(response));
+    harness.send_input("");
+    let joined = SessionToken::parse_text(harness.take_replies().lines().last().unwrap()).unwrap();
+    assert!(joined.covers(&after) && joined.covers(&token), "{joined:?}");
+}
+
+#[test]
+fn exports_an_imported_token_that_this_process_issued_after_the_last_response() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    harness.send_input("MAX k 1\r\n");
+    harness.take_replies();
+    let imported = build_token(ISSUER, 2);
+    harness.send_input(&format!("SESSION {}\r\nSESSION\r\n", imported.format_text()));
+    let token = SessionToken::parse_text(harness.take_replies().lines().last().unwrap()).unwrap();
+    assert!(token.covers(&imported) && token.covers(&build_token(ISSUER, 1)), "{token:?}");
+}
+
+#[test]
 fn rejects_a_token_from_another_cluster_and_ends_the_session() {
     let gateway = create_gateway();
     let mut harness = Harness::new(&gateway);
