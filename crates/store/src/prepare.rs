@@ -294,7 +294,8 @@ impl Preparation<'_> {
                 let cell = keyspace.read_key(target);
                 if !keyspace.has_fired(trigger, &cell) {
                     // Another replica may have delivered the event, so only a final key is rejected permanently.
-                    let (code, problem) = if cell.is_final(keyspace.watermark) {
+                    let is_final = cell.is_final(keyspace.watermark);
+                    let (code, problem) = if is_final {
                         (ErrorCode::Malformed, format!("is final and has not fired trigger {trigger_name:?}"))
                     } else {
                         (ErrorCode::Lagging, format!("has not fired trigger {trigger_name:?} at this replica"))
