@@ -5,6 +5,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `replicator` | Connects the other modules, and routes inputs to them |
 //! | `origin` | Appends batches to this replica's stream and commits them |
 //! | `holder` | Stores the batches of own and mirrored streams, and votes on their `Close` |
 //! | `closer` | Decides when a stream must end, and proposes its `Close` |

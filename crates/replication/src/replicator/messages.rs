@@ -1,0 +1,198 @@
+//! Routes peer messages to the parts of the protocol.
+
+use latchdb_command::{Frontier, ReplicaId, StreamId};
+
+use super::Replicator;
+use crate::entry::{Entry, Holder};
+use crate::message::{Gossip, Message};
+use crate::repair::{FetchReply, build_gossip_reply};
+use crate::table::StreamState;
+use crate::truncation::Truncator;
+use crate::watermark::Scope;
+
+impl Replicator {
+    /// `source` has the same members as this replica, or fewer.
+    pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
+        if !self.context.membership.is_valid_message(&message) {
+            tracing::warn!(source = source.0, "dropped an invalid peer message");
+        } else if self.context.membership.is_member(source) {
+            self.dispatch_message(source, message);
+            self.deliver_loopback();
+        }
+    }
+
+    pub(super) fn deliver_loopback(&mut self) {
+        while let Some(message) = self.context.outbox.pop_loopback() {
+            self.dispatch_message(self.context.replica, message);
+        }
+    }
+
+    fn dispatch_message(&mut self, source: ReplicaId, message: Message) {
+        let context = &mut self.context;
+        match message {
+            Message::Probe { incarnation, sent_at } => {
+                context.detector.handle_probe(source, incarnation, context.now);
+                context
+                    .outbox
+                    .send_message(source, Message::ProbeReply { incarnation, sent_at, status: context.status });
+            }
+            Message::ProbeReply { incarnation, sent_at, status } => {
+                if incarnation == context.status.incarnation {
+                    context.detector.handle_reply(source, sent_at, status);
+                }
+            }
+            Message::Append { descriptor, committed, batch } => {
+                self.held.handle_append(context, descriptor, committed, batch);
+                self.inbox.schedule_stream(descriptor.stream);
+            }
+            Message::Appended { stream, sequence } => {
+                for batch in self.origin.handle_appended(context, source, stream, sequence) {
+                    self.held.raise_committed(stream, batch.sequence);
+                    self.inbox.prioritize_stream(stream);
+                    self.broadcaster.publish_entry(context, Entry::Batch(batch));
+                }
+            }
+            Message::Fenced { stream, incarnation } => {
+                self.origin.handle_fenced(context, &self.held, stream, Holder { replica: source, incarnation });
+            }
+            Message::Frame { entries, commit } => {
+                for entry in entries {
+                    if !self.context.get_grid().has_rows() {
+                        self.broadcaster.observe_entry(&entry);
+                    }
+                    self.receive_entry(source, entry);
+                }
+                if let Some((stream, sequence)) = commit {
+                    self.held.raise_committed(stream, sequence);
+                    self.inbox.schedule_stream(stream);
+                    self.check_gap(source, stream, sequence);
+                }
+            }
+            Message::Forward { entries } => {
+                for entry in entries {
+                    self.broadcaster.forward_entry(&entry);
+                    self.receive_entry(source, entry);
+                }
+            }
+            Message::Relay { entries, rank } => {
+                for entry in entries {
+                    let stream = entry.get_stream();
+                    self.broadcaster.relay_entry(&self.context, entry.clone(), rank);
+                    self.receive_entry(source, entry);
+                    self.repairer.mark_relayed(stream);
+                }
+            }
+            Message::Prepare { descriptor, ballot, removed } => {
+                self.remove_members(&removed);
+                self.held.handle_prepare(&mut self.context, descriptor, ballot, !removed.is_empty());
+                // A promise may freeze the stream until its `Close` is logged, and a queued one will not arrive again.
+                if let Some(close) = self.inbox.find_close(descriptor.stream) {
+                    self.held.record_close(&mut self.context, close);
+                    self.inbox.schedule_stream(descriptor.stream);
+                }
+                if self.origin.get_descriptor() == Some(descriptor) {
+                    self.origin.maintain_stream(&mut self.context, &self.held);
+                }
+            }
+            Message::Promise(promise) => self.closer.handle_promise(context, source, *promise),
+            Message::Accept { ballot, value } => self.held.handle_accept(context, ballot, value),
+            Message::Accepted { stream, ballot, is_certain } => {
+                if let Some(value) = self.closer.handle_accepted(context, source, stream, ballot, is_certain) {
+                    tracing::info!(origin = stream.get_origin().0, length = value.close.length, "closed a stream");
+                    for entry in value.tail.into_iter().map(Entry::Batch).chain([Entry::Close(Box::new(value.close))]) {
+                        self.broadcaster.publish_entry(&self.context, entry.clone());
+                        self.receive_entry(source, entry);
+                    }
+                }
+            }
+            Message::Rejected { stream, promised } => self.closer.handle_rejected(context, stream, promised),
+            Message::RequestAdmission { descriptor, watermark } => {
+                // A replica that lags would hold back every seal.
+                if watermark >= self.closer.get_expected_marks(Scope::Global, context.now).watermark {
+                    self.origin.admit_stream(context, descriptor);
+                }
+            }
+            Message::Gossip(gossip) => self.handle_gossip(source, *gossip),
+            Message::Fetch { stream, first, last, committed, max_bytes } => {
+                self.held.raise_committed(stream, committed);
+                self.inbox.schedule_stream(stream);
+                let reply = self.build_fetch_reply(stream, first, last, max_bytes as usize);
+                self.context.outbox.send_message(source, reply);
+            }
+            Message::Fetched { stream, first, entries, applied, descriptor } => {
+                let reply = FetchReply { source, stream, first, has_entries: !entries.is_empty(), applied, descriptor };
+                self.counters.fetched_batches += entries.len() as u64;
+                entries.into_iter().for_each(|entry| self.receive_entry(source, entry));
+                self.repairer.handle_fetched(&mut self.context, &mut self.inbox, &mut self.held, reply);
+            }
+            Message::QueryCheckpoint { round, is_urgent } => {
+                if self.catch_up.is_voter() {
+                    Truncator::handle_query(context, source, round, is_urgent);
+                }
+            }
+            Message::ReportCheckpoint { round, frontier } => self.truncator.handle_report(source, round, frontier),
+        }
+    }
+
+    fn receive_entry(&mut self, source: ReplicaId, entry: Entry) {
+        let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
+        match &entry {
+            Entry::Close(close) => self.held.record_close(&mut self.context, close),
+            Entry::Batch(batch) if self.context.is_local(stream.get_origin()) => self.origin.observe_watermarks(batch),
+            Entry::Batch(_) => {}
+        }
+        self.inbox.insert_entry(&self.context, entry);
+        self.check_gap(source, stream, sequence);
+    }
+
+    /// Notes a gap if entries of `stream` up to `sequence`, which `source` has seen, are missing here.
+    fn check_gap(&mut self, source: ReplicaId, stream: StreamId, sequence: u64) {
+        if sequence > self.context.table.get_sequence(stream)
+            && sequence > self.inbox.get_received_sequence(&self.context, &self.held, stream)
+        {
+            self.repairer.record_supplier(&self.context, stream, sequence, source);
+        }
+    }
+
+    /// Repairs toward `frontier`, which `source` has applied.
+    pub fn handle_frontier(&mut self, source: ReplicaId, frontier: &Frontier) {
+        for &(stream, sequence) in frontier.get_positions() {
+            self.check_gap(source, stream, sequence);
+        }
+    }
+
+    fn handle_gossip(&mut self, source: ReplicaId, gossip: Gossip) {
+        self.remove_members(&gossip.removed);
+        self.handle_frontier(source, &gossip.frontier);
+        if gossip.reply_request.is_some() || gossip.is_blocked {
+            let reply = build_gossip_reply(&self.context, &gossip);
+            self.context.outbox.send_message(source, Message::Gossip(reply));
+        }
+        self.repairer.record_progress(self.context.now, source, gossip.region_bytes);
+        if gossip.reply_to == Some(self.context.status.incarnation) {
+            self.catch_up.record_frontier(&self.context, source, gossip.frontier);
+        }
+    }
+
+    fn build_fetch_reply(&self, stream: StreamId, first: u64, last: u64, max_bytes: usize) -> Message {
+        let state = self.context.table.get_stream(stream);
+        let find_entry = |sequence: u64| {
+            let close = state.and_then(|state| state.close).filter(|close| close.length + 1 == sequence);
+            (close.map(|close| Entry::Close(Box::new(close))))
+                .or_else(|| self.cache.get_batch(stream, sequence).cloned().map(Entry::Batch))
+                .or_else(|| self.held.get_committed_entry(stream, sequence))
+                .or_else(|| self.inbox.get_entry(stream, sequence).cloned())
+        };
+        let mut byte_count = 0;
+        let mut entries = Vec::new();
+        for entry in (first..=last).map_while(find_entry) {
+            byte_count += entry.get_size();
+            entries.push(entry);
+            if byte_count >= max_bytes {
+                break;
+            }
+        }
+        let applied = state.map_or(0, StreamState::get_batch_count);
+        Message::Fetched { stream, first, entries, applied, descriptor: state.map(|state| state.descriptor) }
+    }
+}

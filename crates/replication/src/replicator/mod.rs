@@ -1,0 +1,217 @@
+//! Connects the parts of the protocol. Each submodule adds the methods for one concern.
+
+mod append;
+mod apply;
+mod durability;
+mod messages;
+mod shutdown;
+mod timers;
+
+use latchdb_command::{Frontier, RegionId, ReplicaId, Timestamp};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::broadcast::Broadcaster;
+use crate::cache::BatchCache;
+use crate::catch_up::CatchUp;
+use crate::clock::{HybridClock, Micros};
+use crate::closer::Closer;
+use crate::context::Context;
+use crate::detector::FailureDetector;
+use crate::holder::HeldStreams;
+use crate::inbox::Inbox;
+use crate::membership::Membership;
+use crate::message::PeerStatus;
+use crate::origin::Origin;
+use crate::outbox::{Outbox, Output, SyncTicket};
+use crate::repair::Repairer;
+use crate::report::ReplicationCounters;
+use crate::settings::ReplicationSettings;
+use crate::table::StreamTable;
+use crate::truncation::Truncator;
+
+pub struct ReplicatorOptions {
+    pub replica: ReplicaId,
+    pub membership: Membership,
+    /// The number of regions at the cluster's genesis.
+    pub initial_region_count: usize,
+    pub may_vote_on_genesis: bool,
+    pub settings: ReplicationSettings,
+    pub seed: [u8; 32],
+    pub wall_clock: Timestamp,
+}
+
+/// A log that cannot be written.
+struct LogFailure {
+    retry_at: Micros,
+    /// The record whose sync ends the failure.
+    probe_ticket: Option<SyncTicket>,
+}
+
+/// The replication protocol of one process.
+///
+/// In each turn, call `set_time`, the `handle_*` methods, `apply_entries`, optionally `append_batch`, `run_timers`, and
+/// `poll_output` until `None`.
+pub struct Replicator {
+    context: Context,
+    origin: Origin,
+    held: HeldStreams,
+    closer: Closer,
+    broadcaster: Broadcaster,
+    inbox: Inbox,
+    cache: BatchCache,
+    repairer: Repairer,
+    catch_up: CatchUp,
+    truncator: Truncator,
+    log_failure: Option<LogFailure>,
+    /// Heartbeats may exceed the log limit, so that seals continue, but only by half. The mirrors then close the stream.
+    is_log_overfull: bool,
+    /// The record of the newest removal, until it is synced.
+    removal_ticket: Option<SyncTicket>,
+    /// The applied bytes of this region when a majority of it was last reachable.
+    majority_bytes: Option<u64>,
+    /// Since when `apply_entries` has always left work.
+    backlogged_since: Option<Micros>,
+    next_timer_at: Micros,
+    next_retirement_at: Micros,
+    counters: ReplicationCounters,
+}
+
+impl Replicator {
+    pub fn new(options: ReplicatorOptions, now: Micros) -> Replicator {
+        let mut random = ChaCha8Rng::from_seed(options.seed);
+        let incarnation = random.random_range(1..=u64::MAX);
+        let mut context = Context {
+            now,
+            replica: options.replica,
+            region: options.membership.get_region(options.replica),
+            status: PeerStatus {
+                incarnation,
+                active_generation: 0,
+                can_vote: true,
+                can_mirror: true,
+                is_leaving: false,
+            },
+            settings: options.settings,
+            table: StreamTable::new(&options.membership, options.initial_region_count),
+            membership: options.membership,
+            grids: Vec::new(),
+            checkpoint: Frontier::default(),
+            checkpoint_urgent_until: 0,
+            detector: FailureDetector::default(),
+            outbox: Outbox::new(options.replica),
+            random,
+        };
+        context.update_grids();
+        let mut broadcaster = Broadcaster::default();
+        broadcaster.update_membership(&context);
+        Replicator {
+            context,
+            origin: Origin::new(HybridClock::new(options.wall_clock, now)),
+            held: HeldStreams::new(options.may_vote_on_genesis),
+            closer: Closer::default(),
+            broadcaster,
+            inbox: Inbox::default(),
+            cache: BatchCache::default(),
+            repairer: Repairer::default(),
+            catch_up: CatchUp::new(now),
+            truncator: Truncator::default(),
+            log_failure: None,
+            is_log_overfull: false,
+            removal_ticket: None,
+            majority_bytes: None,
+            backlogged_since: None,
+            next_timer_at: now,
+            next_retirement_at: now,
+            counters: ReplicationCounters::default(),
+        }
+    }
+
+    pub fn set_time(&mut self, now: Micros) {
+        self.context.now = self.context.now.max(now);
+    }
+
+    pub fn get_table(&self) -> &StreamTable {
+        &self.context.table
+    }
+
+    pub fn get_membership(&self) -> &Membership {
+        &self.context.membership
+    }
+
+    pub fn get_incarnation(&self) -> u64 {
+        self.context.status.incarnation
+    }
+
+    pub fn get_counters(&self) -> ReplicationCounters {
+        self.counters
+    }
+
+    /// Returns the size of the untruncated batches of own and mirrored streams.
+    pub fn get_held_bytes(&self) -> usize {
+        self.held.get_byte_count(|_| true)
+    }
+
+    /// Returns the size of the received batches that are not yet applied.
+    pub fn get_inbox_bytes(&self) -> usize {
+        self.inbox.get_byte_count()
+    }
+
+    /// Returns `None` for a replica that is not probed.
+    pub fn is_reachable(&self, replica: ReplicaId) -> Option<bool> {
+        (replica == self.context.replica || self.context.detector.is_probed(replica))
+            .then(|| self.context.is_live(replica))
+    }
+
+    /// Returns the incarnation of `replica` if it is reachable.
+    pub fn find_incarnation(&self, replica: ReplicaId) -> Option<u64> {
+        self.context.get_live_status(replica).map(|status| status.incarnation)
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.catch_up.is_serving()
+    }
+
+    pub fn has_single_failure_group(&self) -> bool {
+        self.context.has_single_failure_group()
+    }
+
+    /// Whether this process has run long enough for `is_reachable` to be meaningful.
+    pub fn has_probed_peers(&self) -> bool {
+        self.catch_up.has_waited_for_peers(self.context.now)
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.repairer.is_fetching()
+    }
+
+    /// Adds replicas, each with its region and failure group. A new region comes with three failure groups at once.
+    pub fn add_members<'a>(&mut self, members: impl IntoIterator<Item = (RegionId, &'a str)>) {
+        for (region, failure_group) in members {
+            self.context.membership.add_member(region, failure_group);
+        }
+        self.context.table.add_regions(&self.context.membership);
+        self.context.update_grids();
+        self.broadcaster.update_membership(&self.context);
+    }
+
+    /// Removes replicas for good. Streams that only they could have closed are closed by all remaining members.
+    pub fn remove_members(&mut self, replicas: &[ReplicaId]) {
+        if replicas.iter().filter(|&&replica| self.context.membership.remove_member(replica)).count() > 0 {
+            self.context.update_grids();
+            self.broadcaster.update_membership(&self.context);
+            // This replica may now have one of the last copies of what the removed ones stored.
+            self.context.request_checkpoint();
+            self.write_removals();
+            self.context.outbox.push_output(Output::MembershipChanged);
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, peer: ReplicaId) {
+        self.context.detector.handle_disconnect(peer, self.context.now);
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.context.outbox.pop_output()
+    }
+}
