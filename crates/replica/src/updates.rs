@@ -233,7 +233,7 @@ impl UpdatePipeline {
                 &part,
                 &CommandError::new(ErrorCode::Overloaded, "the update queue has reached update_queue_bytes"),
             );
-        } else if node.replicator.is_backlogged() {
+        } else if node.replicator.is_overloaded() {
             self.open.fail_part(
                 node,
                 &part,

@@ -56,6 +56,8 @@ pub struct PeerStatus {
     /// Whether it accepts new streams to mirror.
     pub can_mirror: bool,
     pub is_leaving: bool,
+    /// Whether it cannot apply batches as fast as the cluster commits them.
+    pub is_backlogged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

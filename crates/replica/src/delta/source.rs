@@ -18,6 +18,8 @@ const MAX_SNAPSHOT_COUNT: usize = 3;
 const REQUEST_TIMEOUT: Micros = 700 * MILLISECOND;
 /// A requester of an older snapshot would have too much to replay afterwards.
 const SHARING_PERIOD: Micros = 2 * SECOND;
+/// While received batches wait to be applied, scans run only this often, so that the source does not fall behind too.
+const BUSY_STEP_INTERVAL: Micros = 3 * MILLISECOND;
 const IDLE_TIMEOUT: Micros = 3 * SECOND;
 /// A snapshot that has been idle this long gives way to a new one.
 const EVICTION_TIMEOUT: Micros = 500 * MILLISECOND;
@@ -56,6 +58,7 @@ pub(super) struct DeltaSource {
     history: EpochHistory,
     requests: BTreeMap<ReplicaId, (Micros, DeltaRequest)>,
     snapshots: Vec<Snapshot>,
+    produced_at: Micros,
 }
 
 impl DeltaSource {
@@ -102,7 +105,7 @@ impl DeltaSource {
         if self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
             self.release_snapshots(node, EVICTION_TIMEOUT);
         }
-        if node.is_installing || self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+        if node.is_installing || node.replicator.is_backlogged() || self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
             return None;
         }
         let (epoch, base) =
@@ -137,6 +140,10 @@ impl DeltaSource {
     }
 
     pub fn produce_chunks(&mut self, node: &mut Node) {
+        if node.replicator.has_applicable_entries() && node.now < self.produced_at + BUSY_STEP_INTERVAL {
+            return;
+        }
+        self.produced_at = node.now;
         for snapshot in &mut self.snapshots {
             let Some(scan) = snapshot.scan else { continue };
             match node.store.poll_snapshot(scan) {

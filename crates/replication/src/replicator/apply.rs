@@ -19,6 +19,16 @@ impl Replicator {
         self.inbox.has_work()
     }
 
+    /// Whether updates should be shed. One slow machine gains nothing by refusing its own small share of what it must
+    /// apply, so a third of the region must be backlogged with it.
+    pub fn is_overloaded(&self) -> bool {
+        let is_backlogged =
+            |&peer: &ReplicaId| self.context.get_live_status(peer).is_some_and(|status| status.is_backlogged);
+        self.is_backlogged()
+            && 3 * (1 + self.context.list_local_peers().filter(is_backlogged).count())
+                > self.context.list_local_peers().count()
+    }
+
     /// Whether this replica cannot apply batches as fast as the cluster commits them.
     pub fn is_backlogged(&self) -> bool {
         self.backlogged_since.is_some_and(|since| self.context.now > since + BACKLOG_TIMEOUT)

@@ -91,6 +91,7 @@ impl Replicator {
                 can_vote: true,
                 can_mirror: true,
                 is_leaving: false,
+                is_backlogged: false,
             },
             settings: options.settings,
             table: StreamTable::new(&options.membership, options.initial_region_count),
