@@ -13,10 +13,13 @@ A snapshot of one replica lacks what another region acknowledged in the last one
 The client pulls chunks, so that a slow or dead client stops the scan instead of filling a queue. A stopped scan still
 buffers overwritten keys, hence the idle timeout and the backlog limit.
 
-A restore copies the chunks unchanged and replaces the header. The restored data counts as batch 1 of each region's
-genesis stream. No replica can supply that batch, so a wiped replica falls back to a state delta. The cost of copying
-unchanged is that counter columns keep their region IDs, so a restore needs every region of the source. Dropping a region
-would leave a column that no stream covers, and that a region added later would take over.
+Restored data counts as batch 1 of each region's genesis stream. No replica can supply that batch, so a wiped replica
+falls back to a state delta.
+
+The first restore copied the chunks unchanged. Counter columns then kept their region IDs, so it needed every region of
+the source: a dropped region would leave a column that no stream covers, and that a region added later would take over.
+That is the wrong demand after losing a region. A restore now moves each total into column 0, and gives every region all
+dots.
 
 ## Importing counts whose prizes are paid
 

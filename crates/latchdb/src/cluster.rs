@@ -85,7 +85,7 @@ struct StartArguments {
     /// The schema file.
     #[arg(long, required_unless_present = "restore")]
     schema: Option<PathBuf>,
-    /// Start from this backup, with its schema. --regions must list its regions.
+    /// Start from this backup, with its schema.
     #[arg(long, value_name = "FILE", conflicts_with = "schema")]
     restore: Option<PathBuf>,
     /// The first of 4 consecutive ports per replica plus one, RESP ports first. The default is free ports.

@@ -15,7 +15,7 @@ friends = { type = "set" }
 rounds = { type = "slots(2)" }
 leaders = { type = "top(2)" }
 seasons = { type = "map(record(best: max, fastest: min))", sealable = true }
-shots = { type = "counter" }
+shots = { type = "counter", home_region = "eu" }
 "#;
 
 /// Sorted, in the exact form of an export.
@@ -128,7 +128,7 @@ async fn writes_nothing_from_file_with_one_bad_row() {
 }
 
 #[tokio::test]
-async fn restores_only_intact_backup_into_its_regions() {
+async fn restores_only_intact_backup_with_its_home_regions() {
     let cluster = start_cluster().await;
     import_file(&cluster, "rows.jsonl", ROWS).unwrap();
     run_command(&cluster, "backup good.backup").unwrap();

@@ -21,6 +21,7 @@ mod keyspace;
 mod maintenance;
 mod prepare;
 mod query;
+mod restore;
 mod scan;
 mod store;
 mod table;

@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 use latchdb_command::{
-    CommandError, Dot, ErrorCode, Operation, PackedUpdates, Path, RegionId, Update, WriterId, quote_bytes,
+    CommandError, Dot, ErrorCode, Operation, PackedUpdates, Path, RegionId, Timestamp, Update, WriterId, quote_bytes,
 };
 use latchdb_lattice::{self as lattice, Lattice, LatticeType};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -235,6 +235,10 @@ impl Preparation<'_> {
         let context = self.context;
         if cell.is_final(keyspace.watermark) {
             return Err(reject_update(ErrorCode::Sealed, update.key, "is sealed"));
+        }
+        if keyspace.definition.is_sealable && keyspace.home_region.is_some() && keyspace.watermark == Timestamp::MAX {
+            let problem = "can no longer change: its home region was declared destroyed";
+            return Err(reject_update(ErrorCode::Refused, update.key, problem));
         }
         let is_admitted =
             if keyspace.home_region.is_some() { context.is_admitted_regionally } else { context.is_admitted_globally };

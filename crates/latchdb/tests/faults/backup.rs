@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use latchdb_client::{AdminRequest, AdminResponse, ErrorCode, Finality, Verdict};
+use latchdb_client::{AdminRequest, AdminResponse, ErrorCode, Finality, Target, Verdict};
 use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_until};
 
 use crate::disk::wipe_disk;
@@ -126,4 +126,33 @@ async fn cancels_scans_of_clients_that_vanish() {
     wait_until("an abandoned scan is cancelled", begin_backup).await;
     let error = client.send_admin_request(AdminRequest::ReadBackup { backup_id, chunk_index: 0 }).await.unwrap_err();
     assert!(error.message.contains("is not running"), "{error}");
+}
+
+/// A column of the region that is left out must neither be lost nor be taken over by a region that is added later.
+#[tokio::test(flavor = "multi_thread")]
+async fn restores_counters_into_fewer_regions() {
+    let schema = format!("{LEDGER_SCHEMA}[keyspaces.teams]\ntype = 'map(record(best: max, shots: counter))'\n");
+    let directory = tempfile::tempdir().unwrap();
+    let backup_file = directory.path().join("source.backup");
+    let add_everywhere = async |cluster: &TestCluster, regions: &[&str], amount| {
+        for region in regions {
+            let client = cluster.connect_client(&[region]).await.unwrap();
+            for target in [Target::new("ledger:a"), Target::new("teams:a").at("ada").at("shots")] {
+                client.increment_counter(target, amount).await.into_result().unwrap();
+            }
+        }
+    };
+    let source = TestCluster::start(BINARY, &ClusterOptions::new(&["ap", "us"], &schema)).await;
+    add_everywhere(&source, &["ap", "us"], 300).await;
+    run_operator_command(&source, "ap-1", &format!("backup {}", backup_file.display())).await.unwrap();
+    drop(source);
+
+    let options = ClusterOptions { backup_file: Some(backup_file), ..build_cluster_options(&["eu"], 3) };
+    let mut run = Run::start_with_options(&options, |_| {}).await;
+    add_replicas(&mut run, "eu-1", "us", &[("us-1", "us-a"), ("us-2", "us-b"), ("us-3", "us-c")]).await;
+    add_everywhere(&run.cluster, &["eu", "us"], 1).await;
+    let rows = run_operator_command(&run.cluster, "us-2", "export --keyspace ledger --keyspace teams").await.unwrap();
+    assert!(rows.contains(r#"{"key":"ledger:a","value":"602","#));
+    assert!(rows.contains(r#"{"key":"teams:a","path":["ada","shots"],"value":"602","#));
+    run.check_history().await;
 }

@@ -113,7 +113,8 @@ async fn rebuilds_lost_region() {
     record_removals(&mut run, &["us-1", "us-2", "us-3"]);
     run.wait_for_seal("us-5", GLOBAL_PROBES).await;
     let client = run.cluster.connect_pinned_client("us-5").await.unwrap();
-    println!("HOME {:?}", client.fill_slot("us_rounds:1", 0, "value").await.into_result());
+    let error = client.fill_slot("us_rounds:1", 0, "value").await.into_result().unwrap_err();
+    assert!(error.message.contains("its home region was declared destroyed"), "{error}");
     run.check_history().await;
 }
 

@@ -5,6 +5,7 @@ pub mod digest;
 mod encoding;
 pub mod freeze;
 pub mod lattice_type;
+mod merge;
 pub mod parse;
 mod query;
 pub mod ranking;

@@ -22,8 +22,6 @@ pub struct BackupHeader {
     catalog: Vec<CatalogChange>,
     /// Whether the snapshot has a proposal for the change after `catalog`.
     is_next_change_proposed: bool,
-    /// Indexed by `RegionId`, which is also the index of a counter's column.
-    regions: Vec<String>,
     max_timestamp: Timestamp,
     finality_watermarks: (Timestamp, Vec<Timestamp>),
     pub key_count: u64,
@@ -42,7 +40,6 @@ impl BackupHeader {
             genesis: genesis.clone(),
             catalog: node.catalog.get_changes().to_vec(),
             is_next_change_proposed,
-            regions: node.catalog.get_regions().to_vec(),
             max_timestamp: node.replicator.get_table().get_max_timestamp(),
             finality_watermarks: node.get_finality_watermarks(),
             key_count: node.store.get_statistics().key_count,
@@ -77,20 +74,17 @@ impl BackupHeader {
         store.advance_finality(self.finality_watermarks.0, &self.finality_watermarks.1);
     }
 
-    /// Returns the genesis of a new cluster that can start from this backup. Its regions keep their IDs, its keyspaces
-    /// their indexes, and its feed events their IDs.
-    pub fn derive_genesis(
-        &self,
-        cluster_id: ClusterId,
-        mut members: Vec<MemberDefinition>,
-    ) -> Result<Genesis, StartError> {
-        if let Some(region) = self.regions.iter().find(|region| members.iter().all(|member| member.region != **region))
-        {
-            let regions = &self.regions;
-            return Err(StartError(format!("the topology lacks region {region:?}: the backup needs {regions:?}")));
+    /// Returns the genesis of a new cluster that can start from this backup. Its keyspaces keep their indexes, and its
+    /// feed events their IDs.
+    pub fn derive_genesis(&self, cluster_id: ClusterId, members: Vec<MemberDefinition>) -> Result<Genesis, StartError> {
+        for keyspace in self.create_store()?.get_schema().get_keyspaces() {
+            if let Some(home) = &keyspace.home_region
+                && members.iter().all(|member| member.region != *home)
+            {
+                let name = &keyspace.name;
+                return Err(StartError(format!("the topology lacks region {home:?}, the home of keyspace {name:?}")));
+            }
         }
-        let find_region_index = |name: &String| self.regions.iter().position(|region| region == name);
-        members.sort_by_key(|member| find_region_index(&member.region).unwrap_or(usize::MAX));
         Ok(Genesis { cluster_id, members, ..self.genesis.clone() })
     }
 
