@@ -4,13 +4,13 @@
 //! used one dot for two different increments. Joining the two states repairs that without lowering any value.
 
 use latchdb_command::ReplicaId;
-use latchdb_replication::Micros;
+use latchdb_replication::{Micros, SECOND};
 use latchdb_store::ScanId;
 use rand::seq::IndexedRandom;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::interface::RequestId;
-use crate::node::{Node, SECOND};
+use crate::node::Node;
 use crate::wire::{PeerMessage, encode_value};
 
 /// How long the frontier must be unchanged before a replica scans its state unasked.

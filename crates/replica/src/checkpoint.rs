@@ -1,14 +1,14 @@
 //! Writes point-in-time checkpoints while updates continue.
 
 use latchdb_command::{Frontier, ReplicaId};
-use latchdb_replication::Micros;
+use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{ScanId, SnapshotStep};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::CatalogChange;
 use crate::disk::{CATALOG_STREAM, CheckpointAction, CheckpointCommand, LogAction, LogCommand};
 use crate::interface::Output;
-use crate::node::{MILLISECOND, Node, SECOND, SnapshotPosition};
+use crate::node::{Node, SnapshotPosition};
 use crate::wire::encode_value;
 
 /// Holds the scan to about a third of the engine thread.

@@ -30,7 +30,7 @@ pub use backup::{BACKUP_VERSION, BackupHeader};
 pub use disk::{CheckpointCommand, CheckpointWorker, DiskEvent, LogCommand, LogWorker};
 pub use genesis::{Genesis, StartError, validate_genesis};
 pub use interface::{Input, Output, RequestId};
-pub use latchdb_replication::{Lane, Micros, ReplicationSettings};
+pub use latchdb_replication::{Lane, MILLISECOND, Micros, ReplicationSettings, SECOND};
 pub use replica::Replica;
 pub use settings::Settings;
 pub use startup::{StartOptions, initialize_data_directory};

@@ -8,7 +8,7 @@ use latchdb_command::{
     ClusterId, CommandError, Frontier, RegionId, RegionSet, ReplicaId, Response, ResponseBody, SessionToken, Timestamp,
 };
 use latchdb_replication::{
-    self as replication, Entry, Membership, Micros, Replicator, Scope, StreamState, are_valid_streams,
+    self as replication, Entry, MILLISECOND, Membership, Micros, Replicator, Scope, StreamState, are_valid_streams,
 };
 use latchdb_store::{Delta, Store};
 use rand::RngExt;
@@ -21,8 +21,6 @@ use crate::interface::{Output, RequestId};
 use crate::settings::Settings;
 use crate::wire::{MessageHeader, PeerMessage};
 
-pub(crate) const MILLISECOND: Micros = 1000;
-pub(crate) const SECOND: Micros = 1000 * MILLISECOND;
 /// Leaves the interfaces a margin within the 5 s in which every command replies.
 pub(crate) const REQUEST_TIMEOUT: Micros = 3500 * MILLISECOND;
 /// About half a millisecond of joins. A commit waits for five turns, at its origin and at its mirror.

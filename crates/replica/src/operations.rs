@@ -4,12 +4,12 @@
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, MemberDefinition};
 use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, Update, UpdatePacker};
-use latchdb_replication::Micros;
+use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_schema::SchemaChange;
 
 use crate::catalog::{CatalogChange, format_catalog_key, read_final_change};
 use crate::interface::RequestId;
-use crate::node::{MILLISECOND, Node, SECOND};
+use crate::node::Node;
 use crate::updates::{Requester, UpdatePipeline};
 use crate::wire::encode_value;
 

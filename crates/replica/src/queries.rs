@@ -5,11 +5,11 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
 use latchdb_command::{Answer, CommandError, ErrorCode, PackedQueries, ResponseBody, SessionToken};
-use latchdb_replication::Micros;
+use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::WatchId;
 
 use crate::interface::RequestId;
-use crate::node::{MILLISECOND, Node, SECOND};
+use crate::node::Node;
 
 /// How long a request waits for a replica that is behind its token, unless its `WAIT` is longer.
 const LAG_TIMEOUT: Micros = 2 * SECOND;

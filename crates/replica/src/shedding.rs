@@ -1,8 +1,6 @@
 //! Tells overload from a burst, so that a burst can queue and overload cannot.
 
-use latchdb_replication::Micros;
-
-use crate::node::{MILLISECOND, SECOND};
+use latchdb_replication::{MILLISECOND, Micros, SECOND};
 
 /// The update queue is overloaded once every batch for this long has left updates in it.
 const BURST_DURATION: Micros = 250 * MILLISECOND;

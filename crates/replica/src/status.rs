@@ -2,10 +2,10 @@
 
 use latchdb_command::admin::{Counters, Explanation, MemberStatus, SealBlocker, Status};
 use latchdb_command::{CommandError, RegionId, ReplicaId, Timestamp};
-use latchdb_replication::Scope;
+use latchdb_replication::{MILLISECOND, SECOND, Scope};
 use latchdb_store::KeyState;
 
-use crate::node::{MILLISECOND, Node, SECOND};
+use crate::node::Node;
 
 /// A healthy stream lags by a network delay or two, and is not reported.
 const SEAL_BLOCKER_LAG: u64 = SECOND;

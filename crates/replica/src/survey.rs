@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use latchdb_command::{Frontier, ReplicaId};
-use latchdb_replication::Micros;
+use latchdb_replication::{MILLISECOND, Micros};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use crate::node::{MILLISECOND, Node};
+use crate::node::Node;
 use crate::wire::PeerMessage;
 
 const REQUEST_INTERVAL: Micros = 100 * MILLISECOND;

@@ -11,12 +11,12 @@ use latchdb_command::admin::AdminResponse;
 use latchdb_command::{
     CommandError, ErrorCode, PackedUpdates, RegionId, ReplicaId, ResponseBody, StreamId, UpdatePacker,
 };
-use latchdb_replication::{BatchOutcome, Micros, Refusal, Scope};
+use latchdb_replication::{BatchOutcome, MILLISECOND, Micros, Refusal, SECOND, Scope};
 use latchdb_store::{DeltaBuilder, Exception, OriginContext};
 
 use crate::forward::Forwarder;
 use crate::interface::RequestId;
-use crate::node::{MILLISECOND, Node, REQUEST_TIMEOUT, SECOND};
+use crate::node::{Node, REQUEST_TIMEOUT};
 use crate::shedding::OverloadDetector;
 use crate::wire::PeerMessage;
 

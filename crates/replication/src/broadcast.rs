@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use latchdb_command::{ReplicaId, StreamId};
 
-use crate::clock::Micros;
-use crate::context::{Context, MILLISECOND};
+use crate::clock::{MILLISECOND, Micros};
+use crate::context::Context;
 use crate::entry::{Entry, Holder};
 use crate::message::Message;
 use crate::stream_map::StreamMap;

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, RegionSet, ReplicaId};
 
-use crate::clock::Micros;
-use crate::context::{Context, MILLISECOND, SECOND};
+use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::context::Context;
 use crate::message::Message;
 use crate::repair::build_gossip;
 

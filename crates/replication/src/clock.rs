@@ -5,6 +5,9 @@ use latchdb_command::Timestamp;
 /// Microseconds on a monotonic clock with an arbitrary origin.
 pub type Micros = u64;
 
+pub const MILLISECOND: Micros = 1000;
+pub const SECOND: Micros = 1000 * MILLISECOND;
+
 /// Advances with the monotonic clock, and jumps forward to every timestamp that it observes.
 ///
 /// The wall clock is read once, at the start. A cluster therefore converges on its fastest clock and keeps running at

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{ReplicaId, StreamId};
 
-use crate::clock::Micros;
-use crate::context::{Context, MILLISECOND, SECOND};
+use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::context::Context;
 use crate::entry::Descriptor;
 use crate::holder::HeldStreams;
 use crate::message::{Ballot, CloseValue, Promise};

@@ -4,7 +4,7 @@ use latchdb_command::{Frontier, RegionId, ReplicaId, Timestamp};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::clock::Micros;
+use crate::clock::{MILLISECOND, Micros};
 use crate::detector::FailureDetector;
 use crate::entry::Holder;
 use crate::grid::Grid;
@@ -15,8 +15,6 @@ use crate::settings::ReplicationSettings;
 use crate::table::StreamTable;
 use crate::watermark::Scope;
 
-pub(crate) const MILLISECOND: Micros = 1000;
-pub(crate) const SECOND: Micros = 1000 * MILLISECOND;
 /// The mean interval between two frames of one replica, in its region and to other regions. A tick is one per peer.
 const FRAME_INTERVAL: Micros = 1500;
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use latchdb_command::ReplicaId;
 use rand::RngExt;
 
-use crate::clock::Micros;
-use crate::context::{Context, MILLISECOND};
+use crate::clock::{MILLISECOND, Micros};
+use crate::context::Context;
 use crate::message::{Message, PeerStatus};
 
 /// Bounds the probes per second to the peers that share no stream with this replica.

@@ -44,7 +44,7 @@ mod truncation;
 mod validation;
 mod watermark;
 
-pub use clock::Micros;
+pub use clock::{MILLISECOND, Micros, SECOND};
 pub use entry::{Batch, Close, Control, Descriptor, Entry, Holder};
 pub use holder::Record;
 pub use membership::Membership;

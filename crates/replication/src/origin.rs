@@ -8,8 +8,8 @@ use latchdb_command::{ReplicaId, StreamId, Timestamp};
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
-use crate::clock::{HybridClock, Micros};
-use crate::context::{Context, MILLISECOND, SECOND};
+use crate::clock::{HybridClock, MILLISECOND, Micros, SECOND};
+use crate::context::Context;
 use crate::entry::{Batch, Control, Descriptor, Holder};
 use crate::holder::HeldStreams;
 use crate::message::Message;

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use latchdb_command::{RegionSet, ReplicaId, StreamId};
 use rand::seq::IteratorRandom;
 
-use crate::clock::Micros;
-use crate::context::{Context, MILLISECOND, SECOND};
+use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::context::Context;
 use crate::entry::Descriptor;
 use crate::holder::HeldStreams;
 use crate::inbox::Inbox;

@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 use latchdb_command::{Frontier, ReplicaId};
 use rand::RngExt;
 
-use crate::clock::Micros;
-use crate::context::{Context, MILLISECOND};
+use crate::clock::{MILLISECOND, Micros};
+use crate::context::Context;
 use crate::holder::{HeldStreams, Record};
 use crate::message::Message;
 use crate::outbox::Output;

@@ -3,10 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-pub use latchdb_replica::Micros;
-
-pub const MILLISECOND: Micros = 1_000;
-pub const SECOND: Micros = 1_000_000;
+pub use latchdb_replica::{MILLISECOND, Micros, SECOND};
 
 /// Orders events by time, and then by order of insertion.
 pub struct EventQueue<T> {

@@ -2,7 +2,7 @@
 
 use latchdb_command::admin::{AdminResponse, Binary};
 use latchdb_command::{CommandError, ErrorCode, Frontier, ReplicaId};
-use latchdb_replication::Micros;
+use latchdb_replication::{Micros, SECOND};
 use latchdb_store::{ScanId, SnapshotStep};
 use rand::RngExt;
 
@@ -10,7 +10,7 @@ use super::BackupHeader;
 use crate::checkpoint::STEP_INTERVAL;
 use crate::genesis::Genesis;
 use crate::interface::RequestId;
-use crate::node::{Node, REQUEST_TIMEOUT, SECOND};
+use crate::node::{Node, REQUEST_TIMEOUT};
 use crate::survey::{PeerReport, Survey};
 
 /// A member that has not reported by then counts as unreachable.

@@ -1,10 +1,10 @@
 //! Relates the store's change epochs to frontiers.
 
 use latchdb_command::Frontier;
-use latchdb_replication::Micros;
+use latchdb_replication::{Micros, SECOND};
 use latchdb_store::Epoch;
 
-use crate::node::{Node, SECOND};
+use crate::node::Node;
 
 const SAMPLE_INTERVAL: Micros = SECOND / 2;
 const MAX_SAMPLE_COUNT: usize = 128;

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use latchdb_command::{RegionId, RegionSet, ReplicaId};
-use latchdb_replication::{Micros, PeerProgress};
+use latchdb_replication::{MILLISECOND, Micros, PeerProgress, SECOND};
 use rand::seq::IndexedRandom;
 
 use super::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
-use crate::node::{MILLISECOND, Node, SECOND};
+use crate::node::Node;
 
 const OFFER_TIMEOUT: Micros = 1200 * MILLISECOND;
 /// After a failure the regions are resumed for this long, so that two replicas that each need the other's batches

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use latchdb_command::{Frontier, ReplicaId};
-use latchdb_replication::Micros;
+use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{ScanId, SnapshotStep};
 use rand::RngExt;
 
 use super::history::EpochHistory;
 use super::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
-use crate::node::{MILLISECOND, Node, SECOND};
+use crate::node::Node;
 
 /// Bounds the memory for snapshots, each of which is at most the compressed state.
 const MAX_SNAPSHOT_COUNT: usize = 3;

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use latchdb_command::ReplicaId;
-use latchdb_replication::Micros;
+use latchdb_replication::{Micros, SECOND};
 
 use super::{ChunkContent, DeltaId, DeltaMessage};
-use crate::node::{Node, SECOND};
+use crate::node::Node;
 use crate::wire::PeerMessage;
 
 const RETRY_TIMEOUT: Micros = SECOND;

@@ -3,8 +3,7 @@
 use latchdb_command::{RegionId, RegionSet};
 
 use super::Replicator;
-use crate::clock::Micros;
-use crate::context::MILLISECOND;
+use crate::clock::{MILLISECOND, Micros};
 use crate::entry::{Batch, Entry};
 use crate::repair::PeerProgress;
 use crate::table::StreamState;

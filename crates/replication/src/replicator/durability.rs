@@ -4,8 +4,7 @@ use latchdb_command::Frontier;
 use rand::RngExt;
 
 use super::{LogFailure, Replicator};
-use crate::clock::Micros;
-use crate::context::SECOND;
+use crate::clock::{Micros, SECOND};
 use crate::holder::Record;
 use crate::outbox::SyncTicket;
 

@@ -4,8 +4,7 @@ use bytes::Bytes;
 use latchdb_command::ReplicaId;
 
 use super::Replicator;
-use crate::clock::Micros;
-use crate::context::MILLISECOND;
+use crate::clock::{MILLISECOND, Micros};
 use crate::detector::send_probes;
 use crate::entry::Descriptor;
 use crate::holder::Record;
