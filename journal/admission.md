@@ -1,6 +1,6 @@
 # Admitting a stream without closing one
 
-**Problem.** A restarted replica's stream must become counted before it takes sealable updates. The starting design has
+**Problem.** A restarted replica's stream must become counted before it takes sealable updates. The first design has
 a sponsor close its own stream with two successors. Starting 40 replicas then costs 40 Paxos rounds and 40 extra closed
 streams, and interrupts the sponsor's sealable updates each time.
 
@@ -20,7 +20,7 @@ the watermarks of a stream never fall. That is the same argument as for a succes
 region has an empty genesis stream, whose three holders must all vote on its `Close`. Only a data directory that
 `latchdb init` created may vote, so three wiped directories cannot start a second history.
 
-**Retirement.** The starting design drops a closed stream from a token in exchange for a watermark bound. A watermark
+**Retirement.** The first design drops a closed stream from a token in exchange for a watermark bound. A watermark
 stalls in a partition, so tokens would grow exactly when streams churn, and a token with such a bound could be refused
 by a healthy replica on the wrong side. Instead a later batch of the same region names the closed stream as a
 dependency. Any frontier with that batch implies the `Close`, with no bound to carry.

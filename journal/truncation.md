@@ -5,7 +5,7 @@ hold a truncated batch that the other lacks, no merge is right: `max` loses ackn
 
 **Options, all on paper.**
 
-1. *Below the checkpoints of every replica with an open stream* (the starting design). When a split leaves two holders
+1. *Below the checkpoints of every replica with an open stream* (the first design). When a split leaves two holders
    of a stream on the far side, that stream stays open, so the majority's log grows for as long as the split lasts.
 2. *Below the checkpoints of a majority.* Bounded, and my first choice, but wrong. With replicas A, B and C and three
    partitions in a row, A and B truncate x, B and C truncate y, and A and C truncate z. Any two majorities intersect, yet
@@ -21,5 +21,5 @@ up with a member of every majority that it could have joined. In a region of thr
 them down, truncation waits, and updates are refused at the log limit. I found no safe rule that avoids this: the
 replica that stayed up cannot prove that it is not the one that missed the truncation.
 
-The starting design has a minority refuse only increments when its backlog is large. Streams are applied in order, so
+The first design has a minority refuse only increments when its backlog is large. Streams are applied in order, so
 every batch of the minority must be replayed, whatever it holds. The minority therefore refuses all updates.

@@ -1,4 +1,4 @@
-"""Helpers that run one test against both clients."""
+"""Functions that run one test against both clients."""
 
 from __future__ import annotations
 

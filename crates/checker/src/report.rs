@@ -30,10 +30,6 @@ macro_rules! define_checks {
             pub fn get_guarantee(self) -> &'static str {
                 [$($guarantee,)*][self as usize]
             }
-
-            pub fn get_promise(self) -> &'static str {
-                [$($promise,)*][self as usize]
-            }
         }
     };
 }

@@ -98,11 +98,6 @@ impl Replica {
         self.node.id
     }
 
-    /// Returns the `issuer` of this process's session tokens.
-    pub fn get_issuer(&self) -> u64 {
-        self.node.issuer
-    }
-
     pub fn get_catalog_version(&self) -> u32 {
         self.node.catalog.get_version()
     }

@@ -129,13 +129,13 @@ pub async fn saturate_cluster(options: &SaturationOptions) -> anyhow::Result<Sat
         let drivers = stream::iter(0..count).map(move |index| connect_driver(options, cluster, index, is_writing));
         drivers.buffered(CONCURRENT_CONNECT_COUNT).try_collect::<Vec<Driver>>()
     };
-    let start_helper =
+    let spawn_acknowledger =
         |primary: &String| AbortOnDropHandle::new(tokio::spawn(request_valkey_acknowledgements(primary.clone())));
-    let helper = options.valkey.first().map(start_helper);
+    let acknowledger = options.valkey.first().map(spawn_acknowledger);
     let counters = Counters::new(options.keys, options.names);
     let mut readers = connect_drivers(server_count, false).await?;
     counters.load_values(&mut connect_drivers(server_count, true).await?, &mut readers).await?;
-    let _helper = helper.filter(|_| !options.queries);
+    let _acknowledger = acknowledger.filter(|_| !options.queries);
 
     let drivers = connect_drivers(options.connections as usize, !options.queries).await?;
     let start = Instant::now() + Duration::from_secs(options.warmup_s);

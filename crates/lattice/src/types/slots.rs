@@ -109,10 +109,6 @@ impl Slots {
         self.0.candidates.iter_from_hash(get_first_hash(index)).next().is_some_and(|next| next.get_index() == index)
     }
 
-    pub fn get_filled_count(&self) -> u32 {
-        self.0.filled_count
-    }
-
     /// Yields the indexes of the filled slots in ascending order.
     pub fn iter_filled_indexes(&self) -> impl Iterator<Item = u32> {
         let mut previous = None;
