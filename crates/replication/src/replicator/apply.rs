@@ -1,6 +1,6 @@
 //! Advances the stream table, by committed entries or by a state delta.
 
-use latchdb_command::{RegionId, RegionSet};
+use latchdb_command::{RegionId, RegionSet, ReplicaId};
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
