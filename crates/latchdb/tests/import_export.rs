@@ -4,7 +4,7 @@ mod common;
 
 use std::fs;
 
-use common::{BINARY, RespConnection, WAIT_MS, assert_contains, run_latchdb};
+use common::{BINARY, RespConnection, WAIT_MS, assert_contains, run_against_cluster, run_latchdb};
 use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT};
 
 const SCHEMA: &str = r#"
@@ -33,18 +33,14 @@ async fn start_cluster() -> TestCluster {
     TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], SCHEMA)).await
 }
 
-fn run_command(cluster: &TestCluster, arguments: &str) -> Result<String, String> {
-    let address = cluster.find_replica("eu-1").unwrap().resp_address;
-    run_latchdb(cluster.get_directory(), &format!("{arguments} --address {address}"))
-}
-
 fn import_file(cluster: &TestCluster, arguments: &str, content: impl AsRef<[u8]>) -> Result<String, String> {
     fs::write(cluster.get_directory().join(arguments.split(' ').next().unwrap()), content).unwrap();
-    run_command(cluster, &format!("import {arguments}"))
+    run_against_cluster(cluster, &format!("import {arguments}"))
 }
 
 fn export_sorted_rows(cluster: &TestCluster) -> String {
-    let mut rows: Vec<_> = run_command(cluster, "export").unwrap().lines().map(|line| format!("{line}\n")).collect();
+    let mut rows: Vec<_> =
+        run_against_cluster(cluster, "export").unwrap().lines().map(|line| format!("{line}\n")).collect();
     rows.sort();
     rows.concat()
 }
@@ -65,7 +61,7 @@ async fn round_trips_every_type_through_both_formats() {
         wait_for_round(&source).await;
         assert_eq!(export_sorted_rows(&source), ROWS);
     }
-    let csv = run_command(&source, "export --format csv").unwrap();
+    let csv = run_against_cluster(&source, "export --format csv").unwrap();
     assert_contains(&csv, r#""friends:ada","","'=HYPERLINK(""x""),"#);
     assert_contains(&csv, r#""rounds:1","","",0,"'+ada","final","""#);
     assert_contains(&csv, r#""leaders:may","","ada","",-5,"open","""#);
@@ -131,7 +127,7 @@ async fn writes_nothing_from_file_with_one_bad_row() {
 async fn restores_only_intact_backup_with_its_home_regions() {
     let cluster = start_cluster().await;
     import_file(&cluster, "rows.jsonl", ROWS).unwrap();
-    run_command(&cluster, "backup good.backup").unwrap();
+    run_against_cluster(&cluster, "backup good.backup").unwrap();
     let directory = cluster.get_directory();
     let restore_backup = |name: &str, region: &str| {
         let describe_replica = |index| {
@@ -151,7 +147,10 @@ async fn restores_only_intact_backup_with_its_home_regions() {
     for damaged in [&altered[..], &backup[..backup.len() - 12], b"key,value\n"] {
         fs::write(directory.join("damaged.backup"), damaged).unwrap();
         assert_contains(&restore_backup("damaged.backup", "eu").unwrap_err(), "the backup is corrupt at offset");
-        assert_contains(&run_command(&cluster, "export --backup-file damaged.backup").unwrap_err(), "is corrupt");
+        assert_contains(
+            &run_against_cluster(&cluster, "export --backup-file damaged.backup").unwrap_err(),
+            "is corrupt",
+        );
     }
     assert_contains(&restore_backup("good.backup", "us").unwrap_err(), "the topology lacks region \"eu\"");
     assert!(!directory.join("restored").exists());

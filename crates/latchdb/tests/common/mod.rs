@@ -47,6 +47,12 @@ pub fn run_latchdb(working_directory: &Path, arguments: &str) -> Result<String, 
     }
 }
 
+/// Runs `latchdb` in the cluster's directory, connected to the replica `eu-1`.
+pub fn run_against_cluster(cluster: &Cluster, arguments: &str) -> Result<String, String> {
+    let address = cluster.find_replica("eu-1").unwrap().resp_address;
+    run_latchdb(cluster.get_directory(), &format!("{arguments} --address {address}"))
+}
+
 #[track_caller]
 pub fn assert_contains(text: &str, expected: &str) {
     assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
