@@ -127,7 +127,7 @@ impl Measurements {
         self.add_errors(error.code.as_str(), 1, &error.message);
     }
 
-    fn add_errors(&mut self, code: &str, count: u64, example: &str) {
+    pub fn add_errors(&mut self, code: &str, count: u64, example: &str) {
         match self.errors.get_mut(code) {
             Some(errors) => errors.count += count,
             None => drop(self.errors.insert(code.to_owned(), ErrorCount { count, example: example.to_owned() })),

@@ -7,7 +7,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::context::Context;
 use super::queries::QueryBatch;
-use crate::connection::Connection;
+use crate::connection::{Connection, Failure};
 use crate::deployment::Target;
 use crate::model::Outcome;
 use crate::report::{Count, Measurements, Metric};
@@ -106,13 +106,17 @@ impl Sender {
 
         let records = &mut *context.lock_records();
         records.measurements.record_latency(Metric::GeneratorDelay, due_us, Some(delay_us), 1);
-        for failure in &failures {
-            let update = &updates[failure.index];
-            let count = if failure.outcome == Outcome::Refused { Count::RefusedUpdates } else { Count::UnknownUpdates };
-            records.ledger.record_failure(self.target.lane, update.source, update.block, failure.outcome);
-            records.measurements.add_count(count, 1);
-            records.measurements.record_error(&failure.error);
-            records.measurements.record_latency(Metric::Acknowledgement, update.time_us, None, 1);
+        // Under overload most updates fail, and all lanes share this lock, so equal failures are recorded together.
+        for group in failures.chunk_by(|a, b| (a.outcome, a.error.code) == (b.outcome, b.error.code)) {
+            let (outcome, length) = (group[0].outcome, group.len() as u64);
+            for update in group.iter().map(|failure| &updates[failure.index]) {
+                records.ledger.record_failure(self.target.lane, update.source, update.block, outcome);
+            }
+            let count = if outcome == Outcome::Refused { Count::RefusedUpdates } else { Count::UnknownUpdates };
+            records.measurements.add_count(count, length);
+            records.measurements.add_errors(group[0].error.code.as_str(), length, &group[0].error.message);
+            let get_scheduled_us = |failure: &Failure| updates[failure.index].time_us;
+            record_latencies(&mut records.measurements, Metric::Acknowledgement, group, get_scheduled_us, None);
         }
         if !failures.is_empty() {
             let (mut failed_indexes, mut indexes) = (failures.iter().map(|failure| failure.index).peekable(), 0..);
