@@ -68,6 +68,14 @@ impl Inbox {
         !self.scheduled.is_empty()
     }
 
+    /// Whether a scheduled stream has received the entry `entry_count` positions after its last applied one.
+    pub fn has_backlog(&self, context: &Context, held: &HeldStreams, entry_count: u64) -> bool {
+        self.scheduled.iter().any(|&stream| {
+            let sequence = context.table.get_sequence(stream) + entry_count;
+            self.get_entry(stream, sequence).is_some() || held.get_committed_entry(stream, sequence).is_some()
+        })
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }

@@ -11,6 +11,8 @@ use crate::table::StreamState;
 /// How long a replica may apply without a break before it stops holding seals back, and before it sheds updates.
 const PROMISE_TIMEOUT: Micros = 100 * MILLISECOND;
 const BACKLOG_TIMEOUT: Micros = 500 * MILLISECOND;
+/// A replica that is always busy, but never this many entries behind on a stream, is keeping up.
+const BACKLOG_ENTRY_COUNT: u64 = 16;
 
 impl Replicator {
     /// Whether `apply_entries` may have more to do.
@@ -31,6 +33,7 @@ impl Replicator {
     /// Whether this replica cannot apply batches as fast as the cluster commits them.
     pub fn is_backlogged(&self) -> bool {
         self.backlogged_since.is_some_and(|since| self.context.now > since + BACKLOG_TIMEOUT)
+            && self.inbox.has_backlog(&self.context, &self.held, BACKLOG_ENTRY_COUNT)
     }
 
     /// Applies about `max_bytes` of entries to the stream table, and passes each to `visit` with its region. The caller

@@ -10,6 +10,10 @@ use crate::table::StreamState;
 use crate::truncation::Truncator;
 use crate::watermark::Scope;
 
+/// Larger batches of this replica take turns with other streams. With priority they would starve those streams under
+/// overload, and hide the backlog from admission control.
+const MAX_PRIORITIZED_PAYLOAD_BYTES: usize = 8 << 10;
+
 impl Replicator {
     /// `source` has the same members as this replica, or fewer.
     pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
@@ -48,7 +52,11 @@ impl Replicator {
             Message::Appended { stream, sequence } => {
                 for batch in self.origin.handle_appended(context, source, stream, sequence) {
                     self.held.raise_committed(stream, batch.sequence);
-                    self.inbox.prioritize_stream(stream);
+                    if batch.payload.len() <= MAX_PRIORITIZED_PAYLOAD_BYTES {
+                        self.inbox.prioritize_stream(stream);
+                    } else {
+                        self.inbox.schedule_stream(stream);
+                    }
                     self.broadcaster.publish_entry(context, Entry::Batch(batch));
                 }
             }
