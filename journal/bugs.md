@@ -35,6 +35,9 @@ tracing another failure.
 | An isolated origin appended retirements that could not commit. | `not_quiet`, 1 in 50,000 | It waits for a mirror. |
 | A deferred update was queued again behind a younger one, and missed its reply deadline. | `late_reply`, 1 in 85,000 | The queue stays in order of arrival. |
 | One fetch to a failed origin in another region blocked its gap for 1.5 s, although a local peer had the batch by then. | `seals_stalled`, 1 in 480,000 | Local peers are asked meanwhile. |
+| A mirror that was unreachable when a stream opened counted as restarted, even if it was only cut off. When it returned and the origin was cut off next, seals stalled with one replica unreachable. | A fault test on real processes, 10 runs in 12. The simulator missed it, because it expected progress only after every fault had ended, or after one failure of a healthy cluster. | The stream names the last known incarnation. The simulator has a round of two successive isolations. |
+| A bit flip destroyed the first record of a stream that no peer knew. Without its descriptor the stream was never closed, and its log segment never deleted. | `log_not_truncated`, 1 in a million | Every record carries the descriptor until a batch commits. |
+| An origin's own empty batches were exempt from the log limit. | `unbounded_log`, 1 in a million | They stop at one and a half times the limit. |
 
 ## Found by reading the interfaces
 
@@ -60,7 +63,7 @@ Each of these changed a check or a scenario, so each is listed.
 | Failure | Why it was not a bug | Change |
 |---|---|---|
 | Seals took over 3 s after an outage, with a 60 KB log or a 1 KB state delta threshold. | Heartbeats alone exceed such limits. The 3 s are promised for the defaults. | Timed schedules keep the default limits. All others still shrink them. |
-| A batch was applied beyond a forced `Close`. | Only the destroyed replicas had applied it, which is the loss that the operator accepts. | Before more than one failure group is lost, the frontiers become equal. |
+| A batch was applied beyond a forced `Close`. | Only the destroyed replicas had applied it, which is the loss that the operator accepts. | Before more than one failure group is lost, the frontiers become equal. That still failed 4 times in a million, through a late empty batch, so the equal frontier must now be checkpointed as well. |
 | A partitioned replica kept sending fetches. | It knew of an entry on the other side. | During a partition, only logged batches count as activity. |
 | A restarted replica held more than the log limit. | Segments are deleted whole, and deleted ones may return after a power loss. | The bound starts at what the process replayed. |
 | A feed scan never ended. | The client moved to another replica for every page, and a cursor restarts there. | It moves for one page in ten. |

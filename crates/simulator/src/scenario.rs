@@ -182,7 +182,9 @@ fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round],
     }
 
     let replication = &mut settings.replication;
-    replication.wide_area_copies = random.choose_item(&[1, 2, 2]);
+    if random.draw_index(3) == 0 && !is_timed {
+        replication.wide_area_copies = 1;
+    }
     if member_count > 4 || !random.draw_percent(1) {
         // At 40 replicas a region, the default is 12 ms. Messages grow with the square of `member_count`.
         let tick_ms = if is_timed { 12..=60 } else { (12 * member_count as u64 - 24).min(200)..=250 };

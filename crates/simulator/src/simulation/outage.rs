@@ -138,19 +138,21 @@ impl Simulation {
     fn time_seal(&mut self, nodes: &[NodeIndex], limit: Micros) -> Result<Micros, Violation> {
         let (failed_at, first_event) = (self.cluster.get_time(), self.clients.history.len());
         let key = format!("{}:{failed_at}", PROBE_KEYSPACE.name);
+        let request = Request::Final { key: key.clone(), path: Vec::new() };
         self.clients.send_probe_queries(&mut self.cluster, nodes, &key, (limit / MILLISECOND) as u32);
         while self.cluster.get_time() < failed_at + limit {
             self.clients.send_probe_update(&mut self.cluster, nodes, &key);
             self.run_for(PROBE_RETRY_INTERVAL)?;
-            let get_final_time = |event: &Event| match event {
-                Event::Query(query) if matches!(query.answer, Answer::Final(_)) => {
-                    matches!(&query.request, Request::Final { key: read_key, .. } if *read_key == key)
-                        .then_some(query.complete_us)
-                }
-                _ => None,
+            let find_final_time = |&node: &NodeIndex| {
+                self.clients.history[first_event..].iter().find_map(|event| match event {
+                    Event::Query(query) if query.request == request && query.replica == self.cluster.get_name(node) => {
+                        matches!(query.answer, Answer::Final(_)).then_some(query.complete_us)
+                    }
+                    _ => None,
+                })
             };
-            let final_times: Vec<_> = self.clients.history[first_event..].iter().filter_map(get_final_time).collect();
-            if let Some(last_time) = final_times.get(nodes.len() - 1) {
+            let last_time = nodes.iter().try_fold(failed_at, |last, node| Some(last.max(find_final_time(node)?)));
+            if let Some(last_time) = last_time.filter(|&time| time <= failed_at + limit) {
                 return Ok(last_time - failed_at);
             }
         }
