@@ -108,7 +108,7 @@ pub struct Status {
     pub failure_group: String,
     /// Whether the replica has caught up since it started, and answers queries.
     pub is_serving: bool,
-    /// Whether the replica serves, and accepts updates to every keyspace, sealable ones included.
+    /// Whether the replica serves, keeps up with the cluster, and accepts updates to every keyspace, sealable ones included.
     pub is_ready: bool,
     /// Why updates are refused, if they are.
     pub refusal_reason: Option<String>,

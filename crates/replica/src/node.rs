@@ -161,7 +161,9 @@ impl Node {
     pub fn apply_entries(&mut self) {
         let version = self.get_table_version();
         let mut batches = Vec::new();
-        self.replicator.apply_entries(APPLY_BYTES_PER_TURN, |region, entry| match entry {
+        // A replica that is falling behind spends less of its time between turns.
+        let max_bytes = APPLY_BYTES_PER_TURN * if self.replicator.is_falling_behind() { 4 } else { 1 };
+        self.replicator.apply_entries(max_bytes, |region, entry| match entry {
             Entry::Batch(batch) if !batch.payload.is_empty() => batches.push((region, batch)),
             _ => {}
         });

@@ -80,7 +80,7 @@ impl Replica {
             removals: Removals::default(),
             backups: BackupSource::new(options.genesis),
             checkpointer: Checkpointer::default(),
-            deltas: DeltaExchange::default(),
+            deltas: DeltaExchange::new(now),
             auditor: Auditor::default(),
             postponed: PostponedMessages::default(),
             next_timer_at: now,

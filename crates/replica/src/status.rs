@@ -68,7 +68,7 @@ pub(crate) fn build_status(node: &Node, digest: Option<u128>) -> Status {
         region: member.region.clone(),
         failure_group: member.failure_group.clone(),
         is_serving: replicator.is_serving(),
-        is_ready: refusal.is_none() && is_admitted,
+        is_ready: refusal.is_none() && is_admitted && !replicator.is_backlogged(),
         refusal_reason: refusal.map(|refusal| refusal.to_string()),
         restart_blocker: restart_blocker.map(|holder| {
             format!("a stream shared with {} could not be closed without this replica", get_name(node, holder))

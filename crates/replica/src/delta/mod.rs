@@ -96,7 +96,6 @@ impl DeltaMessage {
 }
 
 /// The three roles of a replica in state deltas.
-#[derive(Default)]
 pub(crate) struct DeltaExchange {
     receiver: DeltaReceiver,
     source: DeltaSource,
@@ -104,6 +103,14 @@ pub(crate) struct DeltaExchange {
 }
 
 impl DeltaExchange {
+    pub fn new(now: Micros) -> DeltaExchange {
+        DeltaExchange {
+            receiver: DeltaReceiver::new(now),
+            source: DeltaSource::default(),
+            stripes: StripeCache::default(),
+        }
+    }
+
     pub fn is_receiving(&self) -> bool {
         self.receiver.is_active()
     }

@@ -14,8 +14,9 @@ const OFFER_TIMEOUT: Micros = 1200 * MILLISECOND;
 /// After a failure the regions are resumed for this long, so that two replicas that each need the other's batches
 /// cannot stay paused together.
 const RETRY_DELAY: Micros = 250 * MILLISECOND;
-/// Lets the replay of the queued batches show whether another delta is needed.
-const SETTLE_DELAY: Micros = 200 * MILLISECOND;
+/// After a start, lets the peers in the region answer, so that no remote source is chosen. After a delta, lets the
+/// replay of the queued batches show whether another is needed.
+const SETTLE_DELAY: Micros = 300 * MILLISECOND;
 const CHUNK_TIMEOUT: Micros = SECOND;
 const MAX_STALL_COUNT: usize = 3;
 /// Keeps one connection's share below the transport's queue limit.
@@ -54,7 +55,6 @@ enum Phase {
     Installing(Box<Download>),
 }
 
-#[derive(Default)]
 pub(super) struct DeltaReceiver {
     phase: Phase,
     next_request_at: Micros,
@@ -62,6 +62,10 @@ pub(super) struct DeltaReceiver {
 }
 
 impl DeltaReceiver {
+    pub fn new(now: Micros) -> DeltaReceiver {
+        DeltaReceiver { phase: Phase::Idle, next_request_at: now + SETTLE_DELAY, failure_count: 0 }
+    }
+
     pub fn is_active(&self) -> bool {
         !matches!(self.phase, Phase::Idle)
     }
@@ -264,7 +268,7 @@ impl DeltaReceiver {
         node.finish_install(&download.offer.position, download.adopted);
         node.replicator.set_paused_regions(RegionSet::EMPTY);
         node.counters.state_deltas += 1;
-        *self = DeltaReceiver { next_request_at: node.now + SETTLE_DELAY, ..DeltaReceiver::default() };
+        *self = DeltaReceiver::new(node.now);
         true
     }
 }

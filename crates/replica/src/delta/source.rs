@@ -18,7 +18,7 @@ const MAX_SNAPSHOT_COUNT: usize = 3;
 const REQUEST_TIMEOUT: Micros = 700 * MILLISECOND;
 /// A requester of an older snapshot would have too much to replay afterwards.
 const SHARING_PERIOD: Micros = 2 * SECOND;
-/// While received batches wait to be applied, scans run only this often, so that the source does not fall behind too.
+/// While the source is falling behind on its own joins, its scans run only this often.
 const BUSY_STEP_INTERVAL: Micros = 3 * MILLISECOND;
 const IDLE_TIMEOUT: Micros = 3 * SECOND;
 /// A snapshot that has been idle this long gives way to a new one.
@@ -140,7 +140,7 @@ impl DeltaSource {
     }
 
     pub fn produce_chunks(&mut self, node: &mut Node) {
-        if node.replicator.has_applicable_entries() && node.now < self.produced_at + BUSY_STEP_INTERVAL {
+        if node.replicator.is_falling_behind() && node.now < self.produced_at + BUSY_STEP_INTERVAL {
             return;
         }
         self.produced_at = node.now;

@@ -30,6 +30,11 @@ impl Replicator {
                 > self.context.list_local_peers().count()
     }
 
+    /// Whether applying has had no break for long enough to delay answers.
+    pub fn is_falling_behind(&self) -> bool {
+        self.backlogged_since.is_some_and(|since| self.context.now > since + PROMISE_TIMEOUT)
+    }
+
     /// Whether this replica cannot apply batches as fast as the cluster commits them.
     pub fn is_backlogged(&self) -> bool {
         self.backlogged_since.is_some_and(|since| self.context.now > since + BACKLOG_TIMEOUT)
@@ -54,8 +59,7 @@ impl Replicator {
         }
         self.context.table.refresh_watermarks();
         self.backlogged_since = self.inbox.has_work().then(|| self.backlogged_since.unwrap_or(self.context.now));
-        self.origin.is_promising_ahead = !self.inbox.get_paused_regions().is_empty()
-            || self.backlogged_since.is_some_and(|since| self.context.now > since + PROMISE_TIMEOUT);
+        self.origin.is_promising_ahead = !self.inbox.get_paused_regions().is_empty() || self.is_falling_behind();
     }
 
     fn cache_batch(&mut self, region: RegionId, batch: &Batch) {
