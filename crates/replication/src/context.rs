@@ -17,6 +17,8 @@ use crate::watermark::Scope;
 
 /// The mean interval between two frames of one replica, in its region and to other regions. A tick is one per peer.
 const FRAME_INTERVAL: Micros = 1500;
+/// Long enough that the intervals do not oscillate under a steady load.
+const CONGESTION_PERIOD: Micros = 30_000 * MILLISECOND;
 
 pub(crate) struct Context {
     pub now: Micros,
@@ -35,6 +37,7 @@ pub(crate) struct Context {
     pub checkpoint_urgent_until: Micros,
     pub detector: FailureDetector,
     pub outbox: Outbox,
+    pub congested_until: Micros,
     pub random: ChaCha8Rng,
 }
 
@@ -94,8 +97,23 @@ impl Context {
         self.grids[usize::from(region.0)].rank_relays(origin_index)
     }
 
+    /// Notes whether some replica of the region cannot keep up.
+    pub fn update_congestion(&mut self) {
+        let members = self.membership.get_region_members(self.region);
+        if members.iter().any(|&member| self.get_live_status(member).is_some_and(|status| status.is_backlogged)) {
+            self.congested_until = self.now + CONGESTION_PERIOD;
+        }
+    }
+
+    /// In a congested region, fewer and larger messages leave more CPU for joins. See `journal/broadcast.md`.
+    fn scale_interval(&self, interval: Micros) -> Micros {
+        if self.now < self.congested_until { interval * 7 / 4 } else { interval }
+    }
+
     pub fn get_broadcast_tick(&self) -> Micros {
-        self.settings.broadcast_tick_us.unwrap_or(FRAME_INTERVAL * self.get_grid().get_degree() as u64)
+        self.settings
+            .broadcast_tick_us
+            .unwrap_or(self.scale_interval(FRAME_INTERVAL * self.get_grid().get_degree() as u64))
     }
 
     pub fn get_wide_area_tick(&self) -> Micros {
@@ -103,7 +121,7 @@ impl Context {
         self.settings
             .wide_area_tick_us
             .or(self.settings.broadcast_tick_us)
-            .unwrap_or(FRAME_INTERVAL * relay_count as u64)
+            .unwrap_or(self.scale_interval(FRAME_INTERVAL * relay_count as u64))
     }
 
     /// Every replica handles every batch, so the interval bounds the batch headers per second. With several regions it
@@ -111,7 +129,7 @@ impl Context {
     pub fn get_batch_interval(&self) -> Micros {
         let cluster_size = self.membership.get_member_regions().len() as u64;
         let minimum = if self.grids.len() > 1 { 1500 } else { 200 };
-        self.settings.batch_interval_us.unwrap_or((25 * cluster_size).clamp(minimum, 5000))
+        self.settings.batch_interval_us.unwrap_or(self.scale_interval((25 * cluster_size).clamp(minimum, 5000)))
     }
 
     pub fn request_checkpoint(&mut self) {

@@ -97,6 +97,7 @@ impl Replicator {
             table: StreamTable::new(&options.membership, options.initial_region_count),
             membership: options.membership,
             grids: Vec::new(),
+            congested_until: 0,
             checkpoint: Frontier::default(),
             checkpoint_urgent_until: 0,
             detector: FailureDetector::default(),

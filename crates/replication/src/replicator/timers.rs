@@ -35,6 +35,7 @@ impl Replicator {
 
     fn run_periodic_work(&mut self) {
         self.context.status.is_backlogged = self.is_backlogged();
+        self.context.update_congestion();
         let is_current =
             self.catch_up.is_caught_up() && self.inbox.get_paused_regions().is_empty() && !self.is_backlogged();
         let own_region_bytes = self.get_own_region_bytes();
