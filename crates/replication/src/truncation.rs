@@ -110,13 +110,12 @@ fn is_log_filling(context: &Context, held: &HeldStreams) -> bool {
     held.get_byte_count(|_| true) > context.settings.log_limit_bytes / 4
 }
 
-/// A quorum is a majority that includes this replica and spans two failure groups.
+/// A quorum is a majority that includes this replica and spans two failure groups, if the region still has two.
 fn is_quorum(context: &Context, is_included: impl Fn(ReplicaId) -> bool) -> bool {
     let own_group = context.membership.get_failure_group(context.replica);
+    let is_witness = |peer| is_included(peer) && context.membership.get_failure_group(peer) != own_group;
     is_included(context.replica)
-        && context
-            .list_local_peers()
-            .any(|peer| is_included(peer) && context.membership.get_failure_group(peer) != own_group)
+        && (context.has_single_failure_group() || context.list_local_peers().any(is_witness))
         && context.membership.is_majority(context.region, is_included)
 }
 
