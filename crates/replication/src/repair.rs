@@ -196,7 +196,10 @@ impl Repairer {
             return;
         }
         gap.remote_fetch_at = if context.is_local(reply.source) { gap.remote_fetch_at } else { 0 };
-        if reply.has_entries {
+        if reply.has_entries && inbox.get_received_sequence(context, held, reply.stream) < reply.first {
+            // The inbox is full. Repeating the fetch at once would spin, and every duplicated reply would add a loop.
+            gap.fetch_at = context.now + FETCH_TIMEOUT;
+        } else if reply.has_entries {
             // The same supplier continues at once, even from another region.
             gap.fetch_at = context.now;
             gap.due_sequence = gap.due_sequence.max(reply.applied.min(gap.target));

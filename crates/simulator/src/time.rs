@@ -29,6 +29,10 @@ impl<T> EventQueue<T> {
         self.heap.push(Reverse((time, self.insertion_count, slot)));
     }
 
+    pub fn get_event_count(&self) -> usize {
+        self.heap.len()
+    }
+
     /// Removes the first event, unless it is due after `limit`.
     pub fn pop_event(&mut self, limit: Micros) -> Option<(Micros, T)> {
         let &Reverse((time, _, slot)) = self.heap.peek().filter(|entry| entry.0.0 <= limit)?;

@@ -16,6 +16,8 @@ use crate::violation::{Violation, ensure};
 const TURN_DURATION: Micros = 20;
 /// More turns without an input or a pause mean that the replica spins.
 const MAX_BUSY_TURN_COUNT: u32 = 5_000;
+/// More pending events mean that messages multiply, which would exhaust memory before any timeout.
+const MAX_EVENT_COUNT: usize = 200_000;
 const REPLAYED_MESSAGE_COUNT: usize = 16;
 
 impl Cluster {
@@ -138,6 +140,8 @@ impl Cluster {
             self.handle_output(node, output)?;
         }
         self.start_disk_work(node);
+        let event_count = self.queue.get_event_count();
+        ensure!(event_count < MAX_EVENT_COUNT, "message_storm", "{event_count} events are pending");
         self.invariants.check_turn(&mut self.nodes, node)?;
 
         let process = self.get_process(node);
