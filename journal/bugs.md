@@ -38,6 +38,8 @@ tracing another failure.
 | A mirror that was unreachable when a stream opened counted as restarted, even if it was only cut off. When it returned and the origin was cut off next, seals stalled with one replica unreachable. | A fault test on real processes, 10 runs in 12. The simulator missed it, because it expected progress only after every fault had ended, or after one failure of a healthy cluster. | The stream names the last known incarnation. The simulator has a round of two successive isolations. |
 | A bit flip destroyed the first record of a stream that no peer knew. Without its descriptor the stream was never closed, and its log segment never deleted. | `log_not_truncated`, 1 in a million | Every record carries the descriptor until a batch commits. |
 | An origin's own empty batches were exempt from the log limit. | `unbounded_log`, 1 in a million | They stop at one and a half times the limit. |
+| A region with one failure group could never truncate. With the previous fix its heartbeats then stopped for good, and with them the change that adds replacements. | `replacement_stalled`, 1 in 720,000 | Its truncation quorum needs no second failure group. |
+| A fetch whose reply did not fit the inbox was repeated at once, and each duplicated reply started another such loop. | One schedule in 720,000 never ended, and had grown to 12 GB. The check `message_storm` now reports it in a second. | Such a fetch waits for its timeout. |
 
 ## Found by reading the interfaces
 
@@ -53,6 +55,8 @@ tracing another failure.
 
 - A replica with an empty disk, whose configuration names no living peer, cannot rejoin: it rejects the replicas that
   replaced them. It needs a current join catalog, which the simulated operator supplies.
+- With `wide_area_copies = 1`, seals took over 3 s to resume in 2 of about 12,000 timed schedules, after the only relay
+  failed. Timed schedules now keep the default of 2.
 - A session whose token covers batches that were lost with two destroyed disks gets `LAGGING` for good. It is never
   served an older state, but the error does not say that a new session is needed.
 
@@ -68,4 +72,5 @@ Each of these changed a check or a scenario, so each is listed.
 | A restarted replica held more than the log limit. | Segments are deleted whole, and deleted ones may return after a power loss. | The bound starts at what the process replayed. |
 | A feed scan never ended. | The client moved to another replica for every page, and a cursor restarts there. | It moves for one page in ten. |
 | A removal never succeeded in five regions. | The operator asked replicas of other regions. | It asks the right region. |
+| None, but the timing of seals counted repeated answers of one replica, and could have hidden a slow one. | | It waits for each replica. The 3 s were measured again. |
 | A final read got `OVERLOADED`. | `max_waiting_requests` was as low as 1. | The reply is allowed. |

@@ -28,7 +28,7 @@ fetch to a failed origin appeared only with four regions.
   dots and event IDs what may have counted, and the simulated client needs no logic that could hide a bug.
 - **White-box checks are the sharp ones.** `monotonic_reads` found the issuer bug once in 85,000 schedules. One line that
   checks the same rule at its source finds it in the third.
-- **Liveness checks found most bugs.** Eighteen of the 25 protocol bugs in [bugs.md](bugs.md) are stalls. The rules for closing and
+- **Liveness checks found most bugs.** Twenty of the 27 protocol bugs in [bugs.md](bugs.md) are stalls or leaks. The rules for closing and
   sealing had been model-checked, and no schedule broke them. The bugs were in what the model leaves out: repair,
   truncation, retirement, forced closes and tokens.
 
