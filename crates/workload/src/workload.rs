@@ -6,13 +6,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use latchdb_checker::history::{Event, Header, Outcome, Retirement};
+use latchdb_checker::history::{Event, Header, Operation, Outcome, Request, Retirement};
 use latchdb_client::AdminRequest;
 use tokio::task::JoinSet;
 
 use crate::convert::convert_error_code;
 use crate::endpoint::Endpoint;
 use crate::final_reads::read_converged_state;
+use crate::generator::PlannedUpdate;
 use crate::log::HistoryLog;
 use crate::recorder::{Recorder, lock_mutex};
 use crate::scan::ShardScan;
@@ -20,7 +21,7 @@ use crate::session::Session;
 use crate::setup::{announce_phase, install_schema, register_recorder, settle_updates, wait_for_recorders};
 use crate::{WorkloadError, WorkloadOptions, build_schema};
 
-const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(6);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// A running recorder. Inject faults while it runs, end them all, and then call [`Workload::finish_recording`].
 pub struct Workload {
@@ -86,7 +87,7 @@ impl Workload {
         let (keyspace, log) = (self.recorder.qualify_name("season"), &self.recorder.log);
         let invoke_us = log.get_time_us();
         let request = AdminRequest::RetireKeyspace { keyspace: keyspace.clone() };
-        let reply = self.recorder.endpoints[0].send_admin(request, RETIREMENT_TIMEOUT).await;
+        let reply = self.recorder.endpoints[0].send_admin(request, ATTEMPT_TIMEOUT).await;
         let is_acknowledged = reply.is_ok();
         let outcome = reply.map_or_else(|error| convert_error_code(error.code.as_str()), |_| Outcome::Acknowledged);
         log.append_event(&Event::Retirement(Retirement {
@@ -96,6 +97,15 @@ impl Workload {
             outcome,
         }));
         is_acknowledged
+    }
+
+    /// Makes one attempt to seal a key that the final reads query, and no session writes. Returns whether it succeeded.
+    pub async fn seal_unused_key(&self) -> bool {
+        let recorder = &self.recorder;
+        let key = recorder.qualify_name("best:unused");
+        recorder.add_requests(&[Request::Final { key: key.clone(), path: Vec::new() }]);
+        let seal = PlannedUpdate { key, path: Vec::new(), operation: Operation::Seal };
+        recorder.send_updates(&recorder.endpoints[0], None, &[seal], ATTEMPT_TIMEOUT).await.0[0]
     }
 
     /// Stops the sessions, and waits for their requests. Call it during a fault to time convergence from the heal.

@@ -7,6 +7,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use latchdb_checker::Check;
+use latchdb_cluster::wait_until;
 
 use crate::run::{Run, count_state_deltas};
 
@@ -118,12 +119,16 @@ async fn survives_corrupted_log_and_checkpoint() {
 #[tokio::test(flavor = "multi_thread")]
 async fn detects_loss_after_rollback_of_every_disk() {
     let mut run = Run::start_in_regions(&["eu"]).await;
-    for change_disk in [save_disk, restore_disk] {
+    let restart_with_disks = async |change_disk: fn(&Run, &str)| {
         run.kill_replicas(&run.names);
         run.names.iter().for_each(|name| change_disk(&run, name));
         run.heal_faults().await;
         run.apply_load(2).await;
-    }
+    };
+    restart_with_disks(save_disk).await;
+    // The sessions seal keys at random, and may seal every lost one again after the rollback.
+    wait_until("a key is sealed", async || run.get_workload().seal_unused_key().await.then_some(()).ok_or("no")).await;
+    restart_with_disks(restore_disk).await;
     let (report, _) = run.finish_recording().await;
     for check in [Check::AcknowledgedUpdatesPersist, Check::AnswersPersist, Check::ClosedKeysBecomeFinal] {
         assert!(report.violations.iter().any(|violation| violation.check == check), "{check:?} passed");
