@@ -94,7 +94,7 @@ def format_report(subcommand: str, report: Report) -> str:
             return format_run(report)
         case "saturate":
             latency = report["latency"]
-            details = f"misses {latency['miss_count']} catch-up {report['catch_up_ms']}"
+            details = f"misses {latency['miss_count']} catch-up {report.get('catch_up_ms')}"
             return f"{report['items_per_s'] / 1e6:.3f}M/s {format_latency(latency)} {details}"
         case "waiting":
             times = f"posted {report['posting_ms']} answered {report['answering_ms']}"
