@@ -47,8 +47,12 @@ impl EpochHistory {
     }
 
     /// Returns the latest epoch at whose start the state was within `full_frontier`, and the frontier of that state.
-    pub fn find_base(&self, full_frontier: &Frontier) -> (Epoch, Frontier) {
-        let sample = self.samples.iter().rfind(|sample| full_frontier.dominates(&sample.visible));
+    /// The epoch may be up to `margin` older than that.
+    pub fn find_base(&self, full_frontier: &Frontier, margin: Micros) -> (Epoch, Frontier) {
+        let mut within =
+            self.samples.iter().rev().skip_while(|sample| !full_frontier.dominates(&sample.visible)).peekable();
+        let latest = within.peek().map_or(0, |sample| sample.taken_at);
+        let sample = within.take_while(|sample| sample.taken_at + margin >= latest).last();
         sample.map_or((0, Frontier::default()), |sample| (sample.epoch, sample.visible.clone()))
     }
 }

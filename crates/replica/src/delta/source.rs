@@ -17,7 +17,11 @@ const MAX_SNAPSHOT_COUNT: usize = 3;
 /// How long a request waits for this replica to dominate the requester, or for a free snapshot.
 const REQUEST_TIMEOUT: Micros = 700 * MILLISECOND;
 /// A requester of an older snapshot would have too much to replay afterwards.
-const SHARING_PERIOD: Micros = 2 * SECOND;
+const LOCAL_SHARING_PERIOD: Micros = 2 * SECOND;
+/// The replicas of a region notice a heal over several seconds, and a second snapshot would cross to it again.
+const REMOTE_SHARING_PERIOD: Micros = 10 * SECOND;
+/// They were also cut off at slightly different frontiers, so the base is this much older than the first one needs.
+const REMOTE_BASE_MARGIN: Micros = 2 * SECOND;
 /// While the source is falling behind on its own joins, its scans run only this often.
 const BUSY_STEP_INTERVAL: Micros = 3 * MILLISECOND;
 const IDLE_TIMEOUT: Micros = 3 * SECOND;
@@ -71,7 +75,7 @@ impl DeltaSource {
 
     fn answer_requests(&mut self, node: &mut Node) {
         for (requester, (received_at, request)) in std::mem::take(&mut self.requests) {
-            if let Some(offer) = self.find_offer(node, &request) {
+            if let Some(offer) = self.find_offer(node, requester, &request) {
                 DeltaMessage::Offer(Box::new(offer)).send_to(node, requester);
             } else if node.now >= received_at + REQUEST_TIMEOUT {
                 DeltaMessage::Decline.send_to(node, requester);
@@ -81,19 +85,24 @@ impl DeltaSource {
         }
     }
 
-    fn find_offer(&mut self, node: &mut Node, request: &DeltaRequest) -> Option<DeltaOffer> {
+    fn find_offer(&mut self, node: &mut Node, requester: ReplicaId, request: &DeltaRequest) -> Option<DeltaOffer> {
         let table = node.replicator.get_table();
         let mut required = request.frontier.clone();
         required.retain(|stream, _| node.replicator.get_membership().get_stream_region(stream) == request.region);
         if !table.dominates(&required) {
             return None;
         }
+        let (sharing_period, base_margin) = if node.is_local(requester) {
+            (LOCAL_SHARING_PERIOD, 0)
+        } else {
+            (REMOTE_SHARING_PERIOD, REMOTE_BASE_MARGIN)
+        };
         let is_shareable = |snapshot: &&mut Snapshot| {
             let is_newer = |state: &latchdb_replication::StreamState| {
                 state.region == request.region
                     && state.sequence > request.frontier.get_sequence(state.descriptor.stream)
             };
-            node.now < snapshot.created_at + SHARING_PERIOD
+            node.now < snapshot.created_at + sharing_period
                 && request.frontier.dominates(&snapshot.offer.base)
                 && snapshot.applied.dominates(&required)
                 && snapshot.offer.position.streams.iter().any(is_newer)
@@ -108,8 +117,11 @@ impl DeltaSource {
         if node.is_installing || node.replicator.is_backlogged() || self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
             return None;
         }
-        let (epoch, base) =
-            if request.is_full { (0, Frontier::default()) } else { self.history.find_base(&request.frontier) };
+        let (epoch, base) = if request.is_full {
+            (0, Frontier::default())
+        } else {
+            self.history.find_base(&request.frontier, base_margin)
+        };
         let id = DeltaId { source: node.id, number: node.random.random() };
         let offer = DeltaOffer { id, base, position: node.get_snapshot_position() };
         tracing::info!(epoch, "taking a snapshot for a state delta");
