@@ -142,8 +142,7 @@ impl Repairer {
 
     /// Returns the regions in which this replica is so far behind that it needs a state delta.
     pub fn find_lagging_regions(&self, context: &Context) -> RegionSet {
-        // A single peer's eviction is not enough: the holders may still have the entries in their logs.
-        let evicted = self.gaps.iter().filter(|(_, gap)| !gap.evicted_by.is_empty() && gap.attempt_count >= 3);
+        let evicted = self.gaps.iter().filter(|&(&stream, gap)| gap.is_evicted(context, stream));
         let mut regions: RegionSet = evicted.map(|(&stream, _)| context.membership.get_stream_region(stream)).collect();
         // A full inbox takes one entry per fetch, so replay is chosen only for a backlog that fits.
         let inbox_share = (context.settings.inbox_bytes / context.membership.get_region_count()) as u64;
@@ -232,6 +231,17 @@ fn get_grace(context: &Context) -> Micros {
 }
 
 impl Gap {
+    /// Whether no replica is likely to supply the next entry. One eviction is not enough, since the holders may have it
+    /// in their logs. Nor are evictions in another region than the stream's: after a heal, its replicas have skipped the
+    /// same entries by a state delta, and the few that this one lacks cost far less than another delta.
+    fn is_evicted(&self, context: &Context, stream: StreamId) -> bool {
+        let region = context.membership.get_stream_region(stream);
+        let is_decisive = |&peer: &ReplicaId| {
+            context.membership.get_region(peer) == region || context.now >= self.progressed_at + REMOTE_FETCH_TIMEOUT
+        };
+        self.attempt_count >= 3 && self.evicted_by.iter().any(is_decisive)
+    }
+
     /// Sends a fetch if one is due. Returns whether the gap remains.
     fn advance(
         &mut self,
@@ -287,6 +297,7 @@ impl Gap {
     /// Rotates through the peers that may have the next entry: local suppliers, remote ones, then the holders.
     fn select_supplier(&self, context: &Context, stream: StreamId) -> Option<ReplicaId> {
         let may_cross_regions = self.is_relayed_here
+            || !self.evicted_by.is_empty()
             || context.now >= self.progressed_at + RELAY_TIMEOUT
             || context.rank_relays(stream.get_origin(), context.region).first() == Some(&context.replica);
         let advertised = self.suppliers.iter().rev().filter(|known| known.1 > self.received).map(|known| known.0);
@@ -302,6 +313,11 @@ impl Gap {
             if is_reachable && is_allowed && !candidates.contains(&peer) {
                 candidates.push(peer);
             }
+        }
+        if self.evicted_by.iter().any(|&peer| context.is_local(peer))
+            && candidates.iter().any(|&peer| !context.is_local(peer) && !self.evicted_by.contains(&peer))
+        {
+            candidates.retain(|&peer| !context.is_local(peer) || context.is_local(stream.get_origin()));
         }
         if candidates.iter().any(|peer| !self.evicted_by.contains(peer)) {
             candidates.retain(|peer| !self.evicted_by.contains(peer));
