@@ -40,3 +40,21 @@ frames would cost fewer bytes but need one receiver to see all of them, and woul
 origin's watermark, so at peak the slowest machine set every seal's latency: p50 1,058 ms. Closing the streams of
 lagging origins made overload worse, with 1,600 closes in 30 s, because they were admitted again at once. Two changes
 followed: a replica that is behind does not ask for admission, and it promises its region's watermark instead of its own.
+The promise alone took the median seal at peak from 1,058 to 480 ms.
+
+**Ticks that follow the load.** At peak, a few machines still fell seconds behind, and p99 with them.
+
+| At 2 million updates/s | Acknowledgement p50 / p99, ms | Excess p50 / p99, ms | Sealed p99, ms |
+|---|---|---|---|
+| Ticks of 16 and 12 ms, 5 ms batches | 17 / 51 | 47 / 1,890 | over 5,000 |
+| Ticks of 28 and 24 ms, 9 ms batches; clients every 10 ms | 20 / 56 | 62 / 198 | 794 |
+| The short intervals, times 1.75 while a replica of the region is behind; two runs | 20 / 55 and 20 / 52 | 62 / 136 and 61 / 139 | 627 and 815 |
+
+The long intervals cost 15 ms at the median and buy the tail, so they apply only under congestion.
+
+**Shedding.** A replica that was behind first refused its own clients. In a cluster of 200 that removes 0.5% of its work,
+and refused 2% of all updates in a run with faults. Now a third of the region must be behind. The price is that a lone
+slow machine can fall far behind, until it takes a state delta.
+
+**Not measured.** One relay against two, and any run at 1% loss. The second copy rests on the arithmetic above and on the
+simulator, in which one relay can delay seals past 3 s when it dies.
