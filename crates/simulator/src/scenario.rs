@@ -83,9 +83,12 @@ impl Scenario {
         let has_long_round =
             rounds.iter().any(|round| matches!(round, Round::Faults { duration, .. } if *duration > SHORT_ROUND));
         let enabled_percent = random.choose_item(&[10, 20, 40]);
+        let run_seed = random.draw_u64();
+        let settings = generate_settings(random, members.len(), &rounds, has_large_values);
+        let is_waiting_limited = settings.max_waiting_requests < Settings::default().max_waiting_requests;
         Scenario {
-            run_seed: random.draw_u64(),
-            settings: generate_settings(random, members.len(), &rounds, has_large_values),
+            run_seed,
+            settings,
             genesis: Genesis { cluster_id, event_seed: random.draw_u64(), members, schema },
             keyspaces,
             clients: ClientOptions {
@@ -95,6 +98,7 @@ impl Scenario {
                 hedge_percent: random.choose_item(&[0, 10, 50]),
                 follow_up_percent: random.choose_item(&[20, 50]),
                 slot_padding_bytes: if has_large_values { LARGE_VALUE_BYTES } else { 0 },
+                is_waiting_limited,
             },
             faults: FaultOptions {
                 kinds: random.choose_swarm(FAULT_KINDS, enabled_percent),

@@ -28,6 +28,8 @@ pub struct ClientOptions {
     pub follow_up_percent: u32,
     /// The length by which slot values are extended.
     pub slot_padding_bytes: usize,
+    /// Whether `max_waiting_requests` is below its default, so that a final read may get `OVERLOADED`.
+    pub is_waiting_limited: bool,
 }
 
 pub enum ClientTimer {
@@ -369,19 +371,23 @@ impl Clients {
             Reply::ConnectionLost => return Ok(vec![Some(ErrorCode::Unknown); item_count]),
             Reply::Admin(response) => return Err(violation!("malformed_reply", "updates got {response:?}")),
         };
-        self.join_token(client, &response.token);
-        match response.body {
-            ResponseBody::Failed(error) => Ok(vec![Some(error.code); item_count]),
-            ResponseBody::Queries(results) => Err(violation!("malformed_reply", "updates got {results:?}")),
+        let outcomes = match response.body {
+            ResponseBody::Failed(error) => vec![Some(error.code); item_count],
+            ResponseBody::Queries(results) => return Err(violation!("malformed_reply", "updates got {results:?}")),
             ResponseBody::Updates { failures } => {
                 let is_ordered = failures.is_sorted_by(|left, right| left.0 < right.0);
                 let is_in_range = failures.last().is_none_or(|failure| (failure.0 as usize) < item_count);
                 ensure!(is_ordered && is_in_range, "malformed_reply", "{item_count} updates got {failures:?}");
                 let mut outcomes = vec![None; item_count];
                 failures.iter().for_each(|(index, error)| outcomes[*index as usize] = Some(error.code));
-                Ok(outcomes)
+                outcomes
             }
+        };
+        // These are the only tokens that a client must join. Joining more could hide a violation of G4.
+        if outcomes.iter().any(|outcome| outcome.is_none_or(ErrorCode::reveals_state)) {
+            self.join_token(client, &response.token);
         }
+        Ok(outcomes)
     }
 
     fn record_updates(
@@ -467,7 +473,8 @@ impl Clients {
                 Ok(results)
             }
             ResponseBody::Failed(error) => {
-                let is_expected = !call.is_final_read || error.code == ErrorCode::Overloaded;
+                let is_overload_expected = error.code == ErrorCode::Overloaded && self.options.is_waiting_limited;
+                let is_expected = !call.is_final_read || is_overload_expected;
                 ensure!(is_expected, "final_read_failed", "a converged replica answered {error}");
                 Ok(vec![Err(error); call.requests.len()])
             }
