@@ -62,7 +62,7 @@ tracing another failure.
 
 ## Failures that were the simulator's
 
-Each of these changed a check or a scenario, so each is listed.
+Each of these changed a check or a scenario. The next section reviews them.
 
 | Failure | Why it was not a bug | Change |
 |---|---|---|
@@ -74,3 +74,34 @@ Each of these changed a check or a scenario, so each is listed.
 | A removal never succeeded in five regions. | The operator asked replicas of other regions. | It asks the right region. |
 | None, but the timing of seals counted repeated answers of one replica, and could have hidden a slow one. | | It waits for each replica. The 3 s were measured again. |
 | A final read got `OVERLOADED`. | `max_waiting_requests` was as low as 1. | The reply is allowed. |
+
+## Review of changed checks
+
+A model that wrote none of these changes read each diff against the [guarantees](../docs/guarantees.md). It did not
+reproduce the original failures. No change hides a wrong answer within the fault model, but several narrowed a test
+around a limit of the product. Those limits are now in the guarantees or the manual.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| Timed schedules keep the default limits | Yes. The 3 s concern the defaults. | Yes for the defaults. Small limits keep every safety check and the 10 s after a heal. |
+| Timed schedules keep two relays | **No.** `wide_area_copies = 1` is a valid setting, and seals really stalled for over 3 s. | **No.** The stall is not fixed, and nothing times that setting. |
+| Survivors checkpoint before two failure groups or a region are destroyed | Yes, the loss is outside the fault model. But the guarantees understated it: a batch that a survivor has applied, and answered from, is lost if the survivor crashes before its checkpoint. | Within the fault model. No schedule tests that survivors agree after a real loss. |
+| Fetches do not count during a partition | Yes. They fill no log. | Yes. They count again after the heal, and `message_storm` bounds them. |
+| The log bound starts at what was replayed | Yes. | Nearly. Growth of up to 64 entries for each restart would pass. `log_not_truncated` still requires an empty log when idle. |
+| A feed scan moves for one page in ten | Yes. A cursor is documented to restart at another replica. | Yes. A consumer that moves for every page must acknowledge events to make progress. |
+| Removals go to the right region | Yes. Other regions refuse by design, and say so. | Yes. |
+| Seals are timed at each replica | Yes, too weak. | Stricter. |
+| A final read may get `OVERLOADED` | Yes, with a small `max_waiting_requests`. | It was not: every schedule allowed the reply. Now only those with a small limit do. |
+| The rollback of every disk always loses a seal | Yes. The required violation depended on a random `SEAL`. | Yes. The assertions are the same. |
+| Two partitions last until 6,000 updates are acknowledged | Yes. They asserted a state delta without producing the backlog for one. | Yes. The old duration is the minimum. The same commit lowered the cache and the delta threshold of all fault tests to 16 KiB, so they repair more by delta and less by fetch. |
+| `PROGRESS` on a `max` in the checker | Yes. It accepted 0, which is no lower bound of a negative or unwritten `max`. | Not at first: a 0 on a `max` needed no justification, and any type could answer nil. `0d34be8` closed both gaps, with a planted test. |
+| `FEEDACK` of an unseen event expects `LAGGING` | Yes. `ERR` was permanent for a valid request. | Yes. The request is still refused, and a new test requires `ERR` for a final key. A wrong key that is not final is now retried until the client gives up. |
+
+The history has four more changes that the previous section omits.
+
+| Change | Verdict |
+|---|---|
+| `e848d6a`: simulated clients join the token of every update response | Too broad. Real clients join only a token that acknowledges or reveals state, so the extra joins could hide a violation of G4. The simulator now follows their rule. |
+| `d0c8d80`: `single_copy` exempts a stream with two destroyed holders | Needed, since such batches are applied by design. **Weaker:** no check requires that they are answered `UNKNOWN`, which was the fix. |
+| `04da57c`: the operator refreshes the survivors' join catalog | It avoids a real limit, listed under "Found and not fixed". The guarantees had promised that an empty disk needs no operator. |
+| `123e24e`: the mutation `forward_twice` was dropped | No schedule detects it, so that fix is untested, as [the simulator's journal](simulator.md) says. |
