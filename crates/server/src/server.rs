@@ -90,6 +90,8 @@ impl Server {
     /// Blocks while the replica loads. Until then SIGTERM has its default action, which is safe at any time.
     fn start(config: &Config, peer_runtime: &Handle) -> Result<Server, ServerError> {
         let hangup = register_signal(SignalKind::hangup())?;
+        // SIGXFSZ terminates by default. With a handler, which outlives its `Signal`, the write fails as on a full disk.
+        drop(register_signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
         let open_file_limit = system::raise_open_file_limit();
         let security = Arc::new(Security::load(config)?);
         let genesis = files::read_genesis(&config.genesis_file)?;
