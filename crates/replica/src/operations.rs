@@ -3,17 +3,20 @@
 //! Each step plans against the current catalog, so a request that timed out or lost a race can simply be repeated.
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, MemberDefinition};
-use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, Update, UpdatePacker};
+use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, ReplicaId, Update, UpdatePacker};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_schema::SchemaChange;
 
 use crate::catalog::{CatalogChange, format_catalog_key, read_final_change};
 use crate::interface::RequestId;
 use crate::node::Node;
+use crate::survey::{PeerReport, Survey};
 use crate::updates::{Requester, UpdatePipeline};
 use crate::wire::encode_value;
 
 const OPERATION_TIMEOUT: Micros = 4 * SECOND;
+/// How long a final schema change waits for the other members to confirm it, within `OPERATION_TIMEOUT`.
+const CONFIRMATION_TIMEOUT: Micros = 2 * SECOND;
 const RETRY_DELAY: Micros = 150 * MILLISECOND;
 const MAX_OPERATION_COUNT: usize = 16;
 const ACKNOWLEDGEMENTS_PER_STEP: usize = 2048;
@@ -36,6 +39,8 @@ struct CatalogOperation {
     /// While updates are in flight: whether their success completes the acknowledgement of old events.
     in_flight: Option<bool>,
     are_old_events_acknowledged: bool,
+    /// Starts once the schema is final here. A peer answers only when it has this replica's catalog version.
+    survey: Option<Survey>,
     report: Vec<String>,
 }
 
@@ -60,8 +65,15 @@ impl Operations {
             proposal: None,
             in_flight: None,
             are_old_events_acknowledged: false,
+            survey: None,
             report: Vec::new(),
         });
+    }
+
+    pub fn handle_report(&mut self, source: ReplicaId, survey_id: u64, report: &PeerReport) {
+        for survey in self.running.iter_mut().filter_map(|operation| operation.survey.as_mut()) {
+            survey.handle_report(source, survey_id, report);
+        }
     }
 
     pub fn run_timers(&mut self, node: &mut Node, updates: &mut UpdatePipeline) {
@@ -91,6 +103,9 @@ impl Operations {
 impl CatalogOperation {
     /// Returns whether the operation is complete.
     fn advance(&mut self, node: &mut Node, updates: &mut UpdatePipeline) -> Result<bool, CommandError> {
+        if self.survey.is_some() {
+            return Ok(self.poll_confirmations(node));
+        }
         if let Some((version, change, description)) =
             self.proposal.take_if(|proposal| proposal.0 <= node.catalog.get_version())
         {
@@ -106,6 +121,11 @@ impl CatalogOperation {
         }
         if self.proposal.is_none() {
             match self.plan_step(node)? {
+                Step::Done if matches!(self.request, AdminRequest::ApplySchema { .. }) => {
+                    self.survey = Some(Survey::new(node, |_| true));
+                    self.deadline = self.deadline.min(node.now + CONFIRMATION_TIMEOUT);
+                    return Ok(self.poll_confirmations(node));
+                }
                 Step::Done => return Ok(true),
                 Step::Wait => {}
                 Step::Propose(change, description) => {
@@ -129,6 +149,22 @@ impl CatalogOperation {
             updates.submit_request(node, Requester::Operation(self.id), packer.finish());
         }
         Ok(false)
+    }
+
+    /// Returns whether the wait has ended. The change is final, so a timeout only adds a line to the report.
+    fn poll_confirmations(&mut self, node: &mut Node) -> bool {
+        let Some(survey) = &mut self.survey else { return true };
+        let missing_peers = survey.list_missing_peers(node);
+        if missing_peers.is_empty() {
+            return true;
+        }
+        if node.now < self.deadline {
+            survey.send_requests(node);
+            return false;
+        }
+        let names: Vec<_> = missing_peers.iter().map(|&peer| node.catalog.get_member(peer).name.as_str()).collect();
+        self.report.push(format!("the schema is final, but not yet confirmed by: {}", names.join(", ")));
+        true
     }
 
     fn plan_step(&self, node: &mut Node) -> Result<Step, CommandError> {

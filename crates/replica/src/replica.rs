@@ -256,6 +256,7 @@ impl Replica {
             }
             PeerMessage::Survey { id, removed } => answer_survey(node, source, id, &removed),
             PeerMessage::SurveyReply { id, report } => {
+                self.operations.handle_report(source, id, &report);
                 self.removals.handle_report(source, id, &report);
                 self.backups.handle_report(node, source, id, &report);
             }
