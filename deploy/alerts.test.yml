@@ -46,3 +46,18 @@ tests:
         eval_time: 10m
         exp_samples:
           - { labels: '{alertname="LatchdbUpdatesFailing", region="eu"}', value: 1 }
+
+  - name: memory alerts above 80 percent of the limit, and never without a limit
+    interval: 1m
+    input_series:
+      - { series: 'latchdb_store_memory_bytes{region="eu"}', values: 810x10 }
+      - { series: 'latchdb_store_memory_limit_bytes{region="eu"}', values: 1000x10 }
+      - { series: 'latchdb_store_memory_bytes{region="us"}', values: 790x10 }
+      - { series: 'latchdb_store_memory_limit_bytes{region="us"}', values: 1000x10 }
+      - { series: 'latchdb_store_memory_bytes{region="ap"}', values: 810x10 }
+      - { series: 'latchdb_store_memory_limit_bytes{region="ap"}', values: 0x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="LatchdbMemoryNearLimit", region="eu"}', value: 1 }

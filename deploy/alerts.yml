@@ -40,6 +40,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is at its connection limit."
 
+      - alert: LatchdbMemoryNearLimit
+        expr: latchdb_store_memory_bytes / (latchdb_store_memory_limit_bytes > 0) > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The store of {{ $labels.instance }} is at {{ $value | humanizePercentage }} of memory_limit_bytes."
+
   - name: latchdb-replication
     rules:
       - alert: LatchdbSealsStalled
@@ -76,7 +83,7 @@ groups:
         expr: latchdb_alarms > 0
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} reports a disk fault or a digest mismatch. Its status page has the details."
+          summary: "{{ $labels.instance }} has an active alarm. Its status page has the details."
 
       - alert: LatchdbDigestMismatch
         expr: increase(latchdb_digest_mismatches_total[15m]) > 0

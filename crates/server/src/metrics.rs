@@ -110,6 +110,11 @@ fn build_status_registry(status: &Status, engine: &EngineHandle) -> Registry {
         ("keys", "Keys in the store", status.key_count),
         ("closed_keys", "Keys that are closed and not yet final", status.closed_key_count),
         ("store_memory_bytes", "Memory used by the store", status.memory_bytes),
+        (
+            "store_memory_limit_bytes",
+            "memory_limit_bytes, or 0 without a limit",
+            status.memory_limit_bytes.unwrap_or(0),
+        ),
         ("log_bytes", "Size of the log", status.log_bytes),
         ("catalog_version", "Applied schema and membership changes", status.catalog_version.into()),
         ("waiting_requests", "Queries that wait for an answer or a session token", status.waiting_request_count),

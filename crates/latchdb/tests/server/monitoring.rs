@@ -19,6 +19,10 @@ async fn alert_rules_and_manual_name_only_exported_metrics() {
     let (_, text) = HttpClient::new(&cluster, "eu-1").get_text("/metrics");
     let series: BTreeSet<&str> = text.lines().filter_map(|line| line.split(['{', ' ']).next()).collect();
 
+    let limit_bytes = cluster.get_status("eu-1", false).await.unwrap().memory_limit_bytes.unwrap_or(0);
+    let expected_line = format!("latchdb_store_memory_limit_bytes {limit_bytes}");
+    assert!(text.lines().any(|line| line == expected_line), "expected {expected_line:?} in:\n{text}");
+
     let alert_names = list_metric_names(ALERT_RULES);
     assert!(!alert_names.is_empty());
     for name in alert_names {
