@@ -122,7 +122,9 @@ impl Replicator {
             }
             Message::Gossip(gossip) => self.handle_gossip(source, *gossip),
             Message::Fetch { stream, first, last, committed, max_bytes } => {
-                self.held.raise_committed(stream, committed);
+                // After a restart, the checkpoint may be the only record that a logged batch is committed.
+                let applied = self.context.table.get_stream(stream).map_or(0, StreamState::get_batch_count);
+                self.held.raise_committed(stream, committed.max(applied));
                 self.inbox.schedule_stream(stream);
                 let reply = self.build_fetch_reply(stream, first, last, max_bytes as usize);
                 self.context.outbox.send_message(source, reply);
