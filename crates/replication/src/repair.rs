@@ -11,6 +11,7 @@ use crate::entry::Descriptor;
 use crate::holder::HeldStreams;
 use crate::inbox::Inbox;
 use crate::message::{Gossip, Message};
+use crate::settings::ReplicationSettings;
 
 /// How long an advertised entry may still be on its way by broadcast, in addition to the ticks of its hops.
 const BROADCAST_GRACE: Micros = 40 * MILLISECOND;
@@ -21,6 +22,10 @@ const FETCH_TIMEOUT: Micros = 400 * MILLISECOND;
 const REMOTE_FETCH_TIMEOUT: Micros = 1500 * MILLISECOND;
 /// The size of the replies in flight, over all streams.
 const FETCH_WINDOW_BYTES: usize = 24 << 20;
+/// The typical size of a key in a state delta.
+const DELTA_BYTES_PER_KEY: u64 = 12;
+/// The fixed cost of a state delta and of the checkpoint that follows it, in bytes of replay.
+const MIN_DELTA_COST_BYTES: u64 = 64 << 20;
 const MAX_SUPPLIER_COUNT: usize = 4;
 /// How long gossip describes its sender.
 const PROGRESS_LIFETIME: Micros = 3 * SECOND;
@@ -140,13 +145,11 @@ impl Repairer {
         self.gaps.entry(stream).and_modify(|gap| gap.is_relayed_here = true);
     }
 
-    /// Returns the regions in which this replica is so far behind that it needs a state delta.
-    pub fn find_lagging_regions(&self, context: &Context) -> RegionSet {
+    /// Returns the regions in which this replica, with `key_count` keys, is so far behind that it needs a state delta.
+    pub fn find_lagging_regions(&self, context: &Context, key_count: u64) -> RegionSet {
         let evicted = self.gaps.iter().filter(|&(&stream, gap)| gap.is_evicted(context, stream));
         let mut regions: RegionSet = evicted.map(|(&stream, _)| context.membership.get_stream_region(stream)).collect();
-        // A full inbox takes one entry per fetch, so replay is chosen only for a backlog that fits.
-        let inbox_share = (context.settings.inbox_bytes / context.membership.get_region_count()) as u64;
-        let threshold = context.settings.state_delta_threshold_bytes.min(inbox_share);
+        let threshold = get_replay_limit(&context.settings, context.membership.get_region_count(), key_count);
         for (region, &own_bytes) in context.membership.list_regions().zip(context.table.get_region_bytes()) {
             let limit = own_bytes + threshold;
             if self
@@ -224,6 +227,15 @@ pub(crate) struct FetchReply {
     pub has_entries: bool,
     pub applied: u64,
     pub descriptor: Option<Descriptor>,
+}
+
+/// Returns the largest backlog of one region, in bytes, that is replayed instead of skipped by a state delta.
+fn get_replay_limit(settings: &ReplicationSettings, region_count: usize, key_count: u64) -> u64 {
+    // After a partition every region has a backlog, and their sum must not cost more than a delta of the whole store.
+    let delta_bytes = (key_count * DELTA_BYTES_PER_KEY).max(MIN_DELTA_COST_BYTES);
+    // A full inbox takes one entry per fetch, so replay is chosen only for a backlog that fits.
+    let total_bytes = delta_bytes.min(settings.inbox_bytes as u64);
+    settings.state_delta_threshold_bytes.min(total_bytes / region_count as u64)
 }
 
 fn get_grace(context: &Context) -> Micros {
@@ -323,5 +335,19 @@ impl Gap {
             candidates.retain(|peer| !self.evicted_by.contains(peer));
         }
         candidates.get(self.attempt_count % candidates.len().max(1)).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replay_of_all_regions_is_limited_by_the_size_of_the_store() {
+        let settings = ReplicationSettings { inbox_bytes: 1 << 30, ..ReplicationSettings::default() };
+        assert_eq!(get_replay_limit(&settings, 1, 1_000_000), 64 << 20);
+        assert_eq!(get_replay_limit(&settings, 5, 1_000_000), (64 << 20) / 5);
+        assert_eq!(get_replay_limit(&settings, 5, 10_000_000), 24_000_000);
+        assert_eq!(get_replay_limit(&settings, 5, 30_000_000), 64 << 20);
     }
 }

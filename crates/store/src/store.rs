@@ -206,18 +206,24 @@ impl Store {
 
     pub fn get_statistics(&self) -> StoreStatistics {
         let live_keyspaces = || self.keyspaces.iter().filter(|keyspace| !keyspace.is_retired());
-        let user_keyspaces = live_keyspaces().filter(|keyspace| keyspace.index != CATALOG_INDEX);
         let memory_bytes = self.keyspaces.iter().map(Keyspace::get_memory_bytes).sum::<usize>()
             + self.observers.feeds.iter().map(Feed::get_memory_bytes).sum::<usize>()
             + self.dots.iter().map(DotSet::get_heap_size).sum::<usize>()
             + self.observers.scans.get_memory_bytes()
             + self.rankings.get_memory_bytes();
         StoreStatistics {
-            key_count: user_keyspaces.map(|keyspace| keyspace.table.get_key_count()).sum(),
+            key_count: self.get_key_count(),
             memory_bytes: memory_bytes as u64,
             closed_key_count: live_keyspaces().map(|keyspace| keyspace.closed_keys.len() as u64).sum(),
             writer_count: self.dots.iter().map(|dots| dots.get_writer_count() as u64).sum(),
             applied_update_count: self.applied_update_count,
         }
+    }
+
+    /// Returns the number of keys outside the catalog and retired keyspaces.
+    pub fn get_key_count(&self) -> u64 {
+        let keyspaces =
+            self.keyspaces.iter().filter(|keyspace| !keyspace.is_retired() && keyspace.index != CATALOG_INDEX);
+        keyspaces.map(|keyspace| keyspace.table.get_key_count()).sum()
     }
 }

@@ -77,7 +77,7 @@ impl DeltaReceiver {
     pub fn run_timers(&mut self, node: &mut Node) {
         match &self.phase {
             Phase::Idle if node.now >= self.next_request_at => {
-                let lagging = node.replicator.find_lagging_regions();
+                let lagging = node.replicator.find_lagging_regions(node.store.get_key_count());
                 if lagging.is_empty() {
                     self.failure_count = 0;
                     return;

@@ -66,9 +66,9 @@ impl Replicator {
         self.cache.insert_batch(region, batch.clone(), self.context.settings.cache_bytes_per_region);
     }
 
-    /// Returns the regions in which this replica is so far behind that it needs a state delta.
-    pub fn find_lagging_regions(&self) -> RegionSet {
-        self.repairer.find_lagging_regions(&self.context)
+    /// Returns the regions in which this replica, with `key_count` keys, is so far behind that it needs a state delta.
+    pub fn find_lagging_regions(&self, key_count: u64) -> RegionSet {
+        self.repairer.find_lagging_regions(&self.context, key_count)
     }
 
     /// Returns the peers that gossiped recently.
