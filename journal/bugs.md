@@ -40,6 +40,7 @@ tracing another failure.
 | An origin's own empty batches were exempt from the log limit. | `unbounded_log`, 1 in a million | They stop at one and a half times the limit. |
 | A region with one failure group could never truncate. With the previous fix its heartbeats then stopped for good, and with them the change that adds replacements. | `replacement_stalled`, 1 in 720,000 | Its truncation quorum needs no second failure group. |
 | A fetch whose reply did not fit the inbox was repeated at once, and each duplicated reply started another such loop. | One schedule in 720,000 never ended, and had grown to 12 GB. The check `message_storm` now reports it in a second. | Such a fetch waits for its timeout. |
+| After a restart, a holder had a batch in its log and its checkpoint, but no record that it was committed. It answered a fetch as if the batch were evicted, and was not asked again. | `not_converged`, 1 in a million (seed 2763503 at `060a433`) | An applied batch counts as committed. That seed passes with the fix; no test of the current schedules reproduces it. |
 
 ## Found by reading the interfaces
 
@@ -57,6 +58,11 @@ tracing another failure.
   replaced them. It needs a current join catalog, which the simulated operator supplies.
 - With `wide_area_copies = 1`, seals took over 3 s to resume in 2 of about 12,000 timed schedules, after the only relay
   failed. Timed schedules now keep the default of 2.
+- A mirror restarts after an fsync failure, and another holder of the stream is lost 0.7 s later, before the origin has
+  rotated. Seals then wait for that holder. This is two faults, and took 1 schedule in a million past the 3 s (seed 2565220
+  at `060a433`).
+- One side of an idle region of 14 replicas, split in two, kept closing and opening streams until the heal: 45 generations.
+  The cause is not known (`not_quiet`, 1 in a million, seed 2458668 at `060a433`).
 - A session whose token covers batches that were lost with two destroyed disks gets `LAGGING` for good. It is never
   served an older state, but the error does not say that a new session is needed.
 

@@ -10,7 +10,9 @@ built the other way.
 
 **Replay or delta.** Replay costs 10 bytes and one join per update; a delta costs a scan at the source, and about 12 bytes
 and one join per changed key. The switch is at 64 MiB per region, 16 s of one region at peak. It follows from that
-arithmetic and was not swept.
+arithmetic and was not swept. With 1 million keys it was too high: on 15 machines a cut of 90 s was still replayed, in
+9.6 s, because each of four regions stayed below it. The regions now share a budget of 12 bytes for each key, and at least
+64 MiB. That leaves the threshold unchanged at 30 million keys, and in a single region.
 
 **Compression.** Chunks use LZ4. Batches use none: front-coded names and dot runs already give 9.3 bytes an update, and
 the CPU of the slowest machines is the bottleneck.
@@ -29,5 +31,6 @@ the CPU of the slowest machines is the bottleneck.
   different frontiers, so they could not share a snapshot. Each source ran three scans at once and declined the rest.
 - With sharing fixed, half of the cut-off region took a second delta of the same size. Each lacked a second of batches
   after the snapshot, asked its peers, and they had skipped those batches too. That looked like an eviction.
+  Since `060a433`, evictions outside a stream's region count only after 1.5 s. Its gain at 200 machines is not measured.
 - An empty replica once chose a source in another region, 65 ms after it started and before its peers had answered, and
   needed 43 s to download from a source that I had throttled whenever it had any batch to apply.
