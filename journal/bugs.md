@@ -61,8 +61,12 @@ tracing another failure.
 - A mirror restarts after an fsync failure, and another holder of the stream is lost 0.7 s later, before the origin has
   rotated. Seals then wait for that holder. This is two faults, and took 1 schedule in a million past the 3 s (seed 2565220
   at `060a433`).
-- One side of an idle region of 14 replicas, split in two, kept closing and opening streams until the heal: 45 generations.
-  The cause is not known (`not_quiet`, 1 in a million, seed 2458668 at `060a433`).
+- One side of a large idle region that is split in two can keep closing and opening streams during the split: 45
+  generations in 15 s. In both cases a replica on that side lacked a batch that it could not fetch there. The cause is not
+  known (`not_quiet`, seed 2458668 at `060a433`, and 4500245 at `2173a61`).
+- An empty batch from a replica that had been isolated took over 2.1 s after the heal to reach another region, so a session
+  that covered it got `LAGGING`. That is within G2. The simulator had already declared convergence, and reports
+  `final_read_failed` (seed 4382500 at `2173a61`). The check is unchanged.
 - A session whose token covers batches that were lost with two destroyed disks gets `LAGGING` for good. It is never
   served an older state, but the error does not say that a new session is needed.
 
