@@ -67,6 +67,8 @@ tracing another failure.
 - An empty batch from a replica that had been isolated took over 2.1 s after the heal to reach another region, so a session
   that covered it got `LAGGING`. That is within G2. The simulator had already declared convergence, and reports
   `final_read_failed` (seed 4382500 at `2173a61`). The check is unchanged.
+- On real machines, a corrupt log segment stayed on disk for 10 minutes, and raised its alarm again at the next restart.
+  The cause was not investigated.
 - A session whose token covers batches that were lost with two destroyed disks gets `LAGGING` for good. It is never
   served an older state, but the error does not say that a new session is needed.
 
