@@ -7,7 +7,7 @@ use latchdb_command::{CommandError, ErrorCode, Frontier, RegionId};
 use rand::seq::IndexedRandom;
 
 use crate::node::{Node, REQUEST_TIMEOUT};
-use crate::updates::{OpenRequests, Part};
+use crate::open_requests::{OpenRequests, Part};
 use crate::wire::PeerMessage;
 
 pub(crate) const NOT_CONFIRMED: CommandError = CommandError {

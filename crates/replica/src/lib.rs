@@ -14,6 +14,7 @@ mod genesis;
 mod interface;
 mod memory;
 mod node;
+mod open_requests;
 mod operations;
 mod queries;
 mod removal;

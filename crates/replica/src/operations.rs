@@ -10,8 +10,9 @@ use latchdb_schema::SchemaChange;
 use crate::catalog::{CatalogChange, format_catalog_key, read_final_change};
 use crate::interface::RequestId;
 use crate::node::Node;
+use crate::open_requests::Requester;
 use crate::survey::{PeerReport, Survey};
-use crate::updates::{Requester, UpdatePipeline};
+use crate::updates::UpdatePipeline;
 use crate::wire::encode_value;
 
 const OPERATION_TIMEOUT: Micros = 4 * SECOND;

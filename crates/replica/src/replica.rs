@@ -21,13 +21,14 @@ use crate::genesis::StartError;
 use crate::interface::{Input, Output, RequestId};
 use crate::memory::check_memory;
 use crate::node::Node;
+use crate::open_requests::Requester;
 use crate::operations::{Operations, describe_join};
 use crate::queries::QueryPipeline;
 use crate::removal::Removals;
 use crate::startup::{StartOptions, load_node};
 use crate::status::{build_status, explain_key};
 use crate::survey::answer_survey;
-use crate::updates::{Requester, UpdatePipeline};
+use crate::updates::UpdatePipeline;
 use crate::wire::{PeerMessage, encode_value};
 
 const CATALOG_REQUEST_INTERVAL: Micros = 50 * MILLISECOND;

@@ -1,0 +1,193 @@
+//! Tracks update requests until their response.
+//!
+//! A request starts as one *part*. Validation may split off parts that wait for finality or go to a home region. The
+//! response leaves when every part is resolved.
+
+use std::collections::BTreeMap;
+
+use latchdb_command::admin::AdminResponse;
+use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId, ResponseBody, UpdatePacker};
+use latchdb_replication::Micros;
+
+use crate::interface::RequestId;
+use crate::node::Node;
+use crate::wire::PeerMessage;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Requester {
+    Client(RequestId),
+    Peer {
+        source: ReplicaId,
+        issuer: u64,
+        id: u64,
+    },
+    /// An operator request of this replica, which may write to the catalog.
+    Operation(RequestId),
+    /// An `ImportBaseline` request.
+    Baseline(RequestId),
+}
+
+struct OpenRequest {
+    requester: Requester,
+    update_count: u32,
+    failures: Vec<(u32, CommandError)>,
+    open_part_count: u32,
+}
+
+/// Updates of one request that share their fate.
+pub(crate) struct Part {
+    request: u64,
+    pub received_at: Micros,
+    pub updates: PackedUpdates,
+    /// The index of each update in the request; `None` if the part is the whole request.
+    indexes: Option<Vec<u32>>,
+    /// The sorted offsets of the updates that have left this part.
+    excluded: Vec<u32>,
+    pub is_privileged: bool,
+    pub is_baseline: bool,
+}
+
+impl Part {
+    /// Returns whether this part is the one that the request started as, and not a selection from it.
+    pub fn is_original(&self) -> bool {
+        self.indexes.is_none()
+    }
+
+    /// Removes the update at `offset`, which must exceed every offset excluded before. The caller either rejects
+    /// that update or selects it into another part.
+    pub fn exclude_update(&mut self, offset: u32) {
+        self.excluded.push(offset);
+    }
+
+    fn get_index(&self, offset: u32) -> u32 {
+        self.indexes.as_ref().map_or(offset, |indexes| indexes[offset as usize])
+    }
+
+    pub fn list_offsets(&self) -> impl Iterator<Item = u32> {
+        (0..self.updates.get_count()).filter(|offset| self.excluded.binary_search(offset).is_err())
+    }
+}
+
+/// The requests that have not been answered.
+#[derive(Default)]
+pub(crate) struct OpenRequests {
+    requests: BTreeMap<u64, OpenRequest>,
+    next_key: u64,
+    /// The results of `Requester::Operation` requests.
+    pub operation_results: Vec<(RequestId, Result<(), CommandError>)>,
+}
+
+impl OpenRequests {
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    /// Registers a request, and returns its only part.
+    pub fn open_request(&mut self, requester: Requester, updates: PackedUpdates, received_at: Micros) -> Part {
+        self.next_key += 1;
+        let request =
+            OpenRequest { requester, update_count: updates.get_count(), failures: Vec::new(), open_part_count: 1 };
+        self.requests.insert(self.next_key, request);
+        Part {
+            request: self.next_key,
+            received_at,
+            updates,
+            indexes: None,
+            excluded: Vec::new(),
+            is_privileged: matches!(requester, Requester::Operation(_)),
+            is_baseline: matches!(requester, Requester::Baseline(_)),
+        }
+    }
+
+    /// Records the failure of the excluded update at `offset`.
+    pub fn reject_update(&mut self, part: &Part, offset: u32, error: CommandError) {
+        self.get_request(part).failures.push((part.get_index(offset), error));
+    }
+
+    fn get_request(&mut self, part: &Part) -> &mut OpenRequest {
+        self.requests.get_mut(&part.request).expect("a request outlives its parts")
+    }
+
+    /// Returns a new part with the updates of `part` at the sorted `offsets`.
+    pub fn select_updates(&mut self, part: &Part, offsets: &[u32]) -> Part {
+        let request = self.get_request(part);
+        request.open_part_count += 1;
+        let (mut packer, mut indexes) = (UpdatePacker::default(), Vec::new());
+        for (update, offset) in part.updates.iter().zip(0..).filter(|(_, offset)| offsets.binary_search(offset).is_ok())
+        {
+            // A selection can be larger than the whole, since it breaks runs of dots.
+            match packer.push(&update) {
+                Ok(()) => indexes.push(part.get_index(offset)),
+                Err(error) => {
+                    request.failures.push((part.get_index(offset), CommandError { code: ErrorCode::Refused, ..error }))
+                }
+            }
+        }
+        Part { updates: packer.finish(), indexes: Some(indexes), excluded: Vec::new(), ..*part }
+    }
+
+    /// Resolves `part`. `failures` holds offsets into it; its other updates are acknowledged.
+    pub fn resolve_part(
+        &mut self,
+        node: &mut Node,
+        part: &Part,
+        failures: impl IntoIterator<Item = (u32, CommandError)>,
+    ) {
+        let request = self.get_request(part);
+        request.failures.extend(failures.into_iter().map(|(offset, error)| (part.get_index(offset), error)));
+        request.open_part_count -= 1;
+        if request.open_part_count == 0
+            && let Some(request) = self.requests.remove(&part.request)
+        {
+            self.send_response(node, request);
+        }
+    }
+
+    pub fn fail_part(&mut self, node: &mut Node, part: &Part, error: &CommandError) {
+        // Refusing a whole request must cost much less than accepting it, so this case takes constant time.
+        let update_count = part.updates.get_count();
+        if let Requester::Client(id) = self.get_request(part).requester
+            && part.is_original()
+            && part.excluded.is_empty()
+            && update_count > 1
+            && error.code != ErrorCode::Unknown
+        {
+            self.requests.remove(&part.request);
+            node.counters.refused_updates += u64::from(update_count);
+            return node.send_response(id, ResponseBody::Failed(error.clone()));
+        }
+        self.resolve_part(node, part, part.list_offsets().map(|offset| (offset, error.clone())));
+    }
+
+    fn send_response(&mut self, node: &mut Node, request: OpenRequest) {
+        let OpenRequest { requester, update_count, mut failures, .. } = request;
+        failures.sort_by_key(|failure| failure.0);
+        match requester {
+            Requester::Client(id) => {
+                let unknown_count = failures.iter().filter(|failure| failure.1.code == ErrorCode::Unknown).count();
+                node.counters.acknowledged_updates += u64::from(update_count) - failures.len() as u64;
+                node.counters.unknown_updates += unknown_count as u64;
+                node.counters.refused_updates += (failures.len() - unknown_count) as u64;
+                let is_uniform = failures.len() > 1
+                    && failures.len() == update_count as usize
+                    && failures.iter().all(|failure| failure.1 == failures[0].1);
+                let body = if is_uniform {
+                    ResponseBody::Failed(failures.swap_remove(0).1)
+                } else {
+                    ResponseBody::Updates { failures }
+                };
+                node.send_response(id, body);
+            }
+            Requester::Peer { source, issuer, id } => {
+                // Only batches of the home region change its keyspaces.
+                let mut frontier = node.get_visible_frontier();
+                frontier.retain(|stream, _| node.is_local(stream.get_origin()));
+                node.send_message(source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
+            }
+            Requester::Baseline(id) => node.send_admin_response(id, Ok(AdminResponse::Imported { failures })),
+            Requester::Operation(id) => {
+                self.operation_results.push((id, failures.pop().map_or(Ok(()), |failure| Err(failure.1))))
+            }
+        }
+    }
+}
