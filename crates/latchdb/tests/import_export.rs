@@ -95,6 +95,30 @@ async fn reads_csv_as_spreadsheets_save_it() {
 }
 
 #[tokio::test]
+async fn takes_no_total_row_or_repeated_header_as_key() {
+    let cluster = start_cluster().await;
+    let arguments = "wins.csv --keyspace wins --event-id redis --deliver-events";
+    for label in ["Total", "TOTAL:", "Grand Total", "ada Total", "Summe"] {
+        let error = import_file(&cluster, arguments, format!("key,value\nada,1\n{label},1\n")).unwrap_err();
+        assert_contains(&error, &format!("line 3: key {label:?} looks like a row of totals"));
+    }
+    let arguments = "friends.csv --keyspace friends";
+    let error = import_file(&cluster, arguments, "key,member\nada,bob\nmember,key\nada,eve\n").unwrap_err();
+    assert_contains(&error, "line 3 is a second header with other columns");
+    assert_contains(&import_file(&cluster, arguments, "member\nbob\n").unwrap_err(), "has no column \"key\"");
+
+    import_file(&cluster, arguments, "key,member\ntotally,total\n\u{feff}Key,Member\nkey,bob\n").unwrap();
+    import_file(&cluster, "friends.csv", "key,member\nfriends:Grand Total,ada\n").unwrap();
+    import_file(&cluster, "friends.jsonl --keyspace friends", r#"{"key":"Total","member":"ada"}"#).unwrap();
+    let expected = r#"{"key":"friends:Grand Total","member":"ada","state":"open"}
+{"key":"friends:Total","member":"ada","state":"open"}
+{"key":"friends:key","member":"bob","state":"open"}
+{"key":"friends:totally","member":"total","state":"open"}
+"#;
+    assert_eq!(export_sorted_rows(&cluster), expected);
+}
+
+#[tokio::test]
 async fn writes_nothing_from_file_with_one_bad_row() {
     let cluster = start_cluster().await;
     let baseline = "bad.csv --event-id redis --acknowledge-events";

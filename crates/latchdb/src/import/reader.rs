@@ -12,6 +12,23 @@ use crate::row::{Format, unescape_formula};
 
 /// `state` is in an export, and is ignored.
 const COLUMNS: [&str; 8] = ["key", "path", "member", "index", "value", "event_id", "encoding", "state"];
+/// The last word of the label that spreadsheets put on a row of sums, as in "Grand Total", in common locales.
+const TOTAL_LABELS: [&str; 14] = [
+    "total",
+    "totals",
+    "subtotal",
+    "sum",
+    "totale",
+    "totaal",
+    "summe",
+    "gesamt",
+    "ergebnis",
+    "gesamtergebnis",
+    "итого",
+    "合计",
+    "合計",
+    "합계",
+];
 /// Holds a slot value of the maximum size even if every byte is escaped.
 const MAX_LINE_BYTES: u64 = 1 << 20;
 
@@ -85,19 +102,48 @@ fn visit_csv_rows(mut text: impl BufRead, mut visit: impl FnMut(u64, Row) -> any
     let delimiter = header.iter().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
     let mut reader =
         csv::ReaderBuilder::new().delimiter(delimiter).flexible(true).from_reader(header.as_slice().chain(text));
-    let columns: Vec<String> = reader.headers()?.iter().map(|name| name.trim().to_lowercase()).collect();
+    let columns: Vec<String> = reader.headers()?.iter().map(normalize_column_name).collect();
     for (index, name) in columns.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
-        ensure!(COLUMNS.contains(&name.as_str()), "the header has the column {name:?}: expected some of {COLUMNS:?}");
+        ensure!(
+            COLUMNS.contains(&name.as_str()),
+            "the header has the column {name:?}: expected some of {COLUMNS:?} in line 1. Remove any other column, \
+             and any line above the header"
+        );
         ensure!(!columns[..index].contains(name), "the header has the column {name:?} twice");
     }
+    ensure!(columns.is_empty() || columns.iter().any(|name| name == "key"), "the header has no column \"key\"");
     for record in reader.records() {
         let record = record?;
         let line_number = record.position().map_or(0, csv::Position::line);
-        if record.iter().any(|cell| !cell.trim().is_empty()) {
+        if is_header(&record) {
+            // Concatenated files repeat their header.
+            let is_repeated = record.iter().map(normalize_column_name).eq(columns.iter().map(String::as_str));
+            ensure!(
+                is_repeated,
+                "line {line_number} is a second header with other columns: import each file by itself"
+            );
+        } else if record.iter().any(|cell| !cell.trim().is_empty()) {
             visit(line_number, parse_record(&columns, &record).with_context(|| format!("line {line_number}"))?)?;
         }
     }
     Ok(())
+}
+
+/// A byte order mark remains in the header of every concatenated file but the first.
+fn normalize_column_name(cell: &str) -> String {
+    cell.trim_start_matches('\u{feff}').trim().trim_matches('"').to_lowercase()
+}
+
+fn is_header(record: &csv::StringRecord) -> bool {
+    let list_names = || record.iter().map(normalize_column_name).filter(|name| !name.is_empty());
+    list_names().all(|name| COLUMNS.contains(&name.as_str())) && list_names().any(|name| name == "key")
+}
+
+fn is_total_label(cell: &str) -> bool {
+    let label = cell.trim_end_matches([':', ' ']);
+    let last_word = label.rsplit(' ').next().unwrap_or_default();
+    // A key with its keyspace, as an export writes it, is never a label.
+    !label.contains(':') && TOTAL_LABELS.contains(&last_word.to_lowercase().as_str())
 }
 
 /// An empty cell is an absent field.
@@ -106,6 +152,9 @@ fn parse_record(columns: &[String], record: &csv::StringRecord) -> anyhow::Resul
     for (index, cell) in record.iter().enumerate().filter(|(_, cell)| !cell.is_empty()) {
         let column = columns.get(index).map_or("", String::as_str);
         let field = match column {
+            "key" if is_total_label(cell) => {
+                bail!("key {cell:?} looks like a row of totals: remove the row, or use JSON Lines if it is a key")
+            }
             "key" | "member" | "event_id" if cell.trim() != cell => {
                 bail!("{column} {cell:?} starts or ends with white space: remove it, or use JSON Lines to keep it")
             }
