@@ -142,7 +142,8 @@ impl QueryPipeline {
             } else if node.now >= self.open[&request.id].lag_until {
                 self.open.remove(&request.id);
                 let reason = if node.replicator.is_serving() && !request.has_feed_events {
-                    "this replica is behind the session token"
+                    "this replica is behind the session token: retry, or try another replica. If updates were lost \
+                     with destroyed disks, no replica will reach the token: start a new session"
                 } else {
                     "this replica is catching up"
                 };

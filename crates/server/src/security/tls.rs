@@ -101,7 +101,7 @@ pub(super) fn load_client_tls(config: &ClientTlsConfig) -> Result<Arc<ServerConf
 }
 
 /// Prefers AES-128-GCM, the cheapest suite on a processor with AES instructions.
-fn create_provider() -> Arc<CryptoProvider> {
+pub(crate) fn create_provider() -> Arc<CryptoProvider> {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
     let mut provider = rustls::crypto::ring::default_provider();
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);

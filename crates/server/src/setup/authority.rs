@@ -11,8 +11,6 @@ use crate::security::format_peer_name;
 
 const AUTHORITY_VALIDITY: Duration = Duration::days(20 * 365);
 const CERTIFICATE_VALIDITY: Duration = Duration::days(10 * 365);
-/// Certificates are valid from before their creation, so that a machine with a slow clock accepts them.
-const CLOCK_SKEW_ALLOWANCE: Duration = Duration::days(1);
 
 /// A certificate and its private key in PEM form. It must not implement `Debug`.
 pub(super) struct CertificateWithKey {
@@ -63,7 +61,40 @@ fn build_authority_parameters(cluster_id: ClusterId) -> CertificateParams {
 fn set_subject_and_validity(parameters: &mut CertificateParams, common_name: &str, validity: Duration) {
     parameters.distinguished_name = DistinguishedName::new();
     parameters.distinguished_name.push(DnType::CommonName, common_name);
-    let now = OffsetDateTime::now_utc();
-    parameters.not_before = now - CLOCK_SKEW_ALLOWANCE;
-    parameters.not_after = now + validity;
+    // A certificate cannot be presented before it exists, so a later start would only reject machines with slow clocks.
+    parameters.not_before = OffsetDateTime::UNIX_EPOCH;
+    parameters.not_after = OffsetDateTime::now_utc() + validity;
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::RootCertStore;
+    use rustls::client::verify_server_cert_signed_by_trust_anchor;
+    use rustls::pki_types::pem::PemObject;
+    use rustls::pki_types::{CertificateDer, UnixTime};
+    use rustls::server::ParsedCertificate;
+
+    use super::*;
+    use crate::security::create_provider;
+
+    #[test]
+    fn certificate_is_valid_at_any_earlier_time_and_until_it_expires() {
+        let parse_pem = |text: &str| CertificateDer::from_pem_slice(text.as_bytes()).unwrap();
+        let authority = create_authority(ClusterId(1)).unwrap();
+        let issued = issue_certificate(ClusterId(1), &authority.private_key, "eu-1", &[]).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(parse_pem(&authority.certificate)).unwrap();
+        let (certificate, provider) = (parse_pem(&issued.certificate), create_provider());
+        let is_valid_at = |time: OffsetDateTime| {
+            let time = UnixTime::since_unix_epoch((time - OffsetDateTime::UNIX_EPOCH).unsigned_abs());
+            let parsed = ParsedCertificate::try_from(&certificate).unwrap();
+            let algorithms = provider.signature_verification_algorithms.all;
+            verify_server_cert_signed_by_trust_anchor(&parsed, &roots, &[], time, algorithms).is_ok()
+        };
+        let (now, day) = (OffsetDateTime::now_utc(), Duration::days(1));
+        assert!(is_valid_at(OffsetDateTime::UNIX_EPOCH));
+        assert!(is_valid_at(now - 2 * day));
+        assert!(is_valid_at(now + CERTIFICATE_VALIDITY - day));
+        assert!(!is_valid_at(now + CERTIFICATE_VALIDITY + day));
+    }
 }
