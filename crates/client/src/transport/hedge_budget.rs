@@ -1,6 +1,6 @@
 //! Bounds the extra load of hedging.
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use super::token_bucket::TokenBucket;
 
 /// A request counts once for each this many items, because a hedge costs its replica time in proportion to its size.
 const ITEMS_PER_WEIGHT: u32 = 64;
@@ -10,31 +10,19 @@ const CREDITS_PER_HEDGE: u32 = 20;
 const RESERVED_CREDITS: u32 = 4096 * CREDITS_PER_HEDGE;
 const MAX_CREDITS: u32 = RESERVED_CREDITS + 64 * CREDITS_PER_HEDGE;
 
-/// A token bucket that is filled by requests, not by time.
-#[derive(Debug)]
-pub(super) struct HedgeBudget(AtomicU32);
-
-impl Default for HedgeBudget {
-    fn default() -> HedgeBudget {
-        HedgeBudget(AtomicU32::new(MAX_CREDITS))
-    }
-}
+#[derive(Debug, Default)]
+pub(super) struct HedgeBudget(TokenBucket<MAX_CREDITS>);
 
 impl HedgeBudget {
     pub(super) fn record_request(&self, item_count: u32) {
-        let weight = compute_weight(item_count);
-        self.update_credits(|credits| (credits < MAX_CREDITS).then_some((credits + weight).min(MAX_CREDITS)));
+        self.0.deposit_credits(compute_weight(item_count));
     }
 
     /// Pays for one hedge, or returns `false`.
     pub(super) fn try_withdraw(&self, item_count: u32, is_stalled: bool) -> bool {
         let cost = compute_weight(item_count) * CREDITS_PER_HEDGE;
         let floor = if is_stalled { 0 } else { RESERVED_CREDITS };
-        self.update_credits(|credits| credits.checked_sub(cost).filter(|&credits| credits >= floor))
-    }
-
-    fn update_credits(&self, update: impl FnMut(u32) -> Option<u32>) -> bool {
-        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, update).is_ok()
+        self.0.try_withdraw(cost, floor)
     }
 }
 

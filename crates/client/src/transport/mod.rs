@@ -10,6 +10,7 @@ mod hedge_budget;
 mod overload_budget;
 mod pool;
 mod retry;
+mod token_bucket;
 
 pub(crate) use attempt::{AttemptResult, build_unexpected_reply_error, extract_error, find_failure_token};
 pub use handshake::ConnectError;
