@@ -3,9 +3,13 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
+use strum::{EnumString, IntoStaticStr};
 
 /// The first word of an error reply. For an update, every code except `Unknown` means that this attempt has no effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, EnumString, IntoStaticStr, strum::VariantArray,
+)]
+#[strum(serialize_all = "UPPERCASE")]
 pub enum ErrorCode {
     Refused,
     Unknown,
@@ -20,31 +24,13 @@ pub enum ErrorCode {
     Overloaded,
     NoAuth,
     NoPerm,
-    /// Malformed input; `ERR` on the wire.
+    #[strum(serialize = "ERR")]
     Malformed,
 }
 
 impl ErrorCode {
     /// Every code, indexed by its number in a `BATCH` reply.
-    pub const ALL: [ErrorCode; 14] = {
-        use ErrorCode::*;
-        [
-            Refused,
-            Unknown,
-            Lagging,
-            NoSession,
-            Never,
-            Sealed,
-            Conflict,
-            Retired,
-            WrongType,
-            WrongRegion,
-            Overloaded,
-            NoAuth,
-            NoPerm,
-            Malformed,
-        ]
-    };
+    pub const ALL: &[ErrorCode] = <ErrorCode as strum::VariantArray>::VARIANTS;
 
     /// Whether the same request may succeed later or at another replica.
     pub fn is_transient(self) -> bool {
@@ -58,22 +44,7 @@ impl ErrorCode {
     }
 
     pub fn as_str(self) -> &'static str {
-        match self {
-            ErrorCode::Refused => "REFUSED",
-            ErrorCode::Unknown => "UNKNOWN",
-            ErrorCode::Lagging => "LAGGING",
-            ErrorCode::NoSession => "NOSESSION",
-            ErrorCode::Never => "NEVER",
-            ErrorCode::Sealed => "SEALED",
-            ErrorCode::Conflict => "CONFLICT",
-            ErrorCode::Retired => "RETIRED",
-            ErrorCode::WrongType => "WRONGTYPE",
-            ErrorCode::WrongRegion => "WRONGREGION",
-            ErrorCode::Overloaded => "OVERLOADED",
-            ErrorCode::NoAuth => "NOAUTH",
-            ErrorCode::NoPerm => "NOPERM",
-            ErrorCode::Malformed => "ERR",
-        }
+        self.into()
     }
 }
 
@@ -97,9 +68,9 @@ impl CommandError {
     /// The inverse of `Display`. Text that starts with no known code is `Malformed`.
     pub fn parse_text(text: &str) -> CommandError {
         let (word, message) = text.split_once(' ').unwrap_or((text, ""));
-        match ErrorCode::ALL.into_iter().find(|code| code.as_str() == word) {
-            Some(code) => CommandError::new(code, message.to_owned()),
-            None => CommandError::new_malformed(text.to_owned()),
+        match word.parse() {
+            Ok(code) => CommandError::new(code, message.to_owned()),
+            Err(_) => CommandError::new_malformed(text.to_owned()),
         }
     }
 }

@@ -231,7 +231,7 @@ fn condition_limits_bound_depth_size_and_emptiness() {
 
 #[test]
 fn error_codes_round_trip_through_text_and_number() {
-    for (number, code) in ErrorCode::ALL.into_iter().enumerate() {
+    for (number, &code) in ErrorCode::ALL.iter().enumerate() {
         let error = CommandError::new(code, "some reason");
         assert_eq!((code as usize, CommandError::parse_text(&error.to_string())), (number, error));
     }

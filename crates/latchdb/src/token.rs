@@ -31,9 +31,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 fn parse_grant(text: &str) -> Result<(String, Vec<Right>), String> {
     let (keyspace, names) = text.split_once('=').ok_or("expected KEYSPACE=RIGHT,.. such as wins=read,write")?;
-    let parse_right = |name: &str| {
-        let right = Right::ALL.into_iter().find(|right| right.get_name() == name.trim());
-        right.ok_or_else(|| format!("right {name:?} is not read, write, seal or admin"))
-    };
+    let parse_right =
+        |name: &str| name.trim().parse().map_err(|_| format!("right {name:?} is not read, write, seal or admin"));
     Ok((keyspace.trim().to_owned(), names.split(',').map(parse_right).collect::<Result<_, _>>()?))
 }

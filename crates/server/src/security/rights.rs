@@ -3,6 +3,7 @@
 use hashbrown::HashMap;
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode, Operation, Query, Update, get_keyspace, quote_bytes};
+use strum::VariantArray;
 
 use super::{ALL_KEYSPACES, Right, TokenEntry};
 use crate::engine::TriggerIndex;
@@ -30,7 +31,11 @@ pub(crate) struct Rights {
 
 impl Rights {
     pub fn new_unrestricted() -> Rights {
-        Rights { token_name: String::new(), on_all_keyspaces: RightSet::new(&Right::ALL), by_keyspace: HashMap::new() }
+        Rights {
+            token_name: String::new(),
+            on_all_keyspaces: RightSet::new(Right::VARIANTS),
+            by_keyspace: HashMap::new(),
+        }
     }
 
     pub fn from_entry(entry: &TokenEntry) -> Rights {
@@ -108,7 +113,7 @@ impl Rights {
         {
             return Ok(());
         }
-        let (token_name, right, keyspace) = (&self.token_name, right.get_name(), quote_bytes(keyspace));
+        let (token_name, keyspace) = (&self.token_name, quote_bytes(keyspace));
         let message = format!("token {token_name:?} lacks the {right} right on keyspace {keyspace}");
         Err(CommandError::new(ErrorCode::NoPerm, message))
     }

@@ -16,21 +16,16 @@ const TOKENS_FILE_SYNTAX: &str = "[[tokens]] tables with name, sha256 (64 hexade
 /// The key of `TokenEntry::rights` that stands for every keyspace.
 pub const ALL_KEYSPACES: &str = "*";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString, strum::VariantArray,
+)]
 #[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
 pub enum Right {
     Read,
     Write,
     Seal,
     Admin,
-}
-
-impl Right {
-    pub const ALL: [Right; 4] = [Right::Read, Right::Write, Right::Seal, Right::Admin];
-
-    pub fn get_name(self) -> &'static str {
-        ["read", "write", "seal", "admin"][self as usize]
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use latchdb_command::ClusterId;
 use latchdb_replica::{Genesis, Settings, initialize_data_directory, validate_genesis};
+use strum::VariantArray;
 
 use super::restore::{restore_checkpoint, verify_backup};
 use super::{Topology, TopologyReplica, authority};
@@ -31,7 +32,7 @@ const SECRETS_DIRECTORY: &str = "secrets";
 const CA_KEY_FILE: &str = "secrets/ca.key";
 
 const INITIAL_TOKENS: [(&str, &[Right]); 3] =
-    [("admin", &Right::ALL), ("application", &[Right::Read, Right::Write, Right::Seal]), ("monitor", &[])];
+    [("admin", Right::VARIANTS), ("application", &[Right::Read, Right::Write, Right::Seal]), ("monitor", &[])];
 
 #[derive(Clone, Debug, Default)]
 pub struct InitOptions {
