@@ -56,6 +56,7 @@ class Case:
 CASES = {
     "updates": Case([], ["client", "resp"], PIPELINED_SHAPES),
     "queries": Case(["--queries"], ["client", "resp"], PIPELINED_SHAPES),
+    "short-queries": Case(["--queries"], ["client", "resp"], [(12, 250)]),
     "unpipelined": Case([], ["resp"], UNPIPELINED_SHAPES),
 }
 
@@ -162,6 +163,8 @@ def measure_settings(options: Options, case: Case, settings: Settings, duration_
 def select_settings(options: Options, case: Case, interface: str) -> Settings:
     thread_counts = VALKEY_IO_THREAD_COUNTS if interface == "valkey" else [0]
     candidates = [Settings(interface, *shape, count) for shape, count in itertools.product(case.shapes, thread_counts)]
+    if len(candidates) == 1:
+        return candidates[0]
     return max(candidates, key=lambda trial: measure_settings(options, case, trial, TRIAL_DURATION_S, 0).items_per_s)
 
 
@@ -183,7 +186,7 @@ def print_comparison(case_name: str, runs: dict[Settings, list[Measurement]]) ->
             f"{run.items_per_s:,}/s (p99 {run.p99_ms} ms, lag {run.catch_up_ms} ms)" for run in measurements
         )
         summary = f"{median:>12,.0f}/s {median / medians[0]:>5.1f}x"
-        print(f"{case_name:<12} {settings.interface:<7} {shape:>10} {summary}   {details}", flush=True)
+        print(f"{case_name:<13} {settings.interface:<7} {shape:>10} {summary}   {details}", flush=True)
 
 
 def parse_options() -> Options:

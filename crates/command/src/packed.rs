@@ -118,9 +118,14 @@ impl PackedQueries {
 
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Query<'_>> {
-        let mut reader = Reader::new(&self.bytes);
-        std::iter::from_fn(move || read_query(&mut reader))
+        iter_queries(&self.bytes)
     }
+}
+
+#[inline]
+fn iter_queries(bytes: &[u8]) -> impl Iterator<Item = Query<'_>> {
+    let mut reader = Reader::new(bytes);
+    std::iter::from_fn(move || read_query(&mut reader))
 }
 
 #[derive(Clone, Debug, Default)]
@@ -149,6 +154,11 @@ impl QueryPacker {
     /// Until this returns `true`, the next item cannot exceed a limit of the request as a whole.
     pub fn is_full(&self) -> bool {
         self.buffer.is_full()
+    }
+
+    /// Returns the queries that have been pushed since `finish`.
+    pub fn iter(&self) -> impl Iterator<Item = Query<'_>> {
+        iter_queries(&self.buffer.bytes)
     }
 
     /// Returns the packed items and resets the packer.

@@ -8,6 +8,9 @@ use latchdb_protocol::{ReplyWriter, SessionStart};
 use super::context::{Context, Submission};
 use crate::gateway::{join_tokens, select_combined_error};
 
+/// Numbers the groups of a connection in order of creation.
+pub(super) type GroupIndex = usize;
+
 pub(super) struct Group {
     /// The `AFTER` argument of every command in the group.
     pub after: Option<SessionStart>,

@@ -10,6 +10,7 @@ mod group;
 mod handler;
 mod info;
 mod pipeline;
+mod read_set;
 mod session;
 #[cfg(test)]
 mod tests;

@@ -8,9 +8,8 @@
 //! - An update may overtake earlier queries that are not submitted yet, but only if they do not read its key.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
 
-use hashbrown::{DefaultHashBuilder, HashMap};
+use hashbrown::HashMap;
 use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_REQUEST_ITEMS};
 use latchdb_command::{
     CommandError, PackedQueries, Query, QueryPacker, Request, Response, ResponseBody, Update, UpdatePacker,
@@ -19,19 +18,14 @@ use latchdb_protocol::{ReplyWriter, RespVersion, SessionStart};
 use latchdb_replica::RequestId;
 
 use super::context::Context;
-use super::group::{Group, GroupState};
+use super::group::{Group, GroupIndex, GroupState};
+use super::read_set::ReadSet;
 use crate::engine::RequestKind;
-use crate::query_keys::visit_keys;
 
 /// Bounds the memory of a response whose answers may each be a page.
 const MAX_LARGE_ANSWERS_PER_GROUP: u32 = 64;
 /// An estimate of the memory that a pending command uses besides its arguments.
 const COMMAND_OVERHEAD_BYTES: usize = 64;
-/// Stands for every key in `Pipeline::unsubmitted_reads`.
-const ANY_KEY: u64 = 0;
-
-/// Numbers the groups of a connection in order of creation.
-type GroupIndex = usize;
 
 #[derive(Clone, Copy)]
 struct QueryGroup {
@@ -69,9 +63,9 @@ pub(super) struct Pipeline {
     queries: QueryPacker,
     open_queries: Option<QueryGroup>,
     deferred_queries: VecDeque<(QueryGroup, PackedQueries)>,
-    /// Maps the hash of each key that a query reads to the last such group. It may hold submitted groups too.
-    unsubmitted_reads: HashMap<u64, GroupIndex>,
-    key_hasher: DefaultHashBuilder,
+    /// Built when an update first follows unsubmitted queries, so that a pipeline of queries hashes no key. It may
+    /// hold submitted groups too.
+    unsubmitted_reads: Option<ReadSet>,
 }
 
 impl Pipeline {
@@ -96,13 +90,21 @@ impl Pipeline {
 
     /// Whether an update to `key` has to wait, because an earlier query that is not submitted would see it.
     #[inline]
-    pub fn is_read_pending(&self, key: &[u8]) -> bool {
+    pub fn is_read_pending(&mut self, key: &[u8]) -> bool {
         let Some(first_unsubmitted) = self.deferred_queries.front().map(|front| front.0).or(self.open_queries) else {
             return false;
         };
-        [self.key_hasher.hash_one(key), ANY_KEY]
-            .iter()
-            .any(|hash| self.unsubmitted_reads.get(hash).is_some_and(|&group| group >= first_unsubmitted.index))
+        let reads = self.unsubmitted_reads.get_or_insert_with(|| {
+            let mut reads = ReadSet::default();
+            for (group, queries) in &self.deferred_queries {
+                queries.iter().for_each(|query| reads.insert_query(&query, group.index));
+            }
+            if let Some(group) = self.open_queries {
+                self.queries.iter().for_each(|query| reads.insert_query(&query, group.index));
+            }
+            reads
+        });
+        reads.is_read_from(key, first_unsubmitted.index)
     }
 
     /// `is_read_pending` must be `false` for its key. `byte_count` is the size of the command.
@@ -176,12 +178,9 @@ impl Pipeline {
         open.dependency_end = self.first_group + self.groups.len();
         open.large_answer_count += u32::from(!matches!(query, Query::Condition(_) | Query::Progress { .. }));
         self.open_queries = Some(open);
-        if matches!(query, Query::Feed { .. }) {
-            self.unsubmitted_reads.insert(ANY_KEY, open.index);
+        if let Some(reads) = &mut self.unsubmitted_reads {
+            reads.insert_query(query, open.index);
         }
-        visit_keys(query, &mut |key| {
-            self.unsubmitted_reads.insert(self.key_hasher.hash_one(key), open.index);
-        });
         self.push_item_reply(open.index, byte_count);
         Ok(())
     }
@@ -202,13 +201,13 @@ impl Pipeline {
             };
             self.submit_group(context, next.index, Request::Queries { queries, after, wait_ms: next.wait_ms });
         }
-        match self.deferred_queries.front() {
-            None => self.unsubmitted_reads.clear(),
+        match (self.deferred_queries.front(), &mut self.unsubmitted_reads) {
+            (None, reads) => *reads = None,
             // Pending commands cannot name this many keys, so most entries belong to submitted groups.
-            Some((first, _)) if self.unsubmitted_reads.len() > self.charged_bytes / 8 => {
-                self.unsubmitted_reads.retain(|_, group| *group >= first.index);
+            (Some((first, _)), Some(reads)) if reads.get_key_count() > self.charged_bytes / 8 => {
+                reads.remove_groups_before(first.index);
             }
-            Some(_) => {}
+            _ => {}
         }
     }
 
