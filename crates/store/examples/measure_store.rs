@@ -13,6 +13,7 @@ use latchdb_command::{
 };
 use latchdb_schema::SchemaChange;
 use latchdb_store::{Delta, DeltaBuilder, OriginContext, SnapshotStep, Store};
+use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Zipf};
@@ -25,11 +26,15 @@ const SCHEMA: &str = r#"
     keyspaces.wins = { type = "tally(100)", triggers.prize = { at_least = 100, groups = ["payer"] } }
     keyspaces.shots = { type = "counter" }
     keyspaces.best = { type = "max" }
-    keyspaces.board = { type = "map(max)", sealable = true }
+    keyspaces.board = { type = "map(max)" }
     keyspaces.rounds = { type = "slots(64)" }
 "#;
 const REGIONS: [RegionId; 5] = [RegionId(0), RegionId(1), RegionId(2), RegionId(3), RegionId(4)];
 const WRITER_COUNT: usize = 1000;
+/// The keyspaces of the `peak` mix, with their shares of the updates in thousandths.
+const KEYSPACE_SHARES: [(&str, u32); 5] = [("shots", 700), ("best", 215), ("wins", 50), ("board", 25), ("rounds", 10)];
+/// The number of rounds that are being filled at any time.
+const OPEN_ROUND_COUNT: u64 = 100;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum KeyDistribution {
@@ -44,19 +49,25 @@ struct Arguments {
     #[arg(long, default_value_t = 6_000_000)]
     updates: usize,
     /// The number of items in one request and in one delta.
-    #[arg(long, default_value_t = 30)]
+    #[arg(long, default_value_t = 50)]
     batch_items: usize,
     /// The number of deltas in one call of `apply_deltas`.
-    #[arg(long, default_value_t = 32)]
+    #[arg(long, default_value_t = 20)]
     turn_batches: usize,
     #[arg(long, value_enum, default_value_t = KeyDistribution::Uniform)]
     distribution: KeyDistribution,
     /// Names keys with 36-byte UUIDs instead of `player:12345678`.
     #[arg(long)]
     uuid: bool,
-    /// Uses only counters and maxima instead of the mix of all five keyspaces.
+    /// The keyspaces to load and update, in the proportions of the `peak` mix.
+    #[arg(long, value_delimiter = ',', default_value = "shots,best,wins,board,rounds")]
+    keyspaces: Vec<String>,
+    /// The share of the updates that create a key.
+    #[arg(long, default_value_t = 0)]
+    new_key_percent: u32,
+    /// Disables transparent huge pages, to imitate a host on which address translation is slow.
     #[arg(long)]
-    inline_only: bool,
+    small_pages: bool,
     /// Stops after the joins and the queries.
     #[arg(long)]
     skip_scans: bool,
@@ -67,33 +78,40 @@ struct Workload {
     random: ChaCha8Rng,
     sequences: Vec<u64>,
     fill_count: u64,
+    update_count: u64,
     packer: UpdatePacker,
 }
 
 impl Workload {
     fn count_keys(&self, keyspace: &str) -> u64 {
-        let thirtieths = match (keyspace, self.arguments.inline_only) {
-            ("wins" | "board", true) => 0,
-            ("shots", true) => 21,
-            ("best", true) => 9,
-            ("wins", _) => 10,
-            ("shots", _) => 14,
-            ("best", _) => 6,
+        let thirtieths = match keyspace {
+            _ if !self.is_selected(keyspace) => 0,
+            "wins" => 10,
+            "shots" => 14,
+            "best" => 6,
             _ => 1,
         };
         self.arguments.keys * thirtieths / 30
     }
 
-    /// Popularity is unrelated to the order of creation, so hot keys are scattered in memory.
-    fn choose_player(&mut self, keyspace: &str) -> u64 {
-        let key_count = self.count_keys(keyspace);
-        match self.arguments.distribution {
-            KeyDistribution::Uniform => self.random.random_range(0..key_count),
+    fn is_selected(&self, keyspace: &str) -> bool {
+        self.arguments.keyspaces.iter().any(|name| name == keyspace)
+    }
+
+    /// Player `p` lives in region `p % 5`, and a tenth of the updates are for another region's players. Popularity is
+    /// unrelated to the order of creation, so hot keys are scattered in memory.
+    fn choose_player(&mut self, keyspace: &str, region_index: usize) -> u64 {
+        let region_count = REGIONS.len() as u64;
+        let player_count = (self.count_keys(keyspace) / region_count).max(1);
+        let region_offset = if self.random.random_ratio(1, 10) { self.random.random_range(1..region_count) } else { 0 };
+        let player_index = match self.arguments.distribution {
+            KeyDistribution::Uniform => self.random.random_range(0..player_count),
             KeyDistribution::Zipf => {
-                let rank: f64 = Zipf::new(key_count as f64, 0.99).unwrap().sample(&mut self.random);
-                xxh3_64(&rank.to_le_bytes()) % key_count
+                let rank: f64 = Zipf::new(player_count as f64, 0.99).unwrap().sample(&mut self.random);
+                xxh3_64(&rank.to_le_bytes()) % player_count
             }
-        }
+        };
+        player_index * region_count + (region_index as u64 + region_offset) % region_count
     }
 
     fn format_key(&self, keyspace: &str, player: u64) -> Vec<u8> {
@@ -102,19 +120,22 @@ impl Workload {
             let hex = format!("{:032x}", xxh3_128(&player.to_le_bytes()));
             write!(key, "{keyspace}:{}-{}-{}-{}-{}", &hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..])
         } else {
-            write!(key, "{keyspace}:player:{player:08}")
+            // Multiplication by a number that is coprime to 10^8 permutes the last 8 digits.
+            let number = player / 100_000_000 * 100_000_000 + player % 100_000_000 * 61_803_399 % 100_000_000;
+            write!(key, "{keyspace}:player:{number:08}")
         }
         .unwrap();
         key
     }
 
-    fn push_update(&mut self, keyspace: &str, player: u64, writer_index: usize) {
+    fn push_update(&mut self, keyspace: &str, player: u64, writer_index: usize, tally_amount: u64) {
         let (mut key, mut path, mut path_buffer) = (self.format_key(keyspace, player), Path::ROOT, Vec::new());
         let event_id = self.random.random::<u64>().to_le_bytes();
         // A rising floor keeps the origin from dropping most maxima as already contained.
-        let score = self.random.random_range(0..20_000) + self.sequences[writer_index] as i64;
+        self.update_count += 1;
+        let score = self.random.random_range(0..1000) + self.update_count as i64 / 200;
         let operation = match keyspace {
-            "wins" => Operation::Tally { event_id: &event_id, amount: 1 },
+            "wins" => Operation::Tally { event_id: &event_id, amount: tally_amount },
             "best" => Operation::Max(score),
             "shots" => {
                 self.sequences[writer_index] += 1;
@@ -129,8 +150,9 @@ impl Workload {
             }
             _ => {
                 self.fill_count += 1;
-                key = format!("rounds:{}", self.fill_count / 64).into_bytes();
-                Operation::Fill { index: (self.fill_count % 64) as u32, value: &event_id }
+                let (step, lane) = (self.fill_count / OPEN_ROUND_COUNT, self.fill_count % OPEN_ROUND_COUNT);
+                key = format!("rounds:{}", step / 64 * OPEN_ROUND_COUNT + lane).into_bytes();
+                Operation::Fill { index: (step * 37 % 64) as u32, value: &event_id }
             }
         };
         self.packer.push(&Update { key: &key, path, operation }).unwrap();
@@ -138,18 +160,18 @@ impl Workload {
 
     fn generate_batches(&mut self) -> Vec<(RegionId, PackedUpdates)> {
         let batch_count = self.arguments.updates / self.arguments.batch_items;
+        let shares = KEYSPACE_SHARES.map(|(keyspace, share)| if self.is_selected(keyspace) { share } else { 0 });
+        let keyspace_indexes = WeightedIndex::new(shares).expect("--keyspaces names a keyspace of the mix");
         let generate_batch = |_| {
             let writer_index = self.random.random_range(0..WRITER_COUNT);
             for _ in 0..self.arguments.batch_items {
-                let keyspace = match self.random.random_range(0..if self.arguments.inline_only { 915 } else { 1000 }) {
-                    0..700 => "shots",
-                    700..915 => "best",
-                    915..965 => "wins",
-                    965..990 => "board",
-                    _ => "rounds",
+                let keyspace = KEYSPACE_SHARES[keyspace_indexes.sample(&mut self.random)].0;
+                let player = if keyspace != "board" && self.random.random_ratio(self.arguments.new_key_percent, 100) {
+                    100_000_000 + self.update_count
+                } else {
+                    self.choose_player(keyspace, writer_index % REGIONS.len())
                 };
-                let player = self.choose_player(keyspace);
-                self.push_update(keyspace, player, writer_index);
+                self.push_update(keyspace, player, writer_index, 1);
             }
             (REGIONS[writer_index % REGIONS.len()], self.packer.finish())
         };
@@ -170,6 +192,9 @@ impl Timer {
     }
 
     fn print_report(mut self, phase: &str, item_count: usize) {
+        if self.0.is_empty() {
+            return;
+        }
         self.0.sort_unstable();
         let total: Duration = self.0.iter().sum();
         println!(
@@ -217,11 +242,13 @@ fn load_keys(store: &mut Store, workload: &mut Workload) {
     let (mut timer, mut builder) = (Timer::default(), DeltaBuilder::default());
     for keyspace in ["shots", "best", "wins", "board"] {
         let (key_count, initial_bytes) = (workload.count_keys(keyspace), store.get_statistics().memory_bytes);
-        for start in (0..key_count).step_by(1000) {
-            (start..key_count.min(start + 1000)).for_each(|player| {
-                workload.push_update(keyspace, player, (start / 1000) as usize % WRITER_COUNT);
-            });
-            let region = REGIONS[(start / 1000) as usize % REGIONS.len()];
+        // A batch has 1,000 players of one region. A tally starts with one event that stands for earlier matches.
+        for batch_index in 0..key_count.div_ceil(5000) as usize * REGIONS.len() {
+            let first = (batch_index / REGIONS.len() * 5000 + batch_index % REGIONS.len()) as u64;
+            for player in (first..key_count).step_by(REGIONS.len()).take(1000) {
+                workload.push_update(keyspace, player, batch_index % WRITER_COUNT, 1 + player % 50);
+            }
+            let region = REGIONS[batch_index % REGIONS.len()];
             let payload = prepare_payload(store, region, &workload.packer.finish(), &mut builder);
             timer.time_call(|| store.apply_deltas(&[Delta { region, timestamp: 1, payload: &payload }])).unwrap();
         }
@@ -230,7 +257,7 @@ fn load_keys(store: &mut Store, workload: &mut Workload) {
             println!("{keyspace:<22}{:>7.1} bytes/item", bytes as f64 / key_count as f64);
         }
     }
-    timer.print_report("insert", workload.arguments.keys as usize);
+    timer.print_report("insert", store.get_statistics().applied_update_count as usize);
 }
 
 /// Calls `between_turns` after each call of `apply_deltas`.
@@ -262,10 +289,10 @@ fn measure_joins(store: &mut Store, workload: &mut Workload, phase: &str, mut be
 fn measure_queries(store: &mut Store, workload: &mut Workload) {
     let (mut packer, request_count) =
         (QueryPacker::default(), workload.arguments.updates / workload.arguments.batch_items / 2);
-    let keyspace = if workload.arguments.inline_only { "shots" } else { "wins" };
+    let keyspace = if workload.is_selected("wins") { "wins" } else { "shots" };
     let generate_request = |_| {
         for _ in 0..workload.arguments.batch_items {
-            let player = workload.choose_player(keyspace);
+            let player = workload.choose_player(keyspace, 0);
             let (key, threshold) = (&workload.format_key(keyspace, player), Threshold::AtLeast(100));
             packer.push(&Query::Condition(Condition::Threshold { key, path: Path::ROOT, threshold })).unwrap();
         }
@@ -327,9 +354,13 @@ fn measure_retirement(store: &mut Store) {
 fn main() {
     let (arguments, random) = (Arguments::parse(), ChaCha8Rng::seed_from_u64(1));
     let sequences = vec![0; WRITER_COUNT];
-    let mut workload = Workload { arguments, random, sequences, fill_count: 0, packer: UpdatePacker::default() };
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(arguments.small_pages).unwrap();
+    let packer = UpdatePacker::default();
+    let mut workload = Workload { arguments, random, sequences, fill_count: 0, update_count: 0, packer };
     let mut store = create_store();
     load_keys(&mut store, &mut workload);
+    measure_joins(&mut store, &mut workload, "first join", |_| {});
     measure_joins(&mut store, &mut workload, "join", |_| {});
     measure_queries(&mut store, &mut workload);
     if workload.arguments.skip_scans {
