@@ -25,7 +25,7 @@ pub fn iter_varint_bytes(value: u64) -> impl Iterator<Item = u8> {
 
 #[inline]
 pub fn write_varint(output: &mut Vec<u8>, value: u64) {
-    output.extend(iter_varint_bytes(value));
+    if value < 0x80 { output.push(value as u8) } else { output.extend(iter_varint_bytes(value)) }
 }
 
 pub fn write_signed(output: &mut Vec<u8>, value: i64) {
@@ -54,6 +54,7 @@ pub fn read_varint(input: &mut &[u8]) -> Result<u64, DecodeError> {
 }
 
 /// Reads a varint that must be less than `limit`.
+#[inline]
 pub fn read_bounded(input: &mut &[u8], name: &'static str, limit: u64) -> Result<u64, DecodeError> {
     match read_varint(input)? {
         value if value < limit => Ok(value),
@@ -61,19 +62,23 @@ pub fn read_bounded(input: &mut &[u8], name: &'static str, limit: u64) -> Result
     }
 }
 
+#[inline]
 pub fn read_signed(input: &mut &[u8]) -> Result<i64, DecodeError> {
     read_varint(input).map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
 }
 
+#[inline]
 pub fn read_slice<'a>(input: &mut &'a [u8], length: u64) -> Result<&'a [u8], DecodeError> {
     usize::try_from(length).ok().and_then(|length| input.split_off(..length)).ok_or(DecodeError::Truncated)
 }
 
+#[inline]
 pub fn read_bytes<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
     let length = read_varint(input)?;
     read_slice(input, length)
 }
 
+#[inline]
 pub fn read_u64(input: &mut &[u8]) -> Result<u64, DecodeError> {
     let (bytes, rest) = input.split_first_chunk().ok_or(DecodeError::Truncated)?;
     *input = rest;
@@ -81,6 +86,7 @@ pub fn read_u64(input: &mut &[u8]) -> Result<u64, DecodeError> {
 }
 
 /// Reads an item count and then each item. `read_item` must consume input, so that the input's length bounds the work.
+#[inline]
 pub fn read_list<'a>(
     input: &mut &'a [u8],
     mut read_item: impl FnMut(&mut &'a [u8]) -> Result<(), DecodeError>,

@@ -55,6 +55,7 @@ pub use dynamic::digest::Digester;
 pub use dynamic::freeze::FreezeCursor;
 pub use dynamic::lattice_type::{Field, LatticeType};
 pub use dynamic::parse::ParseTypeError;
+pub use dynamic::prefetch::AccessPlan;
 pub use dynamic::ranking::{Ranking, RankingBuilder};
 pub use dynamic::record::Record;
 pub use dynamic::release::Releaser;

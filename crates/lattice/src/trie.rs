@@ -16,6 +16,8 @@ const BRANCH_WIDTH: usize = 1 << BRANCH_BITS;
 pub trait Entry: Clone {
     /// A leaf with more entries is split. It bounds the cost of an insertion and of a copy on write.
     const LEAF_CAPACITY: usize;
+    /// Whether hashes are uniformly distributed, so that a leaf can be searched by interpolation.
+    const IS_HASH_UNIFORM: bool = true;
 
     fn get_hash(&self) -> u64;
 
@@ -62,7 +64,11 @@ fn search_leaf<E: Entry>(entries: &[E], depth_bits: u32, hash: u64, key: &[u8]) 
     if depth_bits == u64::BITS {
         return entries.binary_search_by(|entry| entry.get_key().cmp(key));
     }
-    let mut index = estimate_index(entries.len(), depth_bits, hash);
+    let mut index = if E::IS_HASH_UNIFORM {
+        estimate_index(entries.len(), depth_bits, hash)
+    } else {
+        entries.partition_point(|entry| entry.get_hash() < hash)
+    };
     while index > 0 && entries[index - 1].get_hash() >= hash {
         index -= 1;
     }
@@ -77,6 +83,45 @@ fn search_leaf<E: Entry>(entries: &[E], depth_bits: u32, hash: u64, key: &[u8]) 
         }
     }
     Err(index)
+}
+
+/// Returns the memory that `search_leaf` probably reads.
+#[inline]
+fn get_leaf_search_range<E: Entry>(entries: &[E], depth_bits: u32, hash: u64) -> Range<*const u8> {
+    if !E::IS_HASH_UNIFORM {
+        return get_address_range(entries);
+    }
+    let index = estimate_index(entries.len(), depth_bits, hash);
+    get_address_range(&entries[index.saturating_sub(3)..entries.len().min(index + 3)])
+}
+
+/// A search that pauses before it reads each node, so that the node can be prefetched.
+pub struct Descent<'a, E> {
+    node: &'a Node<E>,
+    depth_bits: u32,
+    hash: u64,
+}
+
+impl<E: Entry> Descent<'_, E> {
+    /// Reads the current node, and calls `visit_range` with the memory that the search reads next. Returns `false` if
+    /// that memory is in a leaf.
+    #[inline]
+    pub fn advance_level(&mut self, mut visit_range: impl FnMut(Range<*const u8>)) -> bool {
+        match self.node {
+            Node::Branch(children) => {
+                self.node = &children[get_child_index(self.hash, self.depth_bits)];
+                self.depth_bits += BRANCH_BITS;
+                // An update reads the reference count, which is next to the first child.
+                visit_range(get_address_range(&children[..1]));
+                visit_range(get_address_range(std::slice::from_ref(self.node)));
+                true
+            }
+            Node::Leaf(entries) => {
+                visit_range(get_leaf_search_range(entries, self.depth_bits, self.hash));
+                false
+            }
+        }
+    }
 }
 
 impl<E: Entry> Node<E> {
@@ -161,8 +206,13 @@ impl<E: Entry> Trie<E> {
     #[inline]
     pub fn get_search_range(&self, hash: u64) -> Range<*const u8> {
         let (entries, depth_bits) = self.find_leaf(hash);
-        let index = estimate_index(entries.len(), depth_bits, hash);
-        get_address_range(&entries[index.saturating_sub(3)..entries.len().min(index + 3)])
+        get_leaf_search_range(entries, depth_bits, hash)
+    }
+
+    /// Starts a search for `hash` without reading the trie.
+    #[inline]
+    pub fn begin_descent(&self, hash: u64) -> Descent<'_, E> {
+        Descent { node: &self.root, depth_bits: 0, hash }
     }
 
     /// Removes the entries of one leaf, or returns `None` if only clones hold more. The trie may only be dropped after.
@@ -272,6 +322,7 @@ pub struct Iter<'a, E> {
 impl<'a, E> Iterator for Iter<'a, E> {
     type Item = &'a E;
 
+    #[inline]
     fn next(&mut self) -> Option<&'a E> {
         loop {
             if let Some(entry) = self.entries.next() {

@@ -89,8 +89,8 @@ impl Feed {
         }
         let previous_sum = self.get_hash_sum(self.get_last_sequence());
         let sequence = self.fingerprints.push(previous_sum.wrapping_add(key.hash)) + 1;
-        let id = self.table.insert_entry(key, size_of::<u32>(), epoch);
-        self.table.stamp_entry(id, epoch)[..4].copy_from_slice(&sequence.to_le_bytes());
+        let (id, value) = self.table.insert_entry(key, size_of::<u32>(), epoch);
+        value[..4].copy_from_slice(&sequence.to_le_bytes());
         self.partitions.entry(get_partition(key)).or_default().insert(sequence, id);
         self.pending_count += 1;
         true

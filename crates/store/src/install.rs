@@ -1,15 +1,15 @@
 //! Joining snapshot chunks, with the same staged prefetch as deltas.
 
 use arrayvec::ArrayVec;
-use latchdb_command::{Path, RegionId, RegionSet};
+use latchdb_command::{RegionId, RegionSet};
 use latchdb_lattice::{DotSet, Lattice};
 
 use crate::codec::DecodeError;
 use crate::codec::chunk::{ChunkReader, ChunkRecord};
 use crate::codec::name::NameDecoder;
-use crate::keyspace::Target;
+use crate::keyspace::{Access, Target};
 use crate::store::get_dots_mut;
-use crate::table::PrefetchQueue;
+use crate::table::prefetch_address;
 use crate::table_id::TableId;
 use crate::{GROUP_LENGTH, Store};
 
@@ -26,17 +26,19 @@ impl Store {
     /// A key can be partly installed, so the caller raises the finality watermarks only after the last chunk.
     pub fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
         let mut reader = ChunkReader::new(chunk)?;
-        let (mut names, mut buffer) = (NameDecoder::new(), Vec::new());
-        while !reader.is_empty() {
-            names.begin_group();
-            let mut records = ArrayVec::<_, GROUP_LENGTH>::new();
-            while !reader.is_empty() && !records.is_full() && names.has_capacity() {
-                let record = reader.read_record(&mut names);
-                records.push(record.ok_or_else(|| DecodeError::new("snapshot chunk is corrupt"))?);
+        self.run_with_scratch(|store, scratch| {
+            let (names, mut buffer) = (&mut scratch.names, Vec::new());
+            while !reader.is_empty() {
+                names.begin_group();
+                let mut records = ArrayVec::<_, GROUP_LENGTH>::new();
+                while !reader.is_empty() && !records.is_full() && names.has_capacity() {
+                    let record = reader.read_record(names);
+                    records.push(record.ok_or_else(|| DecodeError::new("snapshot chunk is corrupt"))?);
+                }
+                store.install_records(&records, names, adopted, &mut buffer)?;
             }
-            self.install_records(&records, &names, adopted, &mut buffer)?;
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     fn install_records(
@@ -48,7 +50,6 @@ impl Store {
     ) -> Result<(), DecodeError> {
         let mut targets = ArrayVec::<Target<'_>, GROUP_LENGTH>::new();
         let mut payloads = ArrayVec::<&[u8], GROUP_LENGTH>::new();
-        let mut queue = PrefetchQueue::default();
         let mut acknowledgements = ArrayVec::<_, GROUP_LENGTH>::new();
         for record in records {
             let name = names.get_name(record.name);
@@ -60,7 +61,7 @@ impl Store {
                 TableId::Group(index) if (index as usize) < self.observers.feeds.len() => {
                     let (feed, key) = (&self.observers.feeds[index as usize], self.keyspaces.hash_name(name));
                     if !self.keyspaces[feed.get_keyspace_index()].is_retired() {
-                        queue.push_address(feed.get_table().begin_probe(key).get_address());
+                        prefetch_address(feed.get_table().begin_probe(key).get_address());
                         acknowledgements.push((index, key));
                     }
                 }
@@ -70,8 +71,7 @@ impl Store {
                 table => return Err(reject_record(table)),
             }
         }
-        queue.issue_prefetches();
-        self.keyspaces.prefetch_targets(&mut targets, |_| Some(Path::ROOT));
+        self.keyspaces.prefetch_targets(&mut targets, |_| Access::Content);
         for (target, &payload) in targets.iter().zip(&payloads) {
             let keyspace = &mut self.keyspaces[target.keyspace_index as usize];
             if !keyspace.is_retired() {

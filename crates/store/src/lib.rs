@@ -23,6 +23,7 @@ mod prepare;
 mod query;
 mod restore;
 mod scan;
+mod short_slice;
 mod store;
 mod table;
 mod table_id;

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::cell::Cell;
 use crate::codec::delta::{Change, DeltaBuilder};
 use crate::feed::EventState;
-use crate::keyspace::{Keyspace, Layout, Target};
+use crate::keyspace::{Access, Keyspace, Layout, Target};
 use crate::store::convert_type_error;
 use crate::{GROUP_LENGTH, Store};
 
@@ -59,6 +59,13 @@ fn reject_writer(writer_id: WriterId) -> Exception {
     CommandError::new(ErrorCode::WrongRegion, message).into()
 }
 
+#[inline(always)]
+fn get_access<'a>(update: &Update<'a>) -> Access<'a> {
+    let root_access =
+        if let Operation::Add { member } = update.operation { Access::Member(member) } else { Access::Content };
+    Access::from_path(update.path, root_access)
+}
+
 /// The state of one `prepare_updates` call.
 struct Preparation<'a> {
     store: &'a Store,
@@ -84,23 +91,24 @@ impl Store {
         let mut remaining_updates = updates.iter();
         for first_index in (0..updates.get_count()).step_by(GROUP_LENGTH) {
             let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
-            let (mut targets, mut paths) = (ArrayVec::<_, GROUP_LENGTH>::new(), ArrayVec::<_, GROUP_LENGTH>::new());
+            let (mut targets, mut accesses) = (ArrayVec::<_, GROUP_LENGTH>::new(), ArrayVec::<_, GROUP_LENGTH>::new());
             for update in remaining_updates.by_ref().take(GROUP_LENGTH) {
                 let target = self.keyspaces.locate_key(update.key, context.is_privileged);
                 // An increment is validated by its dot, so its key is read only under the rules of `admit_update`.
-                let is_read = |target: &Target<'_>| {
+                let read_target = target.filter(|target| {
                     !matches!(update.operation, Operation::Increment { .. })
                         || self.keyspaces[target.keyspace_index as usize].layout == Layout::Cell
-                };
-                if let Some(target) = target.filter(is_read) {
+                });
+                if let Some(target) = read_target {
                     targets.push(target);
-                    paths.push(update.path);
+                    accesses.push(get_access(&update));
                 }
-                group.push((update, target));
+                group.push((update, target, read_target.is_some()));
             }
-            self.keyspaces.prefetch_targets(&mut targets, |index| Some(paths[index]));
-            for (index, (update, target)) in (first_index..).zip(&group) {
-                let result = match target {
+            self.keyspaces.prefetch_targets(&mut targets, |index| accesses[index]);
+            let mut read_targets = targets.iter();
+            for (index, (update, target, is_read)) in (first_index..).zip(&group) {
+                let result = match if *is_read { read_targets.next() } else { target.as_ref() } {
                     Some(target) => preparation.prepare_update(update, target),
                     None => Err(self.keyspaces.reject_key(update.key, context.is_privileged).into()),
                 };

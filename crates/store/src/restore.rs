@@ -17,7 +17,7 @@ impl Store {
     pub fn convert_chunk(&self, chunk: &[u8], region_count: u8) -> Result<Vec<Vec<u8>>, DecodeError> {
         let reject_chunk = || DecodeError::new("snapshot chunk is corrupt");
         let (mut reader, mut writer) = (ChunkReader::new(chunk)?, ChunkWriter::default());
-        let mut names = NameDecoder::new();
+        let mut names = NameDecoder::default();
         while !reader.is_empty() {
             names.begin_group();
             let record = reader.read_record(&mut names).ok_or_else(reject_chunk)?;

@@ -4,6 +4,7 @@ use latchdb_command::{ClusterId, CommandError, ErrorCode, RegionId, Timestamp};
 use latchdb_lattice::{DotSet, Lattice, TypeError};
 use latchdb_schema::{Group, Schema, SchemaChange, SchemaError};
 
+use crate::apply::Scratch;
 use crate::feed::Feed;
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Observers};
 use crate::maintenance::Maintenance;
@@ -39,6 +40,8 @@ pub struct Store {
     pub(crate) observers: Observers,
     pub(crate) rankings: Rankings,
     pub(crate) maintenance: Maintenance,
+    /// `None` until the first use, and during each use.
+    pub(crate) scratch: Option<Box<Scratch>>,
     pub(crate) event_seed: u64,
     pub(crate) applied_update_count: u64,
     pub(crate) global_watermark: Timestamp,
@@ -74,6 +77,7 @@ impl Store {
             observers: Observers { epoch: 1, version: 0, scans, watches, feeds },
             rankings: Rankings::default(),
             maintenance: Maintenance::default(),
+            scratch: None,
             event_seed,
             applied_update_count: 0,
             global_watermark: 0,

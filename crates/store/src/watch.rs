@@ -1,11 +1,13 @@
 //! The watches of waiting queries.
 
 use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 
 use crate::table_id::TableId;
 
 /// Sharding bounds the cost of one rehash when a million queries wait.
 const SHARD_COUNT: usize = 64;
+const TABLE_CLASS_COUNT: usize = 64;
 const HASH_BITS: u32 = 40;
 
 /// Identifies a key or a feed that a pending query depends on. Two keys may share one.
@@ -29,34 +31,51 @@ impl WatchId {
     fn get_shard_index(self) -> usize {
         self.0 as usize % SHARD_COUNT
     }
+
+    /// Equal for all watches on one table.
+    #[inline(always)]
+    fn get_table_class(self) -> usize {
+        (self.0 >> HASH_BITS) as usize % TABLE_CLASS_COUNT
+    }
 }
 
-#[derive(Default)]
 pub struct Watches {
+    /// The number of watches by `get_table_class`, which spares most changes the lookup in `shards`.
+    watch_counts: [u32; TABLE_CLASS_COUNT],
     /// Empty until the first registration.
     shards: Vec<HashTable<WatchId>>,
     triggered: Vec<WatchId>,
+}
+
+impl Default for Watches {
+    fn default() -> Watches {
+        Watches { watch_counts: [0; TABLE_CLASS_COUNT], shards: Vec::new(), triggered: Vec::new() }
+    }
 }
 
 impl Watches {
     pub fn add_watch(&mut self, watch: WatchId) {
         self.shards.resize_with(SHARD_COUNT, HashTable::new);
         let shard = &mut self.shards[watch.get_shard_index()];
-        shard.entry(watch.compute_hash(), |&other| other == watch, WatchId::compute_hash).or_insert(watch);
+        if let Entry::Vacant(entry) = shard.entry(watch.compute_hash(), |&other| other == watch, WatchId::compute_hash)
+        {
+            entry.insert(watch);
+            self.watch_counts[watch.get_table_class()] += 1;
+        }
     }
 
     /// Returns whether `watch` was registered.
-    #[inline(always)]
     pub fn remove_watch(&mut self, watch: WatchId) -> bool {
-        let Some(shard) = self.shards.get_mut(watch.get_shard_index()).filter(|shard| !shard.is_empty()) else {
-            return false;
-        };
-        shard.find_entry(watch.compute_hash(), |&other| other == watch).map(|entry| entry.remove()).is_ok()
+        let Some(shard) = self.shards.get_mut(watch.get_shard_index()) else { return false };
+        let Ok(entry) = shard.find_entry(watch.compute_hash(), |&other| other == watch) else { return false };
+        entry.remove();
+        self.watch_counts[watch.get_table_class()] -= 1;
+        true
     }
 
     #[inline(always)]
     pub fn trigger_watch(&mut self, watch: WatchId) {
-        if self.remove_watch(watch) {
+        if self.watch_counts[watch.get_table_class()] > 0 && self.remove_watch(watch) {
             self.triggered.push(watch);
         }
     }
@@ -68,6 +87,7 @@ impl Watches {
         for shard in &mut self.shards {
             self.triggered.extend(shard.extract_if(|watch| watch.0 >> HASH_BITS == high_bits));
         }
+        self.watch_counts[WatchId::new(table, 0).get_table_class()] -= (self.triggered.len() - start) as u32;
         self.triggered[start..].sort_unstable();
     }
 

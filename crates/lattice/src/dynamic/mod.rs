@@ -7,6 +7,7 @@ pub mod freeze;
 pub mod lattice_type;
 mod merge;
 pub mod parse;
+pub mod prefetch;
 mod query;
 pub mod ranking;
 pub mod record;

@@ -26,17 +26,6 @@ impl Value {
         })
     }
 
-    /// Returns memory that an access through `first_segment`, or to a small tally, is about to read. A caller with many
-    /// accesses can prefetch it, so that their cache misses overlap. It may be empty.
-    #[inline]
-    pub fn get_prefetch_range(&self, first_segment: Option<&[u8]>) -> std::ops::Range<*const u8> {
-        match (self, first_segment) {
-            (Value::Tally(tally), _) => tally.get_search_range(),
-            (Value::Map(map), Some(member)) => map.get_search_range(member),
-            _ => Default::default(),
-        }
-    }
-
     /// Returns whether `self` is known to account for the valid `update`, so that applying it is unnecessary.
     ///
     /// The timestamp of a `Fill` is ignored. No value contains a positive `Increment`, and a frozen tally contains no

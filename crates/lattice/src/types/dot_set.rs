@@ -1,6 +1,8 @@
 //! A set of `(writer, sequence)` pairs, stored as intervals.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+
+use smallvec::{SmallVec, smallvec};
 
 use crate::Lattice;
 use crate::codec::{DecodeError, read_bounded, read_list, read_u64, read_varint, write_varint};
@@ -17,8 +19,11 @@ pub struct DotSet {
 struct WriterDots {
     writer: u64,
     /// Ascending, not empty, and neither overlapping nor adjacent.
-    intervals: Vec<Interval>,
+    intervals: Intervals,
 }
+
+/// A writer without gaps needs no allocation.
+type Intervals = SmallVec<[Interval; 1]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Interval {
@@ -40,13 +45,13 @@ impl Entry for WriterDots {
     }
 
     fn get_heap_size(&self) -> usize {
-        size_of_val(self.intervals.as_slice())
+        if self.intervals.len() > 1 { size_of_val(self.intervals.as_slice()) } else { 0 }
     }
 }
 
 /// Inserts `run`, and calls `visit_new` with each part of it that was absent.
 #[inline]
-fn insert_interval(intervals: &mut Vec<Interval>, run: Interval, mut visit_new: impl FnMut(RangeInclusive<u64>)) {
+fn insert_interval(intervals: &mut Intervals, run: Interval, mut visit_new: impl FnMut(RangeInclusive<u64>)) {
     if let Some(newest) = intervals.last_mut().filter(|newest| newest.last.checked_add(1) == Some(run.first)) {
         newest.last = run.last;
         return visit_new(run.first..=run.last);
@@ -65,7 +70,11 @@ fn insert_interval(intervals: &mut Vec<Interval>, run: Interval, mut visit_new: 
     if let Some(first) = gap_start.filter(|&first| first <= run.last) {
         visit_new(first..=run.last);
     }
-    intervals.splice(start..end, [merged]);
+    intervals.drain(start..end);
+    intervals.insert(start, merged);
+    if intervals.len() == 1 {
+        intervals.shrink_to_fit();
+    }
 }
 
 impl DotSet {
@@ -100,7 +109,7 @@ impl DotSet {
             }
             None => {
                 record_new(sequences);
-                Some(WriterDots { writer, intervals: vec![run] })
+                Some(WriterDots { writer, intervals: smallvec![run] })
             }
         });
         is_changed
@@ -134,6 +143,12 @@ impl DotSet {
             return None;
         }
         Some(intervals[intervals.partition_point(|interval| interval.last < sequence)])
+    }
+
+    /// Returns the memory that an access to the dots of `writer` probably reads, for the caller to prefetch.
+    #[inline]
+    pub fn get_search_range(&self, writer: u64) -> Range<*const u8> {
+        self.writers.get_search_range(hash_writer(writer))
     }
 
     pub fn get_writer_count(&self) -> usize {

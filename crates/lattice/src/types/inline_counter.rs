@@ -12,9 +12,14 @@
 //! assert_eq!(inline_counter::decode(&buffer).get_columns(), [0, 300]);
 //! ```
 
+use std::hint::select_unpredictable;
+
 use super::counter::{Counter, add_amount};
 use crate::MAX_TOTAL;
 use crate::codec::{get_varint_size, iter_varint_bytes, read_varint, write_varint};
+
+/// The continuation bits of 8 varint bytes.
+const HIGH_BITS: u64 = 0x8080_8080_8080_8080;
 
 #[inline]
 fn iter_columns(mut buffer: &[u8]) -> impl Iterator<Item = u64> {
@@ -30,7 +35,7 @@ fn store_varint(buffer: &mut [u8], value: u64) {
 #[inline(always)]
 fn find_early_column(buffer: &[u8], column: u8) -> Option<usize> {
     // One bit marks the start of each column, so the lowest marks that of column 0.
-    let last_bytes = !u64::from_le_bytes(*buffer.first_chunk()?) & 0x8080_8080_8080_8080;
+    let last_bytes = !u64::from_le_bytes(*buffer.first_chunk()?) & HIGH_BITS;
     let starts = (0..column).fold(last_bytes >> 6 | 1, |starts, _| starts & starts.wrapping_sub(1));
     (starts != 0).then(|| (starts.trailing_zeros() as usize).div_ceil(8))
 }
@@ -99,18 +104,97 @@ pub fn encode(counter: &Counter, buffer: &mut [u8]) -> bool {
 }
 
 /// Returns `buffer` without its trailing zero columns. Equal counters give equal results.
-#[inline]
+#[inline(always)]
 pub fn trim_padding(buffer: &[u8]) -> &[u8] {
-    &buffer[..buffer.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)]
+    let length = match load_short_counter(buffer) {
+        Some(word) => count_used_bytes(word),
+        None => buffer.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1),
+    };
+    &buffer[..length]
+}
+
+#[inline(always)]
+fn count_used_bytes(word: u64) -> usize {
+    (u64::BITS - word.leading_zeros()).div_ceil(8) as usize
+}
+
+/// Returns `buffer` as a little-endian word, if it has at most 16 bytes of which only the first 8 are not zero.
+#[inline(always)]
+fn load_short_counter(buffer: &[u8]) -> Option<u64> {
+    let length = buffer.len();
+    match length {
+        0 => Some(0),
+        1..4 => {
+            let shift_byte = |index: usize| u64::from(buffer[index]) << (8 * index);
+            Some(shift_byte(0) | shift_byte(length / 2) | shift_byte(length - 1))
+        }
+        4..8 => {
+            let [first, last] = [buffer.first_chunk()?, buffer.last_chunk()?].map(|&half| u32::from_le_bytes(half));
+            Some(u64::from(first) | u64::from(last) << (8 * (length - 4)))
+        }
+        8..=16 => {
+            let padding = u64::from_le_bytes(*buffer.last_chunk()?).unbounded_shr(8 * (16 - length) as u32);
+            (padding == 0).then_some(u64::from_le_bytes(*buffer.first_chunk()?))
+        }
+        _ => None,
+    }
+}
+
+/// Returns whether every varint in `word` is complete and has no redundant zero byte.
+#[inline(always)]
+fn is_canonical(word: u64) -> bool {
+    let nonzero_bytes = (word | ((word & !HIGH_BITS) + !HIGH_BITS)) & HIGH_BITS;
+    word & HIGH_BITS & !(nonzero_bytes >> 8) == 0
+}
+
+/// Removes the first varint from the canonical `word`, and returns its bytes and their number of bits.
+#[inline(always)]
+fn split_first_varint(word: &mut u64) -> (u64, u32) {
+    let last_bytes = !*word & HIGH_BITS;
+    let (varint, bit_count) = (*word & (last_bytes ^ last_bytes.wrapping_sub(1)), last_bytes.trailing_zeros() + 1);
+    *word = word.unbounded_shr(bit_count);
+    (varint, bit_count)
+}
+
+/// Joins two canonical counters without decoding them: read as little-endian integers, canonical varints have the
+/// order of their values. Returns `None` if the result exceeds a word.
+#[inline(always)]
+fn join_short_counters(mut word: u64, mut other_word: u64, mut column_mask: u32) -> Option<u64> {
+    if word == other_word || (word == 0 && column_mask as u8 == u8::MAX) {
+        return Some(other_word);
+    }
+    let (mut joined, mut offset) = (0, 0);
+    while word | other_word != 0 {
+        let (own, other) = (split_first_varint(&mut word), split_first_varint(&mut other_word));
+        let (varint, bit_count) = select_unpredictable((column_mask & 1 == 1) & (other.0 > own.0), other, own);
+        if offset + bit_count > u64::BITS {
+            return None;
+        }
+        joined |= varint << offset;
+        (offset, column_mask) = (offset + bit_count, column_mask >> 1);
+    }
+    Some(joined)
 }
 
 /// Does what [`Counter::join_columns`] does, but writes the result to `joined`, without padding. Returns whether it
 /// differs from `buffer`. `other` may be any bytes; its columns end at the first invalid varint.
-#[inline]
+#[inline(always)]
 pub fn join_columns(buffer: &[u8], other: &[u8], column_mask: u32, joined: &mut Vec<u8>) -> bool {
+    joined.clear();
+    if let (Some(word), Some(other_word)) = (load_short_counter(buffer), load_short_counter(other))
+        && is_canonical(word) & is_canonical(other_word)
+        && let Some(joined_word) = join_short_counters(word, other_word, column_mask)
+    {
+        joined.extend_from_slice(&joined_word.to_le_bytes());
+        joined.truncate(count_used_bytes(joined_word));
+        return joined_word != word;
+    }
+    join_long_counters(buffer, other, column_mask, joined)
+}
+
+fn join_long_counters(buffer: &[u8], other: &[u8], column_mask: u32, joined: &mut Vec<u8>) -> bool {
     let (mut columns, mut other_columns) = (iter_columns(trim_padding(buffer)), iter_columns(other).fuse());
     let mut is_changed = false;
-    joined.clear();
     for column in 0..Counter::COLUMN_LIMIT {
         let (value, other_value) = match (columns.next(), other_columns.next()) {
             (None, None) => break,
@@ -122,4 +206,34 @@ pub fn join_columns(buffer: &[u8], other: &[u8], column_mask: u32, joined: &mut 
     }
     joined.truncate(trim_padding(joined).len());
     is_changed
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn joining_words_matches_joining_decoded_columns(
+            columns in prop::collection::vec(prop_oneof![Just(0), 0..128u64, 0..40_000u64, 0..1u64 << 56], 0..7),
+            other in prop::collection::vec(prop_oneof![Just(0), Just(0x80), 0..128u8, any::<u8>()], 0..11),
+            column_mask in prop_oneof![any::<u32>(), Just(u32::MAX)],
+            padding_length in 0..12usize,
+        ) {
+            let mut buffer = Vec::new();
+            columns.iter().for_each(|&value| write_varint(&mut buffer, value));
+            buffer.resize(buffer.len() + padding_length, 0);
+            let (mut actual, mut expected) = (Vec::new(), Vec::new());
+            assert_eq!(
+                join_columns(&buffer, &other, column_mask, &mut actual),
+                join_long_counters(&buffer, &other, column_mask, &mut expected)
+            );
+            assert_eq!(actual, expected);
+            assert_eq!(trim_padding(&other).len(), other.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+        }
+    }
 }

@@ -1,13 +1,12 @@
 //! A map from byte strings to lattices.
 
-use std::ops::Range;
 use triomphe::Arc;
 
 use crate::codec::write_bytes;
 use crate::lattice::get_arc_size;
 use crate::member::hash_member;
 use crate::pieces::{PieceWriter, Position, Split};
-use crate::trie::{Entry, Trie};
+use crate::trie::{Descent, Entry, Trie};
 use crate::{Lattice, Member};
 
 /// A map whose values are joined member by member. A member is present exactly when its value is not bottom.
@@ -17,7 +16,7 @@ pub struct Map<V: Lattice> {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct MapEntry<V> {
+pub(crate) struct MapEntry<V> {
     hash: u64,
     member: Member,
     value: V,
@@ -83,8 +82,8 @@ impl<V: Lattice> Map<V> {
     }
 
     #[inline]
-    pub(crate) fn get_search_range(&self, member: &[u8]) -> Range<*const u8> {
-        self.entries.get_search_range(hash_member(member))
+    pub(crate) fn begin_descent(&self, member: &[u8]) -> Descent<'_, MapEntry<V>> {
+        self.entries.begin_descent(hash_member(member))
     }
 
     /// Calls [`Trie::release_leaf`], and returns the values of the leaf.

@@ -1,7 +1,9 @@
 //! A grow-only set of byte strings.
 
+use super::map::MapEntry;
 use crate::codec::{DecodeError, read_bytes, read_list};
 use crate::pieces::{PieceWriter, Position, Split};
+use crate::trie::Descent;
 use crate::{Lattice, Map, Member};
 
 /// A set of byte strings, joined by union.
@@ -10,7 +12,7 @@ pub struct Set(Map<Presence>);
 
 /// The lattice `false < true`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct Presence(bool);
+pub(crate) struct Presence(bool);
 
 impl Lattice for Presence {
     type Parameters = ();
@@ -59,6 +61,11 @@ impl Set {
 
     pub(crate) fn iter_from(&self, start: Position) -> impl Iterator<Item = (Position, &Member)> {
         self.0.iter_from(start).map(|(position, member, _)| (position, member))
+    }
+
+    #[inline]
+    pub(crate) fn begin_descent(&self, member: &[u8]) -> Descent<'_, MapEntry<Presence>> {
+        self.0.begin_descent(member)
     }
 
     /// Calls [`Map::release_leaf`], and returns whether there was a leaf.

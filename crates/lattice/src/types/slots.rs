@@ -1,9 +1,10 @@
 //! An array of write-once slots that keeps conflicting writes.
 
+use std::ops::Range;
 use triomphe::Arc;
 
 use crate::codec::{DecodeError, read_bounded, read_bytes, read_list, read_varint, write_bytes, write_varint};
-use crate::lattice::get_arc_size;
+use crate::lattice::{get_address_range, get_arc_size};
 use crate::member::hash_member;
 use crate::pieces::{PieceWriter, Split};
 use crate::trie::{Entry, Trie};
@@ -60,6 +61,7 @@ impl Candidate {
 
 impl Entry for Candidate {
     const LEAF_CAPACITY: usize = 128;
+    const IS_HASH_UNIFORM: bool = false;
 
     fn get_hash(&self) -> u64 {
         self.hash
@@ -106,7 +108,28 @@ impl Slots {
     }
 
     pub fn is_filled(&self, index: u32) -> bool {
-        self.0.candidates.iter_from_hash(get_first_hash(index)).next().is_some_and(|next| next.get_index() == index)
+        match &self.0.timestamps {
+            Timestamps::PerSlot(timestamps) => timestamps.binary_search_by_key(&index, |entry| entry.0).is_ok(),
+            Timestamps::Frozen(_) => {
+                let mut candidates = self.0.candidates.iter_from_hash(get_first_hash(index));
+                candidates.next().is_some_and(|next| next.get_index() == index)
+            }
+        }
+    }
+
+    /// Returns the memory that `get_content_ranges` reads.
+    pub(crate) fn get_header_range(&self) -> Range<*const u8> {
+        get_address_range(std::slice::from_ref(&*self.0))
+    }
+
+    /// Returns the memory of the candidates and the timestamps, if there are few enough that a write reads much of it.
+    pub(crate) fn get_content_ranges(&self) -> [Range<*const u8>; 2] {
+        match &self.0.timestamps {
+            Timestamps::PerSlot(timestamps) if self.0.candidates.len() <= Candidate::LEAF_CAPACITY => {
+                [self.0.candidates.get_search_range(0), get_address_range(timestamps)]
+            }
+            _ => Default::default(),
+        }
     }
 
     /// Yields the indexes of the filled slots in ascending order.

@@ -11,9 +11,6 @@ use crate::pieces::{PieceWriter, Position, Split};
 use crate::trie::{Entry, Trie};
 use crate::{Lattice, MAX_TOTAL};
 
-/// The greatest number of events in `State::Small`.
-const SMALL_CAPACITY: usize = 128;
-
 const UNIT_EVENTS_TAG: u8 = 0;
 const WEIGHTED_EVENTS_TAG: u8 = 1;
 const CAPPED_TAG: u8 = 2;
@@ -29,7 +26,7 @@ pub struct Tally(State);
 /// Each element has one representation, because the conditions for `Small` never become true again once false.
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum State {
-    /// At most `SMALL_CAPACITY` ascending hashes, all with amount 1.
+    /// Within `EventList::MAX_LENGTH` and `EventList::MAX_TOTAL`.
     Small(EventList),
     Large(Arc<Events>),
     Capped(u64),
@@ -115,26 +112,48 @@ impl Tally {
     #[inline]
     pub fn get_total(&self) -> u64 {
         match &self.0 {
-            State::Small(hashes) => hashes.len() as u64,
+            State::Small(list) => list.get_total(),
             State::Large(events) => events.total,
             State::Capped(total) | State::Frozen(total) => *total,
         }
     }
 
     /// Counts the event with `amount`, unless it already has that much. Returns whether `self` changed.
+    #[inline]
     pub fn add(&mut self, event_hash: u64, amount: u64, cap: u64) -> bool {
+        let cap = cap.min(MAX_TOTAL);
+        if let State::Small(list) = &mut self.0 {
+            let position = list.get_hashes().binary_search(&event_hash);
+            let old_amount = position.map_or(0, |index| list.get_amount(index));
+            if old_amount >= amount {
+                return false;
+            }
+            let total = add_amount(list.get_total(), amount - old_amount);
+            let length = list.get_length() + usize::from(position.is_err());
+            if total < cap && total <= EventList::MAX_TOTAL && length <= EventList::MAX_LENGTH {
+                match position {
+                    Ok(index) => list.raise_amount(index, amount),
+                    Err(index) => list.insert_event(index, event_hash, amount),
+                }
+                return true;
+            }
+        }
+        self.add_beyond_list(event_hash, amount, cap)
+    }
+
+    /// Does what `add` does, if the tally is not small or the event makes it large or capped.
+    fn add_beyond_list(&mut self, event_hash: u64, amount: u64, cap: u64) -> bool {
         let Some(old_amount) = self.get_amount(event_hash).filter(|&old_amount| old_amount < amount) else {
             return false;
         };
-        if add_amount(self.get_total(), amount - old_amount) >= cap.min(MAX_TOTAL) {
-            self.0 = State::Capped(cap.min(MAX_TOTAL));
+        if add_amount(self.get_total(), amount - old_amount) >= cap {
+            self.0 = State::Capped(cap);
             return true;
         }
         match &mut self.0 {
-            State::Small(hashes) if amount == 1 && hashes.len() < SMALL_CAPACITY => hashes.insert(event_hash),
-            State::Small(hashes) => {
+            State::Small(list) => {
                 let mut events = Events::default();
-                hashes.iter().for_each(|&hash| events.raise_amount(hash, 0, 1));
+                list.iter_events().for_each(|(hash, amount)| events.raise_amount(hash, 0, amount));
                 events.raise_amount(event_hash, old_amount, amount);
                 self.0 = State::Large(Arc::new(events));
             }
@@ -148,7 +167,9 @@ impl Tally {
     #[inline]
     fn get_amount(&self, event_hash: u64) -> Option<u64> {
         match &self.0 {
-            State::Small(hashes) => Some(hashes.binary_search(&event_hash).is_ok().into()),
+            State::Small(list) => {
+                Some(list.get_hashes().binary_search(&event_hash).map_or(0, |index| list.get_amount(index)))
+            }
             State::Large(events) => Some(events.get_amount(event_hash)),
             State::Capped(_) | State::Frozen(_) => None,
         }
@@ -175,7 +196,7 @@ impl Tally {
     /// Returns the memory of the events of a small tally.
     #[inline]
     pub(crate) fn get_search_range(&self) -> Range<*const u8> {
-        get_address_range(if let State::Small(hashes) = &self.0 { hashes.get_heap_hashes() } else { &[] })
+        get_address_range(if let State::Small(list) = &self.0 { list.get_heap_words() } else { &[] })
     }
 
     /// Calls [`Trie::release_leaf`], and returns whether there was a leaf.
@@ -189,6 +210,7 @@ impl Tally {
         matches!(self.0, State::Small(_) | State::Large(_)) && !self.is_bottom()
     }
 
+    #[inline]
     pub(crate) fn decode(input: &mut &[u8], cap: u64) -> Result<Tally, DecodeError> {
         let mut tally = Tally::default();
         match read_bounded(input, "tally tag", u64::from(FROZEN_TAG) + 1)? as u8 {
@@ -196,9 +218,9 @@ impl Tally {
                 let event_count = read_varint(input)?;
                 let (chunks, _) = read_slice(input, event_count.saturating_mul(8))?.as_chunks();
                 let hashes = chunks.iter().copied().map(u64::from_le_bytes);
-                let is_small = chunks.len() <= SMALL_CAPACITY && event_count < cap;
+                let is_small = chunks.len() <= EventList::MAX_LENGTH && event_count < cap;
                 if is_small && hashes.clone().is_sorted_by(|left, right| left < right) {
-                    return Ok(Tally(State::Small(EventList::from_sorted(hashes))));
+                    return Ok(Tally(State::Small(EventList::from_unit_events(hashes))));
                 }
                 hashes.for_each(|hash| _ = tally.add(hash, 1, cap));
             }
@@ -213,32 +235,37 @@ impl Tally {
     }
 }
 
+/// Writes the events that `iter_from` yields from a hash on.
+#[inline]
+fn write_events<I: Iterator<Item = (u64, u64)>>(
+    writer: &mut PieceWriter<'_>,
+    has_amounts: bool,
+    iter_from: impl FnOnce(u64) -> I,
+) -> bool {
+    writer.output.push(if has_amounts { WEIGHTED_EVENTS_TAG } else { UNIT_EVENTS_TAG });
+    writer.write_list(
+        |start| iter_from(start.hash).map(|event| (Position { hash: event.0, index: 0 }, event)),
+        |writer, (hash, amount)| {
+            writer.output.extend_from_slice(&hash.to_le_bytes());
+            if has_amounts {
+                write_varint(writer.output, amount);
+            }
+            true
+        },
+    )
+}
+
 impl Split for Tally {
+    #[inline]
     fn write_piece(&self, writer: &mut PieceWriter<'_>) -> bool {
         let is_written_frozen = writer.omissions.event_hashes && self.has_events();
         match &self.0 {
-            State::Small(hashes) if !is_written_frozen => {
-                writer.output.push(UNIT_EVENTS_TAG);
-                writer.write_slice(hashes, |writer, _, hash| {
-                    writer.output.extend_from_slice(&hash.to_le_bytes());
-                    true
-                })
+            State::Small(list) if !is_written_frozen => {
+                let has_amounts = list.get_total() > list.get_length() as u64;
+                write_events(writer, has_amounts, |start| list.iter_events().filter(move |event| event.0 >= start))
             }
             State::Large(events) if !is_written_frozen => {
-                let has_amounts = !events.weighted.is_empty();
-                writer.output.push(if has_amounts { WEIGHTED_EVENTS_TAG } else { UNIT_EVENTS_TAG });
-                writer.write_list(
-                    |start| {
-                        events.iter_from_hash(start.hash).map(|event| (Position { hash: event.0, index: 0 }, event))
-                    },
-                    |writer, (hash, amount)| {
-                        writer.output.extend_from_slice(&hash.to_le_bytes());
-                        if has_amounts {
-                            write_varint(writer.output, amount);
-                        }
-                        true
-                    },
-                )
+                write_events(writer, !events.weighted.is_empty(), |start| events.iter_from_hash(start))
             }
             State::Capped(_) => {
                 writer.output.push(CAPPED_TAG);
@@ -254,6 +281,7 @@ impl Split for Tally {
 }
 
 impl Default for Tally {
+    #[inline]
     fn default() -> Tally {
         Tally(State::Small(EventList::default()))
     }
@@ -266,8 +294,9 @@ impl Lattice for Tally {
         match (&self.0, &other.0) {
             (State::Frozen(total), State::Frozen(other_total)) if total >= other_total => false,
             (State::Frozen(_) | State::Capped(_), State::Small(_) | State::Large(_) | State::Capped(_)) => false,
-            (_, State::Small(hashes)) if !self.is_bottom() => {
-                hashes.iter().fold(false, |is_changed, &hash| self.add(hash, 1, cap) | is_changed)
+            (State::Small(list), State::Small(other_list)) if list == other_list => false,
+            (_, State::Small(list)) if !self.is_bottom() => {
+                list.iter_events().fold(false, |is_changed, (hash, amount)| self.add(hash, amount, cap) | is_changed)
             }
             (_, State::Large(events)) if !self.is_bottom() => events
                 .iter_from_hash(0)
@@ -279,13 +308,15 @@ impl Lattice for Tally {
         }
     }
 
+    #[inline]
     fn is_bottom(&self) -> bool {
-        matches!(&self.0, State::Small(hashes) if hashes.is_empty())
+        matches!(&self.0, State::Small(list) if list.get_length() == 0)
     }
 
+    #[inline]
     fn get_heap_size(&self) -> usize {
         match &self.0 {
-            State::Small(hashes) => size_of_val(hashes.get_heap_hashes()),
+            State::Small(list) => size_of_val(list.get_heap_words()),
             State::Large(events) => {
                 get_arc_size::<Events>() + events.unit.get_heap_size() + events.weighted.get_heap_size()
             }

@@ -64,7 +64,10 @@ fn generate_seed(is_wide: bool) -> impl Strategy<Value = Seed> {
     let members = [generate_member(), generate_member(), generate_member()];
     // Unmixed hashes share their leading bits, which drives the trie to its greatest depth.
     let event_hash = prop_oneof![0..domain, (0..domain).prop_map(|id| id.wrapping_mul(0x9e37_79b9_7f4a_7c15))];
-    let amount = prop_oneof![unit_weight => Just(1), 8 => 0..5u64, 1 => MAX_TOTAL / 2..=MAX_TOTAL];
+    // A tally changes its representation at an amount of 2^16 and at a total of 2^32.
+    let boundary_amount = prop_oneof![65_534..65_538u64, (1u64 << 31) - 2..(1 << 31) + 2];
+    let amount =
+        prop_oneof![unit_weight => Just(1), 8 => 0..5u64, 2 => boundary_amount, 1 => MAX_TOTAL / 2..=MAX_TOTAL];
     let score = prop_oneof![20 => -3..8i64, 1 => Just(i64::MIN), 1 => Just(i64::MAX), 2 => any::<i64>()];
     (members, any::<u8>(), event_hash, amount, score).prop_map(|(members, selector, event_hash, amount, score)| Seed {
         members,

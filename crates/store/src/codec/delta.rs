@@ -164,6 +164,7 @@ impl DeltaBuilder {
     }
 }
 
+#[derive(Clone)]
 pub struct DeltaReader<'a> {
     reader: Reader<'a>,
     region: RegionId,

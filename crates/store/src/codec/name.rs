@@ -7,6 +7,8 @@
 use latchdb_command::encoding::{Reader, put_bytes, put_varint};
 use latchdb_command::limits::MAX_KEY_BYTES;
 
+use crate::short_slice::copy_short_slice;
+
 const ESCAPE: usize = 15;
 const UUID_SUFFIX: usize = 14;
 const UUID_LENGTH: usize = 36;
@@ -19,6 +21,16 @@ const ONES: u64 = u64::MAX / 0xff;
 const COPY_BYTES: usize = 32;
 /// A power of two, so that reducing an offset modulo it spares a bounds check.
 const BUFFER_BYTES: usize = 16 << 10;
+
+/// Element `i` selects the first `i` bytes of a little-endian word.
+const PREFIX_MASKS: [u128; ESCAPE] = {
+    let (mut masks, mut length) = ([0; ESCAPE], 0);
+    while length < ESCAPE {
+        masks[length] = (1 << (8 * length)) - 1;
+        length += 1;
+    }
+    masks
+};
 
 #[derive(Debug, Default)]
 pub struct NameEncoder {
@@ -121,8 +133,10 @@ impl NameEncoder {
             put_lengths(output, prefix_length, ESCAPE);
             put_bytes(output, suffix);
         }
-        self.previous_name.clear();
-        self.previous_name.extend_from_slice(name);
+        if self.previous_name.len() != name.len() {
+            self.previous_name.resize(name.len(), 0);
+        }
+        copy_short_slice(&mut self.previous_name, name);
     }
 
     pub fn reset(&mut self) {
@@ -141,6 +155,8 @@ pub struct NameSpan {
 pub struct NameDecoder {
     buffer: [u8; BUFFER_BYTES + COPY_BYTES],
     previous: NameSpan,
+    /// The 16 bytes of `buffer` at `previous`. Loading them from there would wait for the two stores that wrote them.
+    previous_head: u128,
     end: usize,
 }
 
@@ -176,11 +192,13 @@ fn read_short_word(reader: &mut Reader<'_>, length: usize) -> Option<u64> {
     })
 }
 
-impl NameDecoder {
-    pub fn new() -> NameDecoder {
-        NameDecoder { buffer: [0; BUFFER_BYTES + COPY_BYTES], previous: NameSpan::default(), end: 0 }
+impl Default for NameDecoder {
+    fn default() -> NameDecoder {
+        NameDecoder { buffer: [0; BUFFER_BYTES + COPY_BYTES], previous: NameSpan::default(), previous_head: 0, end: 0 }
     }
+}
 
+impl NameDecoder {
     /// Invalidates every span. The next name is still decoded against the previous one.
     #[inline]
     pub fn begin_group(&mut self) {
@@ -213,9 +231,11 @@ impl NameDecoder {
         if let Some(&[lengths, nibbles @ ..]) = reader.get_remainder().first_chunk::<5>() {
             let (prefix_length, digit_count) = (usize::from(lengths >> 4), usize::from(lengths & 0xf));
             if prefix_length < ESCAPE && prefix_length <= self.previous.length.into() && digit_count <= 8 {
-                let (source, start) = (usize::from(self.previous.start) % BUFFER_BYTES, self.end % BUFFER_BYTES);
-                self.buffer.copy_within(source..source + 16, start);
-                self.buffer[start + prefix_length..][..8].copy_from_slice(&expand_decimal(u32::from_le_bytes(nibbles)));
+                let (digits, start) = (expand_decimal(u32::from_le_bytes(nibbles)), self.end % BUFFER_BYTES);
+                self.buffer[start..][..16].copy_from_slice(&self.previous_head.to_le_bytes());
+                self.buffer[start + prefix_length..][..8].copy_from_slice(&digits);
+                let shifted_digits = u128::from(u64::from_le_bytes(digits)) << (8 * prefix_length);
+                self.previous_head = self.previous_head & PREFIX_MASKS[prefix_length] | shifted_digits;
                 *reader = Reader::new(&reader.get_remainder()[1 + digit_count.div_ceil(2)..]);
                 return Some(self.complete_name(prefix_length + digit_count));
             }
@@ -266,6 +286,7 @@ impl NameDecoder {
             suffix_buffer[8..16].copy_from_slice(&expand_decimal((nibbles >> 32) as u32));
         }
         let length = prefix_length + suffix_length;
+        self.previous_head = u128::from_le_bytes(*self.buffer[start..].first_chunk()?);
         (length <= MAX_KEY_BYTES).then(|| self.complete_name(length))
     }
 }

@@ -2,29 +2,17 @@
 
 use std::ops::{Deref, DerefMut};
 
-use arrayvec::ArrayVec;
 use hashbrown::HashTable;
-use latchdb_command::{CommandError, Path, quote_bytes};
+use latchdb_command::{CommandError, quote_bytes};
 use latchdb_lattice::LatticeType;
 use latchdb_schema::Keyspace as Definition;
 
-use super::{Keyspace, Layout, get_cell_index};
-use crate::GROUP_LENGTH;
-use crate::cell::Cell;
-use crate::table::{EntryId, HashedName, PrefetchQueue, Probe, ProbeResult, prefetch_address};
+use super::{Keyspace, Target};
+use crate::table::{Candidate, HashedName};
 
 /// A built-in `slots(1)` keyspace whose values may be 1 MiB. Only privileged requests can name it.
 pub const CATALOG_KEYSPACE: &str = "$catalog";
 pub const CATALOG_INDEX: u32 = 0;
-
-/// A key of a known keyspace.
-#[derive(Clone, Copy, Debug)]
-pub struct Target<'a> {
-    pub keyspace_index: u32,
-    pub key: HashedName<'a>,
-    /// The entry that `prefetch_targets` found under the key's tag.
-    pub candidate: Option<EntryId>,
-}
 
 /// The length and the first 8 bytes of a keyspace's name, which identify a short name without a string comparison.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -107,7 +95,7 @@ impl Keyspaces {
 
     #[inline(always)]
     pub fn locate_name<'a>(&self, keyspace_index: u32, name: &'a [u8]) -> Target<'a> {
-        Target { keyspace_index, key: self.hash_name(name), candidate: None }
+        Target { keyspace_index, key: self.hash_name(name), candidate: Candidate::NONE }
     }
 
     /// Splits `key` and calls [`locate_name`](Keyspaces::locate_name). [`reject_key`](Keyspaces::reject_key) explains
@@ -137,56 +125,6 @@ impl Keyspaces {
             None => "has no keyspace: expected keyspace:name",
         };
         CommandError::new_malformed(format!("key {} {problem}", quote_bytes(key)))
-    }
-
-    /// Loads the entries and values of up to `GROUP_LENGTH` targets into the cache, one dependent level at a time, and
-    /// sets their candidates. `get_path` returns the path that the target at an index will access, or `None` if it
-    /// needs only the cell itself.
-    #[inline(always)]
-    pub fn prefetch_targets<'a>(&self, targets: &mut [Target<'_>], get_path: impl Fn(usize) -> Option<Path<'a>>) {
-        let mut queue = PrefetchQueue::default();
-        let mut probes = ArrayVec::<(&Keyspace, Probe<'_>, usize), GROUP_LENGTH>::new();
-        for (index, target) in targets.iter().enumerate() {
-            let keyspace = &self.keyspaces[target.keyspace_index as usize];
-            probes.push((keyspace, keyspace.table.begin_probe(target.key), index));
-        }
-        let mut cell_entries = ArrayVec::<(&Keyspace, EntryId, usize), GROUP_LENGTH>::new();
-        while !probes.is_empty() {
-            probes.iter().for_each(|(_, probe, _)| prefetch_address(probe.get_address()));
-            let (mut overflow_count, pending_probes) = (0, probes.as_mut_slice());
-            for probe_index in 0..pending_probes.len() {
-                let (keyspace, mut probe, index) = pending_probes[probe_index];
-                let target = &mut targets[index];
-                match keyspace.table.continue_probe(target.key, &mut probe, &mut queue) {
-                    ProbeResult::Candidate(id) => {
-                        target.candidate = Some(id);
-                        if keyspace.layout == Layout::Cell {
-                            cell_entries.push((keyspace, id, index));
-                        }
-                    }
-                    ProbeResult::Overflow => {
-                        pending_probes[overflow_count] = (keyspace, probe, index);
-                        overflow_count += 1;
-                    }
-                    ProbeResult::Absent => {}
-                }
-            }
-            probes.truncate(overflow_count);
-            queue.issue_prefetches();
-        }
-        let mut cells = ArrayVec::<(&Cell, usize), GROUP_LENGTH>::new();
-        for &(keyspace, id, index) in &cell_entries {
-            let cell = &keyspace.cells[get_cell_index(keyspace.table.get_entry(id))];
-            queue.push_address(std::ptr::from_ref(cell).cast());
-            cells.push((cell, index));
-        }
-        queue.issue_prefetches();
-        for &(cell, index) in &cells {
-            if let Some(path) = get_path(index) {
-                queue.push_range(cell.value.get_prefetch_range(path.iter().next()));
-            }
-        }
-        queue.issue_prefetches();
     }
 }
 

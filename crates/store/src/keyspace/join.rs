@@ -42,70 +42,64 @@ impl Observers {
 }
 
 impl Keyspace {
-    /// Joins the usual update: a number whose entry is the target's candidate, has space, and is needed by no scan.
-    /// Returns `false`, and changes nothing, if the caller must use `join_update` instead.
-    ///
-    /// `scan_epoch` is the result of [`Scans::get_newest_start`].
+    /// Adds `amount` to a counter in a keyspace with `Layout::Counter`.
     #[inline(always)]
-    pub fn join_in_place(
-        &mut self,
-        target: &Target<'_>,
-        update: &Update<'_>,
-        scan_epoch: Epoch,
-        observers: &mut Observers,
-    ) -> bool {
-        let Some(id) = target.candidate else { return false };
-        let Some(mut entry) = self.table.open_entry(target.key, id) else { return false };
-        if entry.get_epoch() < scan_epoch && observers.scans.is_entry_needed(self.index, id, entry.get_epoch()) {
-            return false;
+    pub fn join_increment(&mut self, target: &Target<'_>, column: u8, amount: u64, observers: &mut Observers) {
+        if self.modify_in_place(target, observers, |value| inline_counter::add(value, column, amount)).is_none() {
+            self.add_to_counter(target, column, amount, observers);
         }
-        let is_changed = match (self.layout, *update) {
-            (Layout::Counter, Update::Increment { column, amount }) => inline_counter::add(entry.value, column, amount),
-            (Layout::Max, Update::Max(number)) | (Layout::Min, Update::Min(number)) => {
-                let is_changed = !self.layout.has_reached(entry.value, number);
-                if is_changed {
-                    entry.value[..8].copy_from_slice(&number.to_le_bytes());
-                }
-                Some(is_changed)
-            }
-            _ => None,
-        };
-        if is_changed == Some(true) {
-            entry.set_epoch(observers.epoch);
-            self.report_change(target.key, id, observers);
-        }
-        is_changed.is_some()
     }
 
-    /// Returns `None`, and changes nothing, if `update` is not valid for the keyspace's type.
-    #[inline(never)]
-    pub fn join_update(
+    /// Joins `number` in a keyspace with `Layout::Max` or `Layout::Min`.
+    #[inline(always)]
+    pub fn join_extremum(&mut self, target: &Target<'_>, number: i64, observers: &mut Observers) {
+        let layout = self.layout;
+        let raise_value = |value: &mut [u8]| {
+            let is_changed = !layout.has_reached(value, number);
+            if is_changed {
+                value[..8].copy_from_slice(&number.to_le_bytes());
+            }
+            Some(is_changed)
+        };
+        if self.modify_in_place(target, observers, raise_value).is_none() {
+            self.join_number(target, number, observers);
+        }
+    }
+
+    /// The usual change to an inline value: its entry is the target's candidate, has space, and is needed by no scan.
+    /// Otherwise it returns `None` and changes nothing.
+    ///
+    /// `raise_value` returns whether it changed the value, or `None` if the result does not fit.
+    #[inline(always)]
+    fn modify_in_place(
         &mut self,
         target: &Target<'_>,
-        path: Path<'_>,
-        update: &Update<'_>,
         observers: &mut Observers,
+        raise_value: impl FnOnce(&mut [u8]) -> Option<bool>,
     ) -> Option<()> {
-        match (self.layout, *update) {
-            (Layout::Counter, Update::Increment { column, amount }) if path.is_root() => {
-                self.add_to_counter(target, column, amount, observers);
-            }
-            (Layout::Max, Update::Max(number)) | (Layout::Min, Update::Min(number)) if path.is_root() => {
-                self.join_number(target, number, observers);
-            }
-            (Layout::Cell, _) => return self.join_cell_update(target, path, update, observers),
-            _ => return None,
+        let (id, mut entry) = self.table.open_entry(target.key, target.candidate)?;
+        if observers.scans.is_entry_needed(self.index, id, entry.get_epoch()) {
+            return None;
+        }
+        if raise_value(entry.value)? {
+            entry.set_epoch(observers.epoch);
+            self.report_change(target.key, id, observers);
         }
         Some(())
     }
 
-    fn join_cell_update(
+    /// Returns `None`, and changes nothing, if the keyspace has no cells or `update` is not valid for its type.
+    #[inline(always)]
+    pub fn join_cell_update(
         &mut self,
         target: &Target<'_>,
         path: Path<'_>,
         update: &Update<'_>,
         observers: &mut Observers,
     ) -> Option<()> {
+        if self.layout != Layout::Cell {
+            return None;
+        }
         let mut is_valid = true;
         self.modify_cell(target, observers, |cell, lattice_type| {
             let result = cell.value.apply_update(lattice_type, path.iter(), update);
@@ -136,7 +130,7 @@ impl Keyspace {
     ) -> Option<()> {
         match self.layout {
             Layout::Counter => self.join_counter(target, payload, adopted, buffer, observers),
-            Layout::Max | Layout::Min => self.join_number(target, Reader::new(payload).read_signed()?, observers),
+            Layout::Max | Layout::Min => self.join_extremum(target, Reader::new(payload).read_signed()?, observers),
             Layout::Cell => {
                 let other = Cell::decode(payload, self.get_type())?;
                 if other.get_close_timestamp().is_some() && !self.definition.is_sealable {
@@ -157,7 +151,7 @@ impl Keyspace {
         }
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn add_to_counter(&mut self, target: &Target<'_>, column: u8, amount: u64, observers: &mut Observers) {
         if amount == 0 {
             return;
@@ -167,7 +161,7 @@ impl Keyspace {
                 self.preserve_inline_entry(id, entry, observers);
                 id
             }
-            None => self.table.insert_entry(target.key, INITIAL_COUNTER_BYTES, observers.epoch),
+            None => self.table.insert_entry(target.key, INITIAL_COUNTER_BYTES, observers.epoch).0,
         };
         while inline_counter::add(self.table.stamp_entry(id, observers.epoch), column, amount).is_none() {
             id = self.table.relocate_entry(target.key, id, self.table.get_entry(id).value.len() + 1, observers.epoch);
@@ -194,14 +188,14 @@ impl Keyspace {
                 let is_too_small = entry.value.len() < joined.len();
                 if is_too_small { self.table.relocate_entry(target.key, id, joined.len(), observers.epoch) } else { id }
             }
-            None => self.table.insert_entry(target.key, joined.len().max(INITIAL_COUNTER_BYTES), observers.epoch),
+            None => self.table.insert_entry(target.key, joined.len().max(INITIAL_COUNTER_BYTES), observers.epoch).0,
         };
         // Columns only grow, so the joined form covers every nonzero byte of the old one.
         self.table.stamp_entry(id, observers.epoch)[..joined.len()].copy_from_slice(joined);
         self.report_change(target.key, id, observers);
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn join_number(&mut self, target: &Target<'_>, number: i64, observers: &mut Observers) {
         let id = match self.find_entry(target) {
             Some((_, entry)) if self.layout.has_reached(entry.value, number) => return,
@@ -209,7 +203,7 @@ impl Keyspace {
                 self.preserve_inline_entry(id, entry, observers);
                 id
             }
-            None => self.table.insert_entry(target.key, size_of::<i64>(), observers.epoch),
+            None => self.table.insert_entry(target.key, size_of::<i64>(), observers.epoch).0,
         };
         self.table.stamp_entry(id, observers.epoch)[..8].copy_from_slice(&number.to_le_bytes());
         self.report_change(target.key, id, observers);
@@ -244,9 +238,8 @@ impl Keyspace {
                 id
             }
             None => {
-                let (id, cell_index) =
-                    (self.table.insert_entry(target.key, 4, observers.epoch), self.cells.push(new_cell));
-                self.table.stamp_entry(id, observers.epoch)[..4].copy_from_slice(&cell_index.to_le_bytes());
+                let (id, value) = self.table.insert_entry(target.key, size_of::<u32>(), observers.epoch);
+                value[..4].copy_from_slice(&self.cells.push(new_cell).to_le_bytes());
                 id
             }
         };

@@ -2,15 +2,17 @@
 
 mod directory;
 mod join;
+mod lookup;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-pub use directory::{CATALOG_INDEX, CATALOG_KEYSPACE, Keyspaces, Target};
+pub use directory::{CATALOG_INDEX, CATALOG_KEYSPACE, Keyspaces};
 pub use join::Observers;
 use latchdb_command::{CommandError, ErrorCode, RegionId, Timestamp};
 use latchdb_lattice::{LatticeType, Max, Min, Value, inline_counter};
 use latchdb_schema::{Keyspace as Definition, Trigger, TriggerCondition};
+pub use lookup::{Access, Target};
 
 use crate::Epoch;
 use crate::cell::Cell;

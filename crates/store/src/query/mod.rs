@@ -7,11 +7,11 @@ mod rankings;
 mod report;
 
 use arrayvec::ArrayVec;
-use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries, Query, quote_bytes};
+use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries, Query, Threshold, quote_bytes};
 pub use rankings::Rankings;
 pub use report::{KeyReport, KeyState};
 
-use crate::keyspace::Target;
+use crate::keyspace::{Access, Target};
 use crate::table_id::TableId;
 use crate::watch::WatchId;
 use crate::{GROUP_LENGTH, Store};
@@ -49,6 +49,19 @@ fn get_single_key<'a>(query: &Query<'a>) -> Option<&'a [u8]> {
     }
 }
 
+#[inline(always)]
+fn get_access<'a>(query: &Query<'a>) -> Access<'a> {
+    match *query {
+        Query::Condition(Condition::Threshold { path, threshold: Threshold::Contains(member), .. }) => {
+            Access::from_path(path, Access::Member(member))
+        }
+        Query::Condition(Condition::Threshold { path, .. }) | Query::Progress { path, .. } => {
+            Access::from_path(path, Access::Summary)
+        }
+        _ => Access::Summary,
+    }
+}
+
 fn get_watch(target: Target<'_>) -> WatchId {
     WatchId::new(TableId::Keyspace(target.keyspace_index), target.key.hash)
 }
@@ -73,13 +86,16 @@ impl Store {
         results.reserve(queries.get_count() as usize);
         for _ in (0..queries.get_count()).step_by(GROUP_LENGTH) {
             let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
-            let mut targets = ArrayVec::<_, GROUP_LENGTH>::new();
+            let (mut targets, mut accesses) = (ArrayVec::<_, GROUP_LENGTH>::new(), ArrayVec::<_, GROUP_LENGTH>::new());
             for query in remaining_queries.by_ref().take(GROUP_LENGTH) {
                 let target = get_single_key(&query).and_then(|key| self.keyspaces.locate_key(key, is_privileged));
+                if let Some(target) = target {
+                    targets.push(target);
+                    accesses.push(get_access(&query));
+                }
                 group.push((query, target.is_some()));
-                targets.extend(target);
             }
-            self.keyspaces.prefetch_targets(&mut targets, |_| None);
+            self.keyspaces.prefetch_targets(&mut targets, |index| accesses[index]);
             let mut targets = targets.iter();
             for (query, has_target) in &group {
                 results

@@ -16,7 +16,7 @@ pub use snapshot::SnapshotStep;
 use crate::cell::Cell;
 use crate::feed::{Feed, is_acknowledged};
 use crate::keyspace::{Keyspace, Keyspaces, Layout, get_cell_index};
-use crate::table::{Entry, EntryId, PrefetchQueue};
+use crate::table::{Entry, EntryId, prefetch_range};
 use crate::table_id::TableId;
 use crate::{Epoch, STEP_BUDGET, Store};
 
@@ -55,6 +55,8 @@ struct Scan<S> {
 pub struct Scans {
     snapshots: Vec<Scan<SnapshotSink>>,
     digests: Vec<Scan<DigestSink>>,
+    /// The greatest start epoch of a running scan, or 0. No scan needs an entry that was stamped in it or later.
+    newest_start: Epoch,
 }
 
 impl Walk {
@@ -74,11 +76,11 @@ impl Walk {
 fn prefetch_later_values(keyspace: &Keyspace, cell_index: u32) {
     const STRIDE: u32 = 32;
     if cell_index.is_multiple_of(STRIDE) {
-        let (mut queue, cell_count) = (PrefetchQueue::default(), keyspace.cells.get_length() as u32);
-        for index in cell_index + STRIDE..cell_count.min(cell_index + 2 * STRIDE) {
-            queue.push_range(keyspace.cells[index].value.get_prefetch_range(None));
+        for index in cell_index + STRIDE..(keyspace.cells.get_length() as u32).min(cell_index + 2 * STRIDE) {
+            if let Some(mut plan) = keyspace.cells[index].value.plan_access(None) {
+                plan.advance_level(prefetch_range);
+            }
         }
-        queue.issue_prefetches();
     }
 }
 
@@ -144,15 +146,10 @@ impl Scans {
         self.snapshots.iter().map(|scan| &scan.walk).chain(self.digests.iter().map(|scan| &scan.walk))
     }
 
-    /// Returns an epoch such that no scan needs an entry that was stamped in it or later.
-    pub fn get_newest_start(&self) -> Epoch {
-        self.iter_walks().map(|walk| walk.start_epoch).max().unwrap_or(0)
-    }
-
     /// Returns whether a change to the entry `id`, whose stamp is `epoch`, must be preceded by `preserve_entry`.
     #[inline(always)]
     pub fn is_entry_needed(&self, keyspace_index: u32, id: EntryId, epoch: Epoch) -> bool {
-        self.iter_walks().any(|walk| walk.is_entry_needed(keyspace_index, id, epoch))
+        epoch < self.newest_start && self.iter_walks().any(|walk| walk.is_entry_needed(keyspace_index, id, epoch))
     }
 
     /// `entry` still has its old stamp. `old_cell` is its old state in a keyspace of cells.
@@ -184,6 +181,7 @@ impl Store {
 
     fn create_scan<S>(&mut self, since: Epoch, sink: S) -> Scan<S> {
         let start_epoch = self.advance_epoch();
+        self.observers.scans.newest_start = start_epoch;
         Scan { id: ScanId(start_epoch.into()), walk: Walk { start_epoch, since, ordinal: 0, cursor: 0 }, sink }
     }
 
@@ -239,7 +237,9 @@ impl Store {
 
     /// Has no effect on a scan that is not running.
     pub fn cancel_scan(&mut self, scan: ScanId) {
-        self.observers.scans.snapshots.retain(|other| other.id != scan);
-        self.observers.scans.digests.retain(|other| other.id != scan);
+        let scans = &mut self.observers.scans;
+        scans.snapshots.retain(|other| other.id != scan);
+        scans.digests.retain(|other| other.id != scan);
+        scans.newest_start = scans.iter_walks().map(|walk| walk.start_epoch).max().unwrap_or(0);
     }
 }

@@ -5,9 +5,11 @@
 
 use std::ops::Range;
 
-use super::block::{BLOCK_BYTES, Block};
-use super::{EntryId, PrefetchQueue};
+use super::allocator::BLOCK_BYTES;
+use super::block::Block;
+use super::{EntryId, prefetch_address};
 use crate::Epoch;
+use crate::short_slice::copy_short_slice;
 
 const UNIT_BYTES: usize = 8;
 const BLOCK_UNITS: usize = BLOCK_BYTES / UNIT_BYTES;
@@ -102,13 +104,13 @@ impl Arena {
         parse_entry(&self.blocks[block_index].bytes[offset..])
     }
 
-    /// Queues the cache lines of an entry whose name has `name_length` bytes and whose value is short.
+    /// Starts loading the cache lines of an entry whose name has `name_length` bytes and whose value is short.
     #[inline(always)]
-    pub fn prefetch_entry(&self, id: EntryId, name_length: usize, queue: &mut PrefetchQueue) {
+    pub fn prefetch_entry(&self, id: EntryId, name_length: usize) {
         let (block_index, offset) = split_id(id);
         let start = self.blocks[block_index].bytes.as_ptr().wrapping_add(offset);
-        queue.push_address(start);
-        queue.push_address(start.wrapping_add(HEADER_BYTES + name_length + 9));
+        prefetch_address(start);
+        prefetch_address(start.wrapping_add(HEADER_BYTES + name_length + 9));
     }
 
     /// Returns the name of an entry, and its modifiable parts.
@@ -131,9 +133,9 @@ impl Arena {
         entry.value
     }
 
-    /// Returns a new entry with a zeroed value of at least `capacity` bytes.
-    #[inline]
-    pub fn allocate_entry(&mut self, name: &[u8], capacity: usize, epoch: Epoch) -> EntryId {
+    /// Returns a new entry and its zeroed value of at least `capacity` bytes.
+    #[inline(always)]
+    pub fn allocate_entry(&mut self, name: &[u8], capacity: usize, epoch: Epoch) -> (EntryId, &mut [u8]) {
         assert!(name.len() <= MAX_NAME_BYTES, "name length {} exceeds {MAX_NAME_BYTES}", name.len());
         let class = CLASS_CAPACITIES.iter().position(|&limit| usize::from(limit) >= capacity);
         let shape = (class.expect("capacity fits the largest class") << NAME_LENGTH_BITS | name.len()) as u16;
@@ -142,11 +144,11 @@ impl Arena {
         let (block_index, offset) = split_id(id);
         let block = &mut self.blocks[block_index];
         block.newest_epoch = block.newest_epoch.max(epoch);
-        let bytes = &mut block.bytes[offset..offset + value_offset];
+        let (bytes, value) = block.bytes[offset..offset + size].split_at_mut(value_offset);
         bytes[..4].copy_from_slice(&epoch.to_le_bytes());
         bytes[4..HEADER_BYTES].copy_from_slice(&shape.to_le_bytes());
-        bytes[HEADER_BYTES..].copy_from_slice(name);
-        id
+        copy_short_slice(&mut bytes[HEADER_BYTES..], name);
+        (id, value)
     }
 
     #[inline]

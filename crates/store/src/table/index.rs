@@ -3,6 +3,7 @@
 //! The high bits of a tag select a segment through the directory, and the low bits a bucket in that segment. A full
 //! bucket overflows into the next one. Slots keep the whole tag, so growth never reads the arena. Nothing is deleted.
 
+use std::hint::select_unpredictable;
 use std::num::NonZeroU32;
 
 use bytemuck::{Pod, Zeroable};
@@ -16,6 +17,17 @@ const BLOCK_BUCKETS: usize = Block::<Bucket>::FULL_LENGTH;
 
 /// The part of a key's hash that the index stores. Zero marks an empty slot.
 pub type Tag = NonZeroU32;
+
+/// Maps uniform bits to a tag whose density falls by half from the lowest value to the highest.
+///
+/// With uniform tags, all segments would fill and split at about the same key count, and the index would double in one
+/// burst. With this skew their loads are spread over a whole doubling, so the index grows at a steady rate.
+#[inline(always)]
+pub fn compute_tag(bits: u32) -> Tag {
+    // For x in [0, 1), the slope of x - x (1 - x) / 3 rises from 2/3 to 4/3.
+    let parabola = ((u64::from(bits) * u64::from(!bits)) >> 32) as u32;
+    Tag::new(bits - parabola / 3).unwrap_or(Tag::MIN)
+}
 
 /// One cache line. Slots fill in order.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -55,6 +67,7 @@ impl Probe<'_> {
     }
 }
 
+#[derive(Clone, Copy)]
 pub enum ProbeResult {
     /// The first entry with the tag. Its name may differ.
     Candidate(EntryId),
@@ -167,55 +180,72 @@ impl Index {
         self.get_bucket_mut(number).entries[slot] = new_entry;
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn insert_entry(&mut self, tag: Tag, entry: EntryId) {
+        let mut number = self.get_home_bucket(tag.get());
         // Above a load of 13/16, probes often leave the prefetched bucket.
-        while usize::from(self.segments[self.get_segment_index(tag.get())].entry_count)
+        while usize::from(self.segments[number / SEGMENT_BUCKETS].entry_count)
             >= (self.bucket_mask + 1) * BUCKET_SLOTS * 13 / 16
         {
             self.grow_segment(tag.get());
+            number = self.get_home_bucket(tag.get());
         }
-        self.fill_slot(tag.get(), entry);
-    }
-
-    #[inline(always)]
-    fn get_segment_index(&self, tag: u32) -> usize {
-        self.get_home_bucket(tag) / SEGMENT_BUCKETS
-    }
-
-    #[inline(always)]
-    fn fill_slot(&mut self, tag: u32, entry: EntryId) {
-        let mut number = self.get_home_bucket(tag);
         self.segments[number / SEGMENT_BUCKETS].entry_count += 1;
         while self.get_bucket(number).is_full() {
             number = self.get_next_bucket(number);
         }
         let bucket = self.get_bucket_mut(number);
         let slot = bucket.match_tag(0).trailing_zeros() as usize % BUCKET_SLOTS;
-        bucket.tags[slot] = tag;
-        bucket.entries[slot] = entry;
+        (bucket.tags[slot], bucket.entries[slot]) = (tag.get(), entry);
+    }
+
+    fn get_segment_mut(&mut self, segment_index: usize) -> &mut [Bucket] {
+        let first_bucket = segment_index * SEGMENT_BUCKETS;
+        &mut self.blocks[first_bucket / BLOCK_BUCKETS][first_bucket % BLOCK_BUCKETS..][..=self.bucket_mask]
     }
 
     /// Doubles or splits the segment of `tag`, and redistributes its entries.
     #[cold]
     fn grow_segment(&mut self, tag: u32) {
-        let segment_index = self.get_segment_index(tag);
-        let first_bucket = segment_index * SEGMENT_BUCKETS;
-        let buckets =
-            &mut self.blocks[first_bucket / BLOCK_BUCKETS][first_bucket % BLOCK_BUCKETS..][..=self.bucket_mask];
-        let old_buckets = buckets.to_vec();
-        buckets.fill(Bucket::zeroed());
-        self.segments[segment_index].entry_count = 0;
-        if old_buckets.len() < SEGMENT_BUCKETS {
-            self.bucket_mask = 2 * old_buckets.len() - 1;
-            self.blocks[0] = Block::new(2 * old_buckets.len());
-        } else {
-            self.add_sibling_segment(segment_index, tag);
-        }
-        for bucket in &old_buckets {
+        let segment_index = self.get_home_bucket(tag) / SEGMENT_BUCKETS;
+        let Segment { entry_count, depth } = self.segments[segment_index];
+        let is_split = self.bucket_mask + 1 == SEGMENT_BUCKETS;
+        let sibling_bit = if is_split { 1 << (u32::BITS - 1) >> depth } else { 0 };
+        // The slots that stay are collected from the front, and those that move from the back.
+        let mut slots = vec![(0, 0); usize::from(entry_count)];
+        let (mut kept_end, mut moved_start) = (0, slots.len());
+        for bucket in self.get_segment_mut(segment_index) {
             for (&tag, &entry) in bucket.tags.iter().zip(&bucket.entries).take_while(|(tag, _)| **tag != 0) {
-                self.fill_slot(tag, entry);
+                let is_moved = tag & sibling_bit != 0;
+                moved_start -= usize::from(is_moved);
+                slots[select_unpredictable(is_moved, moved_start, kept_end)] = (tag, entry);
+                kept_end += usize::from(!is_moved);
             }
+            *bucket = Bucket::zeroed();
+        }
+        if is_split {
+            self.add_sibling_segment(segment_index, tag);
+            self.fill_segment(self.segments.len() - 1, &slots[moved_start..]);
+        } else {
+            self.bucket_mask = 2 * self.bucket_mask + 1;
+            self.blocks[0] = Block::new(self.bucket_mask + 1);
+        }
+        self.fill_segment(segment_index, &slots[..kept_end]);
+    }
+
+    /// Inserts `slots`, as `(tag, entry)`, into a segment whose buckets are empty.
+    fn fill_segment(&mut self, segment_index: usize, slots: &[(u32, EntryId)]) {
+        self.segments[segment_index].entry_count = slots.len() as u16;
+        let (bucket_mask, mut slot_counts) = (self.bucket_mask, [0u8; SEGMENT_BUCKETS]);
+        let buckets = self.get_segment_mut(segment_index);
+        for &(tag, entry) in slots {
+            let mut index = tag as usize & bucket_mask;
+            while usize::from(slot_counts[index]) == BUCKET_SLOTS {
+                index = (index + 1) & bucket_mask;
+            }
+            let slot = usize::from(slot_counts[index]);
+            (buckets[index].tags[slot], buckets[index].entries[slot]) = (tag, entry);
+            slot_counts[index] += 1;
         }
     }
 

@@ -3,9 +3,9 @@
 //! A lookup touches one index bucket and one arena entry. Callers hide both cache misses by running
 //! `begin_probe`, `continue_probe` and `confirm_entry`, each over a whole group of keys.
 
+mod allocator;
 mod arena;
 mod block;
-mod huge_page;
 mod index;
 mod prefetch;
 mod slab;
@@ -16,13 +16,33 @@ pub use arena::Entry;
 use arena::{Arena, FREE_EPOCH, OpenEntry};
 use index::{Index, Tag};
 pub use index::{Probe, ProbeResult};
-pub use prefetch::{PrefetchQueue, prefetch_address};
+pub use prefetch::{prefetch_address, prefetch_range};
 pub use slab::Slab;
 
 use crate::Epoch;
+use crate::short_slice::is_same_slice;
 
 /// The position of an entry. Scans visit entries in this order. It changes only when a value outgrows its capacity.
 pub type EntryId = u32;
+
+/// The first entry that a staged lookup found under a key's tag, if any. Its name may differ.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate(EntryId);
+
+impl Candidate {
+    /// No arena is large enough to use this ID.
+    pub const NONE: Candidate = Candidate(EntryId::MAX);
+
+    #[inline(always)]
+    pub fn new(id: EntryId) -> Candidate {
+        Candidate(id)
+    }
+
+    #[inline(always)]
+    pub fn get_id(self) -> Option<EntryId> {
+        (self.0 != Candidate::NONE.0).then_some(self.0)
+    }
+}
 
 /// A name with its seeded hash.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,20 +59,8 @@ impl<'a> HashedName<'a> {
 
     #[inline(always)]
     fn get_tag(self) -> Tag {
-        Tag::new(self.hash as u32).unwrap_or(Tag::MIN)
+        index::compute_tag(self.hash as u32)
     }
-}
-
-/// Compares two names, without a library call when they have 8 to 24 bytes.
-#[inline(always)]
-fn is_same_name(left: &[u8], right: &[u8]) -> bool {
-    let length = left.len();
-    if length != right.len() || !(8..=24).contains(&length) {
-        return left == right;
-    }
-    let read_word = |name: &[u8], offset: usize| u64::from_ne_bytes(name[offset..offset + 8].try_into().unwrap());
-    let compare_words = |offset| read_word(left, offset) ^ read_word(right, offset);
-    compare_words(0) | compare_words((length - 8) / 2) | compare_words(length - 8) == 0
 }
 
 #[derive(Default)]
@@ -67,52 +75,50 @@ impl KeyTable {
         self.key_count
     }
 
-    /// Starts a staged lookup. The caller prefetches the probe's address before each `continue_probe`.
+    /// Starts a staged lookup. The caller prefetches the probe's address before `continue_probe`.
     #[inline(always)]
     pub fn begin_probe(&self, key: HashedName<'_>) -> Probe<'_> {
         self.index.begin_probe(key.get_tag())
     }
 
-    /// Reads one bucket of a staged lookup, and queues the entry of a candidate.
+    /// Reads one bucket of a staged lookup, and prefetches the entry of a candidate or the next bucket.
     #[inline(always)]
-    pub fn continue_probe<'a>(
-        &'a self,
-        key: HashedName<'_>,
-        probe: &mut Probe<'a>,
-        queue: &mut PrefetchQueue,
-    ) -> ProbeResult {
+    pub fn continue_probe<'a>(&'a self, key: HashedName<'_>, probe: &mut Probe<'a>) -> ProbeResult {
         let result = self.index.continue_probe(probe);
-        if let ProbeResult::Candidate(id) = result {
-            self.arena.prefetch_entry(id, key.name.len(), queue);
+        match result {
+            ProbeResult::Candidate(id) => self.arena.prefetch_entry(id, key.name.len()),
+            ProbeResult::Overflow => prefetch_address(probe.get_address()),
+            ProbeResult::Absent => {}
         }
         result
     }
 
     /// Opens `candidate` for modification if it is the entry of `key`.
     #[inline(always)]
-    pub fn open_entry(&mut self, key: HashedName<'_>, candidate: EntryId) -> Option<OpenEntry<'_>> {
-        let (name, entry) = self.arena.open_entry(candidate);
-        (entry.get_epoch() != FREE_EPOCH && is_same_name(name, key.name)).then_some(entry)
+    pub fn open_entry(&mut self, key: HashedName<'_>, candidate: Candidate) -> Option<(EntryId, OpenEntry<'_>)> {
+        let id = candidate.get_id()?;
+        let (name, entry) = self.arena.open_entry(id);
+        (entry.get_epoch() != FREE_EPOCH && is_same_slice(name, key.name)).then_some((id, entry))
     }
 
     /// Completes a staged lookup. The table may have changed since `continue_probe` returned `candidate`.
     #[inline(always)]
-    pub fn confirm_entry(&self, key: HashedName<'_>, candidate: Option<EntryId>) -> Option<(EntryId, Entry<'_>)> {
-        if let Some(id) = candidate {
+    pub fn confirm_entry(&self, key: HashedName<'_>, candidate: Candidate) -> Option<(EntryId, Entry<'_>)> {
+        if let Some(id) = candidate.get_id() {
             let entry = self.arena.get_entry(id);
-            if is_same_name(entry.name, key.name) && entry.epoch != FREE_EPOCH {
+            if is_same_slice(entry.name, key.name) && entry.epoch != FREE_EPOCH {
                 return Some((id, entry));
             }
         }
         self.find_entry(key)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_entry(&self, key: HashedName<'_>) -> Option<(EntryId, Entry<'_>)> {
         let mut found = None;
         self.index.find_entry(key.get_tag(), |id| {
             let entry = self.arena.get_entry(id);
-            found = is_same_name(entry.name, key.name).then_some((id, entry));
+            found = is_same_slice(entry.name, key.name).then_some((id, entry));
             found.is_some()
         });
         found
@@ -122,13 +128,13 @@ impl KeyTable {
         self.arena.get_entry(id)
     }
 
-    /// Adds `key`, which must be absent, with a zeroed value of at least `capacity` bytes.
-    #[inline]
-    pub fn insert_entry(&mut self, key: HashedName<'_>, capacity: usize, epoch: Epoch) -> EntryId {
-        let id = self.arena.allocate_entry(key.name, capacity, epoch);
+    /// Adds `key`, which must be absent, and returns its entry and its zeroed value of at least `capacity` bytes.
+    #[inline(always)]
+    pub fn insert_entry(&mut self, key: HashedName<'_>, capacity: usize, epoch: Epoch) -> (EntryId, &mut [u8]) {
+        let (id, value) = self.arena.allocate_entry(key.name, capacity, epoch);
         self.index.insert_entry(key.get_tag(), id);
         self.key_count += 1;
-        id
+        (id, value)
     }
 
     /// Stamps an entry with `epoch`, and returns its value for modification.
@@ -140,9 +146,9 @@ impl KeyTable {
     /// Replaces entry `id` of `key` with a copy whose value is padded to at least `capacity` bytes.
     #[cold]
     pub fn relocate_entry(&mut self, key: HashedName<'_>, id: EntryId, capacity: usize, epoch: Epoch) -> EntryId {
-        let new_id = self.arena.allocate_entry(key.name, capacity, epoch);
         let value = self.arena.get_entry(id).value.to_vec();
-        self.arena.stamp_entry(new_id, epoch)[..value.len()].copy_from_slice(&value);
+        let (new_id, new_value) = self.arena.allocate_entry(key.name, capacity, epoch);
+        new_value[..value.len()].copy_from_slice(&value);
         self.index.replace_entry(key.get_tag(), id, new_id);
         self.arena.free_entry(id);
         new_id

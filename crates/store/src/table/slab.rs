@@ -2,11 +2,13 @@
 
 use std::ops::{Index, IndexMut};
 
-const CHUNK_LENGTH: usize = 4096;
+use allocator_api2::vec::Vec as Chunk;
+
+use super::allocator::{BLOCK_BYTES, BlockAllocator};
 
 pub struct Slab<T> {
     /// Every chunk but the last is full, and none is empty.
-    chunks: Vec<Vec<T>>,
+    chunks: Vec<Chunk<T, BlockAllocator>>,
 }
 
 impl<T> Default for Slab<T> {
@@ -16,16 +18,23 @@ impl<T> Default for Slab<T> {
 }
 
 impl<T> Slab<T> {
+    const CHUNK_LENGTH: usize = BLOCK_BYTES / size_of::<T>();
+
     pub fn get_length(&self) -> usize {
-        self.chunks.last().map_or(0, |chunk| (self.chunks.len() - 1) * CHUNK_LENGTH + chunk.len())
+        self.chunks.last().map_or(0, |chunk| (self.chunks.len() - 1) * Self::CHUNK_LENGTH + chunk.len())
     }
 
     /// Appends `element` and returns its index.
+    #[inline]
     pub fn push(&mut self, element: T) -> u32 {
         let index = u32::try_from(self.get_length()).expect("a slab has fewer than 2^32 elements");
         match self.chunks.last_mut() {
-            Some(chunk) if chunk.len() < CHUNK_LENGTH => chunk.push(element),
-            _ => self.chunks.push(vec![element]),
+            Some(chunk) if chunk.len() < Self::CHUNK_LENGTH => chunk.push(element),
+            _ => {
+                // The first chunk doubles until it is full-size, so that a small slab stays small.
+                let capacity = if index == 0 { 1 } else { Self::CHUNK_LENGTH };
+                self.chunks.push_mut(Chunk::with_capacity_in(capacity, BlockAllocator)).push(element);
+            }
         }
         index
     }
@@ -46,13 +55,13 @@ impl<T> Index<u32> for Slab<T> {
 
     #[inline(always)]
     fn index(&self, index: u32) -> &T {
-        &self.chunks[index as usize / CHUNK_LENGTH][index as usize % CHUNK_LENGTH]
+        &self.chunks[index as usize / Slab::<T>::CHUNK_LENGTH][index as usize % Slab::<T>::CHUNK_LENGTH]
     }
 }
 
 impl<T> IndexMut<u32> for Slab<T> {
     #[inline(always)]
     fn index_mut(&mut self, index: u32) -> &mut T {
-        &mut self.chunks[index as usize / CHUNK_LENGTH][index as usize % CHUNK_LENGTH]
+        &mut self.chunks[index as usize / Slab::<T>::CHUNK_LENGTH][index as usize % Slab::<T>::CHUNK_LENGTH]
     }
 }

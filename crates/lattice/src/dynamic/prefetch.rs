@@ -1,0 +1,55 @@
+//! The memory that an access to a value is about to read, one dependent level at a time.
+
+use std::ops::Range;
+
+use crate::trie::Descent;
+use crate::types::map::MapEntry;
+use crate::types::set::Presence;
+use crate::{Slots, Tally, Value};
+
+/// Lists the memory of an access without reading it. A caller with many accesses advances each in turn and prefetches
+/// what it reports, so that the cache misses of one level overlap.
+pub struct AccessPlan<'a>(Stage<'a>);
+
+enum Stage<'a> {
+    Tally(&'a Tally),
+    SlotsHeader(&'a Slots),
+    SlotsContent(&'a Slots),
+    Map(Descent<'a, MapEntry<Value>>),
+    Set(Descent<'a, MapEntry<Presence>>),
+}
+
+impl Value {
+    /// Plans an access to `member` of a map or set, or to a tally or slot array. Returns `None` if the access reads
+    /// nothing outside `self` that can be predicted.
+    #[inline]
+    pub fn plan_access(&self, member: Option<&[u8]>) -> Option<AccessPlan<'_>> {
+        Some(AccessPlan(match self {
+            Value::Tally(tally) if !tally.get_search_range().is_empty() => Stage::Tally(tally),
+            Value::Slots(slots) => Stage::SlotsHeader(slots),
+            Value::Map(map) => Stage::Map(map.begin_descent(member?)),
+            Value::Set(set) => Stage::Set(set.begin_descent(member?)),
+            _ => return None,
+        }))
+    }
+}
+
+impl AccessPlan<'_> {
+    /// Calls `visit_range` with the memory of the next level, reading only that of the earlier ones. Returns whether
+    /// another level follows.
+    #[inline]
+    pub fn advance_level(&mut self, mut visit_range: impl FnMut(Range<*const u8>)) -> bool {
+        match &mut self.0 {
+            Stage::Tally(tally) => visit_range(tally.get_search_range()),
+            Stage::SlotsHeader(slots) => {
+                visit_range(slots.get_header_range());
+                self.0 = Stage::SlotsContent(slots);
+                return true;
+            }
+            Stage::SlotsContent(slots) => slots.get_content_ranges().into_iter().for_each(visit_range),
+            Stage::Map(descent) => return descent.advance_level(visit_range),
+            Stage::Set(descent) => return descent.advance_level(visit_range),
+        }
+        false
+    }
+}
