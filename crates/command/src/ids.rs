@@ -38,6 +38,18 @@ impl RegionSet {
         self.0 == 0
     }
 
+    pub fn union(self, other: RegionSet) -> RegionSet {
+        RegionSet(self.0 | other.0)
+    }
+
+    pub fn intersection(self, other: RegionSet) -> RegionSet {
+        RegionSet(self.0 & other.0)
+    }
+
+    pub fn difference(self, other: RegionSet) -> RegionSet {
+        RegionSet(self.0 & !other.0)
+    }
+
     pub fn iter(self) -> impl Iterator<Item = RegionId> {
         (0..RegionId::LIMIT as u8).map(RegionId).filter(move |&region| self.contains(region))
     }

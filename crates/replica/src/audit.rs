@@ -76,11 +76,12 @@ impl Auditor {
             && !node.is_installing
     }
 
-    pub fn run_timers(&mut self, node: &mut Node) {
+    /// Without `may_scan`, no scan starts unasked.
+    pub fn run_timers(&mut self, node: &mut Node, may_scan: bool) {
         if std::mem::replace(&mut self.table_version, node.get_table_version()) != self.table_version {
             self.changed_at = node.now;
         }
-        if !self.is_idle(node) || self.running.is_some() || node.now < self.next_report_at {
+        if !may_scan || !self.is_idle(node) || self.running.is_some() || node.now < self.next_report_at {
             return;
         }
         let Some(digest) = self.get_current_digest(node) else { return self.begin_scan(node) };

@@ -345,7 +345,7 @@ impl Replica {
         self.backups.run_timers(node);
         self.updates.is_memory_exhausted = check_memory(node);
         self.deltas.run_timers(node);
-        self.auditor.run_timers(node);
+        self.auditor.run_timers(node, self.deltas.is_idle());
         // A replica that has caught up may be the second copy of batches that its disk had lost.
         if node.replicator.is_serving() && !std::mem::replace(&mut self.was_serving, true) {
             tracing::info!("caught up");

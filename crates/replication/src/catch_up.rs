@@ -8,8 +8,8 @@ use latchdb_command::{Frontier, RegionSet, ReplicaId};
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::context::Context;
+use crate::gossip::build_gossip;
 use crate::message::Message;
-use crate::repair::build_gossip;
 
 const REQUEST_INTERVAL: Micros = 200 * MILLISECOND;
 /// How long to wait for peers that have not answered.

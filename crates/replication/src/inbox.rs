@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use latchdb_command::{RegionSet, StreamId};
+use latchdb_command::{Frontier, RegionId, RegionSet, StreamId};
 
 use crate::context::Context;
 use crate::entry::{Close, Entry};
@@ -13,7 +13,7 @@ use crate::stream_map::StreamMap;
 struct StreamQueue {
     /// Sorted by sequence. An entry usually goes to the back, and leaves from the front.
     entries: VecDeque<Entry>,
-    /// Every entry up to this sequence is applied or queued.
+    /// Every entry up to this sequence is applied, queued, or within `Pause::positions`.
     contiguous: u64,
     is_scheduled: bool,
 }
@@ -39,6 +39,16 @@ impl StreamQueue {
     }
 }
 
+/// The regions whose streams are not applied, because state deltas are about to replace their positions.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Pause {
+    pub regions: RegionSet,
+    /// Those of `regions` for which no snapshot is chosen yet.
+    pub awaiting_snapshot: RegionSet,
+    /// The positions of the chosen snapshots. The entries after them are fetched during the download.
+    pub positions: Frontier,
+}
+
 #[derive(Default)]
 pub(crate) struct Inbox {
     queues: StreamMap<StreamQueue>,
@@ -47,17 +57,26 @@ pub(crate) struct Inbox {
     /// Streams whose next entry waits for the `Close` of another stream.
     blocked: BTreeSet<StreamId>,
     byte_count: usize,
-    /// Regions whose streams are not applied, because a state delta is about to replace their positions.
-    paused: RegionSet,
+    pause: Pause,
 }
 
 impl Inbox {
     pub fn get_paused_regions(&self) -> RegionSet {
-        self.paused
+        self.pause.regions
     }
 
-    pub fn set_paused_regions(&mut self, regions: RegionSet, held: &HeldStreams) {
-        self.paused = regions;
+    pub fn is_awaiting_snapshot(&self, region: RegionId) -> bool {
+        self.pause.awaiting_snapshot.contains(region)
+    }
+
+    pub fn set_pause(&mut self, pause: Pause, held: &HeldStreams) {
+        for &(stream, _) in std::mem::replace(&mut self.pause, pause).positions.get_positions() {
+            self.queues.entry(stream).and_modify(|queue| queue.contiguous = 0);
+        }
+        self.schedule_all_streams(held);
+    }
+
+    pub fn schedule_all_streams(&mut self, held: &HeldStreams) {
         self.blocked.clear();
         let streams: Vec<StreamId> =
             self.queues.keys().copied().chain(held.list_streams().map(|(stream, _)| stream)).collect();
@@ -102,7 +121,7 @@ impl Inbox {
         }
         let queue = self.queues.entry(stream).or_default();
         let fills_gap = sequence == queue.contiguous.max(applied) + 1
-            && !self.paused.contains(context.membership.get_stream_region(stream));
+            && !self.pause.regions.contains(context.membership.get_stream_region(stream));
         let limit = context.settings.inbox_bytes * if fills_gap { 2 } else { 1 };
         if self.byte_count < limit || sequence == applied + 1 {
             self.byte_count += entry.get_size();
@@ -112,10 +131,12 @@ impl Inbox {
         self.schedule_stream(stream);
     }
 
-    /// Returns the sequence up to which `stream` is applied, queued, or committed in the local log.
+    /// Returns the sequence up to which `stream` is applied, queued, committed in the local log, or about to be
+    /// replaced by a state delta.
     pub fn get_received_sequence(&mut self, context: &Context, held: &HeldStreams, stream: StreamId) -> u64 {
         let queue = self.queues.entry(stream).or_default();
-        queue.contiguous = queue.contiguous.max(context.table.get_sequence(stream));
+        let floor = context.table.get_sequence(stream).max(self.pause.positions.get_sequence(stream));
+        queue.contiguous = queue.contiguous.max(floor);
         while queue.get_entry(queue.contiguous + 1).is_some()
             || held.get_committed_entry(stream, queue.contiguous + 1).is_some()
         {
@@ -175,7 +196,7 @@ impl Inbox {
             self.queues.remove(&stream);
             return None;
         }
-        if self.paused.contains(context.membership.get_stream_region(stream)) || held.is_frozen(stream) {
+        if self.pause.regions.contains(context.membership.get_stream_region(stream)) || held.is_frozen(stream) {
             return None;
         }
         // The log comes first: after a forced close it holds the `Close` at a sequence that a lost batch also had.

@@ -12,7 +12,8 @@
 //! | `broadcast`, `grid` | Sends committed entries to the region, and through relays to other regions |
 //! | `inbox` | Orders received entries and applies them to the `table` |
 //! | `table`, `watermark` | The applied position of each stream, and the watermarks that follow from it |
-//! | `repair`, `cache` | Finds gaps by gossip and fetches the missing entries |
+//! | `gossip`, `repair`, `cache` | Finds gaps and fetches the missing entries |
+//! | `lag` | Decides when a state delta is cheaper than fetching |
 //! | `catch_up` | Decides when a restarted replica may answer and vote |
 //! | `truncation` | Decides which log records no replica can need any more |
 //! | `detector` | Probes peers |
@@ -26,9 +27,11 @@ mod context;
 mod detector;
 mod entry;
 mod entry_list;
+mod gossip;
 mod grid;
 mod holder;
 mod inbox;
+mod lag;
 mod membership;
 mod message;
 mod origin;
@@ -46,12 +49,13 @@ mod watermark;
 
 pub use clock::{MILLISECOND, Micros, SECOND};
 pub use entry::{Batch, Close, Control, Descriptor, Entry, Holder};
+pub use gossip::PeerProgress;
 pub use holder::Record;
+pub use inbox::Pause;
 pub use membership::Membership;
 pub use message::{Lane, Message};
 pub use origin::Refusal;
 pub use outbox::{Output, SyncTicket};
-pub use repair::PeerProgress;
 pub use replicator::{Replicator, ReplicatorOptions};
 pub use report::{BlockingStream, ReplicationCounters};
 pub use settings::ReplicationSettings;

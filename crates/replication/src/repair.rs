@@ -1,17 +1,15 @@
-//! Finds missing entries by gossip, and fetches them from whichever replica has them.
+//! Fetches missing entries from whichever replica has them.
 
 use std::collections::BTreeMap;
 
 use latchdb_command::{RegionSet, ReplicaId, StreamId};
-use rand::seq::IteratorRandom;
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::context::Context;
 use crate::entry::Descriptor;
 use crate::holder::HeldStreams;
 use crate::inbox::Inbox;
-use crate::message::{Gossip, Message};
-use crate::settings::ReplicationSettings;
+use crate::message::Message;
 
 /// How long an advertised entry may still be on its way by broadcast, in addition to the ticks of its hops.
 const BROADCAST_GRACE: Micros = 40 * MILLISECOND;
@@ -22,21 +20,7 @@ const FETCH_TIMEOUT: Micros = 400 * MILLISECOND;
 const REMOTE_FETCH_TIMEOUT: Micros = 1500 * MILLISECOND;
 /// The size of the replies in flight, over all streams.
 const FETCH_WINDOW_BYTES: usize = 24 << 20;
-/// The typical size of a key in a state delta.
-const DELTA_BYTES_PER_KEY: u64 = 12;
-/// The fixed cost of a state delta and of the checkpoint that follows it, in bytes of replay.
-const MIN_DELTA_COST_BYTES: u64 = 64 << 20;
 const MAX_SUPPLIER_COUNT: usize = 4;
-/// How long gossip describes its sender.
-const PROGRESS_LIFETIME: Micros = 3 * SECOND;
-
-/// What a peer had applied when it last gossiped.
-#[derive(Clone, Debug)]
-pub struct PeerProgress {
-    pub peer: ReplicaId,
-    pub region_bytes: Vec<u64>,
-    received_at: Micros,
-}
 
 /// A stream in which some peer is ahead.
 #[derive(Default)]
@@ -67,60 +51,9 @@ struct Gap {
 #[derive(Default)]
 pub(crate) struct Repairer {
     gaps: BTreeMap<StreamId, Gap>,
-    progress: BTreeMap<ReplicaId, PeerProgress>,
-    next_gossip_at: Micros,
-    gossip_count: u64,
-}
-
-pub(crate) fn build_gossip(context: &Context) -> Box<Gossip> {
-    Box::new(Gossip {
-        frontier: context.table.get_frontier(),
-        region_bytes: context.table.get_region_bytes().to_vec(),
-        removed: context.membership.list_removed(),
-        is_blocked: false,
-        reply_request: None,
-        reply_to: None,
-    })
-}
-
-/// Answers `request` with a frontier that also names each retired stream that the requester lacks. Found only through
-/// the batches that retired them, those streams would cost a round trip for each link of their chain.
-pub(crate) fn build_gossip_reply(context: &Context, request: &Gossip) -> Box<Gossip> {
-    let mut reply = build_gossip(context);
-    let known = context.table.expand_frontier(&request.frontier);
-    let positions = context.table.get_streams().iter().map(|state| (state.descriptor.stream, state.sequence));
-    reply.frontier.join(&positions.filter(|&(stream, sequence)| sequence > known.get_sequence(stream)).collect());
-    reply.reply_to = request.reply_request;
-    reply
 }
 
 impl Repairer {
-    /// Gossips to one peer in the region, and every other time to one relay as well.
-    pub fn send_gossip(&mut self, context: &mut Context, relays: &[ReplicaId], is_blocked: bool) {
-        if context.now < self.next_gossip_at {
-            return;
-        }
-        self.next_gossip_at = context.now + context.settings.gossip_interval_ms * MILLISECOND;
-        self.gossip_count += 1;
-        let local: Vec<ReplicaId> = context.list_local_peers().filter(|&peer| context.is_live(peer)).collect();
-        let remote: Vec<ReplicaId> = relays.iter().copied().filter(|&relay| context.is_live(relay)).collect();
-        let mut destinations: Vec<ReplicaId> = local.into_iter().choose(&mut context.random).into_iter().collect();
-        if self.gossip_count.is_multiple_of(2) {
-            destinations.extend(remote.into_iter().choose(&mut context.random));
-        }
-        let mut gossip = build_gossip(context);
-        gossip.is_blocked = is_blocked;
-        context.outbox.multicast_message(destinations, Message::Gossip(gossip));
-    }
-
-    pub fn record_progress(&mut self, now: Micros, peer: ReplicaId, region_bytes: Vec<u64>) {
-        self.progress.insert(peer, PeerProgress { peer, region_bytes, received_at: now });
-    }
-
-    pub fn list_peer_progress(&self) -> impl Iterator<Item = &PeerProgress> {
-        self.progress.values()
-    }
-
     /// Notes that the entry at `sequence` exists, and that `supplier` probably has the entries up to it.
     pub fn record_supplier(&mut self, context: &Context, stream: StreamId, sequence: u64, supplier: ReplicaId) {
         let gap = self.gaps.entry(stream).or_insert_with(|| Gap {
@@ -145,22 +78,10 @@ impl Repairer {
         self.gaps.entry(stream).and_modify(|gap| gap.is_relayed_here = true);
     }
 
-    /// Returns the regions in which this replica, with `key_count` keys, is so far behind that it needs a state delta.
-    pub fn find_lagging_regions(&self, context: &Context, key_count: u64) -> RegionSet {
+    /// Returns the regions with a missing entry that only a state delta can replace.
+    pub fn find_evicted_regions(&self, context: &Context) -> RegionSet {
         let evicted = self.gaps.iter().filter(|&(&stream, gap)| gap.is_evicted(context, stream));
-        let mut regions: RegionSet = evicted.map(|(&stream, _)| context.membership.get_stream_region(stream)).collect();
-        let threshold = get_replay_limit(&context.settings, context.membership.get_region_count(), key_count);
-        for (region, &own_bytes) in context.membership.list_regions().zip(context.table.get_region_bytes()) {
-            let limit = own_bytes + threshold;
-            if self
-                .progress
-                .values()
-                .any(|peer| peer.region_bytes.get(usize::from(region.0)).is_some_and(|&bytes| bytes > limit))
-            {
-                regions.insert(region);
-            }
-        }
-        regions
+        evicted.map(|(&stream, _)| context.membership.get_stream_region(stream)).collect()
     }
 
     /// Whether some entry is overdue.
@@ -169,7 +90,6 @@ impl Repairer {
     }
 
     pub fn run_timers(&mut self, context: &mut Context, inbox: &mut Inbox, held: &HeldStreams) {
-        self.progress.retain(|_, peer| context.now < peer.received_at + PROGRESS_LIFETIME);
         let max_bytes = self.get_fetch_size();
         self.gaps.retain(|&stream, gap| gap.advance(context, inbox, held, stream, max_bytes));
     }
@@ -229,15 +149,6 @@ pub(crate) struct FetchReply {
     pub descriptor: Option<Descriptor>,
 }
 
-/// Returns the largest backlog of one region, in bytes, that is replayed instead of skipped by a state delta.
-fn get_replay_limit(settings: &ReplicationSettings, region_count: usize, key_count: u64) -> u64 {
-    // After a partition every region has a backlog, and their sum must not cost more than a delta of the whole store.
-    let delta_bytes = (key_count * DELTA_BYTES_PER_KEY).max(MIN_DELTA_COST_BYTES);
-    // A full inbox takes one entry per fetch, so replay is chosen only for a backlog that fits.
-    let total_bytes = delta_bytes.min(settings.inbox_bytes as u64);
-    settings.state_delta_threshold_bytes.min(total_bytes / region_count as u64)
-}
-
 fn get_grace(context: &Context) -> Micros {
     BROADCAST_GRACE + 2 * context.get_broadcast_tick() + context.get_wide_area_tick()
 }
@@ -281,9 +192,7 @@ impl Gap {
             self.due_sequence = self.target;
             self.fetch_at = context.now + get_grace(context);
         }
-        if context.now < self.fetch_at
-            || inbox.get_paused_regions().contains(context.membership.get_stream_region(stream))
-        {
+        if context.now < self.fetch_at || inbox.is_awaiting_snapshot(context.membership.get_stream_region(stream)) {
             return true;
         }
         self.descriptor = self.descriptor.or(context.table.get_stream(stream).map(|state| state.descriptor));
@@ -335,19 +244,5 @@ impl Gap {
             candidates.retain(|peer| !self.evicted_by.contains(peer));
         }
         candidates.get(self.attempt_count % candidates.len().max(1)).copied()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn replay_of_all_regions_is_limited_by_the_size_of_the_store() {
-        let settings = ReplicationSettings { inbox_bytes: 1 << 30, ..ReplicationSettings::default() };
-        assert_eq!(get_replay_limit(&settings, 1, 1_000_000), 64 << 20);
-        assert_eq!(get_replay_limit(&settings, 5, 1_000_000), (64 << 20) / 5);
-        assert_eq!(get_replay_limit(&settings, 5, 10_000_000), 24_000_000);
-        assert_eq!(get_replay_limit(&settings, 5, 30_000_000), 64 << 20);
     }
 }

@@ -68,6 +68,11 @@ impl StreamState {
         self.close.map_or(self.sequence, |close| close.length)
     }
 
+    /// Returns the size of the applied entries.
+    pub fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
     pub fn get_timestamp(&self) -> Timestamp {
         self.marks[0].timestamp
     }

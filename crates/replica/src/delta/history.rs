@@ -24,11 +24,14 @@ pub(super) struct EpochHistory {
 }
 
 impl EpochHistory {
-    pub fn take_sample(&mut self, node: &mut Node) {
+    pub fn run_timers(&mut self, node: &mut Node) {
         let is_due = self.samples.last().is_none_or(|last| node.now >= last.taken_at + SAMPLE_INTERVAL);
-        if !is_due || self.sampled_version == node.get_table_version() {
-            return;
+        if is_due && self.sampled_version != node.get_table_version() {
+            self.take_sample(node);
         }
+    }
+
+    pub fn take_sample(&mut self, node: &mut Node) {
         self.sampled_version = node.get_table_version();
         self.samples.push(Sample {
             epoch: node.store.advance_epoch(),

@@ -4,19 +4,24 @@
 //! since its frontier. It downloads every chunk before it installs the first, so a source that dies leaves nothing
 //! half done. It adopts counter columns, dots and stream positions for the regions in which the snapshot dominates.
 //!
-//! The replicas of a region choose the same remote source, which serves them one snapshot. Each chunk crosses to the
-//! region once, through the replica that owns its stripe.
+//! Regions that no one source is current in get concurrent transfers.
+//!
+//! A source offers its snapshot to the whole region of a remote requester, so the first replica that notices a heal
+//! starts the download for all. Each chunk crosses to the region once, through the replica that owns its stripe.
 
+mod compression;
+mod download;
 mod history;
 mod receiver;
+mod selection;
 mod source;
 mod stripe;
 
-use bytes::Bytes;
-use latchdb_command::{Frontier, RegionId, ReplicaId};
+use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_replication::{Membership, Micros};
 use serde::{Deserialize, Serialize};
 
+use self::compression::EncodedChunk;
 use self::receiver::DeltaReceiver;
 use self::source::DeltaSource;
 use self::stripe::StripeCache;
@@ -37,6 +42,8 @@ pub(crate) struct DeltaRequest {
     frontier: Frontier,
     /// The snapshot must dominate `frontier` in this region.
     region: RegionId,
+    /// Every region that the requester would adopt.
+    regions: RegionSet,
     /// Asks for every key, to repair a digest mismatch.
     is_full: bool,
 }
@@ -47,14 +54,17 @@ pub(crate) struct DeltaOffer {
     /// The snapshot omits keys that have not changed since the source's state was within this frontier.
     base: Frontier,
     position: SnapshotPosition,
+    /// The regions that the snapshot was requested for.
+    regions: RegionSet,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ChunkContent {
-    /// An LZ4 block, prefixed with its uncompressed size.
-    Data(Bytes),
-    /// The index is past the last chunk.
-    End { chunk_count: u32 },
+    Data(EncodedChunk),
+    /// The index is past the last chunk. It answers every such index of the requester.
+    End {
+        chunk_count: u32,
+    },
     /// The source no longer has the snapshot.
     Gone,
 }
@@ -77,8 +87,9 @@ pub(crate) enum DeltaMessage {
 }
 
 impl DeltaMessage {
+    /// An offer uses the lane of the chunks, so that their connection is open when they are requested.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, DeltaMessage::Chunk { .. })
+        matches!(self, DeltaMessage::Offer(_) | DeltaMessage::Chunk { .. })
     }
 
     fn is_valid(&self, membership: &Membership) -> bool {
@@ -91,7 +102,13 @@ impl DeltaMessage {
     }
 
     fn send_to(self, node: &mut Node, destination: ReplicaId) {
-        node.send_message(destination, PeerMessage::Delta(self));
+        self.multicast_to(node, vec![destination]);
+    }
+
+    fn multicast_to(self, node: &mut Node, destinations: Vec<ReplicaId>) {
+        if !destinations.is_empty() {
+            node.multicast_message(destinations, &PeerMessage::Delta(self));
+        }
     }
 }
 
@@ -113,6 +130,10 @@ impl DeltaExchange {
 
     pub fn is_receiving(&self) -> bool {
         self.receiver.is_active()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.is_receiving() && !self.source.is_producing()
     }
 
     /// Joins the whole state of `peer`, which is at the same frontier and has another digest.
@@ -167,7 +188,12 @@ impl DeltaExchange {
                 DeltaMessage::RequestChunks { id, indexes }.send_to(node, supplier);
             }
         }
-        self.receiver.install_chunk(node)
+        let is_installed = self.receiver.install_chunk(node);
+        if is_installed {
+            // A peer that has installed the same snapshot must not be sent its keys again.
+            self.source.history.take_sample(node);
+        }
+        is_installed
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {

@@ -1,98 +1,135 @@
-//! Requests, downloads and installs a state delta.
+//! Requests, downloads and installs state deltas.
+//!
+//! Each transfer pauses its own regions, so several can download at once. They are installed one after another.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use bytes::Bytes;
 use latchdb_command::{RegionId, RegionSet, ReplicaId};
-use latchdb_replication::{MILLISECOND, Micros, PeerProgress, SECOND};
-use rand::seq::IndexedRandom;
+use latchdb_replication::{MILLISECOND, Micros, Pause};
 
+use super::download::Download;
+use super::selection::{ATTEMPTS_PER_REGION, select_source};
 use super::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
 use crate::node::Node;
 
-const OFFER_TIMEOUT: Micros = 1200 * MILLISECOND;
+const LOCAL_OFFER_TIMEOUT: Micros = 1200 * MILLISECOND;
+/// The request and the offer each open a connection, which takes five round trips in all with TLS.
+const REMOTE_OFFER_TIMEOUT: Micros = 1800 * MILLISECOND;
 /// After a failure the regions are resumed for this long, so that two replicas that each need the other's batches
 /// cannot stay paused together.
 const RETRY_DELAY: Micros = 250 * MILLISECOND;
 /// After a start, lets the peers in the region answer, so that no remote source is chosen. After a delta, lets the
 /// replay of the queued batches show whether another is needed.
 const SETTLE_DELAY: Micros = 300 * MILLISECOND;
-const CHUNK_TIMEOUT: Micros = SECOND;
-const MAX_STALL_COUNT: usize = 3;
-/// Keeps one connection's share below the transport's queue limit.
-const WINDOW_PER_SUPPLIER: usize = 512;
-const MAX_WINDOW: usize = 2048;
-/// Keeps a small delta from costing a full window of requests.
-const INITIAL_WINDOW: usize = 32;
-const MAX_CHUNK_BYTES: usize = 16 << 20;
-/// The number of sources that a whole region tries in the same order.
-const SHARED_SOURCE_COUNT: usize = 2;
 
-struct Download {
-    offer: DeltaOffer,
-    adopted: RegionSet,
-    /// The owners of the stripes, or only the source.
-    suppliers: Vec<ReplicaId>,
-    chunks: BTreeMap<u32, Bytes>,
-    outstanding: BTreeSet<u32>,
-    next_index: u32,
-    chunk_count: Option<u32>,
-    progressed_at: Micros,
-    stall_count: usize,
-}
-
-#[derive(Default)]
 enum Phase {
-    #[default]
-    Idle,
+    /// The snapshot must dominate in `region`.
     Requested {
         source: ReplicaId,
-        paused: RegionSet,
         region: RegionId,
         deadline: Micros,
     },
     Downloading(Box<Download>),
-    Installing(Box<Download>),
+    Downloaded(Box<Download>),
 }
 
-pub(super) struct DeltaReceiver {
+struct Transfer {
+    /// The paused regions, which belong to no other transfer. Once there is a snapshot, it dominates in each of them.
+    regions: RegionSet,
     phase: Phase,
+}
+
+impl Transfer {
+    fn get_offer(&self) -> Option<&DeltaOffer> {
+        match &self.phase {
+            Phase::Requested { .. } => None,
+            Phase::Downloading(download) | Phase::Downloaded(download) => Some(&download.offer),
+        }
+    }
+
+    fn is_downloaded(&self) -> bool {
+        matches!(self.phase, Phase::Downloaded(_))
+    }
+}
+
+#[derive(Clone, Copy)]
+struct RegionAttempts {
     next_request_at: Micros,
     failure_count: usize,
 }
 
+pub(super) struct DeltaReceiver {
+    /// The downloaded ones are in the order of their completion, and the first of them is being installed.
+    transfers: Vec<Transfer>,
+    attempts: [RegionAttempts; RegionId::LIMIT],
+}
+
 impl DeltaReceiver {
     pub fn new(now: Micros) -> DeltaReceiver {
-        DeltaReceiver { phase: Phase::Idle, next_request_at: now + SETTLE_DELAY, failure_count: 0 }
+        let attempts = RegionAttempts { next_request_at: now + SETTLE_DELAY, failure_count: 0 };
+        DeltaReceiver { transfers: Vec::new(), attempts: [attempts; RegionId::LIMIT] }
     }
 
     pub fn is_active(&self) -> bool {
-        !matches!(self.phase, Phase::Idle)
+        !self.transfers.is_empty()
     }
 
     pub fn is_installing(&self) -> bool {
-        matches!(self.phase, Phase::Installing(_))
+        self.transfers.iter().any(Transfer::is_downloaded)
+    }
+
+    fn collect_regions(&self, is_included: impl Fn(&Transfer) -> bool) -> RegionSet {
+        let included = self.transfers.iter().filter(|transfer| is_included(transfer));
+        included.fold(RegionSet::EMPTY, |regions, transfer| regions.union(transfer.regions))
+    }
+
+    /// Call after every change to the regions or the offer of a transfer.
+    fn update_pause(&self, node: &mut Node) {
+        let streams = self.transfers.iter().flat_map(|transfer| {
+            let streams = transfer.get_offer().into_iter().flat_map(|offer| &offer.position.streams);
+            streams.filter(|state| transfer.regions.contains(state.region))
+        });
+        node.replicator.set_pause(Pause {
+            regions: self.collect_regions(|_| true),
+            awaiting_snapshot: self.collect_regions(|transfer| transfer.get_offer().is_none()),
+            positions: streams.map(|state| (state.descriptor.stream, state.sequence)).collect(),
+        });
+    }
+
+    /// A replica that does not serve yet may be empty, and each of its deltas would then have every key.
+    fn may_add_transfer(&self, node: &Node) -> bool {
+        !self.is_active() || node.replicator.is_serving()
     }
 
     pub fn run_timers(&mut self, node: &mut Node) {
-        match &self.phase {
-            Phase::Idle if node.now >= self.next_request_at => {
-                let lagging = node.replicator.find_lagging_regions(node.store.get_key_count());
-                if lagging.is_empty() {
-                    self.failure_count = 0;
-                    return;
-                }
-                // Every replica of a region picks the same region first, and another one if that keeps failing.
-                let regions: Vec<RegionId> = lagging.iter().collect();
-                let region = regions[self.failure_count / (SHARED_SOURCE_COUNT + 1) % regions.len()];
-                match self.select_source(node, region) {
-                    Some(source) => self.send_request(node, source, lagging, region, false),
-                    None => self.abort_transfer(node),
-                }
-            }
-            Phase::Requested { deadline, .. } if node.now >= *deadline => self.abort_transfer(node),
-            Phase::Downloading(download) if download.stall_count > MAX_STALL_COUNT => self.abort_transfer(node),
-            _ => {}
+        let now = node.now;
+        self.abort_transfers(node, |phase| match phase {
+            Phase::Requested { deadline, .. } => now >= *deadline,
+            Phase::Downloading(download) => download.is_failed(),
+            Phase::Downloaded(_) => false,
+        });
+        if !self.may_add_transfer(node) {
+            return;
+        }
+        let is_delayed = |region: &RegionId| now < self.attempts[usize::from(region.0)].next_request_at;
+        let delayed: RegionSet = node.replicator.get_membership().list_regions().filter(is_delayed).collect();
+        let excluded = self.collect_regions(|_| true).union(delayed);
+        let lagging = node.replicator.find_lagging_regions(node.store.get_key_count(), excluded);
+        let Some(failure_count) = lagging.iter().map(|region| self.attempts[usize::from(region.0)].failure_count).max()
+        else {
+            return self.update_attempts(RegionSet::ALL.difference(excluded), now, |_| 0);
+        };
+        // Every replica of a region picks the same region first, and another one if that keeps failing.
+        let regions: Vec<RegionId> = lagging.iter().collect();
+        let region = regions[failure_count / ATTEMPTS_PER_REGION % regions.len()];
+        match select_source(node, region, failure_count) {
+            Some(source) => self.send_request(node, source, lagging, region, false),
+            None => self.update_attempts(lagging, now, |_| failure_count + 1),
+        }
+    }
+
+    fn update_attempts(&mut self, regions: RegionSet, next_request_at: Micros, get_count: impl Fn(usize) -> usize) {
+        for region in regions.iter() {
+            let attempts = &mut self.attempts[usize::from(region.0)];
+            *attempts = RegionAttempts { next_request_at, failure_count: get_count(attempts.failure_count) };
         }
     }
 
@@ -100,39 +137,6 @@ impl DeltaReceiver {
         if !self.is_active() {
             self.send_request(node, peer, RegionSet::ALL, node.region, true);
         }
-    }
-
-    /// Prefers a peer in this region that is nearly current, then the sources that the whole region shares.
-    fn select_source(&self, node: &mut Node, region: RegionId) -> Option<ReplicaId> {
-        let membership = node.replicator.get_membership();
-        let get_bytes =
-            |progress: &PeerProgress| progress.region_bytes.get(usize::from(region.0)).copied().unwrap_or(0);
-        let own_bytes = node.replicator.get_table().get_region_bytes()[usize::from(region.0)];
-        let is_usable =
-            |peer: ReplicaId| membership.is_member(peer) && node.replicator.is_reachable(peer) != Some(false);
-        let ahead: Vec<&PeerProgress> = node
-            .replicator
-            .list_peer_progress()
-            .filter(|progress| is_usable(progress.peer) && get_bytes(progress) > own_bytes)
-            .collect();
-        let highest_bytes = ahead.iter().map(|progress| get_bytes(progress)).max().unwrap_or(own_bytes);
-        let is_nearly_current = |progress: &PeerProgress| get_bytes(progress) >= own_bytes.midpoint(highest_bytes);
-        let local: Vec<ReplicaId> = ahead
-            .iter()
-            .filter(|progress| node.is_local(progress.peer) && is_nearly_current(progress))
-            .map(|progress| progress.peer)
-            .collect();
-        let attempt = self.failure_count % (SHARED_SOURCE_COUNT + 1);
-        let members = membership.get_region_members(region);
-        let candidates = if !local.is_empty() && attempt < SHARED_SOURCE_COUNT {
-            local
-        } else if region != node.region && attempt < SHARED_SOURCE_COUNT && !members.is_empty() {
-            let shared = members[(usize::from(node.region.0) * SHARED_SOURCE_COUNT + attempt) % members.len()];
-            Vec::from_iter(Some(shared).filter(|&source| is_usable(source)))
-        } else {
-            ahead.iter().map(|progress| progress.peer).collect()
-        };
-        candidates.choose(&mut node.random).copied()
     }
 
     fn send_request(
@@ -144,136 +148,112 @@ impl DeltaReceiver {
         is_full: bool,
     ) {
         tracing::info!(source = node.catalog.get_member(source).name, regions = lagging.0, "requesting a state delta");
-        // Columns of regions that do not exist yet may hold restored data.
-        let existing: RegionSet = node.replicator.get_membership().list_regions().collect();
-        let paused = RegionSet(lagging.0 | !existing.0);
-        node.replicator.set_paused_regions(paused);
-        DeltaMessage::Request(DeltaRequest {
-            frontier: node.replicator.get_table().get_full_frontier(),
-            region,
-            is_full,
-        })
-        .send_to(node, source);
-        self.phase = Phase::Requested { source, paused, region, deadline: node.now + OFFER_TIMEOUT };
+        let frontier = node.replicator.get_table().get_full_frontier();
+        DeltaMessage::Request(DeltaRequest { frontier, region, regions: lagging, is_full }).send_to(node, source);
+        let deadline = node.now + if node.is_local(source) { LOCAL_OFFER_TIMEOUT } else { REMOTE_OFFER_TIMEOUT };
+        let regions = lagging.union(get_absent_regions(node)).difference(self.collect_regions(|_| true));
+        self.transfers.push(Transfer { regions, phase: Phase::Requested { source, region, deadline } });
+        self.update_pause(node);
     }
 
-    fn abort_transfer(&mut self, node: &mut Node) {
-        tracing::debug!("abandoned a state delta");
-        self.failure_count += 1;
-        self.next_request_at = if self.is_active() { node.draw_deadline(RETRY_DELAY) } else { node.now };
-        self.phase = Phase::Idle;
-        node.replicator.set_paused_regions(RegionSet::EMPTY);
+    fn abort_transfers(&mut self, node: &mut Node, is_failed: impl Fn(&Phase) -> bool) {
+        while let Some(index) = self.transfers.iter().position(|transfer| is_failed(&transfer.phase)) {
+            let regions = self.transfers.remove(index).regions;
+            tracing::debug!(regions = regions.0, "abandoned a state delta");
+            self.update_attempts(regions, node.draw_deadline(RETRY_DELAY), |failure_count| failure_count + 1);
+            self.update_pause(node);
+        }
     }
 
     pub fn handle_decline(&mut self, node: &mut Node, sender: ReplicaId) {
-        if matches!(self.phase, Phase::Requested { source, .. } if source == sender) {
-            self.abort_transfer(node);
-        }
+        self.abort_transfers(node, |phase| matches!(phase, Phase::Requested { source, .. } if *source == sender));
     }
 
+    /// The offer may answer a peer's request, an earlier request, or one of an earlier process.
     pub fn handle_offer(&mut self, node: &mut Node, sender: ReplicaId, offer: DeltaOffer) {
-        let Phase::Requested { source, paused, region, .. } = self.phase else { return };
         let table = node.replicator.get_table();
-        let adopted = RegionSet(paused.0 & table.find_dominating_regions(&offer.position.streams).0);
-        // The offer may answer an earlier request, even one of an earlier process.
-        if sender != source || offer.id.source != source || !table.dominates(&offer.base) || !adopted.contains(region) {
+        let is_known = |transfer: &Transfer| transfer.get_offer().is_some_and(|known| known.id == offer.id);
+        if offer.id.source != sender || !table.dominates(&offer.base) || self.transfers.iter().any(is_known) {
             return;
         }
-        node.replicator.set_paused_regions(adopted);
-        let suppliers = if node.is_local(source) { vec![source] } else { node.list_reachable_members(node.region) };
-        self.phase = Phase::Downloading(Box::new(Download {
-            offer,
-            adopted,
-            suppliers,
-            chunks: BTreeMap::new(),
-            outstanding: BTreeSet::new(),
-            next_index: 0,
-            chunk_count: None,
-            progressed_at: node.now,
-            stall_count: 0,
-        }));
+        let downloading = self.collect_regions(|transfer| transfer.get_offer().is_some());
+        let available = table.find_dominating_regions(&offer.position.streams).difference(downloading);
+        let requested = self.collect_regions(|transfer| {
+            matches!(transfer.phase, Phase::Requested { source, region, .. } if source == sender && available.contains(region))
+        });
+        let adoptable = node.replicator.find_adoptable_regions(node.store.get_key_count(), &offer.position.streams);
+        let lagging = adoptable.intersection(offer.regions).union(requested).intersection(available);
+        if lagging.is_empty() || (!downloading.is_empty() && !node.replicator.is_serving()) {
+            return;
+        }
+        // This snapshot replaces the requests that it answers in part. Their other regions are requested again.
+        let is_replaced = |transfer: &Transfer| !transfer.regions.intersection(lagging).is_empty();
+        self.transfers.retain(|transfer| !is_replaced(transfer) && node.replicator.is_serving());
+        let absent = get_absent_regions(node).intersection(available).difference(self.collect_regions(|_| true));
+        tracing::info!(
+            source = node.catalog.get_member(sender).name,
+            regions = lagging.difference(absent).0,
+            "downloading a state delta"
+        );
+        let phase = Phase::Downloading(Box::new(Download::new(node, offer)));
+        self.transfers.push(Transfer { regions: lagging.union(absent), phase });
+        self.update_pause(node);
     }
 
     /// Returns the chunks to request from each supplier.
     pub fn plan_requests(&mut self, node: &Node) -> Vec<(ReplicaId, DeltaId, Vec<u32>)> {
-        let Phase::Downloading(download) = &mut self.phase else { return Vec::new() };
-        let id = download.offer.id;
-        let mut indexes = Vec::new();
-        if node.now >= download.progressed_at + CHUNK_TIMEOUT {
-            download.progressed_at = node.now;
-            download.stall_count += 1;
-            download
-                .suppliers
-                .retain(|&supplier| supplier == id.source || node.replicator.is_reachable(supplier) == Some(true));
-            indexes.extend(&download.outstanding);
+        let mut requests = Vec::new();
+        for transfer in &mut self.transfers {
+            let Phase::Downloading(download) = &mut transfer.phase else { continue };
+            let id = download.offer.id;
+            requests
+                .extend(download.plan_requests(node).into_iter().map(|(supplier, indexes)| (supplier, id, indexes)));
         }
-        let window = (WINDOW_PER_SUPPLIER * download.suppliers.len())
-            .min(MAX_WINDOW)
-            .min(INITIAL_WINDOW + 32 * download.chunks.len());
-        // Refilling an eighth of the window at a time keeps the requests few.
-        if download.chunk_count.is_none() && download.outstanding.len() <= window - window / 8 {
-            let first = download.next_index;
-            download.next_index += (window - download.outstanding.len()) as u32;
-            download.outstanding.extend(first..download.next_index);
-            indexes.extend(first..download.next_index);
-        }
-        let mut indexes_by_supplier: BTreeMap<ReplicaId, Vec<u32>> = BTreeMap::new();
-        for index in indexes {
-            // After a stall, each chunk goes through another stripe owner.
-            let supplier = download.suppliers[(index as usize + download.stall_count) % download.suppliers.len()];
-            indexes_by_supplier.entry(supplier).or_default().push(index);
-        }
-        indexes_by_supplier.into_iter().map(|(supplier, indexes)| (supplier, id, indexes)).collect()
+        requests
     }
 
     pub fn handle_chunk(&mut self, node: &mut Node, id: DeltaId, index: u32, content: ChunkContent) {
-        let Phase::Downloading(download) = &mut self.phase else { return };
-        if id != download.offer.id {
-            return;
-        }
+        let is_addressed = |phase: &Phase| matches!(phase, Phase::Downloading(download) if download.offer.id == id);
+        let Some(position) = self.transfers.iter().position(|transfer| is_addressed(&transfer.phase)) else { return };
+        let Phase::Downloading(download) = &mut self.transfers[position].phase else { return };
         match content {
-            ChunkContent::Gone => return self.abort_transfer(node),
-            ChunkContent::End { chunk_count } => {
-                download.chunk_count = Some(chunk_count);
-                download.outstanding.retain(|&outstanding| outstanding < chunk_count);
-            }
-            // A stripe owner receives chunks that its peers asked for before it does.
-            ChunkContent::Data(chunk) if download.outstanding.remove(&index) => {
-                node.counters.state_delta_bytes += chunk.len() as u64;
-                download.chunks.insert(index, chunk);
-                download.progressed_at = node.now;
-                download.stall_count = 0;
-            }
-            ChunkContent::Data(_) => {}
+            ChunkContent::Gone => return self.abort_transfers(node, is_addressed),
+            ChunkContent::End { chunk_count } => download.handle_end(chunk_count),
+            ChunkContent::Data(chunk) => download.handle_data(node, index, chunk),
         }
-        if download.chunk_count == Some(download.chunks.len() as u32)
-            && let Phase::Downloading(download) = std::mem::take(&mut self.phase)
+        if let Some(chunk_count) = download.get_complete_count()
+            && let Transfer { regions, phase: Phase::Downloading(download) } = self.transfers.remove(position)
         {
-            tracing::info!(chunk_count = download.chunks.len(), "installing a state delta");
-            node.begin_install(&download.offer.position);
-            self.phase = Phase::Installing(download);
+            tracing::info!(chunk_count, "downloaded a state delta");
+            self.transfers.push(Transfer { regions, phase: Phase::Downloaded(download) });
         }
     }
 
-    /// Installs one chunk. Returns whether the delta is complete.
+    /// Installs one chunk. Returns whether a delta is complete.
     pub fn install_chunk(&mut self, node: &mut Node) -> bool {
-        let Phase::Installing(download) = &mut self.phase else { return false };
-        if let Some((_, chunk)) = download.chunks.pop_first() {
+        let Some(position) = self.transfers.iter().position(Transfer::is_downloaded) else { return false };
+        let transfer = &mut self.transfers[position];
+        let Phase::Downloaded(download) = &mut transfer.phase else { return false };
+        if !node.is_installing {
+            node.begin_install(&download.offer.position);
+        }
+        if let Some(chunk) = download.pop_chunk() {
             // Some columns are already raised, so the only way back from a malformed chunk is the checkpoint.
-            let chunk = decompress_chunk(&chunk).expect("a state delta chunk is not valid LZ4");
-            node.store.install_chunk(&chunk, download.adopted).expect("a state delta chunk is malformed");
+            let chunk = chunk.decode().expect("a state delta chunk is not valid LZ4");
+            node.store.install_chunk(&chunk, transfer.regions).expect("a state delta chunk is malformed");
             return false;
         }
         tracing::info!("installed a state delta");
-        node.finish_install(&download.offer.position, download.adopted);
-        node.replicator.set_paused_regions(RegionSet::EMPTY);
+        node.finish_install(&download.offer.position, transfer.regions);
         node.counters.state_deltas += 1;
-        *self = DeltaReceiver::new(node.now);
+        let regions = self.transfers.remove(position).regions;
+        self.update_attempts(regions, node.now + SETTLE_DELAY, |_| 0);
+        self.update_pause(node);
         true
     }
 }
 
-fn decompress_chunk(chunk: &[u8]) -> Option<Vec<u8>> {
-    let (size, block) = lz4_flex::block::uncompressed_size(chunk).ok()?;
-    if size > MAX_CHUNK_BYTES { None } else { lz4_flex::block::decompress(block, size).ok() }
+/// Returns the regions that do not exist yet. Their columns may hold restored data, so a delta adopts them too.
+fn get_absent_regions(node: &Node) -> RegionSet {
+    RegionSet::ALL.difference(node.replicator.get_membership().list_regions().collect())
 }

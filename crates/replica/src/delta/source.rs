@@ -2,25 +2,26 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use latchdb_command::{Frontier, ReplicaId};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{ScanId, SnapshotStep};
 use rand::RngExt;
 
+use super::compression::{ChunkEncoder, EncodedChunk};
 use super::history::EpochHistory;
 use super::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
 use crate::node::Node;
 
-/// Bounds the memory for snapshots, each of which is at most the compressed state.
+/// Bounds the memory for snapshots, each of which is at most the encoded state.
 const MAX_SNAPSHOT_COUNT: usize = 3;
 /// How long a request waits for this replica to dominate the requester, or for a free snapshot.
 const REQUEST_TIMEOUT: Micros = 700 * MILLISECOND;
 /// A requester of an older snapshot would have too much to replay afterwards.
 const LOCAL_SHARING_PERIOD: Micros = 2 * SECOND;
-/// The replicas of a region notice a heal over several seconds, and a second snapshot would cross to it again.
+/// A second snapshot would cross to the requester's region again.
 const REMOTE_SHARING_PERIOD: Micros = 10 * SECOND;
-/// They were also cut off at slightly different frontiers, so the base is this much older than the first one needs.
+/// The replicas of a region were cut off at slightly different frontiers, so the base is this much older than the
+/// first requester needs.
 const REMOTE_BASE_MARGIN: Micros = 2 * SECOND;
 /// While the source is falling behind on its own joins, its scans run only this often.
 const BUSY_STEP_INTERVAL: Micros = 3 * MILLISECOND;
@@ -34,7 +35,8 @@ struct Snapshot {
     applied: Frontier,
     /// `None` once every chunk is produced.
     scan: Option<ScanId>,
-    chunks: Vec<Bytes>,
+    encoder: ChunkEncoder,
+    chunks: Vec<EncodedChunk>,
     /// Requests for chunks that are not produced yet.
     waiting: BTreeSet<(u32, ReplicaId)>,
     created_at: Micros,
@@ -44,22 +46,22 @@ struct Snapshot {
 impl Snapshot {
     fn send_available_chunks(&mut self, node: &mut Node) {
         let chunk_count = self.chunks.len() as u32;
-        while let Some(&(index, requester)) =
-            self.waiting.first().filter(|first| first.0 < chunk_count || self.scan.is_none())
-        {
-            self.waiting.pop_first();
-            let content = self
-                .chunks
-                .get(index as usize)
-                .map_or(ChunkContent::End { chunk_count }, |chunk| ChunkContent::Data(chunk.clone()));
-            DeltaMessage::Chunk { id: self.offer.id, index, content }.send_to(node, requester);
+        let id = self.offer.id;
+        for (index, requester) in self.waiting.extract_if(..(chunk_count, ReplicaId(0)), |_| true) {
+            let content = ChunkContent::Data(self.chunks[index as usize].clone());
+            DeltaMessage::Chunk { id, index, content }.send_to(node, requester);
+        }
+        if self.scan.is_none() && !self.waiting.is_empty() {
+            let requesters: BTreeSet<ReplicaId> = std::mem::take(&mut self.waiting).iter().map(|pair| pair.1).collect();
+            DeltaMessage::Chunk { id, index: chunk_count, content: ChunkContent::End { chunk_count } }
+                .multicast_to(node, Vec::from_iter(requesters));
         }
     }
 }
 
 #[derive(Default)]
 pub(super) struct DeltaSource {
-    history: EpochHistory,
+    pub history: EpochHistory,
     requests: BTreeMap<ReplicaId, (Micros, DeltaRequest)>,
     snapshots: Vec<Snapshot>,
     produced_at: Micros,
@@ -75,8 +77,8 @@ impl DeltaSource {
 
     fn answer_requests(&mut self, node: &mut Node) {
         for (requester, (received_at, request)) in std::mem::take(&mut self.requests) {
-            if let Some(offer) = self.find_offer(node, requester, &request) {
-                DeltaMessage::Offer(Box::new(offer)).send_to(node, requester);
+            if let Some((offer, destinations)) = self.find_offer(node, requester, &request) {
+                DeltaMessage::Offer(Box::new(offer)).multicast_to(node, destinations);
             } else if node.now >= received_at + REQUEST_TIMEOUT {
                 DeltaMessage::Decline.send_to(node, requester);
             } else {
@@ -85,7 +87,13 @@ impl DeltaSource {
         }
     }
 
-    fn find_offer(&mut self, node: &mut Node, requester: ReplicaId, request: &DeltaRequest) -> Option<DeltaOffer> {
+    /// Returns an offer and its destinations.
+    fn find_offer(
+        &mut self,
+        node: &mut Node,
+        requester: ReplicaId,
+        request: &DeltaRequest,
+    ) -> Option<(DeltaOffer, Vec<ReplicaId>)> {
         let table = node.replicator.get_table();
         let mut required = request.frontier.clone();
         required.retain(|stream, _| node.replicator.get_membership().get_stream_region(stream) == request.region);
@@ -109,7 +117,7 @@ impl DeltaSource {
         };
         if let Some(snapshot) = self.snapshots.iter_mut().find(is_shareable).filter(|_| !request.is_full) {
             snapshot.used_at = node.now;
-            return Some(snapshot.offer.clone());
+            return Some((snapshot.offer.clone(), vec![requester]));
         }
         if self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
             self.release_snapshots(node, EVICTION_TIMEOUT);
@@ -123,18 +131,23 @@ impl DeltaSource {
             self.history.find_base(&request.frontier, base_margin)
         };
         let id = DeltaId { source: node.id, number: node.random.random() };
-        let offer = DeltaOffer { id, base, position: node.get_snapshot_position() };
+        let offer = DeltaOffer { id, base, position: node.get_snapshot_position(), regions: request.regions };
         tracing::info!(epoch, "taking a snapshot for a state delta");
         self.snapshots.push(Snapshot {
             applied: offer.position.streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect(),
             offer: offer.clone(),
             scan: Some(node.store.begin_snapshot(epoch)),
+            encoder: ChunkEncoder::default(),
             chunks: Vec::new(),
             waiting: BTreeSet::new(),
             created_at: node.now,
             used_at: node.now,
         });
-        Some(offer)
+        let membership = node.replicator.get_membership();
+        let is_private = request.is_full || node.is_local(requester);
+        let destinations =
+            if is_private { &[requester] } else { membership.get_region_members(membership.get_region(requester)) };
+        Some((offer, destinations.to_vec()))
     }
 
     pub fn handle_chunk_request(&mut self, node: &mut Node, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {
@@ -160,10 +173,12 @@ impl DeltaSource {
             let Some(scan) = snapshot.scan else { continue };
             match node.store.poll_snapshot(scan) {
                 SnapshotStep::InProgress => continue,
-                SnapshotStep::Chunk(chunk) => {
-                    snapshot.chunks.push(Bytes::copy_from_slice(&lz4_flex::block::compress_prepend_size(&chunk)))
+                SnapshotStep::Chunk(chunk) => snapshot.chunks.push(snapshot.encoder.encode_chunk(chunk)),
+                SnapshotStep::Finished => {
+                    let byte_count: usize = snapshot.chunks.iter().map(EncodedChunk::get_size).sum();
+                    tracing::info!(chunk_count = snapshot.chunks.len(), byte_count, "scanned a state delta");
+                    snapshot.scan = None;
                 }
-                SnapshotStep::Finished => snapshot.scan = None,
             }
             snapshot.send_available_chunks(node);
         }
@@ -178,7 +193,7 @@ impl DeltaSource {
     }
 
     pub fn run_timers(&mut self, node: &mut Node) {
-        self.history.take_sample(node);
+        self.history.run_timers(node);
         self.release_snapshots(node, IDLE_TIMEOUT);
         self.answer_requests(node);
     }

@@ -1,25 +1,30 @@
 //! Fetches chunks from a remote source on behalf of the region, and keeps them for its other replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::ReplicaId;
 use latchdb_replication::{Micros, SECOND};
 
+use super::compression::EncodedChunk;
 use super::{ChunkContent, DeltaId, DeltaMessage};
 use crate::node::Node;
-use crate::wire::PeerMessage;
 
+/// A chunk is requested again only if the source has sent nothing for this long: it may be queued behind others.
 const RETRY_TIMEOUT: Micros = SECOND;
 const IDLE_TIMEOUT: Micros = 4 * SECOND;
 
-enum Slot {
-    Requested { requested_at: Micros, waiters: Vec<ReplicaId> },
-    Ready(ChunkContent),
+struct PendingChunk {
+    requested_at: Micros,
+    /// This replica is not listed, since it sees every chunk that arrives.
+    waiters: Vec<ReplicaId>,
 }
 
 #[derive(Default)]
 struct Stripe {
-    slots: BTreeMap<u32, Slot>,
+    pending: BTreeMap<u32, PendingChunk>,
+    chunks: BTreeMap<u32, EncodedChunk>,
+    chunk_count: Option<u32>,
+    received_at: Micros,
     used_at: Micros,
 }
 
@@ -39,40 +44,53 @@ impl StripeCache {
     ) -> Vec<(u32, ChunkContent)> {
         let stripe = self.stripes.entry(id).or_default();
         stripe.used_at = node.now;
-        let (mut cached, mut missing) = (Vec::new(), Vec::new());
+        let (mut cached, mut missing, mut end) = (Vec::new(), Vec::new(), None);
         for index in indexes {
-            let slot = stripe.slots.entry(index).or_insert_with(|| {
-                missing.push(index);
-                Slot::Requested { requested_at: node.now, waiters: Vec::new() }
-            });
-            match slot {
-                Slot::Ready(content) => cached.push((index, content.clone())),
-                Slot::Requested { requested_at, waiters } => {
-                    if requester != node.id && !waiters.contains(&requester) {
-                        waiters.push(requester);
-                    }
-                    if node.now >= *requested_at + RETRY_TIMEOUT {
-                        *requested_at = node.now;
-                        missing.push(index);
-                    }
+            if let Some(chunk) = stripe.chunks.get(&index) {
+                cached.push((index, ChunkContent::Data(chunk.clone())));
+            } else if let Some(chunk_count) = stripe.chunk_count.filter(|&chunk_count| index >= chunk_count) {
+                end = Some((index, ChunkContent::End { chunk_count }));
+            } else {
+                let pending = stripe.pending.entry(index).or_insert_with(|| {
+                    missing.push(index);
+                    PendingChunk { requested_at: node.now, waiters: Vec::new() }
+                });
+                if requester != node.id && !pending.waiters.contains(&requester) {
+                    pending.waiters.push(requester);
+                }
+                if node.now >= pending.requested_at.max(stripe.received_at) + RETRY_TIMEOUT {
+                    pending.requested_at = node.now;
+                    missing.push(index);
                 }
             }
         }
         if !missing.is_empty() {
             DeltaMessage::RequestChunks { id, indexes: missing }.send_to(node, id.source);
         }
+        cached.extend(end);
         cached
     }
 
     pub fn handle_chunk(&mut self, node: &mut Node, id: DeltaId, index: u32, content: &ChunkContent) {
-        let Some(slot) = self.stripes.get_mut(&id).and_then(|stripe| stripe.slots.get_mut(&index)) else { return };
-        if let Slot::Requested { waiters, .. } = std::mem::replace(slot, Slot::Ready(content.clone())) {
-            let chunk = DeltaMessage::Chunk { id, index, content: content.clone() };
-            node.multicast_message(waiters, &PeerMessage::Delta(chunk));
-        }
+        let Some(stripe) = self.stripes.get_mut(&id) else { return };
+        stripe.received_at = node.now;
+        let answered = match content {
+            ChunkContent::Data(chunk) => {
+                let Some(pending) = stripe.pending.remove_entry(&index) else { return };
+                stripe.chunks.insert(index, chunk.clone());
+                BTreeMap::from([pending])
+            }
+            ChunkContent::End { chunk_count } => {
+                stripe.chunk_count = Some(*chunk_count);
+                stripe.pending.split_off(chunk_count)
+            }
+            ChunkContent::Gone => std::mem::take(&mut stripe.pending),
+        };
+        let waiters: BTreeSet<ReplicaId> = answered.into_values().flat_map(|pending| pending.waiters).collect();
+        DeltaMessage::Chunk { id, index, content: content.clone() }.multicast_to(node, Vec::from_iter(waiters));
     }
 
     pub fn expire_chunks(&mut self, node: &Node) {
-        self.stripes.retain(|_, stripe| node.now < stripe.used_at + IDLE_TIMEOUT);
+        self.stripes.retain(|_, stripe| node.now < stripe.used_at.max(stripe.received_at) + IDLE_TIMEOUT);
     }
 }

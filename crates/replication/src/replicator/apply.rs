@@ -1,12 +1,10 @@
-//! Advances the stream table, by committed entries or by a state delta.
+//! Advances the stream table by committed entries.
 
-use latchdb_command::{RegionId, RegionSet, ReplicaId};
+use latchdb_command::{RegionId, ReplicaId};
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
 use crate::entry::{Batch, Entry};
-use crate::repair::PeerProgress;
-use crate::table::StreamState;
 
 /// How long a replica may apply without a break before it stops holding seals back, and before it sheds updates.
 const PROMISE_TIMEOUT: Micros = 100 * MILLISECOND;
@@ -64,26 +62,5 @@ impl Replicator {
 
     fn cache_batch(&mut self, region: RegionId, batch: &Batch) {
         self.cache.insert_batch(region, batch.clone(), self.context.settings.cache_bytes_per_region);
-    }
-
-    /// Returns the regions in which this replica, with `key_count` keys, is so far behind that it needs a state delta.
-    pub fn find_lagging_regions(&self, key_count: u64) -> RegionSet {
-        self.repairer.find_lagging_regions(&self.context, key_count)
-    }
-
-    /// Returns the peers that gossiped recently.
-    pub fn list_peer_progress(&self) -> impl Iterator<Item = &PeerProgress> {
-        self.repairer.list_peer_progress()
-    }
-
-    /// Stops applying the streams of `regions`, and resumes all others.
-    pub fn set_paused_regions(&mut self, regions: RegionSet) {
-        self.inbox.set_paused_regions(regions, &self.held);
-    }
-
-    /// Takes over the positions in `regions` from the table of a snapshot that is fully installed.
-    pub fn adopt_streams(&mut self, streams: &[StreamState], regions: RegionSet) {
-        self.context.table.adopt_streams(streams, regions);
-        self.set_paused_regions(self.inbox.get_paused_regions());
     }
 }

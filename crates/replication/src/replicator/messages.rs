@@ -1,11 +1,13 @@
 //! Routes peer messages to the parts of the protocol.
 
+use std::ops::RangeInclusive;
+
 use latchdb_command::{Frontier, ReplicaId, StreamId};
 
 use super::Replicator;
 use crate::entry::{Entry, Holder};
 use crate::message::{Gossip, Message};
-use crate::repair::{FetchReply, build_gossip_reply};
+use crate::repair::FetchReply;
 use crate::table::StreamState;
 use crate::truncation::Truncator;
 use crate::watermark::Scope;
@@ -122,11 +124,7 @@ impl Replicator {
             }
             Message::Gossip(gossip) => self.handle_gossip(source, *gossip),
             Message::Fetch { stream, first, last, committed, max_bytes } => {
-                // After a restart, the checkpoint may be the only record that a logged batch is committed.
-                let applied = self.context.table.get_stream(stream).map_or(0, StreamState::get_batch_count);
-                self.held.raise_committed(stream, committed.max(applied));
-                self.inbox.schedule_stream(stream);
-                let reply = self.build_fetch_reply(stream, first, last, max_bytes as usize);
+                let reply = self.handle_fetch(stream, first..=last, committed, max_bytes as usize);
                 self.context.outbox.send_message(source, reply);
             }
             Message::Fetched { stream, first, entries, applied, descriptor } => {
@@ -175,17 +173,28 @@ impl Replicator {
         self.remove_members(&gossip.removed);
         self.handle_frontier(source, &gossip.frontier);
         if gossip.reply_request.is_some() || gossip.is_blocked {
-            let reply = build_gossip_reply(&self.context, &gossip);
+            let reply = self.gossiper.build_reply(&self.context, &gossip);
             self.context.outbox.send_message(source, Message::Gossip(reply));
         }
-        self.repairer.record_progress(self.context.now, source, gossip.region_bytes);
+        self.gossiper.record_progress(self.context.now, source, gossip.region_bytes, gossip.load);
         if gossip.reply_to == Some(self.context.status.incarnation) {
             self.catch_up.record_frontier(&self.context, source, gossip.frontier);
         }
     }
 
-    fn build_fetch_reply(&self, stream: StreamId, first: u64, last: u64, max_bytes: usize) -> Message {
-        let state = self.context.table.get_stream(stream);
+    /// Returns the reply.
+    fn handle_fetch(
+        &mut self,
+        stream: StreamId,
+        range: RangeInclusive<u64>,
+        committed: u64,
+        max_bytes: usize,
+    ) -> Message {
+        let (state, first) = (self.context.table.get_stream(stream), *range.start());
+        let applied = state.map_or(0, StreamState::get_batch_count);
+        // After a restart, the checkpoint may be the only record that a logged batch is committed.
+        self.held.raise_committed(stream, committed.max(applied));
+        self.inbox.schedule_stream(stream);
         let find_entry = |sequence: u64| {
             let close = state.and_then(|state| state.close).filter(|close| close.length + 1 == sequence);
             (close.map(|close| Entry::Close(Box::new(close))))
@@ -195,14 +204,13 @@ impl Replicator {
         };
         let mut byte_count = 0;
         let mut entries = Vec::new();
-        for entry in (first..=last).map_while(find_entry) {
+        for entry in range.map_while(find_entry) {
             byte_count += entry.get_size();
             entries.push(entry);
             if byte_count >= max_bytes {
                 break;
             }
         }
-        let applied = state.map_or(0, StreamState::get_batch_count);
         Message::Fetched { stream, first, entries, applied, descriptor: state.map(|state| state.descriptor) }
     }
 }

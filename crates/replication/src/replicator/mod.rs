@@ -5,6 +5,7 @@ mod apply;
 mod durability;
 mod messages;
 mod shutdown;
+mod state_delta;
 mod timers;
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, Timestamp};
@@ -18,6 +19,7 @@ use crate::clock::{HybridClock, Micros};
 use crate::closer::Closer;
 use crate::context::Context;
 use crate::detector::FailureDetector;
+use crate::gossip::Gossiper;
 use crate::holder::HeldStreams;
 use crate::inbox::Inbox;
 use crate::membership::Membership;
@@ -60,6 +62,7 @@ pub struct Replicator {
     broadcaster: Broadcaster,
     inbox: Inbox,
     cache: BatchCache,
+    gossiper: Gossiper,
     repairer: Repairer,
     catch_up: CatchUp,
     truncator: Truncator,
@@ -115,6 +118,7 @@ impl Replicator {
             broadcaster,
             inbox: Inbox::default(),
             cache: BatchCache::default(),
+            gossiper: Gossiper::default(),
             repairer: Repairer::default(),
             catch_up: CatchUp::new(now),
             truncator: Truncator::default(),

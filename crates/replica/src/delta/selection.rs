@@ -1,0 +1,47 @@
+//! Chooses the source of a state delta.
+
+use latchdb_command::{RegionId, ReplicaId};
+use latchdb_replication::PeerProgress;
+use rand::seq::IndexedRandom;
+
+use crate::node::Node;
+
+/// The number of sources that a whole region tries in the same order.
+const SHARED_SOURCE_COUNT: usize = 2;
+/// The shared sources, and then any peer that is ahead.
+pub(super) const ATTEMPTS_PER_REGION: usize = SHARED_SOURCE_COUNT + 1;
+
+/// Prefers a peer in this region that is nearly current in `region`, then the sources that the whole region shares.
+pub(super) fn select_source(node: &mut Node, region: RegionId, failure_count: usize) -> Option<ReplicaId> {
+    let membership = node.replicator.get_membership();
+    let own_bytes = node.replicator.get_table().get_region_bytes()[usize::from(region.0)];
+    let is_usable = |peer: ReplicaId| membership.is_member(peer) && node.replicator.is_reachable(peer) != Some(false);
+    let ahead: Vec<&PeerProgress> = node
+        .replicator
+        .list_peer_progress()
+        .filter(|progress| is_usable(progress.peer) && progress.get_bytes(region) > own_bytes)
+        .collect();
+    let highest_bytes = ahead.iter().map(|progress| progress.get_bytes(region)).max().unwrap_or(own_bytes);
+    let local = || {
+        let nearly_current =
+            ahead.iter().filter(|progress| progress.get_bytes(region) >= own_bytes.midpoint(highest_bytes));
+        nearly_current.filter(|progress| node.is_local(progress.peer))
+    };
+    let attempt = failure_count % ATTEMPTS_PER_REGION;
+    let members = membership.get_region_members(region);
+    let lowest_load = local().map(|progress| progress.load).min().filter(|_| attempt < SHARED_SOURCE_COUNT);
+    let candidates: Vec<ReplicaId> = if let Some(lowest_load) = lowest_load {
+        // A source scans in the time that its joins leave. After a failure, the load was not the deciding property.
+        local()
+            .filter(|progress| progress.load == lowest_load || failure_count > 0)
+            .map(|progress| progress.peer)
+            .collect()
+    } else if region != node.region && attempt < SHARED_SOURCE_COUNT && !members.is_empty() {
+        let shared = members[(usize::from(node.region.0) * SHARED_SOURCE_COUNT + attempt) % members.len()];
+        // Right after a heal, no probe has returned yet.
+        Vec::from_iter(Some(shared).filter(|&source| failure_count == 0 || is_usable(source)))
+    } else {
+        ahead.iter().map(|progress| progress.peer).collect()
+    };
+    candidates.choose(&mut node.random).copied()
+}

@@ -1,0 +1,210 @@
+#!/usr/bin/env python3
+"""Measures how long local replicas take to catch up. Each scenario starts and preloads its own cluster.
+
+  heal   cuts one region off (or, with --cut-all, every region) under load, and heals when the load ends
+  empty  restarts one replica without its data while the load continues
+  pause  pauses one failure group while the load continues
+
+Options that this script does not know are passed to `latchdb bench run`.
+"""
+
+import argparse
+import contextlib
+import json
+import shutil
+import subprocess
+import sys
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from pinned_cluster import DEFAULT_BINARY, run_command
+
+POLL_INTERVAL_S = 0.05
+TIMEOUT_S = 120
+# A cluster has converged once no replica has repaired or applied anything for this long.
+QUIET_PERIOD_S = 2
+# A replica under load is current once it lags by less than this behind every member.
+CURRENT_LAG_MS = 1000
+REGION_NAMES = ["us-east", "us-west", "eu", "ap", "sa"]
+PEAK_ROUND_TRIPS_MS = [[65, 85, 160, 115], [145, 105, 175], [225, 205], [260]]
+
+JsonObject = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Cluster:
+    options: argparse.Namespace
+    bench_arguments: list[str]
+    replicas: list[JsonObject]
+
+    def run_cluster_command(self, *arguments: str) -> None:
+        run_command(self.options.binary, "cluster", "--directory", str(self.options.directory), *arguments)
+
+    def build_bench_command(self, subcommand: str) -> list[str]:
+        manifest_path = self.options.directory / "cluster.json"
+        return [self.options.binary, "bench", subcommand, f"--cluster={manifest_path}", f"--keys={self.options.keys}"]
+
+
+def fetch_status(replica: JsonObject) -> JsonObject:
+    with urllib.request.urlopen(f"http://{replica['http_address']}/status", timeout=TIMEOUT_S) as response:
+        status: JsonObject = json.load(response)
+        return status
+
+
+def sum_counter(replicas: list[JsonObject], name: str) -> int:
+    return sum(fetch_status(replica)["counters"][name] for replica in replicas)
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_S
+    while not condition():
+        if time.monotonic() > deadline:
+            sys.exit(f"the cluster did not reach the expected state within {TIMEOUT_S} s")
+        time.sleep(POLL_INTERVAL_S)
+
+
+@contextlib.contextmanager
+def start_cluster(options: argparse.Namespace, bench_arguments: list[str]) -> Iterator[Cluster]:
+    options.directory.mkdir()
+    schema_path, directory = options.directory / "schema.toml", options.directory / "cluster"
+    schema_path.write_text(run_command(options.binary, "bench", "schema"))
+    regions = REGION_NAMES[: options.regions]
+    links = [
+        f"--link={region}:{other}={round_trip_ms}"
+        for index, (region, round_trips_ms) in enumerate(zip(regions, PEAK_ROUND_TRIPS_MS, strict=False))
+        for other, round_trip_ms in zip(regions[index + 1 :], round_trips_ms, strict=False)
+    ]
+    network = [*links, "--loss-percent=0.1"] if links else ["--no-proxy"]
+    settings = [f"--set={setting}" for setting in ["limits.shutdown_timeout_ms=1", *options.set]]
+    cluster = Cluster(argparse.Namespace(**{**vars(options), "directory": directory}), bench_arguments, [])
+    try:
+        topology = [f"--regions={','.join(regions)}", f"--replicas-per-region={options.replicas_per_region}"]
+        cluster.run_cluster_command("start", f"--schema={schema_path}", *topology, *network, *settings)
+        cluster.replicas.extend(json.loads((directory / "cluster.json").read_text())["replicas"])
+        run_command(*cluster.build_bench_command("preload"))
+        yield cluster
+    finally:
+        cluster.run_cluster_command("stop")
+        for replica in cluster.replicas:
+            shutil.rmtree(replica["data_directory"])
+
+
+@contextlib.contextmanager
+def run_load(cluster: Cluster, duration_s: float) -> Iterator[None]:
+    """Enters when the load has started. On exit, waits for the benchmark, which verifies answers and digests."""
+    options, preloaded_count = cluster.options, sum_counter(cluster.replicas, "acknowledged_updates")
+    load = [f"--rate={options.rate}", f"--duration-s={duration_s:.0f}", "--warmup-s=0", "--feed-consumers=0"]
+    command = [*cluster.build_bench_command("run"), *load, *cluster.bench_arguments]
+    with (options.directory / "bench.txt").open("a") as report, subprocess.Popen(command, stdout=report) as process:
+        wait_until(lambda: sum_counter(cluster.replicas, "acknowledged_updates") > preloaded_count + 1000)
+        yield
+    if process.returncode != 0:
+        sys.exit(f"the benchmark failed: see {report.name}")
+
+
+def print_result(cluster: Cluster, description: str) -> None:
+    names = ["state_deltas", "state_delta_bytes", "fetched_batches"]
+    totals = ", ".join(f"{name} {sum_counter(cluster.replicas, name)}" for name in names)
+    print(f"{description}; totals since the start: {totals}", flush=True)
+
+
+def measure_convergence(replicas: list[JsonObject]) -> float:
+    """Returns the time until the last replica last changed or repaired."""
+    start_time = change_time = time.monotonic()
+    progress: list[tuple[int, int]] = []
+
+    def is_quiet() -> bool:
+        nonlocal change_time, progress
+        statuses = [fetch_status(replica) for replica in replicas]
+        current = [(status["counters"]["applied_updates"], status["counters"]["state_deltas"]) for status in statuses]
+        if current != progress or any(status["is_repairing"] for status in statuses):
+            change_time, progress = time.monotonic(), current
+        return time.monotonic() > change_time + QUIET_PERIOD_S
+
+    wait_until(is_quiet)
+    return change_time - start_time
+
+
+def measure_heal(cluster: Cluster, fault_s: float) -> None:
+    regions = REGION_NAMES[: cluster.options.regions]
+    sides = regions if cluster.options.cut_all else [",".join(regions[:-1]), regions[-1]]
+    with run_load(cluster, fault_s + 1):
+        time.sleep(1)
+        cluster.run_cluster_command("partition", *sides)
+        time.sleep(fault_s)
+        cluster.run_cluster_command("heal")
+        heal_time = time.strftime("%T", time.gmtime()) + f"{time.time() % 1:.3f}"[1:]
+        convergence_s = measure_convergence(cluster.replicas)
+    print_result(cluster, f"cut for {fault_s} s until {heal_time}: converged after {convergence_s:.2f} s")
+
+
+def is_current(replica: JsonObject) -> bool:
+    status = fetch_status(replica)
+    return bool(status["is_ready"]) and all(member["lag_ms"] < CURRENT_LAG_MS for member in status["members"])
+
+
+def is_serving(replica: JsonObject) -> bool:
+    try:
+        return bool(fetch_status(replica)["is_serving"])
+    except OSError:
+        return False
+
+
+def measure_empty_replica(cluster: Cluster, fault_s: float) -> None:
+    replica = cluster.replicas[-1]
+    with run_load(cluster, fault_s + cluster.options.recovery_s):
+        cluster.run_cluster_command("kill", replica["name"])
+        shutil.rmtree(replica["data_directory"])
+        time.sleep(fault_s)
+        start_time = time.monotonic()
+        cluster.run_cluster_command("restart", replica["name"])
+        wait_until(lambda: is_serving(replica))
+        serving_s = time.monotonic() - start_time
+        wait_until(lambda: is_current(replica))
+        current_s = time.monotonic() - start_time
+    print_result(cluster, f"serving after {serving_s:.2f} s, current after {current_s:.2f} s")
+
+
+def measure_pause(cluster: Cluster, fault_s: float) -> None:
+    last = cluster.replicas[-1]
+    group = [other for other in cluster.replicas if all(other[key] == last[key] for key in ["region", "failure_group"])]
+    names, reference = [replica["name"] for replica in group], cluster.replicas[0]
+    with run_load(cluster, 1 + fault_s + cluster.options.recovery_s):
+        time.sleep(1)
+        cluster.run_cluster_command("pause", *names)
+        time.sleep(fault_s)
+        cluster.run_cluster_command("resume", *names)
+        start_time = time.monotonic()
+        # Until it has heard from its peers, a resumed replica does not know that it lags.
+        wait_until(lambda: not is_current(last) or time.monotonic() > start_time + 0.3)
+        wait_until(lambda: all(is_current(replica) for replica in [*group, reference]))
+        current_s = time.monotonic() - start_time
+    print_result(cluster, f"paused for {fault_s} s: current after {current_s:.2f} s")
+
+
+def main() -> None:
+    scenarios = {"heal": measure_heal, "empty": measure_empty_replica, "pause": measure_pause}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("scenario", choices=scenarios)
+    parser.add_argument("--directory", type=Path, required=True, help="is created, and keeps the logs")
+    parser.add_argument("--binary", default=DEFAULT_BINARY)
+    parser.add_argument("--regions", type=int, default=1, choices=range(1, len(REGION_NAMES) + 1))
+    parser.add_argument("--replicas-per-region", type=int, default=3)
+    parser.add_argument("--keys", type=int, default=3_000_000)
+    parser.add_argument("--rate", type=int, default=200_000)
+    parser.add_argument("--fault-s", type=float, nargs="+", default=[7], help="one measurement for each duration")
+    parser.add_argument("--recovery-s", type=float, default=20, help="how long the load outlasts the fault")
+    parser.add_argument("--cut-all", action="store_true")
+    parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE")
+    options, bench_arguments = parser.parse_known_args()
+    with start_cluster(options, bench_arguments) as cluster:
+        for fault_s in options.fault_s:
+            scenarios[options.scenario](cluster, fault_s)
+
+
+if __name__ == "__main__":
+    main()
