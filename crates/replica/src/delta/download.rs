@@ -10,6 +10,8 @@ use super::compression::EncodedChunk;
 use crate::node::Node;
 
 const CHUNK_TIMEOUT: Micros = SECOND;
+/// Added for the first chunk from another region, which needs a new connection in each direction.
+const CONNECTION_TIMEOUT: Micros = SECOND;
 const MAX_STALL_COUNT: usize = 3;
 /// Keeps one connection's share below the transport's queue limit.
 const WINDOW_PER_SUPPLIER: usize = 512;
@@ -38,7 +40,7 @@ impl Download {
             outstanding: BTreeSet::new(),
             next_index: 0,
             chunk_count: None,
-            progressed_at: node.now,
+            progressed_at: node.now + if node.is_local(source) { 0 } else { CONNECTION_TIMEOUT },
             stall_count: 0,
         }
     }
@@ -52,15 +54,15 @@ impl Download {
         self.chunk_count.filter(|&chunk_count| chunk_count as usize == self.chunks.len())
     }
 
-    /// Returns the indexes to request from each supplier.
-    pub fn plan_requests(&mut self, node: &Node) -> BTreeMap<ReplicaId, Vec<u32>> {
+    /// Returns the indexes to request from each supplier. `transfer_count` transfers share the connections.
+    pub fn plan_requests(&mut self, node: &Node, transfer_count: usize) -> BTreeMap<ReplicaId, Vec<u32>> {
         let mut indexes = Vec::new();
         if node.now >= self.progressed_at + CHUNK_TIMEOUT {
             self.progressed_at = node.now;
             self.stall_count += 1;
             indexes.extend(&self.outstanding);
         }
-        let window = (WINDOW_PER_SUPPLIER * self.suppliers.len()).min(MAX_WINDOW);
+        let window = (WINDOW_PER_SUPPLIER * self.suppliers.len() / transfer_count).min(MAX_WINDOW);
         // Refilling an eighth of the window at a time keeps the requests few.
         let (first, end) = (self.next_index, self.chunk_count.unwrap_or(u32::MAX));
         if first < end && self.outstanding.len() <= window - window / 8 {

@@ -202,12 +202,16 @@ impl DeltaReceiver {
 
     /// Returns the chunks to request from each supplier.
     pub fn plan_requests(&mut self, node: &Node) -> Vec<(ReplicaId, DeltaId, Vec<u32>)> {
-        let mut requests = Vec::new();
+        let (mut requests, transfer_count) = (Vec::new(), self.transfers.len());
         for transfer in &mut self.transfers {
             let Phase::Downloading(download) = &mut transfer.phase else { continue };
             let id = download.offer.id;
-            requests
-                .extend(download.plan_requests(node).into_iter().map(|(supplier, indexes)| (supplier, id, indexes)));
+            requests.extend(
+                download
+                    .plan_requests(node, transfer_count)
+                    .into_iter()
+                    .map(|(supplier, indexes)| (supplier, id, indexes)),
+            );
         }
         requests
     }
