@@ -310,6 +310,12 @@ impl Replica {
         }
     }
 
+    /// Outputs what the inputs so far have caused, and the frames that are due. `run_turn` does so too, but later.
+    pub fn send_due_messages(&mut self) {
+        self.node.replicator.flush_frames();
+        self.node.collect_outputs();
+    }
+
     /// Runs timers and about a millisecond of queued work at most.
     pub fn run_turn(&mut self, now: Micros) {
         self.set_time(now);

@@ -7,42 +7,14 @@ use latchdb_command::{ReplicaId, StreamId};
 use crate::clock::{MILLISECOND, Micros};
 use crate::context::Context;
 use crate::entry::{Entry, Holder};
-use crate::message::Message;
+use crate::frame_queue::FrameQueue;
+use crate::message::{Message, RelayAssignment};
 use crate::stream_map::StreamMap;
 
 /// Candidates that are probed in each remote region, beyond those in use.
 const SPARE_RELAY_COUNT: usize = 2;
 /// Covers the difference between the paths to two relays.
 const RELAY_SKEW: Micros = 5 * MILLISECOND;
-/// Keeps a frame far below the transport's queue limit.
-const MAX_FRAME_BYTES: usize = 1 << 20;
-
-/// Entries that are sent together, at most once per tick.
-#[derive(Default)]
-struct FrameQueue {
-    entries: Vec<Entry>,
-    byte_count: usize,
-    flushed_at: Micros,
-}
-
-impl FrameQueue {
-    fn push_entry(&mut self, entry: Entry) {
-        self.byte_count += entry.get_size();
-        self.entries.push(entry);
-    }
-
-    fn get_deadline(&self, tick: Micros) -> Option<Micros> {
-        (!self.entries.is_empty()).then_some(if self.byte_count > MAX_FRAME_BYTES { 0 } else { self.flushed_at + tick })
-    }
-
-    fn take_due_entries(&mut self, now: Micros, tick: Micros) -> Option<Vec<Entry>> {
-        self.get_deadline(tick).filter(|&deadline| deadline <= now)?;
-        self.flushed_at = now;
-        self.byte_count = 0;
-        let capacity = self.entries.len();
-        Some(std::mem::replace(&mut self.entries, Vec::with_capacity(capacity)))
-    }
-}
 
 /// The recent sequences of one stream that have been fanned out.
 #[derive(Default)]
@@ -90,13 +62,14 @@ impl Broadcaster {
 
     /// Returns the peers that pass this replica's entries on: its forwarders, and the relays in use.
     pub fn list_neighbors(&self, context: &Context) -> Vec<ReplicaId> {
-        let forwarders = context.get_grid().select_forwarders(context.replica, |peer| context.is_live(peer));
-        let copy_count = context.settings.wide_area_copies;
+        let forwarders = list_row_peers(context);
+        // In a grid, only a `Close` goes to this replica's own relays.
+        let copy_count = if context.get_grid().has_rows() { 0 } else { context.settings.wide_area_copies };
         let relays = self.relay_candidates.iter().flat_map(|candidates| candidates.iter().take(copy_count).copied());
         relays.chain(forwarders).collect()
     }
 
-    /// Queues an entry that this replica committed or decided.
+    /// Queues an entry that this replica committed or decided, and that no hub carries.
     pub fn publish_entry(&mut self, context: &Context, entry: Entry) {
         if !self.relay_candidates.is_empty() {
             self.remote.push_entry(entry.clone());
@@ -140,7 +113,7 @@ impl Broadcaster {
 
     pub fn get_deadline(&self, context: &Context) -> Option<Micros> {
         let tick = context.get_broadcast_tick();
-        let standby = self.standby.front().map(|waiting| waiting.0.max(self.column.flushed_at + tick));
+        let standby = self.standby.front().map(|waiting| waiting.0.max(self.column.get_flush_time() + tick));
         let remote = self.remote.get_deadline(context.get_wide_area_tick());
         [self.row.get_deadline(tick), self.column.get_deadline(tick), remote, standby].into_iter().flatten().min()
     }
@@ -153,8 +126,8 @@ impl Broadcaster {
             self.send_to_relays(context, entries);
         }
         if let Some(entries) = self.row.take_due_entries(context.now, context.get_broadcast_tick()) {
-            let forwarders = context.get_grid().select_forwarders(context.replica, |peer| context.is_live(peer));
-            context.outbox.multicast_message(forwarders, Message::Forward { entries });
+            let message = Message::Forward { entries, assignments: Vec::new() };
+            context.outbox.multicast_message(list_row_peers(context), message);
         }
         if let Some(entries) = self.column.take_due_entries(context.now, context.get_broadcast_tick()) {
             send_to_column(context, entries, mirrored);
@@ -174,6 +147,23 @@ impl Broadcaster {
         for (rank, relays) in relays_by_rank.into_iter().enumerate() {
             context.outbox.multicast_message(relays, Message::Relay { entries: entries.clone(), rank: rank as u8 });
         }
+    }
+}
+
+/// Returns the forwarders of the other columns, in this replica's row if they can be.
+fn list_row_peers(context: &Context) -> Vec<ReplicaId> {
+    let grid = context.get_grid();
+    let mut forwarders = grid.select_forwarders(grid.find_row(context.replica), |peer| context.rate_peer(peer));
+    forwarders.remove(grid.find_column(context.replica));
+    forwarders
+}
+
+/// Sends a hub's `entries` to the relays that it assigned to this replica.
+pub(crate) fn send_to_assigned_relays(context: &mut Context, entries: &[Entry], assignments: &[RelayAssignment]) {
+    for assignment in assignments.iter().filter(|assignment| assignment.forwarder == context.replica) {
+        context
+            .outbox
+            .send_message(assignment.relay, Message::Relay { entries: entries.to_vec(), rank: assignment.rank });
     }
 }
 

@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::clock::{MILLISECOND, Micros};
 use crate::detector::FailureDetector;
 use crate::entry::Holder;
-use crate::grid::Grid;
+use crate::grid::{Fitness, Grid};
 use crate::membership::Membership;
 use crate::message::PeerStatus;
 use crate::outbox::Outbox;
@@ -17,8 +17,8 @@ use crate::watermark::Scope;
 
 /// The mean interval between two frames of one replica, in its region and to other regions. A tick is one per peer.
 const FRAME_INTERVAL: Micros = 1500;
-/// Long enough that the intervals do not oscillate under a steady load.
-const CONGESTION_PERIOD: Micros = 30_000 * MILLISECOND;
+/// The same in a grid, where a member sends to its row or to its column, and only for one region.
+const GRID_FRAME_INTERVAL: Micros = 750;
 
 pub(crate) struct Context {
     pub now: Micros,
@@ -37,7 +37,7 @@ pub(crate) struct Context {
     pub checkpoint_urgent_until: Micros,
     pub detector: FailureDetector,
     pub outbox: Outbox,
-    pub congested_until: Micros,
+    pub is_congested: bool,
     pub random: ChaCha8Rng,
 }
 
@@ -97,31 +97,56 @@ impl Context {
         self.grids[usize::from(region.0)].rank_relays(origin_index)
     }
 
-    /// Notes whether some replica of the region cannot keep up.
+    pub fn rate_peer(&self, replica: ReplicaId) -> Fitness {
+        match self.get_live_status(replica) {
+            None => Fitness::Unreachable,
+            Some(status) if status.is_busy || status.is_leaving => Fitness::Busy,
+            Some(_) => Fitness::Available,
+        }
+    }
+
+    /// Returns the fittest of `peers`, in their order: at least `minimum_count`, and all that are as fit as those.
+    pub fn select_best_peers(&self, mut peers: Vec<ReplicaId>, minimum_count: usize) -> Vec<ReplicaId> {
+        let mut ratings: Vec<Fitness> = peers.iter().map(|&peer| self.rate_peer(peer)).collect();
+        ratings.sort();
+        if let Some(&worst) = ratings.get(minimum_count.saturating_sub(1)) {
+            peers.retain(|&peer| self.rate_peer(peer) <= worst);
+        }
+        peers
+    }
+
+    /// Notes whether a third of the region is short of CPU. Fewer are relieved by passing frames on in their stead.
     pub fn update_congestion(&mut self) {
         let members = self.membership.get_region_members(self.region);
-        if members.iter().any(|&member| self.get_live_status(member).is_some_and(|status| status.is_backlogged)) {
-            self.congested_until = self.now + CONGESTION_PERIOD;
-        }
+        let is_busy = |&&member: &&ReplicaId| self.get_live_status(member).is_some_and(|status| status.is_busy);
+        self.is_congested = 3 * members.iter().filter(is_busy).count() >= members.len();
     }
 
     /// In a congested region, fewer and larger messages leave more CPU for joins. See `journal/broadcast.md`.
     fn scale_interval(&self, interval: Micros) -> Micros {
-        if self.now < self.congested_until { interval * 7 / 4 } else { interval }
+        if self.is_congested { interval * 7 / 4 } else { interval }
     }
 
+    /// Returns the minimum interval between two frames to a peer in this region. In a grid it is half of the hub's
+    /// interval, so that a forwarder seldom delays the hub's frames.
     pub fn get_broadcast_tick(&self) -> Micros {
-        self.settings
-            .broadcast_tick_us
-            .unwrap_or(self.scale_interval(FRAME_INTERVAL * self.get_grid().get_degree() as u64))
+        let interval = if self.get_grid().has_rows() { GRID_FRAME_INTERVAL / 2 } else { FRAME_INTERVAL };
+        self.settings.broadcast_tick_us.unwrap_or(self.scale_interval(interval * self.get_grid().get_degree() as u64))
     }
 
+    /// Returns the minimum interval between two frames to the other regions, which in a grid is that of a hub.
     pub fn get_wide_area_tick(&self) -> Micros {
-        let relay_count = (self.grids.len() - 1) * self.settings.wide_area_copies;
-        self.settings
-            .wide_area_tick_us
-            .or(self.settings.broadcast_tick_us)
-            .unwrap_or(self.scale_interval(FRAME_INTERVAL * relay_count as u64))
+        let interval = if self.get_grid().has_rows() {
+            GRID_FRAME_INTERVAL * self.get_grid().get_degree() as u64
+        } else {
+            FRAME_INTERVAL * ((self.grids.len() - 1) * self.settings.wide_area_copies) as u64
+        };
+        self.settings.wide_area_tick_us.or(self.settings.broadcast_tick_us).unwrap_or(self.scale_interval(interval))
+    }
+
+    /// Returns the interval at which a batch reaches the peers in this region, so that more heartbeats gain little.
+    pub fn get_heartbeat_tick(&self) -> Micros {
+        if self.get_grid().has_rows() { self.get_wide_area_tick() } else { self.get_broadcast_tick() }
     }
 
     /// Every replica handles every batch, so the interval bounds the batch headers per second. With several regions it

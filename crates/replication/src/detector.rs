@@ -102,6 +102,7 @@ pub(crate) fn send_probes(
     let targets: Vec<ReplicaId> = context.list_local_peers().chain(relays.iter().copied()).collect();
     let slow_interval = base_interval.max(PROBE_INTERVAL_PER_PEER * targets.len() as u64);
     let now = context.now;
+    context.detector.peers.retain(|peer, _| targets.contains(peer));
     let mut destinations = Vec::new();
     for target in targets {
         let interval = if partners.contains(&target) {

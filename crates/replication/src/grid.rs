@@ -1,9 +1,9 @@
 //! The shape of the fan-out in a region.
 //!
 //! A message costs far more CPU than its bytes, so a large region does not send all-to-all. Its members form a grid:
-//! an entry goes along a row to one member of each column, and from there down the column. With 40 members that is 11
-//! messages a tick instead of 39. Each column lies in one failure group where sizes allow, so the loss of a group
-//! removes whole columns and no forwarder of the others.
+//! a frame goes to the **forwarders** in one row, and from there down the columns. Each region's frames have a row of
+//! their own, so a member forwards for one region at most. Each column lies in one failure group where sizes allow, so
+//! the loss of a group removes whole columns and no forwarder of the others.
 
 use latchdb_command::{RegionId, ReplicaId};
 
@@ -11,6 +11,15 @@ use crate::membership::Membership;
 
 /// Up to this size a region is one column, and needs one hop.
 const MAX_SINGLE_COLUMN_SIZE: usize = 12;
+
+/// How well a member can pass frames on, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fitness {
+    Available,
+    /// It has recently been short of CPU.
+    Busy,
+    Unreachable,
+}
 
 #[derive(Default)]
 pub(crate) struct Grid {
@@ -38,7 +47,7 @@ impl Grid {
         self.column_count > 1
     }
 
-    /// Returns the number of messages that a member sends in one tick.
+    /// Returns the number of a member's peers in its row and its column.
     pub fn get_degree(&self) -> usize {
         (self.column_count + self.members.len().div_ceil(self.column_count.max(1))).saturating_sub(2)
     }
@@ -47,25 +56,58 @@ impl Grid {
         self.members.iter().position(|&member| member == replica).unwrap_or(0)
     }
 
-    /// Returns the members of `column`, starting at `row` and wrapping around.
-    fn list_column(&self, column: usize, row: usize) -> impl Iterator<Item = ReplicaId> + Clone {
-        let members = self.members.iter().copied().skip(column).step_by(self.column_count);
-        members.clone().skip(row).chain(members.take(row))
+    pub fn find_row(&self, replica: ReplicaId) -> usize {
+        self.find_index(replica) / self.column_count
+    }
+
+    pub fn find_column(&self, replica: ReplicaId) -> usize {
+        self.find_index(replica) % self.column_count
+    }
+
+    /// Returns the number of full rows.
+    pub fn get_route_count(&self) -> usize {
+        (self.members.len() / self.column_count).clamp(1, usize::from(u8::MAX))
+    }
+
+    /// Returns the row that carries the frames of `route` in the region `source`.
+    pub fn get_route_row(&self, source: RegionId, route: u8) -> usize {
+        (usize::from(source.0) + usize::from(route)) % self.get_route_count()
+    }
+
+    fn list_column(&self, column: usize) -> impl DoubleEndedIterator<Item = ReplicaId> {
+        self.members.iter().copied().skip(column).step_by(self.column_count)
     }
 
     pub fn list_column_peers(&self, replica: ReplicaId) -> impl Iterator<Item = ReplicaId> {
-        self.list_column(self.find_index(replica) % self.column_count, 0).filter(move |&peer| peer != replica)
+        self.list_column(self.find_column(replica)).filter(move |&peer| peer != replica)
     }
 
-    /// Returns one member of every other column: the one in the row of `replica`, or the next that is live.
-    pub fn select_forwarders(&self, replica: ReplicaId, is_live: impl Fn(ReplicaId) -> bool) -> Vec<ReplicaId> {
-        let index = self.find_index(replica);
-        let other_columns = (0..self.column_count).filter(|&column| column != index % self.column_count);
+    /// Returns one member of every column: the one in `row`, unless another is fitter. Substitutes come from the last
+    /// full row upward, because the first rows have frames of their own, and hubs come from the very end.
+    pub fn select_forwarders(&self, row: usize, rate_peer: impl Fn(ReplicaId) -> Fitness) -> Vec<ReplicaId> {
         let select_forwarder = |column| {
-            let mut candidates = self.list_column(column, index / self.column_count);
-            candidates.clone().find(|&candidate| is_live(candidate)).or_else(|| candidates.next())
+            let substitutes = self.list_column(column).collect::<Vec<_>>();
+            let (full_rows, last_row) = substitutes.split_at(self.get_route_count().min(substitutes.len()));
+            let candidates = substitutes.get(row).into_iter().chain(full_rows.iter().rev()).chain(last_row);
+            candidates.copied().min_by_key(|&candidate| rate_peer(candidate))
         };
-        other_columns.filter_map(select_forwarder).collect()
+        (0..self.column_count).filter_map(select_forwarder).collect()
+    }
+
+    /// Returns the hub of `route`. Hubs of consecutive routes are in different failure groups where sizes allow.
+    pub fn select_hub(&self, route: u8, rate_peer: impl Fn(ReplicaId) -> Fitness) -> ReplicaId {
+        let mut candidates: Vec<ReplicaId> = self.members.iter().rev().copied().collect();
+        candidates.sort_by_cached_key(|&candidate| rate_peer(candidate));
+        candidates[usize::from(route) % candidates.len()]
+    }
+
+    /// Returns the members that take turns as the relays of `route` in the region `source`.
+    pub fn list_route_relays(&self, source: RegionId, route: u8) -> Vec<ReplicaId> {
+        if self.has_rows() {
+            self.members[self.get_route_row(source, route) * self.column_count..][..self.column_count].to_vec()
+        } else {
+            self.members.clone()
+        }
     }
 
     /// Returns the members in the order in which the origin at `origin_index` of another region prefers them as relays.
@@ -103,20 +145,36 @@ mod tests {
         for (size, group_count) in [(3, 3), (12, 3), (13, 3), (40, 3), (41, 5), (30, 30), (200, 3)] {
             let grid = build_grid(size, group_count);
             let is_live = |replica: ReplicaId| replica.0 % 7 != 6;
-            for &sender in grid.members.iter().filter(|&&member| is_live(member)) {
-                let forwarders = grid
-                    .select_forwarders(sender, is_live)
-                    .into_iter()
-                    .chain([sender])
-                    .filter(|&member| is_live(member));
+            let rate_peer = |peer| if is_live(peer) { Fitness::Available } else { Fitness::Unreachable };
+            for row in 0..size.div_ceil(grid.column_count) {
+                let forwarders = grid.select_forwarders(row, rate_peer).into_iter().filter(|&member| is_live(member));
                 let reached = forwarders.flat_map(|forwarder| grid.list_column_peers(forwarder).chain([forwarder]));
                 let mut reached: Vec<ReplicaId> = reached.filter(|&member| is_live(member)).collect();
                 reached.sort();
                 let expected: Vec<ReplicaId> =
                     (0..size as u16).map(ReplicaId).filter(|&member| is_live(member)).collect();
-                assert_eq!(reached, expected, "size {size}, sender {sender:?}");
+                assert_eq!(reached, expected, "size {size}, row {row}");
             }
         }
+    }
+
+    #[test]
+    fn gives_each_member_at_most_one_role_for_five_regions() {
+        let grid = build_grid(40, 3);
+        let rows = (0..5).map(|region| grid.get_route_row(RegionId(region), 0));
+        let mut members: Vec<ReplicaId> =
+            rows.flat_map(|row| grid.select_forwarders(row, |_| Fitness::Available)).collect();
+        members.push(grid.select_hub(0, |_| Fitness::Available));
+        assert_eq!((members.len(), BTreeSet::from_iter(members).len()), (31, 31));
+    }
+
+    #[test]
+    fn replaces_a_busy_member_by_one_without_a_role() {
+        let grid = build_grid(40, 3);
+        let rate_peer = |peer: ReplicaId| if [0, 39].contains(&peer.0) { Fitness::Busy } else { Fitness::Available };
+        assert_eq!(grid.select_forwarders(0, rate_peer)[..2], [ReplicaId(30), ReplicaId(1)]);
+        assert_eq!(grid.select_hub(0, rate_peer), ReplicaId(38));
+        assert_eq!(grid.select_forwarders(0, |_| Fitness::Busy)[0], ReplicaId(0));
     }
 
     #[test]

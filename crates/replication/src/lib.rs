@@ -27,6 +27,8 @@ mod context;
 mod detector;
 mod entry;
 mod entry_list;
+mod frame_queue;
+mod gather;
 mod gossip;
 mod grid;
 mod holder;

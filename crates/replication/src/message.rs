@@ -9,9 +9,9 @@ use crate::entry::{Batch, Close, Descriptor, Entry, Holder};
 /// Each pair of replicas has one connection per lane and direction, so that repair cannot delay commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
-    /// Mirroring, probes and closing.
+    /// Mirroring, probes, gossip and closing.
     Control,
-    /// Committed batches and gossip.
+    /// Committed batches.
     Broadcast,
     /// Fetched batches and state delta chunks.
     Repair,
@@ -58,6 +58,23 @@ pub struct PeerStatus {
     pub is_leaving: bool,
     /// Whether it cannot apply batches as fast as the cluster commits them.
     pub is_backlogged: bool,
+    /// Whether it has recently been short of CPU, so that others should pass frames on in its stead.
+    pub is_busy: bool,
+}
+
+/// The role in which a replica receives the batches of its region on their way out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum GatherStage {
+    Collector,
+    Hub,
+}
+
+/// Tells `forwarder` to send a hub's frame to `relay`, in another region, as the copy with `rank`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayAssignment {
+    pub forwarder: ReplicaId,
+    pub relay: ReplicaId,
+    pub rank: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,10 +126,18 @@ pub enum Message {
         entries: Vec<Entry>,
         commit: Option<(StreamId, u64)>,
     },
-    /// Committed entries for a peer in the same row of the region's grid, which sends them down its column.
+    /// Committed batches of this region, on their way to the hub of `route`.
+    Gather {
+        #[serde(with = "crate::entry_list")]
+        entries: Vec<Entry>,
+        stage: GatherStage,
+        route: u8,
+    },
+    /// Committed entries for a forwarder in the region's grid, which sends them down its column.
     Forward {
         #[serde(with = "crate::entry_list")]
         entries: Vec<Entry>,
+        assignments: Vec<RelayAssignment>,
     },
     /// Committed entries for a relay, which fans them out in its region after a delay that grows with `rank`.
     Relay {
@@ -183,7 +208,7 @@ pub enum Message {
 impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
-            Message::Frame { .. } | Message::Forward { .. } | Message::Relay { .. } | Message::Gossip(_) => {
+            Message::Frame { .. } | Message::Forward { .. } | Message::Relay { .. } | Message::Gather { .. } => {
                 Lane::Broadcast
             }
             Message::Fetched { .. } => Lane::Repair,

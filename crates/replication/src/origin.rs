@@ -257,7 +257,7 @@ impl Origin {
         } else if is_behind(sealable_timestamp)
             || self.clock.read(context.now) < sealable_timestamp + SPECULATION_PERIOD
         {
-            context.get_broadcast_tick().max(MIN_HEARTBEAT_INTERVAL)
+            context.get_heartbeat_tick().max(MIN_HEARTBEAT_INTERVAL)
         } else if is_behind(context.table.get_update_timestamp()) {
             SLOW_HEARTBEAT_INTERVAL
         } else {

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use latchdb_command::{Frontier, ReplicaId, StreamId};
 
 use super::Replicator;
+use crate::broadcast::send_to_assigned_relays;
 use crate::entry::{Entry, Holder};
 use crate::message::{Gossip, Message};
 use crate::repair::FetchReply;
@@ -59,7 +60,11 @@ impl Replicator {
                     } else {
                         self.inbox.schedule_stream(stream);
                     }
-                    self.broadcaster.publish_entry(context, Entry::Batch(batch));
+                    if context.get_grid().has_rows() {
+                        self.gatherer.publish_batch(Entry::Batch(batch));
+                    } else {
+                        self.broadcaster.publish_entry(context, Entry::Batch(batch));
+                    }
                 }
             }
             Message::Fenced { stream, incarnation } => {
@@ -70,6 +75,7 @@ impl Replicator {
                     if !self.context.get_grid().has_rows() {
                         self.broadcaster.observe_entry(&entry);
                     }
+                    self.gatherer.confirm_entry(&self.context, &entry);
                     self.receive_entry(source, entry);
                 }
                 if let Some((stream, sequence)) = commit {
@@ -78,8 +84,13 @@ impl Replicator {
                     self.check_gap(source, stream, sequence);
                 }
             }
-            Message::Forward { entries } => {
+            Message::Gather { entries, stage, route } => {
+                entries.into_iter().for_each(|entry| self.gatherer.collect_entry(stage, route, entry));
+            }
+            Message::Forward { entries, assignments } => {
+                send_to_assigned_relays(context, &entries, &assignments);
                 for entry in entries {
+                    self.gatherer.confirm_entry(&self.context, &entry);
                     self.broadcaster.forward_entry(&entry);
                     self.receive_entry(source, entry);
                 }

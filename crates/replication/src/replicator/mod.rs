@@ -19,6 +19,7 @@ use crate::clock::{HybridClock, Micros};
 use crate::closer::Closer;
 use crate::context::Context;
 use crate::detector::FailureDetector;
+use crate::gather::Gatherer;
 use crate::gossip::Gossiper;
 use crate::holder::HeldStreams;
 use crate::inbox::Inbox;
@@ -60,6 +61,7 @@ pub struct Replicator {
     held: HeldStreams,
     closer: Closer,
     broadcaster: Broadcaster,
+    gatherer: Gatherer,
     inbox: Inbox,
     cache: BatchCache,
     gossiper: Gossiper,
@@ -75,6 +77,7 @@ pub struct Replicator {
     majority_bytes: Option<u64>,
     /// Since when `apply_entries` has always left work.
     backlogged_since: Option<Micros>,
+    busy_until: Micros,
     next_timer_at: Micros,
     next_retirement_at: Micros,
     counters: ReplicationCounters,
@@ -95,12 +98,13 @@ impl Replicator {
                 can_mirror: true,
                 is_leaving: false,
                 is_backlogged: false,
+                is_busy: false,
             },
             settings: options.settings,
             table: StreamTable::new(&options.membership, options.initial_region_count),
             membership: options.membership,
             grids: Vec::new(),
-            congested_until: 0,
+            is_congested: false,
             checkpoint: Frontier::default(),
             checkpoint_urgent_until: 0,
             detector: FailureDetector::default(),
@@ -116,6 +120,7 @@ impl Replicator {
             held: HeldStreams::new(options.may_vote_on_genesis),
             closer: Closer::default(),
             broadcaster,
+            gatherer: Gatherer::default(),
             inbox: Inbox::default(),
             cache: BatchCache::default(),
             gossiper: Gossiper::default(),
@@ -127,6 +132,7 @@ impl Replicator {
             removal_ticket: None,
             majority_bytes: None,
             backlogged_since: None,
+            busy_until: 0,
             next_timer_at: now,
             next_retirement_at: now,
             counters: ReplicationCounters::default(),

@@ -11,6 +11,8 @@ use crate::holder::Record;
 
 /// A longer interval between two timer runs means that this process was paused.
 const STALL_THRESHOLD: Micros = 300 * MILLISECOND;
+/// Long enough that roles and intervals do not oscillate under a steady load.
+const BUSY_PERIOD: Micros = 30_000 * MILLISECOND;
 /// Spreads retirements so that a region writes about one every two seconds.
 const RETIREMENT_INTERVAL_PER_MEMBER: Micros = 500 * MILLISECOND;
 
@@ -30,11 +32,22 @@ impl Replicator {
         }
         self.origin.hedge_batches(&mut self.context);
         self.deliver_loopback();
+        self.flush_frames();
+    }
+
+    /// Sends the frames that are due.
+    pub fn flush_frames(&mut self) {
+        self.gatherer.flush_frames(&mut self.context);
+        self.deliver_loopback();
         self.broadcaster.flush_frames(&mut self.context, self.origin.get_primary_mirror());
     }
 
     fn run_periodic_work(&mut self) {
         self.context.status.is_backlogged = self.is_backlogged();
+        if self.is_falling_behind() && self.catch_up.is_serving() {
+            self.busy_until = self.context.now + BUSY_PERIOD;
+        }
+        self.context.status.is_busy = self.context.now < self.busy_until;
         self.context.update_congestion();
         let is_current =
             self.catch_up.is_caught_up() && self.inbox.get_paused_regions().is_empty() && !self.is_backlogged();
@@ -66,8 +79,10 @@ impl Replicator {
 
         let relays = self.broadcaster.list_probed_relays();
         let partners: Vec<ReplicaId> = self.closer.list_open_streams().flat_map(Descriptor::list_replicas).collect();
-        let neighbors = self.broadcaster.list_neighbors(context);
-        send_probes(context, &partners, &neighbors, &relays);
+        let neighbors = [self.broadcaster.list_neighbors(context), self.gatherer.list_neighbors(context)].concat();
+        let probed_relays = [relays.clone(), self.gatherer.list_hub_relays(context)].concat();
+        send_probes(context, &partners, &neighbors, &probed_relays);
+        self.gatherer.update_route_count(context, own_region_bytes);
         if context.status.is_leaving && !self.origin.has_uncommitted_batches() {
             self.origin.abandon_stream(context);
         }
@@ -98,6 +113,7 @@ impl Replicator {
             self.get_heartbeat_time(),
             self.origin.get_hedge_time(),
             self.broadcaster.get_deadline(&self.context),
+            self.gatherer.get_deadline(&self.context),
             self.inbox.has_work().then_some(0),
         ];
         deadlines.into_iter().flatten().fold(self.next_timer_at, Micros::min)

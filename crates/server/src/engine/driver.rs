@@ -68,8 +68,14 @@ impl Driver {
             self.handle.mailbox.take_all(&mut events, Duration::from_micros(timeout));
             let turn_start = Instant::now();
             let now = self.convert_instant(turn_start);
+            let has_events = !events.is_empty();
             for event in events.drain(..) {
                 self.handle_event(now, event);
+            }
+            // Frames and commits leave before the joins of this turn, which take most of its time.
+            if has_events {
+                self.replica.send_due_messages();
+                self.dispatch_outputs();
             }
             self.replica.run_turn(now);
             self.dispatch_outputs();

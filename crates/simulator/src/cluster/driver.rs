@@ -135,6 +135,7 @@ impl Cluster {
         let now = self.now;
         let process = self.get_process(node);
         let reading = process.clock.get_reading(now);
+        process.replica.send_due_messages();
         process.replica.run_turn(reading);
         while let Some(output) = self.get_process(node).replica.poll_output() {
             self.handle_output(node, output)?;

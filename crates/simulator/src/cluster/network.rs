@@ -6,7 +6,7 @@ use crate::random::Random;
 use crate::time::{MILLISECOND, Micros};
 
 /// The maximum number of nodes in a schedule, including those that join.
-pub const MAX_NODE_COUNT: usize = 40;
+pub const MAX_NODE_COUNT: usize = 64;
 
 /// The maximum number of regions in a schedule, including one that joins.
 const MAX_REGION_COUNT: usize = 6;

@@ -1,0 +1,201 @@
+//! Joins the batches of a large region into one frame a tick.
+//!
+//! A frame costs about the same whatever its size, so every replica should receive few. A **route** is a row of the
+//! grid and a **hub**. An origin sends its batches to the **collector** where its column meets that row, and the
+//! collectors send them to the hub. The hub's frame returns to the row, which passes it down the columns and to the
+//! other regions without waiting. Nothing depends on agreement about these roles: a replica acts on whatever it
+//! receives, and differing views only cost frames. See `journal/broadcast.md`.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use latchdb_command::ReplicaId;
+
+use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::context::Context;
+use crate::entry::Entry;
+use crate::frame_queue::FrameQueue;
+use crate::message::{GatherStage, Message, RelayAssignment};
+
+/// How long the hops from an origin to the hub and back may take, in addition to their ticks.
+const ECHO_TIMEOUT: Micros = 40 * MILLISECOND;
+/// How long an origin avoids a route that returned no echo. By then the failure detector has replaced a dead member.
+const FAILOVER_PERIOD: Micros = 2 * SECOND;
+/// Each failover within that period doubles the timeout, up to this many times, so that overload is not amplified.
+const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 4;
+/// A region uses one more route for each such size of its batches in a tick, which bounds the traffic of a hub.
+const ROUTE_BYTES_PER_TICK: u64 = 80 << 10;
+const RATE_INTERVAL: Micros = SECOND;
+/// How long after its last frame a hub keeps probing its forwarders and relays.
+const HUB_PERIOD: Micros = 10 * SECOND;
+
+#[derive(Default)]
+pub(crate) struct Gatherer {
+    own: FrameQueue,
+    /// Own batches that have not returned from a hub, each with the time at which it was sent.
+    unconfirmed: VecDeque<(Micros, Entry)>,
+    failover_count: u32,
+    failover_until: Micros,
+    /// The entries that this replica holds as a collector or as a hub, by route.
+    queues: BTreeMap<(GatherStage, u8), FrameQueue>,
+    /// Rotates the forwarders and relays that carry a hub's frames.
+    frame_count: usize,
+    extra_route_count: usize,
+    /// A time, and the applied bytes of this region at that time.
+    rate_sample: (Micros, u64),
+}
+
+impl Gatherer {
+    pub fn publish_batch(&mut self, entry: Entry) {
+        self.own.push_entry(entry);
+    }
+
+    pub fn collect_entry(&mut self, stage: GatherStage, route: u8, entry: Entry) {
+        self.queues.entry((stage, route)).or_default().push_entry(entry);
+    }
+
+    /// Notes that a hub has sent `entry` out.
+    pub fn confirm_entry(&mut self, context: &Context, entry: &Entry) {
+        let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
+        if stream.get_origin() == context.replica {
+            self.unconfirmed.retain(|(_, own)| own.get_stream() != stream || own.get_sequence() != sequence);
+        }
+    }
+
+    /// `region_bytes` is the size of this region's applied batches.
+    pub fn update_route_count(&mut self, context: &Context, region_bytes: u64) {
+        let (sampled_at, sampled_bytes) = self.rate_sample;
+        if context.now >= sampled_at + RATE_INTERVAL {
+            let tick_count = (context.now - sampled_at) / context.get_wide_area_tick().max(1);
+            let bytes_per_tick = region_bytes.saturating_sub(sampled_bytes) / tick_count.max(1);
+            self.extra_route_count = (bytes_per_tick / ROUTE_BYTES_PER_TICK) as usize;
+            self.rate_sample = (context.now, region_bytes);
+        }
+    }
+
+    fn select_route(&self, context: &Context) -> u8 {
+        let grid = context.get_grid();
+        let preferred = grid.find_row(context.replica) % (1 + self.extra_route_count);
+        let failover_count = if context.now < self.failover_until { self.failover_count } else { 0 };
+        ((preferred + failover_count as usize) % grid.get_route_count()) as u8
+    }
+
+    /// Returns the peers to which this replica sends, as an origin, a collector or a hub.
+    pub fn list_neighbors(&self, context: &Context) -> Vec<ReplicaId> {
+        let mut neighbors = self.list_hub_relays(context);
+        if context.get_grid().has_rows() {
+            neighbors.push(select_collector(context, self.select_route(context)));
+        }
+        neighbors
+            .extend(self.list_recent_routes(context, GatherStage::Collector).map(|route| select_hub(context, route)));
+        neighbors.extend(self.list_recent_routes(context, GatherStage::Hub).flat_map(|route| list_row(context, route)));
+        neighbors
+    }
+
+    /// Returns the members of other regions among which this replica, if it is a hub, chooses its relays.
+    pub fn list_hub_relays(&self, context: &Context) -> Vec<ReplicaId> {
+        let routes = self.list_recent_routes(context, GatherStage::Hub);
+        routes.flat_map(|route| list_relay_candidates(context, route)).flatten().collect()
+    }
+
+    fn list_recent_routes(&self, context: &Context, stage: GatherStage) -> impl Iterator<Item = u8> {
+        let is_recent = move |queue: &FrameQueue| context.now < queue.get_flush_time() + HUB_PERIOD;
+        self.queues.iter().filter(move |(key, queue)| key.0 == stage && is_recent(queue)).map(|(key, _)| key.1)
+    }
+
+    fn get_echo_deadline(&self, context: &Context) -> Option<Micros> {
+        let &(sent_at, _) = self.unconfirmed.front()?;
+        let timeout = ECHO_TIMEOUT + 2 * context.get_broadcast_tick() + context.get_wide_area_tick();
+        let doubling_count = if sent_at < self.failover_until { self.failover_count } else { 0 };
+        Some(sent_at + (timeout << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT)))
+    }
+
+    pub fn get_deadline(&self, context: &Context) -> Option<Micros> {
+        let queues = self.queues.iter().map(|(&(stage, _), queue)| queue.get_deadline(get_tick(context, stage)));
+        queues
+            .chain([self.own.get_deadline(context.get_broadcast_tick()), self.get_echo_deadline(context)])
+            .flatten()
+            .min()
+    }
+
+    pub fn flush_frames(&mut self, context: &mut Context) {
+        if self.get_echo_deadline(context).is_some_and(|deadline| deadline <= context.now) {
+            // A batch is sent again only once. If that copy is lost too, its receivers fetch it.
+            self.failover_count = if context.now < self.failover_until { self.failover_count + 1 } else { 1 };
+            self.failover_until = context.now + FAILOVER_PERIOD;
+            let entries = self.unconfirmed.drain(..).map(|(_, entry)| entry).collect();
+            self.send_to_collector(context, entries);
+        }
+        if let Some(entries) = self.own.take_due_entries(context.now, context.get_broadcast_tick()) {
+            self.unconfirmed.extend(entries.iter().map(|entry| (context.now, entry.clone())));
+            self.send_to_collector(context, entries);
+        }
+        for (&(stage, route), queue) in &mut self.queues {
+            let Some(entries) = queue.take_due_entries(context.now, get_tick(context, stage)) else { continue };
+            match stage {
+                GatherStage::Collector => {
+                    let message = Message::Gather { entries, stage: GatherStage::Hub, route };
+                    context.outbox.send_message(select_hub(context, route), message);
+                }
+                GatherStage::Hub => {
+                    self.frame_count += 1;
+                    let forwarders = list_row(context, route);
+                    let assignments = assign_relays(context, route, &forwarders, self.frame_count);
+                    context.outbox.multicast_message(forwarders, Message::Forward { entries, assignments });
+                }
+            }
+        }
+    }
+
+    fn send_to_collector(&self, context: &mut Context, entries: Vec<Entry>) {
+        let route = self.select_route(context);
+        let message = Message::Gather { entries, stage: GatherStage::Collector, route };
+        context.outbox.send_message(select_collector(context, route), message);
+    }
+}
+
+fn get_tick(context: &Context, stage: GatherStage) -> Micros {
+    match stage {
+        GatherStage::Collector => context.get_broadcast_tick(),
+        GatherStage::Hub => context.get_wide_area_tick(),
+    }
+}
+
+/// Returns the forwarder of each column on `route`. It is also the column's collector.
+fn list_row(context: &Context, route: u8) -> Vec<ReplicaId> {
+    let grid = context.get_grid();
+    grid.select_forwarders(grid.get_route_row(context.region, route), |peer| context.rate_peer(peer))
+}
+
+fn select_collector(context: &Context, route: u8) -> ReplicaId {
+    list_row(context, route)[context.get_grid().find_column(context.replica)]
+}
+
+fn select_hub(context: &Context, route: u8) -> ReplicaId {
+    context.get_grid().select_hub(route, |peer| context.rate_peer(peer))
+}
+
+/// Returns, for each other region, the members that relay this region's `route`.
+fn list_relay_candidates(context: &Context, route: u8) -> impl Iterator<Item = Vec<ReplicaId>> {
+    let remote_regions = context.membership.list_regions().filter(|&region| region != context.region);
+    remote_regions.map(move |region| context.grids[usize::from(region.0)].list_route_relays(context.region, route))
+}
+
+/// Spreads the copies of frame `frame_number` over the pairs of a forwarder and a relay. Each connection then carries so
+/// few frames that a lost packet delays hardly any other, and its congestion window does not limit the region.
+fn assign_relays(context: &Context, route: u8, forwarders: &[ReplicaId], frame_number: usize) -> Vec<RelayAssignment> {
+    let copy_count = context.settings.wide_area_copies.max(1);
+    let forwarders = context.select_best_peers(forwarders.to_vec(), copy_count);
+    let mut assignments = Vec::new();
+    for candidates in list_relay_candidates(context, route) {
+        let relays = context.select_best_peers(candidates, copy_count);
+        for rank in 0..copy_count.min(relays.len()) {
+            let forwarder_index = frame_number * copy_count / relays.len() + assignments.len();
+            assignments.push(RelayAssignment {
+                forwarder: forwarders[forwarder_index % forwarders.len()],
+                relay: relays[(frame_number * copy_count + rank) % relays.len()],
+                rank: rank as u8,
+            });
+        }
+    }
+    assignments
+}
