@@ -9,7 +9,7 @@ use crate::codec::chunk::{ChunkReader, ChunkRecord};
 use crate::codec::name::NameDecoder;
 use crate::keyspace::{Access, Target};
 use crate::store::get_dots_mut;
-use crate::table::prefetch_address;
+use crate::table::PrefetchQueue;
 use crate::table_id::TableId;
 use crate::{GROUP_LENGTH, Store};
 
@@ -50,6 +50,7 @@ impl Store {
     ) -> Result<(), DecodeError> {
         let mut targets = ArrayVec::<Target<'_>, GROUP_LENGTH>::new();
         let mut payloads = ArrayVec::<&[u8], GROUP_LENGTH>::new();
+        let mut queue = PrefetchQueue::default();
         let mut acknowledgements = ArrayVec::<_, GROUP_LENGTH>::new();
         for record in records {
             let name = names.get_name(record.name);
@@ -61,7 +62,7 @@ impl Store {
                 TableId::Group(index) if (index as usize) < self.observers.feeds.len() => {
                     let (feed, key) = (&self.observers.feeds[index as usize], self.keyspaces.hash_name(name));
                     if !self.keyspaces[feed.get_keyspace_index()].is_retired() {
-                        prefetch_address(feed.get_table().begin_probe(key).get_address());
+                        queue.push_address(feed.get_table().begin_probe(key).get_address());
                         acknowledgements.push((index, key));
                     }
                 }
@@ -71,6 +72,7 @@ impl Store {
                 table => return Err(reject_record(table)),
             }
         }
+        queue.issue_prefetches();
         self.keyspaces.prefetch_targets(&mut targets, |_| Access::Content);
         for (target, &payload) in targets.iter().zip(&payloads) {
             let keyspace = &mut self.keyspaces[target.keyspace_index as usize];

@@ -102,7 +102,7 @@ impl Store {
                 self.keyspaces[keyspace_index].closed_keys.pop_first();
                 let keyspace = &self.keyspaces[keyspace_index];
                 let entry = keyspace.table.get_entry(id);
-                keyspace.notify_observers(self.keyspaces.hash_name(entry.name), id, &mut self.observers);
+                keyspace.notify_observers(&self.keyspaces.hash_name(entry.name), id, &mut self.observers);
                 if keyspace.get_type().is_freezable() {
                     let (cell_index, cursor) = (get_cell_index(entry), FreezeCursor::default());
                     self.maintenance.freezes.push_back(Freeze { keyspace_index, cell_index, cursor });

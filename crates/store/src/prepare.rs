@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::cell::Cell;
 use crate::codec::delta::{Change, DeltaBuilder};
 use crate::feed::EventState;
-use crate::keyspace::{Access, Keyspace, Layout, Target};
+use crate::keyspace::{Access, Keyspace, Layout, Target, get_inline_number};
 use crate::store::convert_type_error;
 use crate::{GROUP_LENGTH, Store};
 
@@ -153,7 +153,9 @@ impl Preparation<'_> {
         let is_contained = match (dot, lattice_update) {
             (Some(dot), _) => self.is_dot_applied(dot, keyspace)?,
             (_, lattice::Update::Max(number) | lattice::Update::Min(number)) if keyspace.layout != Layout::Cell => {
-                keyspace.find_entry(target).is_some_and(|(_, entry)| keyspace.layout.has_reached(entry.value, number))
+                keyspace
+                    .find_entry(target)
+                    .is_some_and(|(_, entry)| keyspace.layout.has_reached(get_inline_number(entry.value), number))
             }
             _ => {
                 let cell = keyspace.read_key(target);

@@ -32,11 +32,15 @@ impl WatchId {
         self.0 as usize % SHARD_COUNT
     }
 
-    /// Equal for all watches on one table.
     #[inline(always)]
     fn get_table_class(self) -> usize {
-        (self.0 >> HASH_BITS) as usize % TABLE_CLASS_COUNT
+        get_table_class((self.0 >> HASH_BITS) as u32)
     }
+}
+
+#[inline(always)]
+fn get_table_class(ordinal: u32) -> usize {
+    ordinal as usize % TABLE_CLASS_COUNT
 }
 
 pub struct Watches {
@@ -73,6 +77,12 @@ impl Watches {
         true
     }
 
+    /// Returns `false` only if no watch is on `table`.
+    #[inline(always)]
+    pub fn may_watch_table(&self, table: TableId) -> bool {
+        self.watch_counts[get_table_class(table.get_ordinal())] > 0
+    }
+
     #[inline(always)]
     pub fn trigger_watch(&mut self, watch: WatchId) {
         if self.watch_counts[watch.get_table_class()] > 0 && self.remove_watch(watch) {
@@ -87,7 +97,7 @@ impl Watches {
         for shard in &mut self.shards {
             self.triggered.extend(shard.extract_if(|watch| watch.0 >> HASH_BITS == high_bits));
         }
-        self.watch_counts[WatchId::new(table, 0).get_table_class()] -= (self.triggered.len() - start) as u32;
+        self.watch_counts[get_table_class(table.get_ordinal())] -= (self.triggered.len() - start) as u32;
         self.triggered[start..].sort_unstable();
     }
 

@@ -31,29 +31,34 @@ fn store_varint(buffer: &mut [u8], value: u64) {
     buffer.iter_mut().zip(iter_varint_bytes(value)).for_each(|(target, byte)| *target = byte);
 }
 
-/// Returns the offset of `column` if it starts within the first 9 bytes, without a branch on their content.
+/// Adds `amount` to `column`, given the first 8 bytes of a buffer as a little-endian word, without a branch on them.
+/// Returns `None` unless `amount` is below 128 and the sum fits in the column's present bytes within the word.
 #[inline(always)]
-fn find_early_column(buffer: &[u8], column: u8) -> Option<usize> {
-    // One bit marks the start of each column, so the lowest marks that of column 0.
-    let last_bytes = !u64::from_le_bytes(*buffer.first_chunk()?) & HIGH_BITS;
-    let starts = (0..column).fold(last_bytes >> 6 | 1, |starts, _| starts & starts.wrapping_sub(1));
-    (starts != 0).then(|| (starts.trailing_zeros() as usize).div_ceil(8))
+pub fn add_to_word(word: u64, column: u8, amount: u64) -> Option<u64> {
+    const ONES: u64 = HIGH_BITS >> 7;
+    // Each byte holds the number of varints that end before it.
+    let column_indexes = ((!word & HIGH_BITS) >> 7).wrapping_mul(ONES << 8);
+    let reached_bytes = (column_indexes + ONES * (0x80 - u64::from(column & 0x7f))) & HIGH_BITS;
+    let unit = (reached_bytes & reached_bytes.wrapping_neg()) >> 7;
+    // A carry passes through a continuation bit and clears it. Setting one means that the varint has grown.
+    let sum = word.checked_add(unit.wrapping_mul(amount))?;
+    let is_valid = unit != 0 && (amount | u64::from(column)) < 0x80 && sum & !word & HIGH_BITS == 0;
+    is_valid.then_some(sum | word & HIGH_BITS)
 }
 
 /// Does what [`Counter::add`] does. Returns `None`, and leaves `buffer` unchanged, if the result does not fit.
-#[inline(always)]
+#[inline]
 pub fn add(buffer: &mut [u8], column: u8, amount: u64) -> Option<bool> {
-    // A sum that does not carry out of the low 7 bits changes one byte, and cannot pass `MAX_TOTAL`.
-    if let Some(low_byte) = find_early_column(buffer, column).and_then(|start| buffer.get_mut(start))
-        && amount <= u64::from(!*low_byte & 0x7f)
+    if let Some(bytes) = buffer.first_chunk_mut()
+        && let Some(word) = add_to_word(u64::from_le_bytes(*bytes), column, amount)
     {
-        *low_byte += amount as u8;
+        *bytes = word.to_le_bytes();
         return Some(amount > 0);
     }
-    add_with_carry(buffer, column, amount)
+    add_to_any_column(buffer, column, amount)
 }
 
-fn add_with_carry(buffer: &mut [u8], column: u8, amount: u64) -> Option<bool> {
+fn add_to_any_column(buffer: &mut [u8], column: u8, amount: u64) -> Option<bool> {
     if amount == 0 {
         return Some(false);
     }
@@ -216,6 +221,23 @@ mod tests {
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn adding_to_a_word_matches_adding_to_the_decoded_column(
+            columns in prop::collection::vec((0..64u32, 0..130u64), 0..9),
+            column in prop_oneof![9 => 0..9u8, 1 => any::<u8>()],
+            amount in 0..140u64,
+        ) {
+            // Values just below a power of 2 make carries frequent.
+            let mut expected = Vec::new();
+            for (bit_count, distance) in columns {
+                write_varint(&mut expected, ((1u64 << bit_count) - 1).saturating_sub(distance));
+            }
+            expected.resize(expected.len() + 12, 0);
+            let mut actual = expected.clone();
+            assert_eq!(add(&mut actual, column, amount), add_to_any_column(&mut expected, column, amount));
+            assert_eq!(actual, expected);
+        }
 
         #[test]
         fn joining_words_matches_joining_decoded_columns(

@@ -46,14 +46,6 @@ pub enum Change<'a> {
     FeedAck { group_index: u32 },
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct DeltaRecord<'a> {
-    pub keyspace_index: u32,
-    pub name: NameSpan,
-    pub path: Path<'a>,
-    pub change: Change<'a>,
-}
-
 /// Accumulates the payload of one batch.
 #[derive(Debug, Default)]
 pub struct DeltaBuilder {
@@ -164,51 +156,58 @@ impl DeltaBuilder {
     }
 }
 
-#[derive(Clone)]
-pub struct DeltaReader<'a> {
-    reader: Reader<'a>,
-    region: RegionId,
-    timestamp: Timestamp,
-    dot: Option<Dot>,
+/// The usual records, which have no path and whose only field is a varint: the amount of an increment that continues a
+/// run of dots, or a signed number.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum NumberKind {
+    Increment = INCREMENT,
+    Max = MAX,
+    Min = MIN,
 }
 
-impl<'a> DeltaReader<'a> {
-    #[inline(always)]
-    pub fn new(delta: &Delta<'a>) -> DeltaReader<'a> {
-        DeltaReader { reader: Reader::new(delta.payload), region: delta.region, timestamp: delta.timestamp, dot: None }
-    }
+/// The fields that every record starts with.
+#[derive(Clone, Copy)]
+pub struct RecordHead {
+    pub keyspace_index: u32,
+    pub name: NameSpan,
+    /// The kind and the path flag.
+    format: u8,
+}
 
-    #[inline(always)]
-    pub fn is_empty(&self) -> bool {
-        self.reader.is_empty()
-    }
-
-    /// Returns the dot of the last increment that was read.
-    #[inline(always)]
-    pub fn get_dot(&self) -> Option<Dot> {
-        self.dot
-    }
-
+impl RecordHead {
     /// Returns `None` if the record is corrupt.
     #[inline(always)]
-    pub fn read_record(&mut self, names: &mut NameDecoder) -> Option<DeltaRecord<'a>> {
-        let reader = &mut self.reader;
+    pub fn read(reader: &mut Reader<'_>, names: &mut NameDecoder) -> Option<RecordHead> {
         let header = reader.read_byte()?;
         let mut keyspace_index = u32::from(header) >> KEYSPACE_SHIFT;
         if keyspace_index == KEYSPACE_ESCAPE {
             keyspace_index = keyspace_index.checked_add(reader.read_u32()?)?;
         }
-        let name = names.read_name(reader)?;
-        let path = if header & PATH_FLAG == 0 { Path::ROOT } else { Path::parse(reader.read_bytes()?)? };
-        let (column, timestamp) = (self.region.0, self.timestamp);
-        let change = match header & KIND_MASK {
-            INCREMENT => {
-                self.dot = Some(get_successor(self.dot?)?);
-                Change::Update(Update::Increment { column, amount: reader.read_varint()? })
-            }
+        Some(RecordHead { keyspace_index, name: names.read_name(reader)?, format: header & (KIND_MASK | PATH_FLAG) })
+    }
+
+    /// If so, the caller may read the record's one field instead of calling `read_body`.
+    #[inline(always)]
+    pub fn is_number(self, kind: NumberKind) -> bool {
+        self.format == kind as u8
+    }
+
+    /// Reads the remainder of a record of `delta`, or returns `None` if it is corrupt. An increment without a dot has
+    /// the successor of the dot of the payload's previous increment.
+    #[inline(always)]
+    pub fn read_body<'a>(
+        self,
+        reader: &mut Reader<'a>,
+        delta: &Delta<'a>,
+    ) -> Option<(Path<'a>, Change<'a>, Option<Dot>)> {
+        let path = if self.format & PATH_FLAG == 0 { Path::ROOT } else { Path::parse(reader.read_bytes()?)? };
+        let (column, timestamp, mut dot) = (delta.region.0, delta.timestamp, None);
+        let change = match self.format & KIND_MASK {
+            INCREMENT => Change::Update(Update::Increment { column, amount: reader.read_varint()? }),
             INCREMENT_WITH_DOT => {
                 let amount = reader.read_varint()?;
-                self.dot = Some(Dot { writer_id: WriterId(reader.read_fixed()?), sequence: reader.read_varint()? });
+                dot = Some(Dot { writer_id: WriterId(reader.read_fixed()?), sequence: reader.read_varint()? });
                 Change::Update(Update::Increment { column, amount })
             }
             MAX => Change::Update(Update::Max(reader.read_signed()?)),
@@ -222,6 +221,6 @@ impl<'a> DeltaReader<'a> {
             FEED_ACK => Change::FeedAck { group_index: reader.read_u32()? },
             _ => return None,
         };
-        Some(DeltaRecord { keyspace_index, name, path, change })
+        Some((path, change, dot))
     }
 }

@@ -6,6 +6,7 @@
 
 use latchdb_command::encoding::{Reader, put_bytes, put_varint};
 use latchdb_command::limits::MAX_KEY_BYTES;
+use wide::u8x16;
 
 use crate::short_slice::copy_short_slice;
 
@@ -17,20 +18,15 @@ const UUID_HYPHENS: [usize; 4] = [8, 13, 18, 23];
 const UUID_GROUPS: [usize; 8] = [0, 4, 9, 14, 19, 24, 28, 32];
 const ONES: u64 = u64::MAX / 0xff;
 
+/// The number of bytes of a name that one vector holds.
+const HEAD_BYTES: usize = 16;
 /// Short prefixes are copied as one fixed-size block, which may write this far past the start of a name.
 const COPY_BYTES: usize = 32;
 /// A power of two, so that reducing an offset modulo it spares a bounds check.
 const BUFFER_BYTES: usize = 16 << 10;
 
-/// Element `i` selects the first `i` bytes of a little-endian word.
-const PREFIX_MASKS: [u128; ESCAPE] = {
-    let (mut masks, mut length) = ([0; ESCAPE], 0);
-    while length < ESCAPE {
-        masks[length] = (1 << (8 * length)) - 1;
-        length += 1;
-    }
-    masks
-};
+/// The 16 bytes that start `n` bytes before the middle select the first `n` bytes of a vector.
+static PREFIX_MASK_BYTES: [[u8; HEAD_BYTES]; 2] = [[0xff; HEAD_BYTES], [0; HEAD_BYTES]];
 
 #[derive(Debug, Default)]
 pub struct NameEncoder {
@@ -155,8 +151,6 @@ pub struct NameSpan {
 pub struct NameDecoder {
     buffer: [u8; BUFFER_BYTES + COPY_BYTES],
     previous: NameSpan,
-    /// The 16 bytes of `buffer` at `previous`. Loading them from there would wait for the two stores that wrote them.
-    previous_head: u128,
     end: usize,
 }
 
@@ -170,8 +164,14 @@ fn spread_nibbles(nibbles: u32) -> u64 {
 }
 
 #[inline(always)]
-fn expand_decimal(nibbles: u32) -> [u8; 8] {
-    (spread_nibbles(nibbles) + ONES * u64::from(b'0')).to_le_bytes()
+fn expand_decimal(nibbles: u64) -> u8x16 {
+    let [low, high]: [u8x16; 2] = [nibbles, nibbles >> 4].map(|word| bytemuck::cast([word.to_le_bytes(), [0; 8]]));
+    u8x16::interleave_low(low, high) & u8x16::splat(0xf) | u8x16::splat(b'0')
+}
+
+#[inline(always)]
+fn load_vector(bytes: &[u8], offset: usize) -> u8x16 {
+    u8x16::from_array(*bytes[offset..].first_chunk().expect("offset is at least 16 bytes before the end"))
 }
 
 #[inline(always)]
@@ -194,7 +194,7 @@ fn read_short_word(reader: &mut Reader<'_>, length: usize) -> Option<u64> {
 
 impl Default for NameDecoder {
     fn default() -> NameDecoder {
-        NameDecoder { buffer: [0; BUFFER_BYTES + COPY_BYTES], previous: NameSpan::default(), previous_head: 0, end: 0 }
+        NameDecoder { buffer: [0; BUFFER_BYTES + COPY_BYTES], previous: NameSpan::default(), end: 0 }
     }
 }
 
@@ -227,16 +227,20 @@ impl NameDecoder {
 
     #[inline(always)]
     pub fn read_name(&mut self, reader: &mut Reader<'_>) -> Option<NameSpan> {
-        // The usual name is a short prefix and up to 8 digits, which two fixed-size stores write.
-        if let Some(&[lengths, nibbles @ ..]) = reader.get_remainder().first_chunk::<5>() {
+        // The usual name is short and ends in digits. It is written with one store, which the next name's load can reuse.
+        if let Some(&[lengths, nibbles @ ..]) = reader.get_remainder().first_chunk::<9>() {
             let (prefix_length, digit_count) = (usize::from(lengths >> 4), usize::from(lengths & 0xf));
-            if prefix_length < ESCAPE && prefix_length <= self.previous.length.into() && digit_count <= 8 {
-                let (digits, start) = (expand_decimal(u32::from_le_bytes(nibbles)), self.end % BUFFER_BYTES);
-                self.buffer[start..][..16].copy_from_slice(&self.previous_head.to_le_bytes());
-                self.buffer[start + prefix_length..][..8].copy_from_slice(&digits);
-                let shifted_digits = u128::from(u64::from_le_bytes(digits)) << (8 * prefix_length);
-                self.previous_head = self.previous_head & PREFIX_MASKS[prefix_length] | shifted_digits;
-                *reader = Reader::new(&reader.get_remainder()[1 + digit_count.div_ceil(2)..]);
+            if prefix_length < ESCAPE
+                && digit_count < UUID_SUFFIX
+                && prefix_length + digit_count <= HEAD_BYTES
+                && prefix_length <= self.previous.length.into()
+            {
+                let previous = load_vector(&self.buffer, usize::from(self.previous.start) % BUFFER_BYTES);
+                let mask = load_vector(PREFIX_MASK_BYTES.as_flattened(), HEAD_BYTES - prefix_length);
+                let digits = expand_decimal(u64::from_le_bytes(nibbles) << (4 * prefix_length));
+                let name = digits ^ ((digits ^ previous) & mask);
+                self.buffer[self.end % BUFFER_BYTES..][..HEAD_BYTES].copy_from_slice(name.as_array());
+                *reader = Reader::new(&reader.get_remainder()[(digit_count + 3) / 2..]);
                 return Some(self.complete_name(prefix_length + digit_count));
             }
         }
@@ -282,11 +286,9 @@ impl NameDecoder {
             unpack_uuid(packed, suffix_buffer.first_chunk_mut()?);
         } else {
             let nibbles = read_short_word(reader, suffix_length.div_ceil(2))?;
-            suffix_buffer[..8].copy_from_slice(&expand_decimal(nibbles as u32));
-            suffix_buffer[8..16].copy_from_slice(&expand_decimal((nibbles >> 32) as u32));
+            suffix_buffer[..HEAD_BYTES].copy_from_slice(expand_decimal(nibbles).as_array());
         }
         let length = prefix_length + suffix_length;
-        self.previous_head = u128::from_le_bytes(*self.buffer[start..].first_chunk()?);
         (length <= MAX_KEY_BYTES).then(|| self.complete_name(length))
     }
 }

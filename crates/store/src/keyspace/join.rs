@@ -5,7 +5,7 @@ use latchdb_command::encoding::Reader;
 use latchdb_command::{Path, RegionSet, Timestamp};
 use latchdb_lattice::{LatticeType, Update, inline_counter};
 
-use super::{Keyspace, Layout, Target, get_cell_index};
+use super::{Keyspace, Layout, Target, get_cell_index, get_inline_number};
 use crate::Epoch;
 use crate::cell::Cell;
 use crate::feed::Feed;
@@ -42,48 +42,46 @@ impl Observers {
 }
 
 impl Keyspace {
-    /// Adds `amount` to a counter in a keyspace with `Layout::Counter`.
+    /// Adds `amount` to a counter in a keyspace with `Layout::Counter`, unless the keyspace is retired.
     #[inline(always)]
     pub fn join_increment(&mut self, target: &Target<'_>, column: u8, amount: u64, observers: &mut Observers) {
-        if self.modify_in_place(target, observers, |value| inline_counter::add(value, column, amount)).is_none() {
+        if self.modify_in_place(target, observers, |word| inline_counter::add_to_word(word, column, amount)).is_none() {
             self.add_to_counter(target, column, amount, observers);
         }
     }
 
-    /// Joins `number` in a keyspace with `Layout::Max` or `Layout::Min`.
+    /// Joins `number` in a keyspace with `Layout::Max` or `Layout::Min`, unless the keyspace is retired.
     #[inline(always)]
     pub fn join_extremum(&mut self, target: &Target<'_>, number: i64, observers: &mut Observers) {
         let layout = self.layout;
-        let raise_value = |value: &mut [u8]| {
-            let is_changed = !layout.has_reached(value, number);
-            if is_changed {
-                value[..8].copy_from_slice(&number.to_le_bytes());
-            }
-            Some(is_changed)
-        };
-        if self.modify_in_place(target, observers, raise_value).is_none() {
+        let raise_word = |word| Some(if layout.has_reached(word as i64, number) { word } else { number as u64 });
+        if self.modify_in_place(target, observers, raise_word).is_none() {
             self.join_number(target, number, observers);
         }
     }
 
-    /// The usual change to an inline value: its entry is the target's candidate, has space, and is needed by no scan.
-    /// Otherwise it returns `None` and changes nothing.
+    /// The usual change to an inline value: its entry is the target's candidate and is needed by no scan, and only its
+    /// first 8 bytes change. Otherwise it returns `None` and changes nothing.
     ///
-    /// `raise_value` returns whether it changed the value, or `None` if the result does not fit.
+    /// `raise_word` maps those bytes, as a little-endian word, to their new value.
     #[inline(always)]
     fn modify_in_place(
         &mut self,
         target: &Target<'_>,
         observers: &mut Observers,
-        raise_value: impl FnOnce(&mut [u8]) -> Option<bool>,
+        raise_word: impl FnOnce(u64) -> Option<u64>,
     ) -> Option<()> {
-        let (id, mut entry) = self.table.open_entry(target.key, target.candidate)?;
-        if observers.scans.is_entry_needed(self.index, id, entry.get_epoch()) {
-            return None;
+        if self.is_retired() {
+            return Some(());
         }
-        if raise_value(entry.value)? {
-            entry.set_epoch(observers.epoch);
-            self.report_change(target.key, id, observers);
+        let (id, entry) = self.table.open_word(target.key, target.candidate)?;
+        let word = raise_word(entry.get_word())?;
+        if word != entry.get_word() {
+            if observers.scans.is_entry_needed(self.index, id, entry.get_epoch()) {
+                return None;
+            }
+            entry.set_word(word, observers.epoch);
+            self.report_change(&target.key, id, observers);
         }
         Some(())
     }
@@ -166,7 +164,7 @@ impl Keyspace {
         while inline_counter::add(self.table.stamp_entry(id, observers.epoch), column, amount).is_none() {
             id = self.table.relocate_entry(target.key, id, self.table.get_entry(id).value.len() + 1, observers.epoch);
         }
-        self.report_change(target.key, id, observers);
+        self.report_change(&target.key, id, observers);
     }
 
     #[inline(always)]
@@ -192,13 +190,13 @@ impl Keyspace {
         };
         // Columns only grow, so the joined form covers every nonzero byte of the old one.
         self.table.stamp_entry(id, observers.epoch)[..joined.len()].copy_from_slice(joined);
-        self.report_change(target.key, id, observers);
+        self.report_change(&target.key, id, observers);
     }
 
     #[inline(never)]
     fn join_number(&mut self, target: &Target<'_>, number: i64, observers: &mut Observers) {
         let id = match self.find_entry(target) {
-            Some((_, entry)) if self.layout.has_reached(entry.value, number) => return,
+            Some((_, entry)) if self.layout.has_reached(get_inline_number(entry.value), number) => return,
             Some((id, entry)) => {
                 self.preserve_inline_entry(id, entry, observers);
                 id
@@ -206,7 +204,7 @@ impl Keyspace {
             None => self.table.insert_entry(target.key, size_of::<i64>(), observers.epoch).0,
         };
         self.table.stamp_entry(id, observers.epoch)[..8].copy_from_slice(&number.to_le_bytes());
-        self.report_change(target.key, id, observers);
+        self.report_change(&target.key, id, observers);
     }
 
     /// `raise_cell` returns whether it changed the cell.
@@ -249,29 +247,32 @@ impl Keyspace {
             }
             self.closed_keys.extend(close_timestamp.map(|timestamp| (timestamp, id)));
         }
-        self.report_change(target.key, id, observers);
+        self.report_change(&target.key, id, observers);
     }
 
     #[inline(always)]
-    fn report_change(&self, key: HashedName<'_>, id: EntryId, observers: &mut Observers) {
+    fn report_change(&self, key: &HashedName<'_>, id: EntryId, observers: &mut Observers) {
         observers.version += 1;
         self.notify_observers(key, id, observers);
     }
 
     /// Triggers the key's watch, and adds an event for every trigger that has fired. A feed ignores repeated events.
     #[inline(always)]
-    pub fn notify_observers(&self, key: HashedName<'_>, id: EntryId, observers: &mut Observers) {
-        observers.watches.trigger_watch(WatchId::new(self.get_table_id(), key.hash));
-        if !self.triggers.is_empty() {
-            self.fire_triggers(key, id, observers);
+    pub fn notify_observers(&self, key: &HashedName<'_>, id: EntryId, observers: &mut Observers) {
+        if observers.watches.may_watch_table(self.get_table_id()) || !self.triggers.is_empty() {
+            self.notify_watches_and_feeds(key, id, observers);
         }
     }
 
     #[inline(never)]
-    fn fire_triggers(&self, key: HashedName<'_>, id: EntryId, observers: &mut Observers) {
+    fn notify_watches_and_feeds(&self, key: &HashedName<'_>, id: EntryId, observers: &mut Observers) {
+        observers.watches.trigger_watch(WatchId::new(self.get_table_id(), key.hash));
+        if self.triggers.is_empty() {
+            return;
+        }
         let cell = self.read_entry(self.table.get_entry(id));
         for trigger in self.triggers.iter().filter(|trigger| self.has_fired(trigger, &cell)) {
-            trigger.group_indexes.iter().for_each(|&group_index| observers.add_event(group_index, key));
+            trigger.group_indexes.iter().for_each(|&group_index| observers.add_event(group_index, *key));
         }
     }
 }

@@ -34,10 +34,10 @@ pub enum Layout {
 }
 
 impl Layout {
-    /// Returns whether the inline `max` or `min` in `value` has reached `number`.
+    /// Returns whether the inline `max` or `min` that holds `value` has reached `number`.
     #[inline(always)]
-    pub fn has_reached(self, value: &[u8], number: i64) -> bool {
-        if self == Layout::Max { get_inline_number(value) >= number } else { get_inline_number(value) <= number }
+    pub fn has_reached(self, value: i64, number: i64) -> bool {
+        if self == Layout::Max { value >= number } else { value <= number }
     }
 }
 

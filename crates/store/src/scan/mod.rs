@@ -16,7 +16,7 @@ pub use snapshot::SnapshotStep;
 use crate::cell::Cell;
 use crate::feed::{Feed, is_acknowledged};
 use crate::keyspace::{Keyspace, Keyspaces, Layout, get_cell_index};
-use crate::table::{Entry, EntryId, prefetch_range};
+use crate::table::{Entry, EntryId, PrefetchQueue};
 use crate::table_id::TableId;
 use crate::{Epoch, STEP_BUDGET, Store};
 
@@ -76,11 +76,13 @@ impl Walk {
 fn prefetch_later_values(keyspace: &Keyspace, cell_index: u32) {
     const STRIDE: u32 = 32;
     if cell_index.is_multiple_of(STRIDE) {
+        let mut queue = PrefetchQueue::default();
         for index in cell_index + STRIDE..(keyspace.cells.get_length() as u32).min(cell_index + 2 * STRIDE) {
             if let Some(mut plan) = keyspace.cells[index].value.plan_access(None) {
-                plan.advance_level(prefetch_range);
+                plan.advance_level(|range| queue.push_range(range));
             }
         }
+        queue.issue_prefetches();
     }
 }
 
@@ -149,7 +151,12 @@ impl Scans {
     /// Returns whether a change to the entry `id`, whose stamp is `epoch`, must be preceded by `preserve_entry`.
     #[inline(always)]
     pub fn is_entry_needed(&self, keyspace_index: u32, id: EntryId, epoch: Epoch) -> bool {
-        epoch < self.newest_start && self.iter_walks().any(|walk| walk.is_entry_needed(keyspace_index, id, epoch))
+        epoch < self.newest_start && self.search_walks(keyspace_index, id, epoch)
+    }
+
+    #[inline(never)]
+    fn search_walks(&self, keyspace_index: u32, id: EntryId, epoch: Epoch) -> bool {
+        self.iter_walks().any(|walk| walk.is_entry_needed(keyspace_index, id, epoch))
     }
 
     /// `entry` still has its old stamp. `old_cell` is its old state in a keyspace of cells.

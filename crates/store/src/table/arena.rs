@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
+use super::EntryId;
 use super::allocator::BLOCK_BYTES;
 use super::block::Block;
-use super::{EntryId, prefetch_address};
 use crate::Epoch;
-use crate::short_slice::copy_short_slice;
+use crate::short_slice::{copy_short_slice, is_same_slice};
 
 const UNIT_BYTES: usize = 8;
 const BLOCK_UNITS: usize = BLOCK_BYTES / UNIT_BYTES;
@@ -42,23 +42,28 @@ impl Entry<'_> {
     }
 }
 
-/// An entry that is being modified. A change to `value` must be accompanied by `set_epoch`.
-pub struct OpenEntry<'a> {
+/// The epoch and the first 8 value bytes of an entry that is being modified.
+pub struct OpenWord<'a> {
     epoch: &'a mut [u8; 4],
     newest_epoch: &'a mut Epoch,
-    pub value: &'a mut [u8],
+    word: &'a mut [u8; 8],
 }
 
-impl OpenEntry<'_> {
+impl OpenWord<'_> {
     #[inline(always)]
     pub fn get_epoch(&self) -> Epoch {
         Epoch::from_le_bytes(*self.epoch)
     }
 
     #[inline(always)]
-    pub fn set_epoch(&mut self, epoch: Epoch) {
-        *self.epoch = epoch.to_le_bytes();
-        *self.newest_epoch = epoch.max(*self.newest_epoch);
+    pub fn get_word(&self) -> u64 {
+        u64::from_le_bytes(*self.word)
+    }
+
+    /// `epoch` is at least that of every entry.
+    #[inline(always)]
+    pub fn set_word(self, word: u64, epoch: Epoch) {
+        (*self.word, *self.epoch, *self.newest_epoch) = (word.to_le_bytes(), epoch.to_le_bytes(), epoch);
     }
 }
 
@@ -104,33 +109,39 @@ impl Arena {
         parse_entry(&self.blocks[block_index].bytes[offset..])
     }
 
-    /// Starts loading the cache lines of an entry whose name has `name_length` bytes and whose value is short.
+    /// Returns an address in each cache line of an entry whose name has `name_length` bytes and whose value is short.
     #[inline(always)]
-    pub fn prefetch_entry(&self, id: EntryId, name_length: usize) {
+    pub fn get_entry_addresses(&self, id: EntryId, name_length: usize) -> [*const u8; 2] {
         let (block_index, offset) = split_id(id);
         let start = self.blocks[block_index].bytes.as_ptr().wrapping_add(offset);
-        prefetch_address(start);
-        prefetch_address(start.wrapping_add(HEADER_BYTES + name_length + 9));
+        [start, start.wrapping_add(HEADER_BYTES + name_length + 9)]
     }
 
-    /// Returns the name of an entry, and its modifiable parts.
+    /// Opens an entry if it has `name` and is not free. Every value in the arena must have at least 8 bytes.
     #[inline(always)]
-    pub fn open_entry(&mut self, id: EntryId) -> (&[u8], OpenEntry<'_>) {
+    pub fn open_word(&mut self, id: EntryId, name: &[u8]) -> Option<OpenWord<'_>> {
         let (block_index, offset) = split_id(id);
-        let ArenaBlock { bytes, newest_epoch, .. } = &mut self.blocks[block_index];
-        let ([epoch @ .., s0, s1], body) =
-            bytes[offset..].split_first_chunk_mut::<HEADER_BYTES>().expect("an entry starts with a header");
-        let (value_offset, size) = decode_shape(u16::from_le_bytes([*s0, *s1]));
-        let (name, value) = body[..size - HEADER_BYTES].split_at_mut(value_offset - HEADER_BYTES);
-        (name, OpenEntry { epoch, newest_epoch, value })
+        let ArenaBlock { bytes, newest_epoch, .. } = self.blocks.get_mut(block_index)?;
+        let bytes = bytes.get_mut(offset..offset + HEADER_BYTES + (name.len() & MAX_NAME_BYTES) + 8)?;
+        let ([epoch @ .., s0, s1], body) = bytes.split_first_chunk_mut::<HEADER_BYTES>()?;
+        let (stored_name, word) = body.split_last_chunk_mut()?;
+        let is_match = usize::from(u16::from_le_bytes([*s0, *s1])) & MAX_NAME_BYTES == name.len()
+            && Epoch::from_le_bytes(*epoch) != FREE_EPOCH
+            && is_same_slice(stored_name, name);
+        is_match.then_some(OpenWord { epoch, newest_epoch, word })
     }
 
     /// Stamps an entry with `epoch`, and returns its value for modification.
     #[inline(always)]
     pub fn stamp_entry(&mut self, id: EntryId, epoch: Epoch) -> &mut [u8] {
-        let (_, mut entry) = self.open_entry(id);
-        entry.set_epoch(epoch);
-        entry.value
+        let (block_index, offset) = split_id(id);
+        let block = &mut self.blocks[block_index];
+        block.newest_epoch = block.newest_epoch.max(epoch);
+        let bytes = &mut block.bytes[offset..];
+        let [stamp @ .., s0, s1] = bytes.first_chunk_mut::<HEADER_BYTES>().expect("an entry starts with a header");
+        *stamp = epoch.to_le_bytes();
+        let (value_offset, size) = decode_shape(u16::from_le_bytes([*s0, *s1]));
+        &mut bytes[value_offset..size]
     }
 
     /// Returns a new entry and its zeroed value of at least `capacity` bytes.

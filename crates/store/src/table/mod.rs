@@ -13,10 +13,10 @@ mod slab;
 use std::ops::Range;
 
 pub use arena::Entry;
-use arena::{Arena, FREE_EPOCH, OpenEntry};
+use arena::{Arena, FREE_EPOCH, OpenWord};
 use index::{Index, Tag};
 pub use index::{Probe, ProbeResult};
-pub use prefetch::{prefetch_address, prefetch_range};
+pub use prefetch::{PrefetchQueue, prefetch_address};
 pub use slab::Slab;
 
 use crate::Epoch;
@@ -81,24 +81,20 @@ impl KeyTable {
         self.index.begin_probe(key.get_tag())
     }
 
-    /// Reads one bucket of a staged lookup, and prefetches the entry of a candidate or the next bucket.
+    /// Reads one bucket of a staged lookup. Returns its result, and the addresses to prefetch for the next stage.
     #[inline(always)]
-    pub fn continue_probe<'a>(&'a self, key: HashedName<'_>, probe: &mut Probe<'a>) -> ProbeResult {
-        let result = self.index.continue_probe(probe);
-        match result {
-            ProbeResult::Candidate(id) => self.arena.prefetch_entry(id, key.name.len()),
-            ProbeResult::Overflow => prefetch_address(probe.get_address()),
-            ProbeResult::Absent => {}
+    pub fn continue_probe<'a>(&'a self, key: HashedName<'_>, probe: &mut Probe<'a>) -> (ProbeResult, [*const u8; 2]) {
+        match self.index.continue_probe(probe) {
+            result @ ProbeResult::Candidate(id) => (result, self.arena.get_entry_addresses(id, key.name.len())),
+            result => (result, [probe.get_address(); 2]),
         }
-        result
     }
 
-    /// Opens `candidate` for modification if it is the entry of `key`.
+    /// Opens `candidate` if it is the entry of `key`. Every value in the table must have at least 8 bytes.
     #[inline(always)]
-    pub fn open_entry(&mut self, key: HashedName<'_>, candidate: Candidate) -> Option<(EntryId, OpenEntry<'_>)> {
-        let id = candidate.get_id()?;
-        let (name, entry) = self.arena.open_entry(id);
-        (entry.get_epoch() != FREE_EPOCH && is_same_slice(name, key.name)).then_some((id, entry))
+    pub fn open_word(&mut self, key: HashedName<'_>, candidate: Candidate) -> Option<(EntryId, OpenWord<'_>)> {
+        // `Candidate::NONE` is in no block.
+        Some((candidate.0, self.arena.open_word(candidate.0, key.name)?))
     }
 
     /// Completes a staged lookup. The table may have changed since `continue_probe` returned `candidate`.

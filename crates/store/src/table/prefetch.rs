@@ -1,19 +1,44 @@
 //! Software prefetch.
-//!
-//! A prefetch that misses the TLB does not retire until its page walk ends. Only the prefetches within the processor's
-//! reorder window overlap, so a loop that issues them must have a short body.
 
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
+
 const CACHE_LINE_BYTES: usize = 64;
 
-/// Starts loading every cache line of `range`.
-#[inline(always)]
-pub fn prefetch_range(range: Range<*const u8>) {
-    let mut address = range.start;
-    while address < range.end {
-        prefetch_address(address);
-        address = address.map_addr(|address| (address | (CACHE_LINE_BYTES - 1)) + 1);
+/// Collects addresses, and prefetches them in one tight loop.
+///
+/// A prefetch that misses the TLB does not retire until its page walk ends. Only the prefetches within the processor's
+/// reorder window overlap, so they must be adjacent instructions rather than part of the loop that computes them.
+#[derive(Default)]
+pub struct PrefetchQueue {
+    addresses: ArrayVec<*const u8, { 2 * crate::GROUP_LENGTH }>,
+}
+
+impl PrefetchQueue {
+    /// `address` need not be valid.
+    #[inline(always)]
+    pub fn push_address(&mut self, address: *const u8) {
+        if self.addresses.is_full() {
+            self.issue_prefetches();
+        }
+        self.addresses.push(address);
+    }
+
+    #[inline(always)]
+    pub fn push_range(&mut self, range: Range<*const u8>) {
+        let mut address = range.start;
+        while address < range.end {
+            self.push_address(address);
+            address = address.map_addr(|address| (address | (CACHE_LINE_BYTES - 1)) + 1);
+        }
+    }
+
+    /// Prefetches and removes every address.
+    #[inline(never)]
+    pub fn issue_prefetches(&mut self) {
+        self.addresses.iter().copied().for_each(prefetch_address);
+        self.addresses.clear();
     }
 }
 
