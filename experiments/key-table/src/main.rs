@@ -63,7 +63,7 @@ fn update_group(layout: Layout, memory: &mut [u8], keys: &[u64; GROUP_LENGTH]) {
             prefetch_offsets(memory, &directory_entries);
             let buckets: [usize; GROUP_LENGTH] = std::array::from_fn(|index| {
                 let page = select_offset(hashes[index], TOTAL_BYTES, PAGE_BYTES) + load_zero(directory_entries[index]);
-                page + (hashes[index] as usize & 0xc0)
+                page + (hashes[index] as usize & 0xfc0)
             });
             prefetch_offsets(memory, &buckets);
             std::array::from_fn(|index| {
