@@ -160,10 +160,10 @@ fn list_row_peers(context: &Context) -> Vec<ReplicaId> {
 
 /// Sends a hub's `entries` to the relays that it assigned to this replica.
 pub(crate) fn send_to_assigned_relays(context: &mut Context, entries: &[Entry], assignments: &[RelayAssignment]) {
-    for assignment in assignments.iter().filter(|assignment| assignment.forwarder == context.replica) {
-        context
-            .outbox
-            .send_message(assignment.relay, Message::Relay { entries: entries.to_vec(), rank: assignment.rank });
+    let own = Vec::from_iter(assignments.iter().filter(|assignment| assignment.forwarder == context.replica));
+    for group in own.chunk_by(|first, second| first.rank == second.rank) {
+        let relays = group.iter().map(|assignment| assignment.relay).collect();
+        context.outbox.multicast_message(relays, Message::Relay { entries: entries.to_vec(), rank: group[0].rank });
     }
 }
 

@@ -7,7 +7,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::clock::{MILLISECOND, Micros};
 use crate::detector::FailureDetector;
 use crate::entry::Holder;
-use crate::grid::{Fitness, Grid};
+use crate::fitness::Fitness;
+use crate::grid::Grid;
 use crate::membership::Membership;
 use crate::message::PeerStatus;
 use crate::outbox::Outbox;
@@ -100,17 +101,17 @@ impl Context {
     pub fn rate_peer(&self, replica: ReplicaId) -> Fitness {
         match self.get_live_status(replica) {
             None => Fitness::Unreachable,
-            Some(status) if status.is_busy || status.is_leaving => Fitness::Busy,
-            Some(_) => Fitness::Available,
+            Some(status) if status.is_leaving => Fitness::Congested,
+            Some(status) => status.fitness,
         }
     }
 
-    /// Returns the fittest of `peers`, in their order: at least `minimum_count`, and all that are as fit as those.
+    /// Returns the fittest of `peers`, in their order: at least `minimum_count`, and all that are not slow.
     pub fn select_best_peers(&self, mut peers: Vec<ReplicaId>, minimum_count: usize) -> Vec<ReplicaId> {
         let mut ratings: Vec<Fitness> = peers.iter().map(|&peer| self.rate_peer(peer)).collect();
         ratings.sort();
         if let Some(&worst) = ratings.get(minimum_count.saturating_sub(1)) {
-            peers.retain(|&peer| self.rate_peer(peer) <= worst);
+            peers.retain(|&peer| self.rate_peer(peer) <= worst.max(Fitness::Normal));
         }
         peers
     }
@@ -118,8 +119,8 @@ impl Context {
     /// Notes whether a third of the region is short of CPU. Fewer are relieved by passing frames on in their stead.
     pub fn update_congestion(&mut self) {
         let members = self.membership.get_region_members(self.region);
-        let is_busy = |&&member: &&ReplicaId| self.get_live_status(member).is_some_and(|status| status.is_busy);
-        self.is_congested = 3 * members.iter().filter(is_busy).count() >= members.len();
+        let is_congested = |&&member: &&ReplicaId| self.rate_peer(member) == Fitness::Congested;
+        self.is_congested = 3 * members.iter().filter(is_congested).count() >= members.len();
     }
 
     /// In a congested region, fewer and larger messages leave more CPU for joins. See `journal/broadcast.md`.
@@ -154,7 +155,7 @@ impl Context {
     pub fn get_batch_interval(&self) -> Micros {
         let cluster_size = self.membership.get_member_regions().len() as u64;
         let minimum = if self.grids.len() > 1 { 1500 } else { 200 };
-        self.settings.batch_interval_us.unwrap_or(self.scale_interval((25 * cluster_size).clamp(minimum, 5000)))
+        self.settings.batch_interval_us.unwrap_or(self.scale_interval((20 * cluster_size).clamp(minimum, 4000)))
     }
 
     pub fn request_checkpoint(&mut self) {

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::ReplicaId;
 
+use crate::broadcast::send_to_assigned_relays;
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::context::Context;
 use crate::entry::Entry;
@@ -139,7 +140,9 @@ impl Gatherer {
                 GatherStage::Hub => {
                     self.frame_count += 1;
                     let forwarders = list_row(context, route);
-                    let assignments = assign_relays(context, route, &forwarders, self.frame_count);
+                    let mut assignments = assign_relays(context, route, &forwarders, self.frame_count);
+                    send_to_assigned_relays(context, &entries, &assignments);
+                    assignments.retain(|assignment| assignment.forwarder != context.replica);
                     context.outbox.multicast_message(forwarders, Message::Forward { entries, assignments });
                 }
             }
@@ -180,19 +183,20 @@ fn list_relay_candidates(context: &Context, route: u8) -> impl Iterator<Item = V
     remote_regions.map(move |region| context.grids[usize::from(region.0)].list_route_relays(context.region, route))
 }
 
-/// Spreads the copies of frame `frame_number` over the pairs of a forwarder and a relay. Each connection then carries so
-/// few frames that a lost packet delays hardly any other, and its congestion window does not limit the region.
+/// The hub sends the first copy of frame `frame_number` itself, which saves a hop. The others rotate over the pairs of a
+/// forwarder and a relay. Each of those connections carries so few frames that a lost packet delays hardly any other, and
+/// its congestion window does not limit the region.
 fn assign_relays(context: &Context, route: u8, forwarders: &[ReplicaId], frame_number: usize) -> Vec<RelayAssignment> {
     let copy_count = context.settings.wide_area_copies.max(1);
-    let forwarders = context.select_best_peers(forwarders.to_vec(), copy_count);
+    let forwarders = context.select_best_peers(forwarders.to_vec(), 1);
     let mut assignments = Vec::new();
     for candidates in list_relay_candidates(context, route) {
         let relays = context.select_best_peers(candidates, copy_count);
         for rank in 0..copy_count.min(relays.len()) {
-            let forwarder_index = frame_number * copy_count / relays.len() + assignments.len();
+            let forwarder_index = frame_number / relays.len() + assignments.len();
             assignments.push(RelayAssignment {
-                forwarder: forwarders[forwarder_index % forwarders.len()],
-                relay: relays[(frame_number * copy_count + rank) % relays.len()],
+                forwarder: if rank == 0 { context.replica } else { forwarders[forwarder_index % forwarders.len()] },
+                relay: relays[(frame_number + rank) % relays.len()],
                 rank: rank as u8,
             });
         }

@@ -27,6 +27,7 @@ mod context;
 mod detector;
 mod entry;
 mod entry_list;
+mod fitness;
 mod frame_queue;
 mod gather;
 mod gossip;

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
 use crate::entry::{Batch, Close, Descriptor, Entry, Holder};
+use crate::fitness::Fitness;
 
 /// Each pair of replicas has one connection per lane and direction, so that repair cannot delay commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,8 +59,9 @@ pub struct PeerStatus {
     pub is_leaving: bool,
     /// Whether it cannot apply batches as fast as the cluster commits them.
     pub is_backlogged: bool,
-    /// Whether it has recently been short of CPU, so that others should pass frames on in its stead.
-    pub is_busy: bool,
+    /// The mean time by which its timers run late.
+    pub timer_delay_us: u32,
+    pub fitness: Fitness,
 }
 
 /// The role in which a replica receives the batches of its region on their way out.

@@ -19,6 +19,7 @@ use crate::clock::{HybridClock, Micros};
 use crate::closer::Closer;
 use crate::context::Context;
 use crate::detector::FailureDetector;
+use crate::fitness::{Fitness, FitnessMeter};
 use crate::gather::Gatherer;
 use crate::gossip::Gossiper;
 use crate::holder::HeldStreams;
@@ -77,7 +78,7 @@ pub struct Replicator {
     majority_bytes: Option<u64>,
     /// Since when `apply_entries` has always left work.
     backlogged_since: Option<Micros>,
-    busy_until: Micros,
+    fitness: FitnessMeter,
     next_timer_at: Micros,
     next_retirement_at: Micros,
     counters: ReplicationCounters,
@@ -98,7 +99,8 @@ impl Replicator {
                 can_mirror: true,
                 is_leaving: false,
                 is_backlogged: false,
-                is_busy: false,
+                timer_delay_us: 0,
+                fitness: Fitness::Normal,
             },
             settings: options.settings,
             table: StreamTable::new(&options.membership, options.initial_region_count),
@@ -132,7 +134,7 @@ impl Replicator {
             removal_ticket: None,
             majority_bytes: None,
             backlogged_since: None,
-            busy_until: 0,
+            fitness: FitnessMeter::default(),
             next_timer_at: now,
             next_retirement_at: now,
             counters: ReplicationCounters::default(),

@@ -11,8 +11,6 @@ use crate::holder::Record;
 
 /// A longer interval between two timer runs means that this process was paused.
 const STALL_THRESHOLD: Micros = 300 * MILLISECOND;
-/// Long enough that roles and intervals do not oscillate under a steady load.
-const BUSY_PERIOD: Micros = 30_000 * MILLISECOND;
 /// Spreads retirements so that a region writes about one every two seconds.
 const RETIREMENT_INTERVAL_PER_MEMBER: Micros = 500 * MILLISECOND;
 
@@ -44,16 +42,14 @@ impl Replicator {
 
     fn run_periodic_work(&mut self) {
         self.context.status.is_backlogged = self.is_backlogged();
-        if self.is_falling_behind() && self.catch_up.is_serving() {
-            self.busy_until = self.context.now + BUSY_PERIOD;
-        }
-        self.context.status.is_busy = self.context.now < self.busy_until;
+        let stall = self.context.now - self.next_timer_at;
+        let is_falling_behind = self.is_falling_behind() && self.catch_up.is_serving();
+        self.fitness.record_delay(&mut self.context, stall, is_falling_behind);
         self.context.update_congestion();
         let is_current =
             self.catch_up.is_caught_up() && self.inbox.get_paused_regions().is_empty() && !self.is_backlogged();
         let own_region_bytes = self.get_own_region_bytes();
         let context = &mut self.context;
-        let stall = context.now - self.next_timer_at;
         if stall > STALL_THRESHOLD {
             context.detector.handle_local_stall(stall, context.now);
         }
