@@ -17,6 +17,7 @@ import sys
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -28,7 +29,7 @@ TIMEOUT_S = 120
 # A cluster has converged once no replica has repaired or applied anything for this long.
 QUIET_PERIOD_S = 2
 # A replica under load is current once it lags by less than this behind every member.
-CURRENT_LAG_MS = 1000
+CURRENT_LAG_MS = 500
 REGION_NAMES = ["us-east", "us-west", "eu", "ap", "sa"]
 PEAK_ROUND_TRIPS_MS = [[65, 85, 160, 115], [145, 105, 175], [225, 205], [260]]
 
@@ -144,7 +145,22 @@ def measure_heal(cluster: Cluster, fault_s: float) -> None:
 
 def is_current(replica: JsonObject) -> bool:
     status = fetch_status(replica)
-    return bool(status["is_ready"]) and all(member["lag_ms"] < CURRENT_LAG_MS for member in status["members"])
+    is_lagging = any(member["lag_ms"] >= CURRENT_LAG_MS for member in status["members"])
+    return bool(status["is_ready"]) and not status["is_repairing"] and not is_lagging
+
+
+def measure_catch_up(replicas: list[JsonObject]) -> float:
+    """Returns the time until every replica has become current and stayed so, while the load continues."""
+    start_time = lag_time = time.monotonic()
+
+    def is_stable() -> bool:
+        nonlocal lag_time
+        if not all(is_current(replica) for replica in replicas):
+            lag_time = time.monotonic()
+        return time.monotonic() > lag_time + QUIET_PERIOD_S
+
+    wait_until(is_stable)
+    return lag_time - start_time
 
 
 def is_serving(replica: JsonObject) -> bool:
@@ -161,28 +177,26 @@ def measure_empty_replica(cluster: Cluster, fault_s: float) -> None:
         shutil.rmtree(replica["data_directory"])
         time.sleep(fault_s)
         start_time = time.monotonic()
-        cluster.run_cluster_command("restart", replica["name"])
-        wait_until(lambda: is_serving(replica))
-        serving_s = time.monotonic() - start_time
-        wait_until(lambda: is_current(replica))
-        current_s = time.monotonic() - start_time
+        # The command returns only when the replica accepts updates, which can be later than serving queries.
+        with ThreadPoolExecutor() as executor:
+            restart = executor.submit(cluster.run_cluster_command, "restart", replica["name"])
+            wait_until(lambda: is_serving(replica))
+            serving_s = time.monotonic() - start_time
+            current_s = serving_s + measure_catch_up([replica])
+            restart.result()
     print_result(cluster, f"serving after {serving_s:.2f} s, current after {current_s:.2f} s")
 
 
 def measure_pause(cluster: Cluster, fault_s: float) -> None:
     last = cluster.replicas[-1]
     group = [other for other in cluster.replicas if all(other[key] == last[key] for key in ["region", "failure_group"])]
-    names, reference = [replica["name"] for replica in group], cluster.replicas[0]
+    names = [replica["name"] for replica in group]
     with run_load(cluster, 1 + fault_s + cluster.options.recovery_s):
         time.sleep(1)
         cluster.run_cluster_command("pause", *names)
         time.sleep(fault_s)
         cluster.run_cluster_command("resume", *names)
-        start_time = time.monotonic()
-        # Until it has heard from its peers, a resumed replica does not know that it lags.
-        wait_until(lambda: not is_current(last) or time.monotonic() > start_time + 0.3)
-        wait_until(lambda: all(is_current(replica) for replica in [*group, reference]))
-        current_s = time.monotonic() - start_time
+        current_s = measure_catch_up(group) if cluster.options.recovery_s > 0 else measure_convergence(group)
     print_result(cluster, f"paused for {fault_s} s: current after {current_s:.2f} s")
 
 

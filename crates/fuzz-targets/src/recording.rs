@@ -63,7 +63,7 @@ impl Process {
             batch_interval_us: Some(0),
             failure_timeout_ms: 300,
             cache_bytes_per_region: 2048,
-            state_delta_threshold_bytes: 256,
+            state_delta_threshold_bytes: Some(256),
             ..ReplicationSettings::default()
         };
         let options = StartOptions {

@@ -26,9 +26,10 @@ impl<'a> LagRule<'a> {
     pub fn new(settings: &ReplicationSettings, own_bytes: &'a [u64], key_count: u64, is_serving: bool) -> LagRule<'a> {
         // After a partition every region has a backlog, and their sum must not cost more than a delta of the whole store.
         let delta_bytes = (key_count * DELTA_BYTES_PER_KEY).max(MIN_DELTA_COST_BYTES);
+        let region_count = own_bytes.len() as u64;
+        let threshold = settings.state_delta_threshold_bytes.unwrap_or(delta_bytes / region_count);
         // A full inbox takes one entry per fetch, so replay is chosen only for a backlog that fits.
-        let total_bytes = delta_bytes.min(settings.inbox_bytes as u64);
-        let replay_limit = settings.state_delta_threshold_bytes.min(total_bytes / own_bytes.len() as u64);
+        let replay_limit = threshold.min(settings.inbox_bytes as u64 / region_count);
         LagRule {
             own_bytes,
             replay_limit,
@@ -72,7 +73,7 @@ mod tests {
     const NONE: RegionSet = RegionSet::EMPTY;
 
     fn find_lagging_regions(peers: &[[u64; 3]], evicted: RegionSet, excluded: RegionSet) -> RegionSet {
-        let settings = ReplicationSettings { state_delta_threshold_bytes: 800, ..ReplicationSettings::default() };
+        let settings = ReplicationSettings { state_delta_threshold_bytes: Some(800), ..ReplicationSettings::default() };
         let rule = LagRule::new(&settings, &[5000; 3], 0, true);
         rule.find_lagging_regions(peers.iter().map(|bytes| &bytes[..]), evicted, excluded)
     }

@@ -23,8 +23,9 @@ pub struct ReplicationSettings {
     pub cache_bytes_per_region: usize,
     /// The size of the received batches that may wait for a gap to fill or for a state delta.
     pub inbox_bytes: usize,
-    /// A replica that is behind by more than this on one region's streams requests a state delta.
-    pub state_delta_threshold_bytes: u64,
+    /// A replica that is behind by more than this on one region's streams requests a state delta. By default it
+    /// grows with the number of keys.
+    pub state_delta_threshold_bytes: Option<u64>,
     /// The size of the untruncated log. An origin refuses updates when its own batches fill a third of it.
     pub log_limit_bytes: usize,
     /// What a minority of a region may write while it is cut off, since the majority must replay all of it.
@@ -44,7 +45,7 @@ impl Default for ReplicationSettings {
             gossip_interval_ms: 100,
             cache_bytes_per_region: 96 << 20,
             inbox_bytes: 512 << 20,
-            state_delta_threshold_bytes: 64 << 20,
+            state_delta_threshold_bytes: None,
             log_limit_bytes: 2 << 30,
             minority_backlog_bytes: 32 << 20,
         }

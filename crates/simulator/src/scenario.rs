@@ -209,9 +209,8 @@ fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round],
     };
     replication.cache_bytes_per_region = shrink(replication.cache_bytes_per_region, 128, 8 << 10);
     replication.inbox_bytes = shrink(replication.inbox_bytes, 2 << 10, 64 << 10);
-    for limit in [&mut replication.state_delta_threshold_bytes, &mut replication.minority_backlog_bytes] {
-        *limit = shrink(*limit as usize, 1 << 10, 16 << 10) as u64;
-    }
+    replication.state_delta_threshold_bytes = Some(shrink(0, 1 << 10, 16 << 10) as u64).filter(|&bytes| bytes > 0);
+    replication.minority_backlog_bytes = shrink(replication.minority_backlog_bytes as usize, 1 << 10, 16 << 10) as u64;
     replication.log_limit_bytes = shrink(replication.log_limit_bytes, 16 << 10, 256 << 10);
     settings
 }
