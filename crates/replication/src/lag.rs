@@ -4,9 +4,9 @@ use latchdb_command::{RegionId, RegionSet};
 
 use crate::settings::ReplicationSettings;
 
-/// The typical size of a key in a state delta.
-const DELTA_BYTES_PER_KEY: u64 = 12;
-/// The fixed cost of a state delta and of the checkpoint that follows it, in bytes of replay.
+/// A state delta scans every key, and takes as long as the replay of this much backlog for each.
+const DELTA_COST_BYTES_PER_KEY: u64 = 7;
+/// The fixed cost of a state delta, with its pause and the checkpoint that follows it, in bytes of replay.
 const MIN_DELTA_COST_BYTES: u64 = 64 << 20;
 /// A snapshot has the changed keys of every region, so adopting one more region costs only its pause. That pays for a
 /// backlog this many times smaller than one that justifies a snapshot.
@@ -24,8 +24,8 @@ pub(crate) struct LagRule<'a> {
 impl<'a> LagRule<'a> {
     /// A pause costs nothing while the replica does not serve.
     pub fn new(settings: &ReplicationSettings, own_bytes: &'a [u64], key_count: u64, is_serving: bool) -> LagRule<'a> {
-        // After a partition every region has a backlog, and their sum must not cost more than a delta of the whole store.
-        let delta_bytes = (key_count * DELTA_BYTES_PER_KEY).max(MIN_DELTA_COST_BYTES);
+        // After a partition every region has a backlog, and their sum must not cost more than one delta.
+        let delta_bytes = (key_count * DELTA_COST_BYTES_PER_KEY).max(MIN_DELTA_COST_BYTES);
         let region_count = own_bytes.len() as u64;
         let threshold = settings.state_delta_threshold_bytes.unwrap_or(delta_bytes / region_count);
         // A full inbox takes one entry per fetch, so replay is chosen only for a backlog that fits.
@@ -85,8 +85,9 @@ mod tests {
             |region_count, key_count| LagRule::new(&settings, &vec![0; region_count], key_count, true).replay_limit;
         assert_eq!(get_limit(1, 1_000_000), 64 << 20);
         assert_eq!(get_limit(5, 1_000_000), (64 << 20) / 5);
-        assert_eq!(get_limit(5, 10_000_000), 24_000_000);
-        assert_eq!(get_limit(5, 30_000_000), 64 << 20);
+        assert_eq!(get_limit(5, 10_000_000), 14_000_000);
+        assert_eq!(get_limit(1, 30_000_000), 210_000_000);
+        assert_eq!(get_limit(1, 300_000_000), 1 << 30);
     }
 
     #[test]
