@@ -27,6 +27,11 @@ pub(crate) enum LogPayload {
 }
 
 impl LogPayload {
+    /// Whether the record repeats the contents of all earlier ones of its stream. Every start writes such records again.
+    fn is_cumulative(&self) -> bool {
+        matches!(self, LogPayload::Catalog(_) | LogPayload::Replication { record: Record::Removed(_), .. })
+    }
+
     fn encode(&self) -> LogRecord {
         let (stream, sequence) = match self {
             LogPayload::Replication { record, .. } => record.get_position(),
@@ -102,9 +107,11 @@ impl LogWorker {
         let mut records = Vec::with_capacity(commands.len());
         let mut highest_ticket = 0;
         let mut is_truncated = false;
+        let mut cumulative_indexes = Vec::new();
         for command in commands {
             match command.0 {
                 LogAction::Append { payload, ticket } => {
+                    cumulative_indexes.extend(payload.is_cumulative().then_some(records.len()));
                     records.push(payload.encode());
                     highest_ticket = highest_ticket.max(ticket);
                 }
@@ -118,6 +125,9 @@ impl LogWorker {
             }
         }
         let result = self.log.append_and_sync(&records).map(|()| highest_ticket).map_err(|error| error.to_string());
+        for index in cumulative_indexes.into_iter().filter(|_| result.is_ok()) {
+            self.log.supersede_records(records[index].stream, records[index].sequence);
+        }
         let is_obsolete = |stream, sequence| sequence <= self.truncated.get(&stream).copied().unwrap_or(0);
         if is_truncated && let Err(error) = self.log.delete_segments(is_obsolete) {
             tracing::warn!(%error, "cannot delete log segments");

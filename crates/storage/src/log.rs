@@ -133,6 +133,16 @@ impl Log {
         Ok(ActiveSegment { segment, synced_length: HEADER_BYTES as u64 })
     }
 
+    /// Declares that the records of `stream` up to `sequence` are replaced by one that the last successful
+    /// `append_and_sync` wrote, so that they keep no earlier segment from deletion. Call it right after that append.
+    pub fn supersede_records(&mut self, stream: u64, sequence: u64) {
+        for summary in self.summaries.values_mut().rev().skip(1) {
+            if summary.highest_sequences.get(&stream).is_some_and(|&highest| highest <= sequence) {
+                summary.highest_sequences.remove(&stream);
+            }
+        }
+    }
+
     /// Deletes each full segment in which `is_obsolete(stream, highest_sequence)` holds for every stream.
     ///
     /// Deletion is asynchronous, so after a crash `open` may visit the records of any subset of these segments again.
