@@ -13,6 +13,8 @@ use crate::node::Node;
 
 /// How long a request waits for a replica that is behind its token, unless its `WAIT` is longer.
 const LAG_TIMEOUT: Micros = 2 * SECOND;
+/// A batch that a session has waited this long for is no longer on its way by broadcast.
+const FETCH_DELAY: Micros = 300 * MILLISECOND;
 /// About half a millisecond of evaluation, for each of the new and the woken requests.
 const QUERIES_PER_TURN: u32 = 8192;
 /// The cost of a request, counted in queries.
@@ -35,11 +37,21 @@ struct LaggingQuery {
     token: Option<Arc<SessionToken>>,
     /// The positions of the token before this index are covered.
     position_index: usize,
+    fetch_at: Micros,
     /// A state delta can install a key before the acknowledgement that was committed with it, so events wait for its end.
     has_feed_events: bool,
 }
 
 impl LaggingQuery {
+    fn fetch_missing_entries(&self, node: &mut Node) {
+        let token = self.token.as_ref().filter(|_| node.now >= self.fetch_at && node.replicator.is_serving());
+        if let Some(&(stream, sequence)) =
+            token.and_then(|token| token.frontier.get_positions().get(self.position_index))
+        {
+            node.replicator.request_entries(stream, sequence);
+        }
+    }
+
     fn is_covered(&mut self, node: &Node) -> bool {
         if !node.replicator.is_serving() || (self.has_feed_events && node.is_installing) {
             return false;
@@ -86,7 +98,8 @@ impl QueryPipeline {
                 ResponseBody::Failed(CommandError::new_malformed("the session token is from another cluster")),
             );
         }
-        let mut request = LaggingQuery { id, token, position_index: 0, has_feed_events: false };
+        let mut request =
+            LaggingQuery { id, token, position_index: 0, fetch_at: node.now + FETCH_DELAY, has_feed_events: false };
         let is_covered = request.is_covered(node);
         if self.open.len() >= node.settings.max_waiting_requests && (wait_ms > 0 || !is_covered) {
             let error = CommandError::new(
@@ -149,6 +162,7 @@ impl QueryPipeline {
                 };
                 node.send_response(request.id, ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, reason)));
             } else {
+                request.fetch_missing_entries(node);
                 return true;
             }
             false
@@ -188,7 +202,13 @@ impl QueryPipeline {
         let has_events = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if !events.is_empty());
         if node.is_installing && results.iter().any(has_events) {
             request.watches.clear();
-            return self.lagging.push(LaggingQuery { id, token: None, position_index: 0, has_feed_events: true });
+            return self.lagging.push(LaggingQuery {
+                id,
+                token: None,
+                position_index: 0,
+                fetch_at: node.now + FETCH_DELAY,
+                has_feed_events: true,
+            });
         }
         // The store answers `LAGGING` for a final value that it is still sorting.
         let is_lagging = node.now < request.lag_until

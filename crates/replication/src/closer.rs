@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use latchdb_command::{ReplicaId, StreamId};
+use latchdb_command::{ReplicaId, StreamId, Timestamp};
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::context::Context;
@@ -31,11 +31,21 @@ struct Candidate {
     highest_round: u64,
 }
 
+/// What a healthy origin should show by `LAG_TIMEOUT` after `taken_at`, by scope.
+#[derive(Clone, Copy, Default)]
+struct Expectation {
+    taken_at: Micros,
+    /// What this replica could show.
+    marks: [Marks; 2],
+    /// The highest watermarks that any reachable replica of the region expects.
+    peer_watermarks: [Timestamp; 2],
+}
+
 #[derive(Default)]
 pub(crate) struct Closer {
     candidates: BTreeMap<StreamId, Candidate>,
-    /// By scope, the marks that a healthy origin should have shown at each of the last times, oldest first.
-    expected_marks: VecDeque<(Micros, [Marks; 2])>,
+    /// Oldest first.
+    expectations: VecDeque<Expectation>,
 }
 
 impl Closer {
@@ -44,22 +54,36 @@ impl Closer {
         self.candidates.values().map(|candidate| &candidate.descriptor)
     }
 
-    /// Returns the marks that this replica could have shown `LAG_TIMEOUT` ago. A stream below them is lagging.
-    pub fn get_expected_marks(&self, scope: Scope, now: Micros) -> Marks {
-        let oldest = self.expected_marks.front().filter(|sample| sample.0 + LAG_TIMEOUT <= now);
-        oldest.map_or(Marks::default(), |sample| sample.1[scope.get_index()])
+    /// Returns the expectation of `LAG_TIMEOUT` ago. A stream below it is lagging.
+    fn get_due_expectation(&self, now: Micros) -> Expectation {
+        self.expectations.front().filter(|oldest| oldest.taken_at + LAG_TIMEOUT <= now).copied().unwrap_or_default()
     }
 
-    fn sample_expected_marks(&mut self, context: &Context, is_current: bool) {
+    /// Whether the stream `descriptor`, whose origin has `watermarks`, would not be closed for lagging. Its mirrors
+    /// judge that, and they may have entries that neither its origin nor this replica can get during a partition.
+    pub fn is_admissible(&self, context: &Context, descriptor: Descriptor, watermarks: [Timestamp; 2]) -> bool {
+        let expected = self.get_due_expectation(context.now).peer_watermarks;
+        let is_reached = |scope: Scope| watermarks[scope.get_index()] >= expected[scope.get_index()];
+        is_reached(Scope::Global) && (is_reached(Scope::Regional) || !context.is_local(descriptor.stream.get_origin()))
+    }
+
+    fn sample_expectation(&mut self, context: &Context, is_current: bool) {
         if !is_current {
-            return self.expected_marks.clear();
+            return self.expectations.clear();
         }
         let timestamp = context.table.get_sealable_timestamp();
-        let marks =
-            Scope::BOTH.map(|scope| Marks { timestamp, watermark: context.get_watermark(scope).min(timestamp) });
-        self.expected_marks.push_back((context.now, marks));
-        while self.expected_marks.get(1).is_some_and(|sample| sample.0 + LAG_TIMEOUT <= context.now) {
-            self.expected_marks.pop_front();
+        let mut peer_watermarks = Scope::BOTH.map(|scope| context.get_watermark(scope));
+        let marks = peer_watermarks.map(|watermark| Marks { timestamp, watermark: watermark.min(timestamp) });
+        for (state, _) in context.table.list_counted_streams(Scope::Regional) {
+            if state.region == context.region && context.is_running(state.descriptor.holders[0]) {
+                peer_watermarks =
+                    Scope::BOTH.map(|scope| state.get_watermark(scope).max(peer_watermarks[scope.get_index()]));
+            }
+        }
+        let peer_watermarks = peer_watermarks.map(|watermark| watermark.min(timestamp));
+        self.expectations.push_back(Expectation { taken_at: context.now, marks, peer_watermarks });
+        while self.expectations.get(1).is_some_and(|next| next.taken_at + LAG_TIMEOUT <= context.now) {
+            self.expectations.pop_front();
         }
     }
 
@@ -85,9 +109,9 @@ impl Closer {
     /// Starts, repeats or withholds a ballot for each stream that must end. `is_current` says whether this replica is
     /// caught up; one that is not lets others propose first, since its own stream becomes the successor.
     pub fn run_timers(&mut self, context: &mut Context, held: &HeldStreams, origin: &mut Origin, is_current: bool) {
-        self.sample_expected_marks(context, is_current);
+        self.sample_expectation(context, is_current);
         self.update_candidates(context, held);
-        let expected_marks = Scope::BOTH.map(|scope| self.get_expected_marks(scope, context.now));
+        let expected_marks = self.get_due_expectation(context.now).marks;
         for candidate in self.candidates.values_mut() {
             let Some(delay) = candidate.find_close_delay(context, held, origin, expected_marks) else {
                 candidate.suspected_at = None;

@@ -71,8 +71,9 @@ impl Gossiper {
         reply
     }
 
-    /// Gossips to one peer in the region, and every other time to one live relay and one unreachable relay as well.
-    /// The latter's gossip waits for its connection, and so reports a heal three round trips before a probe would.
+    /// Gossips to one peer in the region. Every other time, it adds one live relay, and one unreachable relay of each
+    /// region. That gossip waits for its connection, and so reports a heal before a probe could return. `relays` are
+    /// ordered by region.
     pub fn run_timers(&mut self, context: &mut Context, relays: &[ReplicaId], inbox: &Inbox) {
         self.progress.retain(|_, peer| context.now < peer.received_at + PROGRESS_LIFETIME);
         self.load = (self.load * (LOAD_SAMPLE_COUNT - 1) + u32::from(inbox.has_work()) * FULL_LOAD) / LOAD_SAMPLE_COUNT;
@@ -83,9 +84,11 @@ impl Gossiper {
         self.gossip_count += 1;
         let local: Vec<ReplicaId> = context.list_local_peers().filter(|&peer| context.is_live(peer)).collect();
         let relays = if self.gossip_count.is_multiple_of(2) { relays } else { &[] };
-        let (live, unreachable) = relays.iter().partition(|&&relay| context.is_live(relay));
-        let groups: [Vec<ReplicaId>; 3] = [local, live, unreachable];
-        let destinations = groups.iter().filter_map(|group| group.choose(&mut context.random)).copied().collect();
+        let (live, unreachable): (Vec<ReplicaId>, Vec<_>) = relays.iter().partition(|&&relay| context.is_live(relay));
+        let get_region = |&relay: &ReplicaId| context.membership.get_region(relay);
+        let unreachable_by_region = unreachable.chunk_by(|left, right| get_region(left) == get_region(right));
+        let groups = [&local[..], &live].into_iter().chain(unreachable_by_region);
+        let destinations = groups.filter_map(|group| group.choose(&mut context.random)).copied().collect();
         let mut gossip = self.build_report(context);
         gossip.is_blocked = inbox.is_blocked();
         context.outbox.multicast_message(destinations, Message::Gossip(gossip));

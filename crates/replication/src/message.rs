@@ -169,10 +169,10 @@ pub enum Message {
         promised: Ballot,
     },
 
-    /// Asks the origin of a counted stream to admit `descriptor`. `watermark` is the sender's global watermark.
+    /// Asks the origin of a counted stream to admit `descriptor`. `watermarks` are the sender's, by scope.
     RequestAdmission {
         descriptor: Descriptor,
-        watermark: Timestamp,
+        watermarks: [Timestamp; 2],
     },
 
     Gossip(Box<Gossip>),

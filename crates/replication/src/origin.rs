@@ -189,9 +189,14 @@ impl Origin {
         }
         let rate_mirrors = |mirrors: &[Holder]| {
             let working_count = mirrors.iter().filter(|&&mirror| can_mirror(context, mirror)).count();
-            (working_count, mirrors.iter().filter(|mirror| context.membership.is_member(mirror.replica)).count())
+            let member_count = mirrors.iter().filter(|mirror| context.membership.is_member(mirror.replica)).count();
+            // A mirror whose log has failed is a new incarnation, and only a stream that names it gets a certain vote.
+            let is_certain = |mirror: &&Holder| {
+                mirror.incarnation != 0 && mirror.incarnation == context.detector.get_last_incarnation(mirror.replica)
+            };
+            (working_count, member_count, mirrors.iter().filter(is_certain).count())
         };
-        let current = self.get_descriptor().map_or((0, 0), |descriptor| rate_mirrors(&descriptor.holders[1..]));
+        let current = self.get_descriptor().map_or((0, 0, 0), |descriptor| rate_mirrors(&descriptor.holders[1..]));
         if current.0 < 2 {
             let achievable = rate_mirrors(&select_mirrors(context));
             if achievable.0 > 0 && achievable > current {
@@ -391,8 +396,8 @@ impl Origin {
         if let Some(sponsor) = sponsors.into_iter().choose(&mut context.random) {
             let interval = if context.is_local(sponsor) { ADMISSION_RETRY_INTERVAL } else { SECOND / 2 };
             self.next_admission_request_at = context.draw_deadline(interval);
-            let watermark = context.get_watermark(Scope::Global);
-            context.outbox.send_message(sponsor, Message::RequestAdmission { descriptor, watermark });
+            let watermarks = Scope::BOTH.map(|scope| context.get_watermark(scope));
+            context.outbox.send_message(sponsor, Message::RequestAdmission { descriptor, watermarks });
         }
     }
 

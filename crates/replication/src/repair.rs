@@ -20,6 +20,10 @@ const FETCH_TIMEOUT: Micros = 400 * MILLISECOND;
 const REMOTE_FETCH_TIMEOUT: Micros = 1500 * MILLISECOND;
 /// The size of the replies in flight, over all streams.
 const FETCH_WINDOW_BYTES: usize = 24 << 20;
+/// Bounds the fetches that clients can cause.
+const CLIENT_FETCH_INTERVAL: Micros = 100 * MILLISECOND;
+const MIN_FETCH_BYTES: usize = 64 << 10;
+const MAX_FETCH_BYTES: usize = 2 << 20;
 const MAX_SUPPLIER_COUNT: usize = 4;
 
 /// A stream in which some peer is ahead.
@@ -51,6 +55,7 @@ struct Gap {
 #[derive(Default)]
 pub(crate) struct Repairer {
     gaps: BTreeMap<StreamId, Gap>,
+    next_client_fetch_at: Micros,
 }
 
 impl Repairer {
@@ -70,6 +75,26 @@ impl Repairer {
         if gap.suppliers.iter().filter(|known| is_alike(known)).count() > MAX_SUPPLIER_COUNT {
             let oldest = gap.suppliers.iter().position(is_alike).unwrap_or(0);
             gap.suppliers.remove(oldest);
+        }
+    }
+
+    /// Sends one fetch to the origin, without waiting for gossip, the grace period or the relay.
+    pub fn request_entries(
+        &mut self,
+        context: &mut Context,
+        inbox: &mut Inbox,
+        held: &HeldStreams,
+        stream: StreamId,
+        last: u64,
+    ) {
+        let Some(state) = context.table.get_stream(stream).filter(|_| context.now >= self.next_client_fetch_at) else {
+            return;
+        };
+        let (first, origin) = (inbox.get_received_sequence(context, held, stream) + 1, stream.get_origin());
+        if first <= last && origin != context.replica && !inbox.get_paused_regions().contains(state.region) {
+            self.next_client_fetch_at = context.now + CLIENT_FETCH_INTERVAL;
+            let fetch = Message::Fetch { stream, first, last, committed: 0, max_bytes: MIN_FETCH_BYTES as u32 };
+            context.outbox.send_message(origin, fetch);
         }
     }
 
@@ -96,7 +121,8 @@ impl Repairer {
 
     fn get_fetch_size(&self) -> u32 {
         let fetching_count = self.gaps.values().filter(|gap| gap.attempt_count > 0 || gap.requested.is_some()).count();
-        (FETCH_WINDOW_BYTES / fetching_count.max(self.gaps.len() / 4).max(1)).clamp(64 << 10, 2 << 20) as u32
+        (FETCH_WINDOW_BYTES / fetching_count.max(self.gaps.len() / 4).max(1)).clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES)
+            as u32
     }
 
     /// Continues the repair of `stream` after a reply whose entries are already in the inbox.

@@ -77,6 +77,11 @@ impl StreamState {
         self.marks[0].timestamp
     }
 
+    /// Returns the watermark that the last applied batch showed.
+    pub(crate) fn get_watermark(&self, scope: Scope) -> Timestamp {
+        self.marks[scope.get_index()].watermark
+    }
+
     /// Returns the timestamp of the last applied batch that is not empty.
     pub fn get_update_timestamp(&self) -> Timestamp {
         self.update_timestamp

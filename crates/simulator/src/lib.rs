@@ -13,6 +13,7 @@
 //! | `operator` | Changes the schema and the membership |
 //! | `invariants` | Checks the replicas' internal state after every turn |
 //! | `runner` | Runs many schedules in parallel |
+//! | `scripted` | Tests fault sequences that schedules reach too rarely |
 
 mod cluster;
 mod coverage;
@@ -22,6 +23,8 @@ mod operator;
 mod random;
 mod runner;
 mod scenario;
+#[cfg(test)]
+mod scripted;
 mod simulation;
 mod time;
 mod violation;

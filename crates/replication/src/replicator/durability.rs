@@ -55,8 +55,11 @@ impl Replicator {
     pub fn handle_sync_failure(&mut self) {
         self.context.outbox.handle_sync_failure();
         self.origin.abandon_stream(&mut self.context);
-        self.context.status.incarnation = self.context.random.random_range(1..=u64::MAX);
-        self.context.status.can_vote = false;
+        // An incarnation that could never vote has promised nothing. Keeping it spares the origins a new stream for each
+        // failed retry.
+        if std::mem::replace(&mut self.context.status.can_vote, false) {
+            self.context.status.incarnation = self.context.random.random_range(1..=u64::MAX);
+        }
         self.log_failure = Some(LogFailure { retry_at: self.context.now + LOG_RETRY_INTERVAL, probe_ticket: None });
     }
 

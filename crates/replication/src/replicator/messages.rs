@@ -11,7 +11,6 @@ use crate::message::{Gossip, Message};
 use crate::repair::FetchReply;
 use crate::table::StreamState;
 use crate::truncation::Truncator;
-use crate::watermark::Scope;
 
 /// Larger batches of this replica take turns with other streams. With priority they would starve those streams under
 /// overload, and hide the backlog from admission control.
@@ -127,9 +126,8 @@ impl Replicator {
                 }
             }
             Message::Rejected { stream, promised } => self.closer.handle_rejected(context, stream, promised),
-            Message::RequestAdmission { descriptor, watermark } => {
-                // A replica that lags would hold back every seal.
-                if watermark >= self.closer.get_expected_marks(Scope::Global, context.now).watermark {
+            Message::RequestAdmission { descriptor, watermarks } => {
+                if self.closer.is_admissible(context, descriptor, watermarks) {
                     self.origin.admit_stream(context, descriptor);
                 }
             }
@@ -180,6 +178,12 @@ impl Replicator {
         }
     }
 
+    /// Asks the origin of `stream` for the entries up to `sequence`, for which a client is waiting. The client is not
+    /// trusted, so this records no gap.
+    pub fn request_entries(&mut self, stream: StreamId, sequence: u64) {
+        self.repairer.request_entries(&mut self.context, &mut self.inbox, &self.held, stream, sequence);
+    }
+
     fn handle_gossip(&mut self, source: ReplicaId, gossip: Gossip) {
         self.remove_members(&gossip.removed);
         self.handle_frontier(source, &gossip.frontier);
@@ -223,5 +227,48 @@ impl Replicator {
             }
         }
         Message::Fetched { stream, first, entries, applied, descriptor: state.map(|state| state.descriptor) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_command::{RegionId, RegionSet};
+
+    use super::*;
+    use crate::{Batch, Control, Membership, Output, Record, ReplicatorOptions};
+
+    #[test]
+    fn serves_a_logged_batch_whose_commit_only_the_checkpoint_records() {
+        let mut membership = Membership::default();
+        let [_, holder, peer] = ["a", "b", "c"].map(|group| membership.add_member(RegionId(0), group));
+        let checkpointed = StreamState::new_restored(&membership, RegionId(0), 5);
+        let (descriptor, stream) = (checkpointed.descriptor, checkpointed.descriptor.stream);
+        let options = ReplicatorOptions {
+            replica: holder,
+            membership,
+            initial_region_count: 1,
+            may_vote_on_genesis: false,
+            settings: Default::default(),
+            seed: [0; 32],
+            wall_clock: 0,
+        };
+        let batch = Batch {
+            stream,
+            sequence: 1,
+            timestamp: 5,
+            watermark_lags: [5; 2],
+            has_sealable_update: false,
+            control: Some(Control { descriptor: Some(descriptor), ..Control::default() }.into()),
+            payload: Default::default(),
+        };
+        let mut replicator = Replicator::new(options, 0);
+        replicator.adopt_streams(&[checkpointed], RegionSet::ALL);
+        assert!(replicator.replay_record(Record::Batch { batch: batch.clone(), committed: 0, descriptor: None }));
+
+        replicator.handle_message(peer, Message::Fetch { stream, first: 1, last: 1, committed: 0, max_bytes: 1024 });
+        let Some(Output::Send { message: Message::Fetched { entries, .. }, .. }) = replicator.poll_output() else {
+            panic!("the fetch was not answered");
+        };
+        assert_eq!(entries, [Entry::Batch(batch)]);
     }
 }

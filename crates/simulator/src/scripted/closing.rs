@@ -1,0 +1,77 @@
+//! When streams are closed, and what becomes of their batches.
+
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::{ErrorCode, ResponseBody};
+use latchdb_replica::Settings;
+
+use super::script::run_scripts;
+use crate::time::{MILLISECOND, SECOND};
+
+#[test]
+fn batch_that_only_its_origin_stores_is_applied_but_not_acknowledged() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.destroy_node(1);
+        script.destroy_node(2);
+        let update = script.submit_scores(0, 1);
+        let submitted_at = script.cluster.get_time();
+        let declaration = AdminRequest::DeclareDestroyed { names: vec!["n1".to_owned(), "n2".to_owned()] };
+        script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+        script.wait_for_keys();
+        let duration = script.cluster.get_time() - submitted_at;
+        assert!(duration < 3_500 * MILLISECOND, "the request timed out before the forced close, after {duration} us");
+
+        let ResponseBody::Updates { failures } = script.wait_for_response(update).body else { panic!("not an update") };
+        assert_eq!(Vec::from_iter(failures.iter().map(|failure| failure.1.code)), [ErrorCode::Unknown]);
+    });
+}
+
+#[test]
+fn seals_resume_when_a_replica_is_lost_while_the_log_of_another_recovers() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let disk = script.cluster.get_node(2).disk.clone();
+        disk.set_sync_failing(true);
+        script.submit_scores(2, 1);
+        script.run_for(50 * MILLISECOND);
+        disk.set_sync_failing(false);
+        script.run_for(650 * MILLISECOND);
+        script.destroy_node(0);
+
+        script.run_for(SECOND);
+        let update = script.submit_round(1);
+        script.wait_for_acknowledgement(update);
+        script.wait_until(|script| script.get_status(1).closed_key_count == 0);
+    });
+}
+
+#[test]
+fn log_that_keeps_failing_causes_no_further_closes() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.cluster.get_node(2).disk.set_sync_failing(true);
+        script.submit_scores(2, 1);
+        script.run_for(5 * SECOND);
+        let closed_count = script.get_status(0).counters.closed_streams;
+        script.run_for(10 * SECOND);
+        assert_eq!(script.get_status(0).counters.closed_streams, closed_count);
+    });
+}
+
+#[test]
+fn split_region_goes_quiet_although_its_replicas_cannot_reach_one_watermark() {
+    let mut settings = Settings::default();
+    settings.replication.cache_bytes_per_region = 0;
+    run_scripts(&[12], &settings, |script| {
+        // Replica 6 gets later batches of the first triple than the rest of its side, and fewer of the second. With no
+        // cache neither can supply the other, and replica 6 keeps the highest watermark.
+        let (first, second, rest) = ([0, 1, 2], [3, 4, 5], [7, 8, 9, 10, 11]);
+        for (left, right) in [(&[][..], &[][..]), (&first, &rest), (&second, &[6]), (&first, &[6]), (&second, &rest)] {
+            script.cut(left, right);
+            script.submit_round(9);
+            script.run_for(40 * MILLISECOND);
+        }
+        script.run_for(12 * SECOND);
+        assert!(script.get_status(9).is_repairing, "the side has agreed on its entries");
+        let closed_count = script.get_status(9).counters.closed_streams;
+        script.run_for(5 * SECOND);
+        assert_eq!(script.get_status(9).counters.closed_streams, closed_count);
+    });
+}

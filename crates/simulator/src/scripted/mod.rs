@@ -1,0 +1,5 @@
+//! Fault sequences that random schedules reach too rarely. They run on the simulated cluster, under its invariants.
+
+mod closing;
+mod repair;
+mod script;

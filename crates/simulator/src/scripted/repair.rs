@@ -1,0 +1,97 @@
+//! Fetches, state deltas and the repair of a log.
+
+use latchdb_command::ResponseBody;
+use latchdb_command::admin::AdminRequest;
+use latchdb_replica::Settings;
+use latchdb_storage::FileSystem;
+
+use super::script::{Script, run_scripts};
+use crate::cluster::StopKind;
+use crate::time::{MILLISECOND, SECOND};
+
+fn build_delta_settings() -> Settings {
+    let mut settings = Settings::default();
+    settings.replication.state_delta_threshold_bytes = Some(20_000);
+    // Replay stays possible, but only from the logs of the holders.
+    settings.replication.cache_bytes_per_region = 10_000;
+    settings
+}
+
+/// Writes several times the threshold, and several chunks, at each of `nodes`.
+fn write_backlog(script: &mut Script, nodes: &[usize]) {
+    let requests: Vec<_> = nodes.iter().map(|&node| script.submit_scores(node, 20_000)).collect();
+    requests.into_iter().for_each(|id| drop(script.wait_for_acknowledgement(id)));
+    script.run_for(3 * SECOND);
+}
+
+#[test]
+fn region_that_was_cut_off_shares_one_delta_for_all_other_regions() {
+    run_scripts(&[3, 3, 7], &build_delta_settings(), |script| {
+        let (connected, isolated) = (Vec::from_iter(0..6), Vec::from_iter(6..13));
+        script.cut(&connected, &isolated);
+        write_backlog(script, &[0, 3, 6]);
+        let count_crossed_bytes = |script: &Script| -> u64 {
+            isolated.iter().map(|&node| script.get_status(node).counters.cross_region_bytes_received).sum()
+        };
+        let crossed_before = count_crossed_bytes(script);
+        script.heal(&connected, &isolated);
+        script.wait_for_keys();
+
+        let (crossed_bytes, counters) = (count_crossed_bytes(script) - crossed_before, script.get_status(6).counters);
+        assert!(crossed_bytes < 2 * counters.state_delta_bytes, "{crossed_bytes} bytes crossed for {counters:?}");
+        script.run_for(5 * SECOND);
+        assert!(isolated.iter().all(|&node| script.get_status(node).counters.state_deltas == 1));
+    });
+}
+
+#[test]
+fn deltas_from_regions_that_were_all_cut_off_run_concurrently() {
+    run_scripts(&[3; 5], &build_delta_settings(), |script| {
+        let splits = [3, 6, 9, 12].map(|end| (Vec::from_iter(0..end), Vec::from_iter(end..15)));
+        splits.iter().for_each(|(left, right)| script.cut(left, right));
+        write_backlog(script, &[0, 3, 6, 9, 12]);
+        splits.iter().for_each(|(left, right)| script.heal(left, right));
+        // Gossip is due within 200 ms. It, the request, the offer, and the chunks with their request take up to 130 ms each.
+        let duration = script.wait_for_keys();
+        assert!(duration < SECOND, "convergence took {duration} us of virtual time");
+    });
+}
+
+#[test]
+fn waiting_session_fetches_a_batch_that_gossip_has_not_reported() {
+    let mut settings = Settings::default();
+    settings.replication.gossip_interval_ms = 60_000;
+    run_scripts(&[3, 3], &settings, |script| {
+        script.cut(&[0], &[3, 4, 5]);
+        let update = script.submit_scores(0, 1);
+        script.wait_for_acknowledgement(update);
+        // The heartbeats of replica 0 end, so that no later batch shows the gap.
+        script.run_for(700 * MILLISECOND);
+        let update = script.submit_scores(0, 0);
+        let token = script.wait_for_acknowledgement(update);
+        script.heal(&[0], &[3, 4, 5]);
+        let query = script.submit_query(4, token);
+        let body = script.wait_for_response(query).body;
+        assert!(matches!(body, ResponseBody::Queries(_)), "{body:?}");
+    });
+}
+
+#[test]
+fn corrupt_log_segment_with_a_catalog_record_is_deleted() {
+    run_scripts(&[3], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
+        let schema = "[keyspaces.added]\ntype = \"min\"\n".to_owned();
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+        let update = script.submit_scores(0, 1);
+        script.wait_for_acknowledgement(update);
+        script.cluster.stop_process(0, StopKind::Kill).unwrap();
+        let disk = script.cluster.get_node(0).disk.clone();
+        let segment = disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("log-")).max().unwrap();
+        assert!(disk.flip_bit(&segment, 100, 0));
+        script.cluster.start_process(0, 0).unwrap();
+        assert_eq!(script.get_status(0).alarms.len(), 1);
+
+        script.wait_until(|_| !disk.list_files().unwrap().contains(&segment));
+        script.restart_node(0);
+        assert_eq!(script.get_status(0).alarms, Vec::<String>::new());
+    });
+}

@@ -1,0 +1,170 @@
+//! Drives a simulated cluster step by step.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use latchdb_command::admin::{AdminRequest, Status};
+use latchdb_command::{
+    ClusterId, CommandError, Operation, Path, Query, QueryPacker, Request, Response, ResponseBody, SessionToken,
+    Update, UpdatePacker,
+};
+use latchdb_replica::{Genesis, Replica, RequestId, Settings};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::cluster::{Cluster, NodeIndex, Notice, Reply, StopKind, list_two_way_links};
+use crate::random::Random;
+use crate::scenario::define_member;
+use crate::time::{MILLISECOND, Micros, SECOND};
+
+const SCHEMA: &str = "[keyspaces.best]\ntype = \"max\"\n[keyspaces.rounds]\ntype = \"slots(1)\"\n";
+const POLL_INTERVAL: Micros = 20 * MILLISECOND;
+pub const TIMEOUT: Micros = 10 * SECOND;
+
+pub struct Script {
+    pub cluster: Cluster,
+    replies: BTreeMap<RequestId, Reply>,
+    key_count: usize,
+}
+
+/// Runs `test` on several clusters that differ in their delays. Each has started and become idle.
+pub fn run_scripts(region_sizes: &[usize], settings: &Settings, test: impl Fn(&mut Script)) {
+    let placements =
+        region_sizes.iter().enumerate().flat_map(|(region, &size)| (0..size).map(move |index| (region, index % 3)));
+    let members: Vec<_> = placements
+        .enumerate()
+        .map(|(node, (region, group))| define_member(node, &format!("r{region}"), group))
+        .collect();
+    for seed in 0..4 {
+        println!("seed {seed}");
+        let genesis =
+            Genesis { cluster_id: ClusterId(1), event_seed: 1, members: members.clone(), schema: SCHEMA.to_owned() };
+        let cluster = Cluster::new(Random::new(seed), genesis, settings.clone(), false);
+        let mut script = Script { cluster, replies: BTreeMap::new(), key_count: 0 };
+        (0..members.len()).for_each(|node| script.cluster.start_process(node, 0).unwrap());
+        script.wait_until(|script| {
+            script.list_statuses().all(|status| status.is_ready && status.restart_blocker.is_none())
+        });
+        script.run_for(2 * SECOND);
+        test(&mut script);
+    }
+}
+
+impl Script {
+    pub fn run_for(&mut self, duration: Micros) {
+        let end = self.cluster.get_time() + duration;
+        while let Some(notice) = self.cluster.advance_to_notice(end).unwrap() {
+            if let Notice::Reply { id, reply } = notice {
+                self.replies.insert(id, reply);
+            }
+        }
+    }
+
+    /// Returns the time until `condition` held.
+    #[track_caller]
+    pub fn wait_until(&mut self, mut condition: impl FnMut(&mut Script) -> bool) -> Micros {
+        let started_at = self.cluster.get_time();
+        while !condition(self) {
+            assert!(self.cluster.get_time() < started_at + TIMEOUT, "the condition did not hold within {TIMEOUT} us");
+            self.run_for(POLL_INTERVAL);
+        }
+        self.cluster.get_time() - started_at
+    }
+
+    pub fn get_status(&self, node: NodeIndex) -> Status {
+        self.cluster.get_replica(node).unwrap().get_status(None)
+    }
+
+    pub fn list_statuses(&self) -> impl Iterator<Item = Status> {
+        self.cluster.list_running_nodes().map(|node| self.get_status(node))
+    }
+
+    /// Waits until every running replica has every key, and checks their digests. Returns the time that this took.
+    pub fn wait_for_keys(&mut self) -> Micros {
+        let key_count = self.key_count as u64;
+        let duration = self.wait_until(|script| script.list_statuses().all(|status| status.key_count >= key_count));
+        let nodes = Vec::from_iter(self.cluster.list_running_nodes());
+        let mut digests: Vec<_> =
+            nodes.iter().map(|&node| self.cluster.get_replica_mut(node).map(Replica::compute_digest)).collect();
+        digests.dedup();
+        assert_eq!(digests.len(), 1, "the digests differ");
+        duration
+    }
+
+    pub fn cut(&mut self, left: &[NodeIndex], right: &[NodeIndex]) {
+        self.cluster.network.cut_links(&list_two_way_links(left, right));
+    }
+
+    pub fn heal(&mut self, left: &[NodeIndex], right: &[NodeIndex]) {
+        self.cluster.network.restore_links(&list_two_way_links(left, right));
+    }
+
+    pub fn destroy_node(&mut self, node: NodeIndex) {
+        self.cluster.stop_process(node, StopKind::PowerLoss).unwrap();
+        self.cluster.get_node_mut(node).is_lost = true;
+    }
+
+    pub fn restart_node(&mut self, node: NodeIndex) {
+        self.cluster.stop_process(node, StopKind::Kill).unwrap();
+        self.cluster.start_process(node, 0).unwrap();
+    }
+
+    fn submit_updates(
+        &mut self,
+        node: NodeIndex,
+        keyspace: &str,
+        key_count: usize,
+        operation: Operation<'_>,
+    ) -> RequestId {
+        let mut packer = UpdatePacker::default();
+        for _ in 0..key_count {
+            self.key_count += 1;
+            // Scrambled names keep state deltas from compressing to nothing.
+            let key = format!("{keyspace}:{:x}", xxh3_64(&self.key_count.to_le_bytes()));
+            packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).unwrap();
+        }
+        self.cluster.submit_request(node, Request::Updates(packer.finish()))
+    }
+
+    /// Creates `key_count` keys in one request.
+    pub fn submit_scores(&mut self, node: NodeIndex, key_count: usize) -> RequestId {
+        self.submit_updates(node, "best", key_count, Operation::Max(1))
+    }
+
+    /// Creates and closes one key.
+    pub fn submit_round(&mut self, node: NodeIndex) -> RequestId {
+        self.submit_updates(node, "rounds", 1, Operation::Fill { index: 0, value: b"result" })
+    }
+
+    pub fn submit_query(&mut self, node: NodeIndex, token: Arc<SessionToken>) -> RequestId {
+        let mut packer = QueryPacker::default();
+        packer.push(&Query::Progress { key: b"best:0", path: Path::ROOT }).unwrap();
+        self.cluster.submit_request(node, Request::Queries { queries: packer.finish(), after: Some(token), wait_ms: 0 })
+    }
+
+    fn wait_for_reply(&mut self, id: RequestId) -> Reply {
+        self.wait_until(|script| script.replies.contains_key(&id));
+        self.replies.remove(&id).unwrap()
+    }
+
+    pub fn wait_for_response(&mut self, id: RequestId) -> Response {
+        match self.wait_for_reply(id) {
+            Reply::Response(response) => response,
+            reply => panic!("request {id} got {reply:?}"),
+        }
+    }
+
+    /// Returns the session token of the acknowledgement.
+    pub fn wait_for_acknowledgement(&mut self, id: RequestId) -> Arc<SessionToken> {
+        let response = self.wait_for_response(id);
+        assert_eq!(response.body, ResponseBody::Updates { failures: Vec::new() });
+        response.token
+    }
+
+    pub fn run_admin_request(&mut self, node: NodeIndex, request: AdminRequest) -> Result<(), CommandError> {
+        let id = self.cluster.submit_admin_request(node, request);
+        match self.wait_for_reply(id) {
+            Reply::Admin(result) => result.map(drop),
+            reply => panic!("request {id} got {reply:?}"),
+        }
+    }
+}
