@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ast
 import contextlib
 import csv
 import json
@@ -10,23 +11,53 @@ import random
 import re
 import socket
 import subprocess
+import textwrap
+import threading
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
+import fakeredis
 import pytest
+import redis
 
+import latchdb
 from latchdb.testing import LocalCluster, start_cluster
 
 REPOSITORY = Path(__file__).parents[2]
 SCRIPT_TIMEOUT_SECONDS = 600
 # A cluster of six replicas takes four ports per replica, plus one.
 PORT_COUNT = 25
+WAIT_SECONDS = 60
+# The blocks that this file does not run: the document, a substring or "" for every block, and what covers it.
+OTHER_BLOCKS = [
+    ("README.md", "scripts/test", "the demo test in crates/latchdb/tests/command_line.rs; this test run"),
+    ("clients/python/README.md", "", "clients/python/tests/test_documentation.py"),
+    ("docs/architecture.md", "", "diagrams"),
+    ("docs/batch-format.md", "", "crates/protocol/tests/batch.rs"),
+    ("docs/benchmarking.md", "compare_valkey.py", "not run: it needs Valkey and eight idle cores"),
+    ("docs/checking.md", "format_version", "crates/checker/tests/planted/files.rs"),
+    ("docs/checking.md", "cargo test", "the same test with fewer rounds, in scripts/test"),
+    ("docs/fuzzing.md", "", "its first line, in scripts/test; the rest needs nightly Rust"),
+    ("docs/monitoring.md", "useradd", "not run: it needs root and systemd. scripts/check-deploy checks the unit"),
+    ("docs/operations.md", "cargo install", "scripts/test-install"),
+    ("docs/performance-single-region.md", "compare_valkey.py", "not run: it needs Valkey and eight idle cores"),
+    ("docs/performance.md", "", "not run: they record how a cluster of many machines was measured"),
+    ("docs/python-client.md", "", "clients/python/tests/test_documentation.py and scripts/test-install"),
+    ("docs/rust-client.md", "", "crates/latchdb/tests/rust_manual"),
+    ("docs/simulation.md", "", "its first line, in scripts/test; the rest runs for many minutes"),
+    ("docs/verification.md", "", "not run: they record how a cluster of many machines was checked"),
+    ("examples/tournament/README.md", "", "scripts/test-install"),
+]
+
+
+def list_code_blocks(document: str) -> list[str]:
+    blocks = re.findall(r"^ *```\w*\n(.*?)^ *```$", (REPOSITORY / document).read_text(), re.DOTALL | re.MULTILINE)
+    return [textwrap.dedent(block) for block in blocks]
 
 
 def find_code_block(document: str, substring: str) -> str:
-    """Returns the only fenced block of `document` that contains `substring`."""
-    text = (REPOSITORY / document).read_text()
-    blocks: list[str] = re.findall(r"^```\w*\n(.*?)^```$", text, re.DOTALL | re.MULTILINE)
+    """Returns the only fenced block of `document` that contains `substring`. Pass both as literals."""
+    blocks = list_code_blocks(document)
     matches = [block for block in blocks if substring in block]
     assert len(matches) == 1, f"{document} has {len(matches)} blocks that contain {substring!r}"
     return matches[0]
@@ -104,6 +135,21 @@ def write_topology(working_directory: Path) -> None:
     (working_directory / "topology.toml").write_text("".join(tables))
 
 
+def test_every_code_block_is_run_or_listed() -> None:
+    covered = [(document, substring) for document, substring, _ in OTHER_BLOCKS]
+    for node in ast.walk(ast.parse(Path(__file__).read_text())):
+        if isinstance(node, ast.Call) and ast.unparse(node.func) == "find_code_block":
+            covered.append((ast.literal_eval(node.args[0]), ast.literal_eval(node.args[1])))
+    paths = [path for pattern in ["README.md", "docs/*.md", "*/*/README.md"] for path in REPOSITORY.glob(pattern)]
+    documents = [str(path.relative_to(REPOSITORY)) for path in paths if not path.parent.name.startswith(".")]
+    blocks = [(document, block) for document in documents for block in list_code_blocks(document)]
+    assert not [
+        (document, block)
+        for document, block in blocks
+        if not any(name == document and substring in block for name, substring in covered)
+    ]
+
+
 def test_readme_transcript_gives_the_documented_replies(working_directory: Path) -> None:
     port = find_free_base_port()
     # scripts/test-install covers `cargo install`.
@@ -176,7 +222,11 @@ def test_backup_restore_and_export_examples_keep_an_update(cluster: LocalCluster
     address = cluster.list_addresses()[0]
     assert_redis_transcript("> FILL rounds:7 0 ada\nOK", address.rpartition(":")[2], working_directory)
     write_topology(working_directory)
-    blocks = [find_code_block("docs/operations.md", f"latchdb {name}") for name in ("backup", "restore", "export")]
+    blocks = [
+        find_code_block("docs/operations.md", "latchdb backup"),
+        find_code_block("docs/operations.md", "latchdb restore"),
+        find_code_block("docs/operations.md", "latchdb export"),
+    ]
     output = run_script(f"export LATCHDB_ADDRESS={address}\n{''.join(blocks)}", working_directory)
     assert ["rounds:7", "", "", "0", "ada", "open", ""] in csv.reader(output.splitlines())
     row = json.loads((working_directory / "all.jsonl").read_text())
@@ -187,3 +237,134 @@ def test_backup_restore_and_export_examples_keep_an_update(cluster: LocalCluster
 def test_version_matches_the_manual(working_directory: Path) -> None:
     command, expected_output = remove_prompts(find_code_block("docs/operations.md", "--version")).split("\n", 1)
     assert run_script(command, working_directory) == expected_output
+
+
+def test_secure_deployment_serves_the_documented_connections(working_directory: Path) -> None:
+    write_topology(working_directory)
+    port = find_free_base_port()
+    ports = iter(range(port, port + PORT_COUNT))
+    topology = working_directory / "topology.toml"
+    topology.write_text(re.sub(r"eu-\d\.example\.com:\d+", lambda _: f"localhost:{next(ports)}", topology.read_text()))
+    init, _, serve = find_code_block("docs/configuration.md", "latchdb init").splitlines()
+    run_script(init, working_directory)
+    connect = {"eu-1.example.com": "localhost", "7379": port + 1}
+    with contextlib.ExitStack() as stack:
+        for name in ["eu-1", "eu-2", "eu-3"]:
+            command = replace_substrings(serve, {"/var/lib/latchdb/eu-1": f"production/replicas/{name}"}).split()
+            executable = Path(os.environ["LATCHDB_BINARY"]).resolve()
+            stack.callback(
+                stack.enter_context(subprocess.Popen([executable, *command[1:]], cwd=working_directory)).kill
+            )
+        variables = replace_substrings(find_code_block("docs/operations.md", "export LATCHDB_ADDRESS"), connect)
+        wait_until_ready = "until latchdb replica check-restart; do sleep 0.1; done"
+        status = run_script(f"{variables}{wait_until_ready} >&2\nlatchdb status --json", working_directory)
+        assert json.loads(status)["is_ready"]
+        ping = replace_substrings(find_code_block("docs/security.md", "REDISCLI_AUTH"), connect)
+        assert run_script(ping, working_directory) == "PONG\n"
+
+
+@contextlib.contextmanager
+def start_fake_redis(counts: Mapping[str, int]) -> Iterator[int]:
+    """Yields the port of a server that holds `counts`."""
+    with fakeredis.TcpFakeServer(("127.0.0.1", 0)) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            with redis.Redis("127.0.0.1", server.server_address[1], protocol=2) as connection:
+                connection.mset(dict(counts))
+            yield server.server_address[1]
+        finally:
+            server.shutdown()
+
+
+def test_migration_from_redis_pays_only_the_documented_prizes(working_directory: Path) -> None:
+    schema_file = working_directory / "migration.toml"
+    schema_file.write_text(find_code_block("docs/operations.md", "[keyspaces.wins]"))
+    with (
+        start_fake_redis({"wins:ada": 130, "wins:bob": 98, "wins:eve": 98, "losses:ada": 1}) as redis_port,
+        start_cluster(schema_file) as cluster,
+        latchdb.Client(cluster.list_addresses()) as client,
+    ):
+        client.submit_updates([latchdb.Tally("wins:bob", match_id) for match_id in ["match-1", "match-2"]])
+        script = find_code_block("docs/operations.md", "redis-baseline")
+        script = replace_substrings(script, {"-h redis.example.com": f"-p {redis_port}"})
+        output = run_script(f"export LATCHDB_ADDRESS={cluster.list_addresses()[0]}\n{script}", working_directory)
+        assert output == "Imported 3 rows.\n"
+        assert client.check_at_least("wins:ada", 130, wait_seconds=WAIT_SECONDS) == latchdb.YES
+        feed = client.create_feed_consumer("prize", "payer")
+        assert [event.key for event in feed.receive_events(wait_seconds=WAIT_SECONDS)] == [b"wins:bob"]
+        client.submit_updates([latchdb.Tally("wins:eve", match_id) for match_id in ["match-3", "match-4"]])
+        assert [event.key for event in feed.receive_events(wait_seconds=WAIT_SECONDS)] == [b"wins:eve"]
+
+
+def test_export_example_rows_are_those_of_an_export(working_directory: Path) -> None:
+    rows = find_code_block("docs/operations.md", '"state":"open"')
+    (working_directory / "rows.jsonl").write_text(rows)
+    (working_directory / "rows.toml").write_text(
+        "[keyspaces]\nwins.type = 'tally'\nrounds.type = 'slots(1)'\n"
+        "seasons = { type = 'map(record(badges: set))', sealable = true }"
+    )
+    with start_cluster(working_directory / "rows.toml") as cluster, latchdb.Client(cluster.list_addresses()) as client:
+        address = f"--address={cluster.list_addresses()[0]}"
+        cluster.run_command("import", str(working_directory / "rows.jsonl"), "--event-id=example", address)
+        client.seal_key("seasons:1")
+        for key in ["rounds:7", "seasons:1"]:
+            assert isinstance(client.get_final(key, wait_seconds=WAIT_SECONDS), latchdb.Sealed)
+        assert sorted(cluster.run_command("export", address).splitlines()) == sorted(rows.splitlines())
+
+
+def test_restart_example_replaces_the_process(cluster: LocalCluster, working_directory: Path) -> None:
+    pid_file = cluster.directory / "pids/eu-1.pid"
+    old_pid = pid_file.read_text()
+    restart = {"systemctl restart latchdb": f"latchdb cluster restart eu-1 --directory {cluster.directory}"}
+    script = replace_substrings(find_code_block("docs/operations.md", "check-restart"), restart)
+    run_script(f"export LATCHDB_ADDRESS={cluster.list_addresses('eu-1')[0]}\n{script}", working_directory)
+    assert pid_file.read_text() != old_pid
+
+
+def test_runbook_example_gives_up_two_disks(cluster: LocalCluster, working_directory: Path) -> None:
+    cluster.run_action("kill", "eu-2", "eu-3")
+    address = cluster.list_addresses("eu-1")[0]
+    script = replace_substrings(
+        find_code_block("docs/runbook.md", "declare-destroyed"), {"eu-1.example.com:7379": address}
+    )
+    # The confirmation prompt needs a terminal.
+    run_script(f"{script.strip()} --yes", working_directory)
+    status = json.loads(cluster.run_command("status", "--json", f"--address={address}"))
+    assert [member["name"] for member in status["members"]] == ["eu-1"]
+
+
+def test_two_recorders_example_reports_no_violation(cluster: LocalCluster, working_directory: Path) -> None:
+    replacements = {"10.0.0.1:7000,10.0.1.1:7000": f"{','.join(cluster.list_addresses())} --duration-seconds 3"}
+    transcript = replace_substrings(find_code_block("docs/checking.md", "--recorder-count"), replacements)
+    record, check = remove_prompts(transcript).splitlines()
+    other_record = replace_substrings(record, {"0 --output 0.jsonl": "1 --output 1.jsonl"})
+    assert ", 0 violations" in run_script(f"{record} &\n{other_record}\nwait $!\n{check}", working_directory)
+
+
+def test_generator_options_example_gives_results_that_merge(working_directory: Path) -> None:
+    replacements = {"--generators 10": "--generators 2", "generator-0:7900": f"127.0.0.1:{find_free_base_port()}"}
+    options = replace_substrings(find_code_block("docs/benchmarking.md", "--coordinator"), replacements).strip()
+    script = f"""
+        latchdb bench schema > bench.toml
+        latchdb cluster start --regions eu --schema bench.toml
+        REGION=eu
+        for INDEX in 0 1; do
+          latchdb bench run --cluster latchdb-cluster/cluster.json --keys 3000 --rate 500 --duration-s 2 {options} >&2 &
+        done
+        wait
+        latchdb bench report result-*.json
+    """
+    assert "0 wrong" in run_script(script, working_directory)
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 8, reason="the script pins three replicas and a generator")
+def test_measurement_example_reports_its_steps(working_directory: Path) -> None:
+    smaller_load = {
+        "scripts/": f"{REPOSITORY}/scripts/",
+        "/path/on/a/real/disk": f". --latchdb {Path(os.environ['LATCHDB_BINARY']).resolve()}",
+        "--keys 30000000": "--keys 3000",
+        "--rate 2000000": "--rate 500",
+    }
+    script = find_code_block("docs/performance-single-region.md", "measure_region.py")
+    lines = run_script(replace_substrings(script, smaller_load), working_directory).splitlines()
+    assert [line.split()[0] for line in lines] == ["preload", "run"]

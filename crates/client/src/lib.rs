@@ -26,8 +26,3 @@ pub use query::{DisputedSlot, FinalPage, Finality, Outcome, Progress, Rank, Verd
 pub use target::Target;
 pub use transport::{ConnectError, Statistics};
 pub use update::{BatchOutcome, UpdateBatch, UpdateFailure, UpdateOutcome};
-
-/// Compiles the examples of the manual.
-#[cfg(doctest)]
-#[doc = include_str!("../../../docs/rust-client.md")]
-struct Manual;
