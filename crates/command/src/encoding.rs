@@ -14,6 +14,12 @@ pub fn put_signed(output: &mut Vec<u8>, value: i64) {
     put_varint(output, ((value << 1) ^ (value >> 63)) as u64);
 }
 
+/// Returns the integer that [`put_signed`] wrote as the varint `value`.
+#[inline]
+pub fn decode_zigzag(value: u64) -> i64 {
+    (value >> 1) as i64 ^ -((value & 1) as i64)
+}
+
 /// Appends `value` as 8 little-endian bytes.
 #[inline]
 pub fn put_fixed(output: &mut Vec<u8>, value: u64) {
@@ -75,7 +81,7 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn read_signed(&mut self) -> Option<i64> {
-        self.read_varint().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+        self.read_varint().map(decode_zigzag)
     }
 
     #[inline]

@@ -42,6 +42,7 @@ pub trait Split {
 }
 
 /// Appends the piece of `value` that starts at `cursor`, and advances `cursor`. Returns whether it is the last piece.
+#[inline]
 pub fn append_piece(
     value: &impl Split,
     output: &mut Vec<u8>,
@@ -53,6 +54,7 @@ pub fn append_piece(
     value.write_piece(&mut PieceWriter { output, omissions, cursor, end_offset })
 }
 
+#[inline]
 pub fn append_encoding(value: &impl Split, output: &mut Vec<u8>) {
     append_piece(value, output, &mut Cursor::new(), usize::MAX, Omissions::default());
 }
@@ -61,6 +63,7 @@ impl PieceWriter<'_> {
     /// Writes a list of the items that `iter_from` yields from the cursor on, until the piece is full. It writes at
     /// least one item, so that every piece makes progress. `write_item` returns whether it wrote the whole item; if
     /// not, the next piece resumes inside that item. Returns whether the list is complete.
+    #[inline(always)]
     pub fn write_list<T, I: Iterator<Item = (Position, T)>>(
         &mut self,
         iter_from: impl FnOnce(Position) -> I,

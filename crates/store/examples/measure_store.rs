@@ -12,7 +12,7 @@ use latchdb_command::{
     Threshold, Update, UpdatePacker, WriterId,
 };
 use latchdb_schema::SchemaChange;
-use latchdb_store::{Delta, DeltaBuilder, OriginContext, SnapshotStep, Store};
+use latchdb_store::{Delta, DeltaBuilder, Epoch, OriginContext, SnapshotStep, Store};
 use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -238,11 +238,12 @@ fn prepare_payload(
     builder.finish()
 }
 
-fn load_keys(store: &mut Store, workload: &mut Workload) {
+fn update_all_keys(store: &mut Store, workload: &mut Workload, phase: &str) {
+    let initial_count = store.get_statistics().applied_update_count;
     let (mut timer, mut builder) = (Timer::default(), DeltaBuilder::default());
     for keyspace in ["shots", "best", "wins", "board"] {
         let (key_count, initial_bytes) = (workload.count_keys(keyspace), store.get_statistics().memory_bytes);
-        // A batch has 1,000 players of one region. A tally starts with one event that stands for earlier matches.
+        // A batch has 1,000 players of one region. A tally's event stands for earlier matches.
         for batch_index in 0..key_count.div_ceil(5000) as usize * REGIONS.len() {
             let first = (batch_index / REGIONS.len() * 5000 + batch_index % REGIONS.len()) as u64;
             for player in (first..key_count).step_by(REGIONS.len()).take(1000) {
@@ -257,7 +258,7 @@ fn load_keys(store: &mut Store, workload: &mut Workload) {
             println!("{keyspace:<22}{:>7.1} bytes/item", bytes as f64 / key_count as f64);
         }
     }
-    timer.print_report("insert", store.get_statistics().applied_update_count as usize);
+    timer.print_report(phase, (store.get_statistics().applied_update_count - initial_count) as usize);
 }
 
 /// Calls `between_turns` after each call of `apply_deltas`.
@@ -315,9 +316,10 @@ fn measure_digest(store: &mut Store) -> u128 {
     digest
 }
 
-fn measure_snapshot(store: &mut Store) {
-    let key_count = store.get_statistics().key_count as usize;
-    let (mut timer, mut chunks, scan) = (Timer::default(), Vec::new(), store.begin_snapshot(0));
+/// Returns the chunks of the keys that changed in `since` or later.
+fn measure_scan(store: &mut Store, since: Epoch, phase: &str) -> Vec<Vec<u8>> {
+    let key_count = store.get_key_count() as usize;
+    let (mut timer, mut chunks, scan) = (Timer::default(), Vec::new(), store.begin_snapshot(since));
     loop {
         match timer.time_call(|| store.poll_snapshot(scan)) {
             // The copy lets the store reuse the chunk's memory, as it does when a checkpoint is written.
@@ -326,18 +328,27 @@ fn measure_snapshot(store: &mut Store) {
             SnapshotStep::Finished => break,
         }
     }
-    timer.print_report("snapshot", key_count);
-    println!(
-        "{:<22}{:>7.1} bytes/item",
-        "chunks",
-        chunks.iter().map(Vec::len).sum::<usize>() as f64 / key_count as f64
-    );
-    let mut copy = create_store();
-    for phase in ["install into empty", "install again"] {
-        let mut timer = Timer::default();
-        chunks.iter().for_each(|chunk| timer.time_call(|| copy.install_chunk(chunk, RegionSet::ALL)).unwrap());
-        timer.print_report(phase, key_count);
-    }
+    timer.print_report(phase, key_count);
+    let chunk_bytes: usize = chunks.iter().map(Vec::len).sum();
+    println!("{:<22}{:>7.1} bytes/item", "chunks", chunk_bytes as f64 / key_count as f64);
+    chunks
+}
+
+fn measure_install(store: &mut Store, chunks: &[Vec<u8>], key_count: u64, phase: &str) {
+    let mut timer = Timer::default();
+    chunks.iter().for_each(|chunk| timer.time_call(|| store.install_chunk(chunk, RegionSet::ALL)).unwrap());
+    timer.print_report(phase, key_count as usize);
+}
+
+/// Every figure is per key of `store`, also for the state delta that has only a part of them.
+fn measure_snapshots(store: &mut Store, workload: &mut Workload) {
+    let (mut copy, key_count) = (create_store(), store.get_key_count());
+    measure_install(&mut copy, &measure_scan(store, 0, "snapshot"), key_count, "install into empty");
+    let epoch = store.advance_epoch();
+    measure_joins(store, workload, "join", |_| {});
+    measure_scan(store, epoch, "snapshot of changes");
+    update_all_keys(store, workload, "update all");
+    measure_install(&mut copy, &measure_scan(store, epoch, "snapshot, all changed"), key_count, "install all changed");
     assert_eq!(measure_digest(&mut copy), measure_digest(store));
 }
 
@@ -359,7 +370,7 @@ fn main() {
     let packer = UpdatePacker::default();
     let mut workload = Workload { arguments, random, sequences, fill_count: 0, update_count: 0, packer };
     let mut store = create_store();
-    load_keys(&mut store, &mut workload);
+    update_all_keys(&mut store, &mut workload, "insert");
     measure_joins(&mut store, &mut workload, "first join", |_| {});
     measure_joins(&mut store, &mut workload, "join", |_| {});
     measure_queries(&mut store, &mut workload);
@@ -372,6 +383,6 @@ fn main() {
     });
     scan.into_iter().for_each(|scan| store.cancel_scan(scan));
     timer.print_report("snapshot during joins", workload.arguments.keys as usize);
-    measure_snapshot(&mut store);
+    measure_snapshots(&mut store, &mut workload);
     measure_retirement(&mut store);
 }

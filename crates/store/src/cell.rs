@@ -3,6 +3,7 @@
 use latchdb_command::Timestamp;
 use latchdb_command::encoding::{Reader, put_varint};
 use latchdb_lattice::{Lattice, LatticeType, Value};
+use latchdb_schema::Keyspace as Definition;
 
 /// The cost of one `Releaser::poll`, in units of `STEP_BUDGET`.
 pub const RELEASE_COST: usize = 300;
@@ -43,11 +44,13 @@ impl Cell {
         self.get_close_timestamp().is_some_and(|timestamp| timestamp <= watermark)
     }
 
+    #[inline(always)]
     pub fn is_bottom(&self) -> bool {
         self.value.is_bottom() && self.close_timestamp == OPEN
     }
 
     /// Returns whether the close timestamp fell.
+    #[inline(always)]
     pub fn close_at(&mut self, timestamp: Timestamp) -> bool {
         let is_earlier = timestamp < self.close_timestamp;
         self.close_timestamp = self.close_timestamp.min(timestamp);
@@ -62,28 +65,25 @@ impl Cell {
         }
     }
 
-    /// Returns whether `self` changed.
-    pub fn join_cell(&mut self, other: Cell, lattice_type: &LatticeType, column_mask: u32) -> bool {
-        let is_closed_earlier = self.close_at(other.close_timestamp);
-        if self.value.is_bottom() && !lattice_type.has_counter() {
-            self.value = other.value;
-            return is_closed_earlier || !self.value.is_bottom();
-        }
-        self.value.join_columns(&other.value, lattice_type, column_mask) || is_closed_earlier
-    }
-
     /// Starts the encoding of a cell, which continues with its value or with one piece of it.
     ///
     /// Every piece repeats the close timestamp, so that a frozen tally never arrives at a key that is still open.
+    #[inline(always)]
     pub fn put_header(close_timestamp: Option<Timestamp>, output: &mut Vec<u8>) {
         put_varint(output, close_timestamp.unwrap_or(OPEN).wrapping_add(1));
     }
 
-    pub fn decode(payload: &[u8], lattice_type: &LatticeType) -> Option<Cell> {
+    /// Joins the encoded cell `payload`, but of each counter only the columns in `column_mask`. Returns whether `self`
+    /// changed, or `None` if `payload` is corrupt or not valid for `definition`. Part of it may then have been joined.
+    #[inline(always)]
+    pub fn join_payload(&mut self, payload: &[u8], definition: &Definition, column_mask: u32) -> Option<bool> {
         let mut reader = Reader::new(payload);
         let close_timestamp = reader.read_varint()?.wrapping_sub(1);
-        let mut input = reader.get_remainder();
-        let value = Value::decode(lattice_type, &mut input).ok()?;
-        input.is_empty().then_some(Cell { value, close_timestamp })
+        if close_timestamp != OPEN && !definition.is_sealable {
+            return None;
+        }
+        let (is_closed_earlier, mut input) = (self.close_at(close_timestamp), reader.get_remainder());
+        let is_changed = self.value.join_encoded(&definition.lattice_type, &mut input, column_mask).ok()?;
+        input.is_empty().then_some(is_changed || is_closed_earlier)
     }
 }

@@ -26,7 +26,7 @@ impl Store {
         let (mut cursor, mut result, mut is_finished) = (0, Ok(()), keyspace.is_retired());
         while !is_finished && result.is_ok() {
             let mut budget = crate::STEP_BUDGET;
-            is_finished = keyspace.table.visit_entries(&mut cursor, 1..Epoch::MAX, &mut budget, |entry| {
+            is_finished = keyspace.table.visit_entries(&mut cursor, 1..Epoch::MAX, &mut budget, |_, entry| {
                 if result.is_ok() {
                     let cell = keyspace.read_entry(entry);
                     let is_final = cell.is_final(keyspace.watermark);

@@ -62,7 +62,7 @@ impl Store {
                 TableId::Group(index) if (index as usize) < self.observers.feeds.len() => {
                     let (feed, key) = (&self.observers.feeds[index as usize], self.keyspaces.hash_name(name));
                     if !self.keyspaces[feed.get_keyspace_index()].is_retired() {
-                        queue.push_address(feed.get_table().begin_probe(key).get_address());
+                        queue.push_address(feed.get_table().get_bucket_address(key));
                         acknowledgements.push((index, key));
                     }
                 }
@@ -74,10 +74,12 @@ impl Store {
         }
         queue.issue_prefetches();
         self.keyspaces.prefetch_targets(&mut targets, |_| Access::Content);
-        for (target, &payload) in targets.iter().zip(&payloads) {
-            let keyspace = &mut self.keyspaces[target.keyspace_index as usize];
+        let mut remaining_payloads = payloads.as_slice();
+        for run in targets.chunk_by(|left, right| left.keyspace_index == right.keyspace_index) {
+            let payloads = remaining_payloads.split_off(..run.len()).expect("each target has a payload");
+            let keyspace = &mut self.keyspaces[run[0].keyspace_index as usize];
             if !keyspace.is_retired() {
-                let outcome = keyspace.join_payload(target, payload, adopted, buffer, &mut self.observers);
+                let outcome = keyspace.join_payloads(run, payloads, adopted, buffer, &mut self.observers);
                 outcome.ok_or_else(|| reject_record(keyspace.get_table_id()))?;
             }
         }

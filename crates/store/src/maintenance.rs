@@ -141,7 +141,7 @@ impl Store {
         let keyspace = &self.keyspaces[self.observers.feeds[*group_index as usize].get_keyspace_index()];
         let mut budget = LARGE_STEP_COST;
         let is_finished = keyspace.is_retired()
-            || keyspace.table.visit_entries(cursor, 0..Epoch::MAX, &mut budget, |entry| {
+            || keyspace.table.visit_entries(cursor, 0..Epoch::MAX, &mut budget, |_, entry| {
                 if !keyspace.has_fired(trigger, &keyspace.read_entry(entry)) {
                     return BACKFILL_COST;
                 }

@@ -1,7 +1,7 @@
 //! Adapts snapshot chunks to a cluster with other regions.
 
 use latchdb_command::encoding::put_varint;
-use latchdb_lattice::inline_counter;
+use latchdb_lattice::{Counter, inline_counter};
 
 use crate::Store;
 use crate::cell::Cell;
@@ -43,7 +43,8 @@ fn merge_columns(keyspace: &Keyspace, payload: &[u8]) -> Option<Vec<u8>> {
     if keyspace.layout == Layout::Counter {
         put_varint(&mut merged, inline_counter::get_total(payload));
     } else {
-        let cell = Cell::decode(payload, keyspace.get_type())?;
+        let mut cell = Cell::default();
+        cell.join_payload(payload, &keyspace.definition, Counter::ALL_COLUMNS)?;
         Cell::put_header(cell.get_close_timestamp(), &mut merged);
         cell.value.merge_columns(keyspace.get_type()).encode(&mut merged);
     }

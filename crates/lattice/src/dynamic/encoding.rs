@@ -1,5 +1,6 @@
 //! The encoding of a value: 0 for bottom, or 1 followed by the encoding of its lattice.
 
+use super::value::Variant;
 use crate::codec::{DecodeError, read_bounded, read_bytes, read_list, read_signed, write_signed};
 use crate::pieces::{PieceWriter, Split, append_encoding};
 use crate::{Counter, Lattice, LatticeType, MAX_TOTAL, Map, Max, Min, Record, Set, Slots, Tally, TopK, Value};
@@ -7,6 +8,7 @@ use crate::{Counter, Lattice, LatticeType, MAX_TOTAL, Map, Max, Min, Record, Set
 impl Value {
     /// Appends the canonical encoding: values of one type are equal exactly when their encodings are. It has no
     /// version or checksum, which belong to the enclosing format.
+    #[inline]
     pub fn encode(&self, output: &mut Vec<u8>) {
         append_encoding(self, output);
     }
@@ -16,32 +18,89 @@ impl Value {
     /// Memory is proportional to the length of `input`, and recursion is bounded by the type. Elements are joined as
     /// they are read, so any input yields a valid value or an error, even if its order is not canonical.
     pub fn decode(lattice_type: &LatticeType, input: &mut &[u8]) -> Result<Value, DecodeError> {
+        let mut value = Value::Bottom;
+        value.join_encoded(lattice_type, input, Counter::ALL_COLUMNS)?;
+        Ok(value)
+    }
+
+    /// Does what [`decode`](Value::decode) followed by [`join_columns`](Value::join_columns) does, but builds no second
+    /// tally or map. After an error, `self` is valid and may contain a part of the input.
+    #[inline(always)]
+    pub fn join_encoded(
+        &mut self,
+        lattice_type: &LatticeType,
+        input: &mut &[u8],
+        column_mask: u32,
+    ) -> Result<bool, DecodeError> {
         if read_bounded(input, "value tag", 2)? == 0 {
-            return Ok(Value::Bottom);
+            return Ok(false);
         }
-        Ok(match lattice_type {
+        match lattice_type {
+            LatticeType::Tally { cap } => {
+                self.raise_fallibly(|tally: &mut Tally| tally.join_encoded(input, cap.unwrap_or(MAX_TOTAL)))
+            }
+            _ => self.join_encoded_content(lattice_type, input, column_mask),
+        }
+    }
+
+    /// Joins what follows the tag of a value that is not bottom.
+    fn join_encoded_content(
+        &mut self,
+        lattice_type: &LatticeType,
+        input: &mut &[u8],
+        column_mask: u32,
+    ) -> Result<bool, DecodeError> {
+        let other: Value = match lattice_type {
             LatticeType::Max => Max::new(read_signed(input)?).into(),
             LatticeType::Min => Min::new(read_signed(input)?).into(),
             LatticeType::Counter => Counter::decode(input)?.into(),
-            LatticeType::Tally { cap } => Tally::decode(input, cap.unwrap_or(MAX_TOTAL))?.into(),
+            LatticeType::Tally { .. } => unreachable!("join_encoded handles tallies"),
             LatticeType::Set => Set::decode(input)?.into(),
             LatticeType::Slots { slot_count } => Slots::decode(input, *slot_count)?.into(),
             LatticeType::Top { capacity } => TopK::decode(input, *capacity)?.into(),
-            LatticeType::Map(element) => decode_map(input, element)?.into(),
+            LatticeType::Map(element) => {
+                return self.raise_fallibly(|map| join_encoded_map(map, element, input, column_mask));
+            }
             LatticeType::Record(fields) => Record::decode(input, fields)?.into(),
+        };
+        Ok(if column_mask == Counter::ALL_COLUMNS || !lattice_type.has_counter() {
+            self.join_owned(other, lattice_type)
+        } else {
+            self.join_columns(&other, lattice_type, column_mask)
         })
+    }
+
+    #[inline(always)]
+    fn raise_fallibly<T: Variant>(
+        &mut self,
+        raise_inner: impl FnOnce(&mut T) -> Result<bool, DecodeError>,
+    ) -> Result<bool, DecodeError> {
+        let mut result = Ok(false);
+        self.raise(|inner| {
+            result = raise_inner(inner);
+            true
+        });
+        result
     }
 }
 
-fn decode_map(input: &mut &[u8], element: &LatticeType) -> Result<Map<Value>, DecodeError> {
-    let mut map = Map::<Value>::default();
+fn join_encoded_map(
+    map: &mut Map<Value>,
+    element: &LatticeType,
+    input: &mut &[u8],
+    column_mask: u32,
+) -> Result<bool, DecodeError> {
+    let mut is_changed = false;
     read_list(input, |input| {
-        let member = read_bytes(input)?;
-        let decoded = Value::decode(element, input)?;
-        map.update(member, |value| value.join_owned(decoded, element));
+        let mut result = Ok(false);
+        map.update(read_bytes(input)?, |value| {
+            result = value.join_encoded(element, input, column_mask);
+            true
+        });
+        is_changed |= result?;
         Ok(())
     })?;
-    Ok(map)
+    Ok(is_changed)
 }
 
 impl Split for Value {

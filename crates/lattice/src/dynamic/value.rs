@@ -24,7 +24,7 @@ pub enum Value {
 }
 
 /// A lattice that a variant of `Value` holds.
-trait Variant: Lattice + Into<Value> {
+pub(super) trait Variant: Lattice + Into<Value> {
     fn get_mut(value: &mut Value) -> Option<&mut Self>;
 }
 
@@ -32,6 +32,7 @@ macro_rules! define_variants {
     ($($variant:ident($lattice:ty)),*) => {
         $(
             impl From<$lattice> for Value {
+                #[inline]
                 fn from(inner: $lattice) -> Value {
                     if inner.is_bottom() { Value::Bottom } else { Value::$variant(inner) }
                 }
@@ -73,8 +74,8 @@ define_variants!(
 impl Value {
     pub const BOTTOM: &'static Value = &Value::Bottom;
 
-    #[inline]
-    fn raise<T: Variant>(&mut self, raise_inner: impl FnOnce(&mut T) -> bool) -> bool {
+    #[inline(always)]
+    pub(super) fn raise<T: Variant>(&mut self, raise_inner: impl FnOnce(&mut T) -> bool) -> bool {
         if let Some(inner) = T::get_mut(self) {
             return raise_inner(inner);
         }

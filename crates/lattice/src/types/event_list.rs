@@ -101,7 +101,7 @@ impl EventList {
     }
 
     /// Returns the amount of the event at `index`.
-    #[inline]
+    #[inline(always)]
     pub fn get_amount(&self, index: usize) -> u64 {
         match self {
             EventList::Inline { amounts, .. } => amounts[index].into(),
@@ -112,10 +112,11 @@ impl EventList {
         }
     }
 
-    /// Yields each event as `(hash, amount)`.
-    #[inline]
-    pub fn iter_events(&self) -> impl Iterator<Item = (u64, u64)> {
-        self.get_hashes().iter().enumerate().map(|(index, &hash)| (hash, self.get_amount(index)))
+    /// Yields the events from index `start` on, as `(hash, amount)`.
+    #[inline(always)]
+    pub fn iter_events_from(&self, start: usize) -> impl Iterator<Item = (u64, u64)> {
+        let hashes = self.get_hashes();
+        (start..hashes.len()).map(move |index| (hashes[index], self.get_amount(index)))
     }
 
     /// `index` keeps the hashes ascending, `amount` is positive, and the result is within `MAX_LENGTH` and `MAX_TOTAL`.
@@ -174,7 +175,7 @@ impl EventList {
     /// The caller must then make a change that does not fit `Inline`.
     fn move_to_heap(&mut self) {
         let heap = EventList::Heap { length: 0, weighted_count: 0, total: 0, words: Box::new([0; CAPACITY_STEP]) };
-        for (index, (hash, amount)) in std::mem::replace(self, heap).iter_events().enumerate() {
+        for (index, (hash, amount)) in std::mem::replace(self, heap).iter_events_from(0).enumerate() {
             self.insert_heap_event(index, hash, amount);
         }
     }

@@ -118,6 +118,15 @@ pub fn trim_padding(buffer: &[u8]) -> &[u8] {
     &buffer[..length]
 }
 
+/// Appends the result of [`trim_padding`] to `output`.
+#[inline(always)]
+pub fn append_columns(buffer: &[u8], output: &mut Vec<u8>) {
+    let Some(word) = load_short_counter(buffer) else { return output.extend_from_slice(trim_padding(buffer)) };
+    let end = output.len() + count_used_bytes(word);
+    output.extend_from_slice(&word.to_le_bytes());
+    output.truncate(end);
+}
+
 #[inline(always)]
 fn count_used_bytes(word: u64) -> usize {
     (u64::BITS - word.leading_zeros()).div_ceil(8) as usize
@@ -181,8 +190,10 @@ fn join_short_counters(mut word: u64, mut other_word: u64, mut column_mask: u32)
     Some(joined)
 }
 
-/// Does what [`Counter::join_columns`] does, but writes the result to `joined`, without padding. Returns whether it
-/// differs from `buffer`. `other` may be any bytes; its columns end at the first invalid varint.
+/// Does what [`Counter::join_columns`] does, but writes the result to `joined`, with padding up to at most 8 bytes.
+/// Returns whether it differs from `buffer`.
+///
+/// `other` may be any bytes; its columns end at the first invalid varint.
 #[inline(always)]
 pub fn join_columns(buffer: &[u8], other: &[u8], column_mask: u32, joined: &mut Vec<u8>) -> bool {
     joined.clear();
@@ -190,8 +201,8 @@ pub fn join_columns(buffer: &[u8], other: &[u8], column_mask: u32, joined: &mut 
         && is_canonical(word) & is_canonical(other_word)
         && let Some(joined_word) = join_short_counters(word, other_word, column_mask)
     {
+        // Eight bytes let the caller copy the result as one word.
         joined.extend_from_slice(&joined_word.to_le_bytes());
-        joined.truncate(count_used_bytes(joined_word));
         return joined_word != word;
     }
     join_long_counters(buffer, other, column_mask, joined)
@@ -254,7 +265,7 @@ mod tests {
                 join_columns(&buffer, &other, column_mask, &mut actual),
                 join_long_counters(&buffer, &other, column_mask, &mut expected)
             );
-            assert_eq!(actual, expected);
+            assert_eq!(trim_padding(&actual), expected);
             assert_eq!(trim_padding(&other).len(), other.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
         }
     }

@@ -153,7 +153,7 @@ impl Tally {
         match &mut self.0 {
             State::Small(list) => {
                 let mut events = Events::default();
-                list.iter_events().for_each(|(hash, amount)| events.raise_amount(hash, 0, amount));
+                list.iter_events_from(0).for_each(|(hash, amount)| events.raise_amount(hash, 0, amount));
                 events.raise_amount(event_hash, old_amount, amount);
                 self.0 = State::Large(Arc::new(events));
             }
@@ -210,33 +210,35 @@ impl Tally {
         matches!(self.0, State::Small(_) | State::Large(_)) && !self.is_bottom()
     }
 
+    /// Joins the encoded tally at the start of `input`, and advances `input` past it. Returns whether `self` changed.
     #[inline]
-    pub(crate) fn decode(input: &mut &[u8], cap: u64) -> Result<Tally, DecodeError> {
-        let mut tally = Tally::default();
+    pub(crate) fn join_encoded(&mut self, input: &mut &[u8], cap: u64) -> Result<bool, DecodeError> {
+        let mut is_changed = false;
         match read_bounded(input, "tally tag", u64::from(FROZEN_TAG) + 1)? as u8 {
             UNIT_EVENTS_TAG => {
                 let event_count = read_varint(input)?;
                 let (chunks, _) = read_slice(input, event_count.saturating_mul(8))?.as_chunks();
                 let hashes = chunks.iter().copied().map(u64::from_le_bytes);
                 let is_small = chunks.len() <= EventList::MAX_LENGTH && event_count < cap;
-                if is_small && hashes.clone().is_sorted_by(|left, right| left < right) {
-                    return Ok(Tally(State::Small(EventList::from_unit_events(hashes))));
+                if self.is_bottom() && is_small && hashes.clone().is_sorted_by(|left, right| left < right) {
+                    self.0 = State::Small(EventList::from_unit_events(hashes));
+                    return Ok(event_count > 0);
                 }
-                hashes.for_each(|hash| _ = tally.add(hash, 1, cap));
+                hashes.for_each(|hash| is_changed |= self.add(hash, 1, cap));
             }
             WEIGHTED_EVENTS_TAG => read_list(input, |input| {
-                tally.add(read_u64(input)?, read_varint(input)?, cap);
+                is_changed |= self.add(read_u64(input)?, read_varint(input)?, cap);
                 Ok(())
             })?,
-            CAPPED_TAG => tally.0 = State::Capped(cap),
-            _ => tally.0 = State::Frozen(read_bounded(input, "frozen total", cap)?),
+            CAPPED_TAG => is_changed = self.join_with(&Tally(State::Capped(cap)), &cap),
+            _ => is_changed = self.join_with(&Tally(State::Frozen(read_bounded(input, "frozen total", cap)?)), &cap),
         }
-        Ok(tally)
+        Ok(is_changed)
     }
 }
 
 /// Writes the events that `iter_from` yields from a hash on.
-#[inline]
+#[inline(always)]
 fn write_events<I: Iterator<Item = (u64, u64)>>(
     writer: &mut PieceWriter<'_>,
     has_amounts: bool,
@@ -262,7 +264,13 @@ impl Split for Tally {
         match &self.0 {
             State::Small(list) if !is_written_frozen => {
                 let has_amounts = list.get_total() > list.get_length() as u64;
-                write_events(writer, has_amounts, |start| list.iter_events().filter(move |event| event.0 >= start))
+                write_events(writer, has_amounts, |start| {
+                    list.iter_events_from(if start == 0 {
+                        0
+                    } else {
+                        list.get_hashes().partition_point(|&hash| hash < start)
+                    })
+                })
             }
             State::Large(events) if !is_written_frozen => {
                 write_events(writer, !events.weighted.is_empty(), |start| events.iter_from_hash(start))
@@ -295,9 +303,9 @@ impl Lattice for Tally {
             (State::Frozen(total), State::Frozen(other_total)) if total >= other_total => false,
             (State::Frozen(_) | State::Capped(_), State::Small(_) | State::Large(_) | State::Capped(_)) => false,
             (State::Small(list), State::Small(other_list)) if list == other_list => false,
-            (_, State::Small(list)) if !self.is_bottom() => {
-                list.iter_events().fold(false, |is_changed, (hash, amount)| self.add(hash, amount, cap) | is_changed)
-            }
+            (_, State::Small(list)) if !self.is_bottom() => list
+                .iter_events_from(0)
+                .fold(false, |is_changed, (hash, amount)| self.add(hash, amount, cap) | is_changed),
             (_, State::Large(events)) if !self.is_bottom() => events
                 .iter_from_hash(0)
                 .fold(false, |is_changed, (hash, amount)| self.add(hash, amount, cap) | is_changed),

@@ -1,4 +1,4 @@
-//! Sorting the records of a payload by kind.
+//! Sorting the records of payloads into the groups in which they are joined.
 
 use arrayvec::ArrayVec;
 use latchdb_command::Path;
@@ -11,21 +11,21 @@ use crate::codec::delta::{Change, Delta, NumberKind, RecordHead};
 use crate::codec::name::{NameDecoder, NameSpan};
 use crate::keyspace::{Keyspace, Layout};
 
-/// An increment of an inline counter.
-pub struct Increment {
-    pub keyspace_index: u32,
+/// An increment of an inline counter, or an update to an inline `max` or `min`.
+pub struct NumberRecord {
+    /// An amount, or the zigzag form of a number.
+    pub operand: u64,
     pub name: NameSpan,
-    pub amount: u64,
-    /// The result of `PendingDots::extend_run`.
+    /// For an increment, its index in `PendingDots`.
     pub dot_index: u32,
     pub column: u8,
 }
 
-/// An update to an inline `max` or `min`.
-pub struct Extremum {
-    pub keyspace_index: u32,
-    pub name: NameSpan,
-    pub number: i64,
+/// The pending updates to the inline values of one keyspace.
+pub struct NumberList {
+    /// `None` for a keyspace of cells.
+    kind: Option<NumberKind>,
+    pub records: Vec<NumberRecord>,
 }
 
 /// Any other record.
@@ -46,76 +46,92 @@ pub struct Scratch {
     /// The names of the pending cell records, back to back. They outlive the groups of `names`.
     pub(super) cell_names: Vec<u8>,
     pub(super) dots: PendingDots,
+    /// Indexed by keyspace.
+    pub(super) number_lists: Vec<NumberList>,
+    /// The indexes of the lists that are not empty.
+    pub(super) active_indexes: Vec<u32>,
+    /// The number of records in all lists.
+    pub(super) number_count: usize,
 }
 
-/// Decoded records that have not been joined.
-pub struct PendingRecords<'a> {
-    pub increments: ArrayVec<Increment, GROUP_LENGTH>,
-    pub extrema: ArrayVec<Extremum, GROUP_LENGTH>,
-    pub cell_records: ArrayVec<CellRecord<'a>, GROUP_LENGTH>,
-}
+pub type CellRecords<'a> = ArrayVec<CellRecord<'a>, GROUP_LENGTH>;
 
-impl<'a> PendingRecords<'a> {
+impl Scratch {
+    /// Adds a list for each keyspace that has none.
+    pub(super) fn add_number_lists(&mut self, keyspaces: &[Keyspace]) {
+        for keyspace in &keyspaces[self.number_lists.len()..] {
+            let kind = match keyspace.layout {
+                Layout::Counter => Some(NumberKind::Increment),
+                Layout::Max => Some(NumberKind::Max),
+                Layout::Min => Some(NumberKind::Min),
+                Layout::Cell => None,
+            };
+            self.number_lists.push(NumberList { kind, records: Vec::new() });
+        }
+    }
+
     /// Decodes records from `input`, the remainder of the payload of `delta`, until it is empty or a group is full.
-    /// Returns their number, or `None` if one is corrupt.
+    /// Returns `None` if a record is corrupt.
     #[inline(never)]
-    pub fn decode_records(
+    pub(super) fn decode_records<'a>(
         &mut self,
         input: &mut Reader<'a>,
         delta: &Delta<'a>,
-        keyspaces: &[Keyspace],
-        scratch: &mut Scratch,
-    ) -> Option<usize> {
-        let limit = GROUP_LENGTH - (self.increments.len() + self.extrema.len()).max(self.cell_records.len());
+        cell_records: &mut CellRecords<'a>,
+    ) -> Option<()> {
         // The reader stays in registers as long as only inlined functions borrow it.
-        let (mut reader, mut record_count) = (input.clone(), 0);
-        while record_count < limit && !reader.is_empty() && scratch.names.has_capacity() {
-            record_count += 1;
-            let head = RecordHead::read(&mut reader, &mut scratch.names)?;
-            let (keyspace_index, name) = (head.keyspace_index, head.name);
-            let keyspace = keyspaces.get(keyspace_index as usize)?;
-            if head.is_number(NumberKind::Increment) && keyspace.layout == Layout::Counter {
-                let (amount, dot_index) = (reader.read_varint()?, scratch.dots.extend_run());
-                self.increments.push(Increment { keyspace_index, name, amount, dot_index, column: delta.region.0 });
-            } else if (head.is_number(NumberKind::Max) && keyspace.layout == Layout::Max)
-                || (head.is_number(NumberKind::Min) && keyspace.layout == Layout::Min)
-            {
-                self.extrema.push(Extremum { keyspace_index, name, number: reader.read_signed()? });
+        let mut reader = input.clone();
+        while self.number_count < GROUP_LENGTH && !reader.is_empty() && self.names.has_capacity() {
+            let head = RecordHead::read(&mut reader, &mut self.names)?;
+            let kind = self.number_lists.get(head.keyspace_index as usize)?.kind;
+            if kind.is_some_and(|kind| head.is_number(kind)) {
+                let dot_index = self.dots.extend_run(kind == Some(NumberKind::Increment));
+                self.push_number(head, reader.read_varint()?, dot_index, delta.region.0);
             } else {
-                reader = self.decode_other_record(head, reader, delta, keyspace, scratch)?;
+                reader = self.decode_other_record(head, reader, delta, cell_records)?;
+                if cell_records.is_full() {
+                    break;
+                }
             }
         }
         *input = reader;
-        Some(record_count)
+        Some(())
+    }
+
+    #[inline(always)]
+    fn push_number(&mut self, head: RecordHead, operand: u64, dot_index: u32, column: u8) {
+        let records = &mut self.number_lists[head.keyspace_index as usize].records;
+        records.push(NumberRecord { operand, name: head.name, dot_index, column });
+        if records.len() == 1 {
+            self.active_indexes.push(head.keyspace_index);
+        }
+        self.number_count += 1;
     }
 
     /// Decodes the part of a record after its `head`, and returns the advanced `reader`.
     #[inline(never)]
-    fn decode_other_record(
+    fn decode_other_record<'a>(
         &mut self,
         head: RecordHead,
         mut reader: Reader<'a>,
         delta: &Delta<'a>,
-        keyspace: &Keyspace,
-        scratch: &mut Scratch,
+        cell_records: &mut CellRecords<'a>,
     ) -> Option<Reader<'a>> {
         let (path, change, dot) = head.read_body(&mut reader, delta)?;
-        let (keyspace_index, name, mut dot_index) = (head.keyspace_index, head.name, 0);
+        let (keyspace_index, mut dot_index) = (head.keyspace_index, 0);
         if let Change::Update(Update::Increment { column, amount }) = change {
             if dot.is_some() {
-                scratch.dots.begin_run(delta.region, dot);
+                self.dots.begin_run(delta.region, dot);
             }
-            dot_index = scratch.dots.extend_run();
-            if path.is_root() && keyspace.layout == Layout::Counter {
-                self.increments.push(Increment { keyspace_index, name, amount, dot_index, column });
+            dot_index = self.dots.extend_run(true);
+            if path.is_root() && self.number_lists[keyspace_index as usize].kind == Some(NumberKind::Increment) {
+                self.push_number(head, amount, dot_index, column);
                 return Some(reader);
             }
         }
-        if !keyspace.is_retired() {
-            scratch.cell_names.extend_from_slice(scratch.names.get_name(name));
-            let name_end = scratch.cell_names.len() as u32;
-            self.cell_records.push(CellRecord { keyspace_index, name_end, path, change, dot_index });
-        }
+        self.cell_names.extend_from_slice(self.names.get_name(head.name));
+        let name_end = self.cell_names.len() as u32;
+        cell_records.push(CellRecord { keyspace_index, name_end, path, change, dot_index });
         Some(reader)
     }
 }

@@ -41,11 +41,12 @@ impl PendingDots {
         self.runs.push(DotRun { region, first_dot, first_index: self.next_index });
     }
 
-    /// Extends the current run by one increment, and returns the index of that increment.
+    /// With `is_increment`, extends the current run by one increment and returns the index of that increment.
     #[inline(always)]
-    pub fn extend_run(&mut self) -> u32 {
-        self.next_index += 1;
-        self.next_index - 1
+    pub fn extend_run(&mut self, is_increment: bool) -> u32 {
+        let index = self.next_index;
+        self.next_index += u32::from(is_increment);
+        index
     }
 
     /// Starts loading what `insert_dots` reads. `tables` is indexed by region.

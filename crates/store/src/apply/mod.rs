@@ -1,7 +1,7 @@
 //! Joining committed deltas.
 //!
-//! Joins commute, so records are sorted by kind as they are decoded, and each kind is joined in groups of its own. That
-//! keeps the loops over numbers short and predictable, and gives the rarer cells, which need more levels of
+//! Joins commute, so records are sorted as they are decoded: inline numbers by keyspace, and all others into one list.
+//! That keeps the loops over numbers short and predictable, and gives the rarer cells, which need more levels of
 //! prefetching, enough cache misses to overlap.
 
 mod decode;
@@ -9,14 +9,14 @@ mod dots;
 
 use arrayvec::ArrayVec;
 use latchdb_command::RegionId;
-use latchdb_command::encoding::Reader;
+use latchdb_command::encoding::{Reader, decode_zigzag};
 use latchdb_lattice::Update;
 
 pub use self::decode::Scratch;
-use self::decode::{CellRecord, PendingRecords};
+use self::decode::{CellRecord, CellRecords};
 use crate::codec::DecodeError;
 use crate::codec::delta::{Change, Delta};
-use crate::keyspace::{Access, Target};
+use crate::keyspace::{Access, Layout, Target};
 use crate::table::PrefetchQueue;
 use crate::{GROUP_LENGTH, Store};
 
@@ -64,8 +64,8 @@ impl Store {
     }
 
     fn join_deltas(&mut self, deltas: &[Delta<'_>], scratch: &mut Scratch) -> Result<(), DecodeError> {
-        let mut pending =
-            PendingRecords { increments: ArrayVec::new(), extrema: ArrayVec::new(), cell_records: ArrayVec::new() };
+        let mut cell_records = CellRecords::new();
+        scratch.add_number_lists(&self.keyspaces);
         scratch.dots.reset();
         let mut queue = PrefetchQueue::default();
         for (index, delta) in deltas.iter().enumerate() {
@@ -84,77 +84,87 @@ impl Store {
             scratch.dots.begin_run(delta.region, None);
             scratch.names.reset();
             loop {
-                let record_count = pending.decode_records(&mut reader, delta, &self.keyspaces, scratch);
-                self.applied_update_count += record_count.ok_or_else(reject_payload)? as u64;
-                if reader.is_empty() {
+                scratch.decode_records(&mut reader, delta, &mut cell_records).ok_or_else(reject_payload)?;
+                if reader.is_empty() && !cell_records.is_full() {
                     break;
                 }
-                self.join_numbers(&mut pending, scratch)?;
-                if pending.cell_records.len() >= GROUP_LENGTH / 2 {
-                    self.join_cell_records(&mut pending, scratch)?;
+                self.join_numbers(&mut cell_records, scratch)?;
+                if cell_records.len() >= GROUP_LENGTH / 2 {
+                    self.join_cell_records(&mut cell_records, scratch)?;
                 }
             }
         }
-        self.join_numbers(&mut pending, scratch)?;
-        self.join_cell_records(&mut pending, scratch)
+        self.join_numbers(&mut cell_records, scratch)?;
+        self.join_cell_records(&mut cell_records, scratch)
     }
 
-    /// Joins the pending increments and extrema, and the dots of all pending records.
+    /// Joins the pending numbers, and the dots of all pending records.
     #[inline(never)]
-    fn join_numbers(&mut self, pending: &mut PendingRecords<'_>, scratch: &mut Scratch) -> Result<(), DecodeError> {
-        let Scratch { names, dots, .. } = scratch;
+    fn join_numbers(&mut self, cell_records: &mut CellRecords<'_>, scratch: &mut Scratch) -> Result<(), DecodeError> {
+        let Scratch { names, dots, number_lists, active_indexes, number_count, .. } = scratch;
         dots.prefetch_writers(&self.dots);
         let mut targets = ArrayVec::<Target<'_>, GROUP_LENGTH>::new();
-        for record in &pending.increments {
-            targets.push(self.keyspaces.locate_name(record.keyspace_index, names.get_name(record.name)));
-        }
-        for record in &pending.extrema {
-            targets.push(self.keyspaces.locate_name(record.keyspace_index, names.get_name(record.name)));
+        for &index in &*active_indexes {
+            for record in &number_lists[index as usize].records {
+                targets.push(self.keyspaces.locate_name(index, names.get_name(record.name)));
+            }
         }
         self.keyspaces.find_candidates(&mut targets);
-        if dots.insert_dots(&mut self.dots).ok_or_else(reject_payload)? {
-            let amounts = pending.increments.iter_mut().map(|record| (record.dot_index, &mut record.amount));
-            let cell_amounts = pending.cell_records.iter_mut().filter_map(|cell| match &mut cell.change {
-                Change::Update(Update::Increment { amount, .. }) => Some((cell.dot_index, amount)),
-                _ => None,
-            });
-            amounts
-                .chain(cell_amounts)
-                .filter(|(index, _)| dots.is_duplicate(*index))
-                .for_each(|(_, amount)| *amount = 0);
+        let has_duplicates = dots.insert_dots(&mut self.dots).ok_or_else(reject_payload)?;
+        if has_duplicates {
+            for record in cell_records.iter_mut().filter(|record| dots.is_duplicate(record.dot_index)) {
+                if let Change::Update(Update::Increment { amount, .. }) = &mut record.change {
+                    *amount = 0;
+                }
+            }
         }
-        let (keyspaces, observers) = (&mut *self.keyspaces, &mut self.observers);
-        let (increment_targets, extremum_targets) = targets.split_at(pending.increments.len());
-        for (record, target) in pending.increments.iter().zip(increment_targets) {
-            keyspaces[target.keyspace_index as usize].join_increment(target, record.column, record.amount, observers);
-        }
-        for (record, target) in pending.extrema.iter().zip(extremum_targets) {
-            keyspaces[target.keyspace_index as usize].join_extremum(target, record.number, observers);
+        let mut remaining_targets = targets.as_slice();
+        for index in active_indexes.drain(..) {
+            let (keyspace, records) = (&mut self.keyspaces[index as usize], &mut number_lists[index as usize].records);
+            let targets = remaining_targets.split_off(..records.len()).expect("each record has a target");
+            match keyspace.layout {
+                _ if keyspace.is_retired() => {}
+                Layout::Counter => {
+                    if has_duplicates {
+                        records
+                            .iter_mut()
+                            .filter(|record| dots.is_duplicate(record.dot_index))
+                            .for_each(|record| record.operand = 0);
+                    }
+                    keyspace.join_increments(
+                        targets,
+                        records.iter().map(|record| (record.column, record.operand)),
+                        &mut self.observers,
+                    );
+                }
+                _ => keyspace.join_extrema(
+                    targets,
+                    records.iter().map(|record| decode_zigzag(record.operand)),
+                    &mut self.observers,
+                ),
+            }
+            records.clear();
         }
         drop(targets);
-        pending.increments.clear();
-        pending.extrema.clear();
+        self.applied_update_count += std::mem::take(number_count) as u64;
         names.begin_group();
         Ok(())
     }
 
-    /// Call `join_numbers` first, which deduplicates the increments among the records.
+    /// Call `join_numbers` first, which deduplicates the increments among `records`.
     #[inline(never)]
-    fn join_cell_records(
-        &mut self,
-        pending: &mut PendingRecords<'_>,
-        scratch: &mut Scratch,
-    ) -> Result<(), DecodeError> {
+    fn join_cell_records(&mut self, records: &mut CellRecords<'_>, scratch: &mut Scratch) -> Result<(), DecodeError> {
         let (mut targets, mut name_start) = (ArrayVec::<Target<'_>, GROUP_LENGTH>::new(), 0);
-        targets.extend(pending.cell_records.iter().map(|record| {
+        targets.extend(records.iter().map(|record| {
             let name_range = std::mem::replace(&mut name_start, record.name_end as usize)..record.name_end as usize;
             self.keyspaces.locate_name(record.keyspace_index, &scratch.cell_names[name_range])
         }));
-        self.keyspaces.prefetch_targets(&mut targets, |index| get_access(&pending.cell_records[index]));
+        self.keyspaces.prefetch_targets(&mut targets, |index| get_access(&records[index]));
         let observers = &mut self.observers;
-        for (record, target) in pending.cell_records.iter().zip(&targets) {
+        for (record, target) in records.iter().zip(&targets) {
             let keyspace = &mut self.keyspaces[target.keyspace_index as usize];
             let outcome = match record.change {
+                _ if keyspace.is_retired() => continue,
                 Change::Update(ref update) => keyspace.join_cell_update(target, record.path, update, observers),
                 Change::Seal { timestamp } => keyspace.join_seal(target, timestamp, observers),
                 Change::FeedAck { group_index } => (observers.feeds.get(group_index as usize))
@@ -167,7 +177,8 @@ impl Store {
             }
         }
         drop(targets);
-        pending.cell_records.clear();
+        self.applied_update_count += records.len() as u64;
+        records.clear();
         scratch.cell_names.clear();
         Ok(())
     }

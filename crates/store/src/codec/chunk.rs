@@ -27,23 +27,45 @@ pub struct ChunkWriter {
 }
 
 impl ChunkWriter {
-    #[inline(always)]
     pub fn put_record(&mut self, table: TableId, name: &[u8], payload: &[u8]) {
-        if self.table == Some(table) {
-            put_varint(&mut self.chunk, 2 * payload.len() as u64);
-        } else {
-            if self.table.replace(table).is_none() {
-                self.chunk.push(CHUNK_VERSION);
-            }
-            put_varint(&mut self.chunk, 2 * payload.len() as u64 + 1);
+        self.put_record_with(table, name, |output| output.extend_from_slice(payload));
+    }
+
+    /// `write_payload` appends the payload to its argument. Returns the size of the payload.
+    #[inline(always)]
+    pub fn put_record_with(&mut self, table: TableId, name: &[u8], write_payload: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let has_ordinal = self.table != Some(table);
+        if has_ordinal && self.table.replace(table).is_none() {
+            self.chunk.push(CHUNK_VERSION);
+        }
+        // The first varint usually has one byte.
+        let header_offset = self.chunk.len();
+        self.chunk.push(0);
+        if has_ordinal {
             put_varint(&mut self.chunk, table.get_ordinal().into());
         }
         self.names.put_name(&mut self.chunk, name);
-        self.chunk.extend_from_slice(payload);
+        let payload_offset = self.chunk.len();
+        write_payload(&mut self.chunk);
+        let payload_size = self.chunk.len() - payload_offset;
+        match 2 * payload_size as u64 + u64::from(has_ordinal) {
+            header @ 0..0x80 => self.chunk[header_offset] = header as u8,
+            header => self.write_long_header(header_offset, header),
+        }
         if self.chunk.len() >= CHUNK_BYTES {
             self.complete_chunk();
             self.chunk.reserve(CHUNK_BYTES + CHUNK_BYTES / 64);
         }
+        payload_size
+    }
+
+    /// Replaces the byte at `offset` with the varint `header`.
+    fn write_long_header(&mut self, offset: usize, header: u64) {
+        let end = self.chunk.len();
+        put_varint(&mut self.chunk, header >> 7);
+        let added_size = self.chunk.len() - end;
+        self.chunk[offset] = header as u8 | 0x80;
+        self.chunk[offset + 1..].rotate_right(added_size);
     }
 
     /// Completes the current chunk, unless it is empty.

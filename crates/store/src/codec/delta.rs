@@ -158,7 +158,7 @@ impl DeltaBuilder {
 
 /// The usual records, which have no path and whose only field is a varint: the amount of an increment that continues a
 /// run of dots, or a signed number.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
 pub enum NumberKind {
     Increment = INCREMENT,

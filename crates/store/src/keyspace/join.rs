@@ -1,15 +1,19 @@
 //! Every change to a key. Each follows one order: give the old state to the scans that need it, stamp and write the
 //! entry, then notify watches and feeds.
 
+use std::borrow::Cow;
+
 use latchdb_command::encoding::Reader;
 use latchdb_command::{Path, RegionSet, Timestamp};
 use latchdb_lattice::{LatticeType, Update, inline_counter};
+use latchdb_schema::Keyspace as Definition;
 
 use super::{Keyspace, Layout, Target, get_cell_index, get_inline_number};
 use crate::Epoch;
 use crate::cell::Cell;
 use crate::feed::Feed;
 use crate::scan::Scans;
+use crate::short_slice::copy_short_slice;
 use crate::table::{Entry, EntryId, HashedName};
 use crate::table_id::TableId;
 use crate::watch::{WatchId, Watches};
@@ -42,51 +46,67 @@ impl Observers {
 }
 
 impl Keyspace {
-    /// Adds `amount` to a counter in a keyspace with `Layout::Counter`, unless the keyspace is retired.
-    #[inline(always)]
-    pub fn join_increment(&mut self, target: &Target<'_>, column: u8, amount: u64, observers: &mut Observers) {
-        if self.modify_in_place(target, observers, |word| inline_counter::add_to_word(word, column, amount)).is_none() {
-            self.add_to_counter(target, column, amount, observers);
-        }
-    }
-
-    /// Joins `number` in a keyspace with `Layout::Max` or `Layout::Min`, unless the keyspace is retired.
-    #[inline(always)]
-    pub fn join_extremum(&mut self, target: &Target<'_>, number: i64, observers: &mut Observers) {
-        let layout = self.layout;
-        let raise_word = |word| Some(if layout.has_reached(word as i64, number) { word } else { number as u64 });
-        if self.modify_in_place(target, observers, raise_word).is_none() {
-            self.join_number(target, number, observers);
-        }
-    }
-
-    /// The usual change to an inline value: its entry is the target's candidate and is needed by no scan, and only its
-    /// first 8 bytes change. Otherwise it returns `None` and changes nothing.
-    ///
-    /// `raise_word` maps those bytes, as a little-endian word, to their new value.
-    #[inline(always)]
-    fn modify_in_place(
+    /// Adds each of `increments`, as `(column, amount)`, to its target. The keyspace has `Layout::Counter`.
+    #[inline(never)]
+    pub fn join_increments(
         &mut self,
-        target: &Target<'_>,
+        targets: &[Target<'_>],
+        increments: impl Iterator<Item = (u8, u64)>,
         observers: &mut Observers,
-        raise_word: impl FnOnce(u64) -> Option<u64>,
-    ) -> Option<()> {
-        if self.is_retired() {
-            return Some(());
-        }
-        let (id, entry) = self.table.open_word(target.key, target.candidate)?;
-        let word = raise_word(entry.get_word())?;
-        if word != entry.get_word() {
-            if observers.scans.is_entry_needed(self.index, id, entry.get_epoch()) {
-                return None;
-            }
-            entry.set_word(word, observers.epoch);
-            self.report_change(&target.key, id, observers);
-        }
-        Some(())
+    ) {
+        self.modify_words(
+            targets.iter().zip(increments),
+            observers,
+            |word, (column, amount)| inline_counter::add_to_word(word, column, amount),
+            |keyspace, target, (column, amount), observers| keyspace.add_to_counter(target, column, amount, observers),
+        );
     }
 
-    /// Returns `None`, and changes nothing, if the keyspace has no cells or `update` is not valid for its type.
+    /// Joins each of `numbers` into its target. The keyspace has `Layout::Max` or `Layout::Min`.
+    #[inline(never)]
+    pub fn join_extrema(
+        &mut self,
+        targets: &[Target<'_>],
+        numbers: impl Iterator<Item = i64>,
+        observers: &mut Observers,
+    ) {
+        let layout = self.layout;
+        let raise_word =
+            |word, number| Some(if layout.has_reached(word as i64, number) { word } else { number as u64 });
+        self.modify_words(targets.iter().zip(numbers), observers, raise_word, Keyspace::join_number);
+    }
+
+    /// Applies `operands` to inline values. The usual change is to the first 8 bytes of the target's candidate, which no
+    /// scan needs: `raise_word` maps them, as a little-endian word, to their new value. `join_operand` makes every
+    /// other change, and those for which `raise_word` returns `None`.
+    #[inline(always)]
+    fn modify_words<'t, 'n: 't, T: Copy>(
+        &mut self,
+        operands: impl Iterator<Item = (&'t Target<'n>, T)>,
+        observers: &mut Observers,
+        raise_word: impl Fn(u64, T) -> Option<u64>,
+        join_operand: impl Fn(&mut Keyspace, &Target<'_>, T, &mut Observers),
+    ) {
+        let is_observed = self.is_observed(observers);
+        for (target, operand) in operands {
+            if let Some((id, entry)) = self.table.open_word(target)
+                && !observers.scans.is_entry_needed(self.index, id, entry.get_epoch())
+                && let Some(word) = raise_word(entry.get_word(), operand)
+            {
+                if word != entry.get_word() {
+                    entry.set_word(word, observers.epoch);
+                    observers.version += 1;
+                    if is_observed {
+                        self.notify_observers(&target.key, id, observers);
+                    }
+                }
+            } else {
+                join_operand(self, target, operand, observers);
+            }
+        }
+    }
+
+    /// Returns `None`, and changes no value, if the keyspace has no cells or `update` is not valid for its type.
     #[inline(always)]
     pub fn join_cell_update(
         &mut self,
@@ -99,8 +119,8 @@ impl Keyspace {
             return None;
         }
         let mut is_valid = true;
-        self.modify_cell(target, observers, |cell, lattice_type| {
-            let result = cell.value.apply_update(lattice_type, path.iter(), update);
+        self.modify_cell(target, observers, |cell, definition| {
+            let result = cell.value.apply_update(&definition.lattice_type, path.iter(), update);
             is_valid = result.is_ok();
             result == Ok(true)
         });
@@ -116,37 +136,53 @@ impl Keyspace {
         self.definition.is_sealable && !matches!(self.get_type(), LatticeType::Slots { .. })
     }
 
-    /// Joins the payload of a snapshot record, or returns `None` if it is corrupt. `buffer` is scratch space.
-    #[inline(always)]
-    pub fn join_payload(
+    /// Joins the payloads of snapshot records into their targets, or returns `None` if one is corrupt. `buffer` is
+    /// scratch space.
+    #[inline(never)]
+    pub fn join_payloads(
         &mut self,
-        target: &Target<'_>,
-        payload: &[u8],
+        targets: &[Target<'_>],
+        payloads: &[&[u8]],
         adopted: RegionSet,
         buffer: &mut Vec<u8>,
         observers: &mut Observers,
     ) -> Option<()> {
+        let mut is_valid = true;
         match self.layout {
-            Layout::Counter => self.join_counter(target, payload, adopted, buffer, observers),
-            Layout::Max | Layout::Min => self.join_extremum(target, Reader::new(payload).read_signed()?, observers),
-            Layout::Cell => {
-                let other = Cell::decode(payload, self.get_type())?;
-                if other.get_close_timestamp().is_some() && !self.definition.is_sealable {
-                    return None;
+            Layout::Counter => {
+                for (target, payload) in targets.iter().zip(payloads) {
+                    self.join_counter(target, payload, adopted, buffer, observers);
                 }
-                self.modify_cell(target, observers, |cell, lattice_type| {
-                    cell.join_cell(other, lattice_type, adopted.0)
-                });
+            }
+            Layout::Max | Layout::Min => {
+                let numbers = payloads.iter().map(|payload| Reader::new(payload).read_signed());
+                self.join_extrema(
+                    targets,
+                    numbers.inspect(|number| is_valid = number.is_some()).map_while(|number| number),
+                    observers,
+                );
+            }
+            Layout::Cell => {
+                for (target, payload) in targets.iter().zip(payloads) {
+                    self.modify_cell(target, observers, |cell, definition| {
+                        let outcome = cell.join_payload(payload, definition, adopted.0);
+                        is_valid &= outcome.is_some();
+                        outcome != Some(false)
+                    });
+                }
             }
         }
-        Some(())
+        is_valid.then_some(())
     }
 
+    /// Gives `entry` to the scans that need it, and returns whether there were any. The caller must then stamp it.
     #[inline(always)]
-    fn preserve_inline_entry(&self, id: EntryId, entry: Entry<'_>, observers: &mut Observers) {
-        if observers.scans.is_entry_needed(self.index, id, entry.epoch) {
-            observers.scans.preserve_entry(self, id, entry, None);
+    fn preserve_entry(&self, id: EntryId, entry: Entry<'_>, observers: &mut Observers) -> bool {
+        let is_needed = observers.scans.is_entry_needed(self.index, id, entry.epoch);
+        if is_needed {
+            observers.scans.preserve_entry(self, id, entry);
         }
+        is_needed
     }
 
     #[inline(never)]
@@ -156,7 +192,7 @@ impl Keyspace {
         }
         let mut id = match self.find_entry(target) {
             Some((id, entry)) => {
-                self.preserve_inline_entry(id, entry, observers);
+                self.preserve_entry(id, entry, observers);
                 id
             }
             None => self.table.insert_entry(target.key, INITIAL_COUNTER_BYTES, observers.epoch).0,
@@ -180,64 +216,73 @@ impl Keyspace {
         if !inline_counter::join_columns(found.map_or(&[], |(_, entry)| entry.value), other, adopted.0, joined) {
             return;
         }
-        let id = match found {
-            Some((id, entry)) => {
-                self.preserve_inline_entry(id, entry, observers);
-                let is_too_small = entry.value.len() < joined.len();
-                if is_too_small { self.table.relocate_entry(target.key, id, joined.len(), observers.epoch) } else { id }
+        let (id, value) = match found {
+            Some((mut id, entry)) => {
+                self.preserve_entry(id, entry, observers);
+                if entry.value.len() < joined.len() {
+                    id = self.table.relocate_entry(target.key, id, joined.len(), observers.epoch);
+                }
+                (id, self.table.stamp_entry(id, observers.epoch))
             }
-            None => self.table.insert_entry(target.key, joined.len().max(INITIAL_COUNTER_BYTES), observers.epoch).0,
+            None => self.table.insert_entry(target.key, joined.len().max(INITIAL_COUNTER_BYTES), observers.epoch),
         };
         // Columns only grow, so the joined form covers every nonzero byte of the old one.
-        self.table.stamp_entry(id, observers.epoch)[..joined.len()].copy_from_slice(joined);
+        copy_short_slice(&mut value[..joined.len()], joined);
         self.report_change(&target.key, id, observers);
     }
 
     #[inline(never)]
     fn join_number(&mut self, target: &Target<'_>, number: i64, observers: &mut Observers) {
-        let id = match self.find_entry(target) {
+        let (id, value) = match self.find_entry(target) {
             Some((_, entry)) if self.layout.has_reached(get_inline_number(entry.value), number) => return,
             Some((id, entry)) => {
-                self.preserve_inline_entry(id, entry, observers);
-                id
+                self.preserve_entry(id, entry, observers);
+                (id, self.table.stamp_entry(id, observers.epoch))
             }
-            None => self.table.insert_entry(target.key, size_of::<i64>(), observers.epoch).0,
+            None => self.table.insert_entry(target.key, size_of::<i64>(), observers.epoch),
         };
-        self.table.stamp_entry(id, observers.epoch)[..8].copy_from_slice(&number.to_le_bytes());
+        value[..8].copy_from_slice(&number.to_le_bytes());
         self.report_change(&target.key, id, observers);
     }
 
-    /// `raise_cell` returns whether it changed the cell.
+    /// `raise_cell` returns whether it may have changed the cell.
     #[inline(always)]
     fn modify_cell(
         &mut self,
         target: &Target<'_>,
         observers: &mut Observers,
-        raise_cell: impl FnOnce(&mut Cell, &LatticeType) -> bool,
+        raise_cell: impl FnOnce(&mut Cell, &Definition) -> bool,
     ) {
-        let found = self.table.confirm_entry(target.key, target.candidate);
-        let is_needed = found.is_some_and(|(id, entry)| observers.scans.is_entry_needed(self.index, id, entry.epoch));
-        let mut new_cell = Cell::default();
-        let cell = found.map_or(&mut new_cell, |(_, entry)| &mut self.cells[get_cell_index(entry)]);
-        let old_cell = is_needed.then(|| cell.clone());
+        let (found_id, cell_index) = match self.find_entry(target) {
+            Some((id, entry)) => {
+                let cell_index = get_cell_index(entry);
+                // Whether the cell changes is not known yet. If it does not, a state delta carries it needlessly.
+                if self.preserve_entry(id, entry, observers) {
+                    self.table.stamp_entry(id, observers.epoch);
+                }
+                (Some(id), cell_index)
+            }
+            None => (None, self.cells.push(Cell::default())),
+        };
+        let cell = &mut self.cells[cell_index];
         let (old_heap_bytes, old_close_timestamp) = (cell.value.get_heap_size(), cell.get_close_timestamp());
-        if !raise_cell(cell, &self.definition.lattice_type) || cell.is_bottom() {
+        if !raise_cell(cell, &self.definition) || cell.is_bottom() {
+            if found_id.is_none() {
+                self.cells.pop();
+            }
             return;
         }
         cell.close_if_full(&self.definition.lattice_type);
         let close_timestamp = cell.get_close_timestamp();
         self.heap_bytes = self.heap_bytes + cell.value.get_heap_size() - old_heap_bytes;
-        let id = match found {
-            Some((id, entry)) => {
-                if is_needed {
-                    observers.scans.preserve_entry(self, id, entry, old_cell.as_ref());
-                }
+        let id = match found_id {
+            Some(id) => {
                 self.table.stamp_entry(id, observers.epoch);
                 id
             }
             None => {
                 let (id, value) = self.table.insert_entry(target.key, size_of::<u32>(), observers.epoch);
-                value[..4].copy_from_slice(&self.cells.push(new_cell).to_le_bytes());
+                value[..4].copy_from_slice(&cell_index.to_le_bytes());
                 id
             }
         };
@@ -247,32 +292,39 @@ impl Keyspace {
             }
             self.closed_keys.extend(close_timestamp.map(|timestamp| (timestamp, id)));
         }
-        self.report_change(&target.key, id, observers);
+        observers.version += 1;
+        self.notify_with_cell(&target.key, &self.cells[cell_index], observers);
     }
 
     #[inline(always)]
     fn report_change(&self, key: &HashedName<'_>, id: EntryId, observers: &mut Observers) {
         observers.version += 1;
-        self.notify_observers(key, id, observers);
+        if self.is_observed(observers) {
+            self.notify_observers(key, id, observers);
+        }
+    }
+
+    /// Returns `false` only if `notify_observers` would have no effect on any key.
+    #[inline(always)]
+    fn is_observed(&self, observers: &Observers) -> bool {
+        observers.watches.may_watch_table(self.get_table_id()) || !self.triggers.is_empty()
     }
 
     /// Triggers the key's watch, and adds an event for every trigger that has fired. A feed ignores repeated events.
-    #[inline(always)]
+    #[inline(never)]
     pub fn notify_observers(&self, key: &HashedName<'_>, id: EntryId, observers: &mut Observers) {
-        if observers.watches.may_watch_table(self.get_table_id()) || !self.triggers.is_empty() {
-            self.notify_watches_and_feeds(key, id, observers);
-        }
+        // Only triggers read the value.
+        let cell = if self.triggers.is_empty() { Cow::default() } else { self.read_entry(self.table.get_entry(id)) };
+        self.notify_with_cell(key, &cell, observers);
     }
 
-    #[inline(never)]
-    fn notify_watches_and_feeds(&self, key: &HashedName<'_>, id: EntryId, observers: &mut Observers) {
+    #[inline(always)]
+    fn notify_with_cell(&self, key: &HashedName<'_>, cell: &Cell, observers: &mut Observers) {
         observers.watches.trigger_watch(WatchId::new(self.get_table_id(), key.hash));
-        if self.triggers.is_empty() {
-            return;
-        }
-        let cell = self.read_entry(self.table.get_entry(id));
-        for trigger in self.triggers.iter().filter(|trigger| self.has_fired(trigger, &cell)) {
-            trigger.group_indexes.iter().for_each(|&group_index| observers.add_event(group_index, *key));
+        for trigger in &self.triggers {
+            if self.has_fired(trigger, cell) {
+                trigger.group_indexes.iter().for_each(|&group_index| observers.add_event(group_index, *key));
+            }
         }
     }
 }

@@ -1,5 +1,4 @@
-//! Staged lookups. Each stage runs over a whole group of keys and prefetches what the next one reads, so that the
-//! cache misses and page walks of the group overlap.
+//! Prefetching the keys of a group, and the cells that they refer to.
 
 use arrayvec::ArrayVec;
 use latchdb_command::Path;
@@ -8,16 +7,7 @@ use latchdb_lattice::AccessPlan;
 use super::{Keyspaces, Layout, get_cell_index};
 use crate::GROUP_LENGTH;
 use crate::cell::Cell;
-use crate::table::{Candidate, HashedName, PrefetchQueue, Probe, ProbeResult, prefetch_address};
-
-/// A key of a known keyspace.
-#[derive(Clone, Copy, Debug)]
-pub struct Target<'a> {
-    pub key: HashedName<'a>,
-    pub keyspace_index: u32,
-    /// Set by `find_candidates`.
-    pub candidate: Candidate,
-}
+use crate::table::{PrefetchQueue, Target, find_candidates};
 
 /// The part of a cell that an operation reads.
 #[derive(Clone, Copy)]
@@ -42,32 +32,7 @@ impl Keyspaces {
     /// Sets the candidates of up to `GROUP_LENGTH` targets, and starts loading their entries into the cache.
     #[inline(never)]
     pub fn find_candidates(&self, targets: &mut [Target<'_>]) {
-        let keyspaces = &**self;
-        let get_table = |target: &Target<'_>| &keyspaces[target.keyspace_index as usize].table;
-        let mut probes = ArrayVec::<(Probe<'_>, usize), GROUP_LENGTH>::new();
-        probes.extend(targets.iter().map(|target| get_table(target).begin_probe(target.key)).zip(0..));
-        probes.iter().for_each(|(probe, _)| prefetch_address(probe.get_address()));
-        let mut pending_probes = probes.as_mut_slice();
-        while !pending_probes.is_empty() {
-            // `PrefetchQueue` explains why the prefetches have a loop of their own.
-            let (mut addresses, mut overflow_count) = (ArrayVec::<_, GROUP_LENGTH>::new(), 0);
-            addresses.extend((0..pending_probes.len()).map(|probe_index| {
-                let (mut probe, index) = pending_probes[probe_index];
-                let target = &mut targets[index];
-                let (result, addresses) = get_table(target).continue_probe(target.key, &mut probe);
-                match result {
-                    ProbeResult::Candidate(id) => target.candidate = Candidate::new(id),
-                    ProbeResult::Absent => {}
-                    ProbeResult::Overflow => {
-                        pending_probes[overflow_count] = (probe, index);
-                        overflow_count += 1;
-                    }
-                }
-                addresses
-            }));
-            addresses.as_flattened().iter().copied().for_each(prefetch_address);
-            pending_probes = &mut pending_probes[..overflow_count];
-        }
+        find_candidates(targets, |index| &self[index as usize].table);
     }
 
     /// Calls `find_candidates`, and also loads the cells of the targets and what their accesses read in them.

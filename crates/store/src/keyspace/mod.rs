@@ -12,10 +12,11 @@ pub use join::Observers;
 use latchdb_command::{CommandError, ErrorCode, RegionId, Timestamp};
 use latchdb_lattice::{LatticeType, Max, Min, Value, inline_counter};
 use latchdb_schema::{Keyspace as Definition, Trigger, TriggerCondition};
-pub use lookup::{Access, Target};
+pub use lookup::Access;
 
 use crate::Epoch;
 use crate::cell::Cell;
+pub use crate::table::Target;
 use crate::table::{Entry, EntryId, KeyTable, Slab};
 use crate::table_id::TableId;
 
@@ -148,14 +149,18 @@ impl Keyspace {
         self.find_entry(target).map_or(Cow::Borrowed(&ABSENT_CELL), |(_, entry)| self.read_entry(entry))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn has_fired(&self, trigger: &Trigger, cell: &Cell) -> bool {
         let Some(threshold) = trigger.condition.as_threshold() else {
             return cell.is_final(self.watermark)
                 && matches!(&cell.value, Value::Slots(slots) if slots.has_conflict())
                     == (trigger.condition == TriggerCondition::Conflict);
         };
-        self.get_type().resolve_path(trigger.iter_path()).is_ok_and(|target_type| {
+        let mut path = trigger.iter_path().peekable();
+        if path.peek().is_none() {
+            return cell.value.meets_threshold(self.get_type(), &threshold);
+        }
+        self.get_type().resolve_path(path).is_ok_and(|target_type| {
             cell.value.get_path(self.get_type(), trigger.iter_path()).meets_threshold(target_type, &threshold)
         })
     }

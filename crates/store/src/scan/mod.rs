@@ -9,6 +9,7 @@
 mod digest;
 mod snapshot;
 
+use arrayvec::ArrayVec;
 use digest::DigestSink;
 use snapshot::SnapshotSink;
 pub use snapshot::SnapshotStep;
@@ -18,7 +19,7 @@ use crate::feed::{Feed, is_acknowledged};
 use crate::keyspace::{Keyspace, Keyspaces, Layout, get_cell_index};
 use crate::table::{Entry, EntryId, PrefetchQueue};
 use crate::table_id::TableId;
-use crate::{Epoch, STEP_BUDGET, Store};
+use crate::{Epoch, GROUP_LENGTH, STEP_BUDGET, Store};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ScanId(pub u64);
@@ -71,19 +72,38 @@ impl Walk {
     }
 }
 
-/// Cells are in the order of their entries, so a walk is about to read the values of the next ones.
-#[inline(always)]
-fn prefetch_later_values(keyspace: &Keyspace, cell_index: u32) {
-    const STRIDE: u32 = 32;
-    if cell_index.is_multiple_of(STRIDE) {
-        let mut queue = PrefetchQueue::default();
-        for index in cell_index + STRIDE..(keyspace.cells.get_length() as u32).min(cell_index + 2 * STRIDE) {
-            if let Some(mut plan) = keyspace.cells[index].value.plan_access(None) {
-                plan.advance_level(|range| queue.push_range(range));
-            }
+/// Gives `sink` the cells of `keyspace` from the cursor of `walk` on, in groups that it prefetches. Returns whether the
+/// end of the table was reached.
+#[inline(never)]
+fn walk_cells(keyspace: &Keyspace, walk: &mut Walk, sink: &mut impl Sink, budget: &mut usize) -> bool {
+    let mut queue = PrefetchQueue::default();
+    while *budget > 0 {
+        let (mut group, mut group_budget) = (ArrayVec::<_, GROUP_LENGTH>::new(), GROUP_LENGTH);
+        let epochs = walk.since..walk.start_epoch;
+        let is_last_group = keyspace.table.visit_entries(&mut walk.cursor, epochs, &mut group_budget, |id, entry| {
+            let cell = &keyspace.cells[get_cell_index(entry)];
+            queue.push_address(std::ptr::from_ref(cell).cast());
+            group.push((id, entry.name, cell));
+            0
+        });
+        queue.issue_prefetches();
+        for mut plan in group.iter().filter_map(|(_, _, cell)| cell.value.plan_access(None)) {
+            plan.advance_level(|range| queue.push_range(range));
         }
         queue.issue_prefetches();
+        for &(id, name, cell) in &group {
+            if *budget == 0 {
+                walk.cursor = id;
+                return false;
+            }
+            *budget = budget.saturating_sub(sink.put_cell(keyspace, name, cell));
+        }
+        *budget = budget.saturating_sub(GROUP_LENGTH - group_budget);
+        if is_last_group {
+            return true;
+        }
     }
+    false
 }
 
 impl<S: Sink> Scan<S> {
@@ -111,19 +131,18 @@ impl<S: Sink> Scan<S> {
             TableId::Dots => true,
             TableId::Keyspace(index) => match keyspaces.get(index as usize) {
                 Some(keyspace) if walk.includes_keyspace(keyspace) && sink.includes_keyspace(keyspace) => {
-                    keyspace.table.visit_entries(&mut walk.cursor, epochs, budget, |entry| match keyspace.layout {
-                        Layout::Cell => {
-                            prefetch_later_values(keyspace, get_cell_index(entry));
-                            sink.put_cell(keyspace, entry.name, &keyspace.cells[get_cell_index(entry)])
-                        }
-                        _ => sink.put_inline_entry(keyspace, entry),
+                    if keyspace.layout == Layout::Cell {
+                        return walk_cells(keyspace, walk, sink, budget);
+                    }
+                    keyspace.table.visit_entries(&mut walk.cursor, epochs, budget, |_, entry| {
+                        sink.put_inline_entry(keyspace, entry)
                     })
                 }
                 _ => true,
             },
             TableId::Group(index) => match feeds.get(index as usize) {
                 Some(feed) if walk.includes_keyspace(&keyspaces[feed.get_keyspace_index()]) => {
-                    feed.get_table().visit_entries(&mut walk.cursor, epochs, budget, |entry| {
+                    feed.get_table().visit_entries(&mut walk.cursor, epochs, budget, |_, entry| {
                         if is_acknowledged(entry) { sink.put_acknowledgement(index, entry.name) } else { 0 }
                     })
                 }
@@ -132,11 +151,11 @@ impl<S: Sink> Scan<S> {
         }
     }
 
-    fn preserve_entry(&mut self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>, old_cell: Option<&Cell>) {
+    fn preserve_entry(&mut self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) {
         if self.walk.is_entry_needed(keyspace.index, id, entry.epoch) && self.sink.includes_keyspace(keyspace) {
-            match old_cell {
-                Some(cell) => self.sink.put_cell(keyspace, entry.name, cell),
-                None => self.sink.put_inline_entry(keyspace, entry),
+            match keyspace.layout {
+                Layout::Cell => self.sink.put_cell(keyspace, entry.name, &keyspace.cells[get_cell_index(entry)]),
+                _ => self.sink.put_inline_entry(keyspace, entry),
             };
         }
     }
@@ -159,11 +178,11 @@ impl Scans {
         self.iter_walks().any(|walk| walk.is_entry_needed(keyspace_index, id, epoch))
     }
 
-    /// `entry` still has its old stamp. `old_cell` is its old state in a keyspace of cells.
+    /// `entry` still has its old stamp and value. The caller stamps it afterwards.
     #[inline(never)]
-    pub fn preserve_entry(&mut self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>, old_cell: Option<&Cell>) {
-        self.snapshots.iter_mut().for_each(|scan| scan.preserve_entry(keyspace, id, entry, old_cell));
-        self.digests.iter_mut().for_each(|scan| scan.preserve_entry(keyspace, id, entry, old_cell));
+    pub fn preserve_entry(&mut self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) {
+        self.snapshots.iter_mut().for_each(|scan| scan.preserve_entry(keyspace, id, entry));
+        self.digests.iter_mut().for_each(|scan| scan.preserve_entry(keyspace, id, entry));
     }
 
     pub fn is_keyspace_needed(&self, keyspace: &Keyspace) -> bool {

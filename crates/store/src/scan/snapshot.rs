@@ -14,7 +14,7 @@ use crate::table_id::TableId;
 /// A value with a larger heap size is encoded in pieces of about this size.
 const PIECE_BYTES: usize = 16 << 10;
 const RECORD_COST: usize = 5;
-const CELL_COST: usize = 20;
+const CELL_COST: usize = 8;
 
 /// The result of one bounded step of a snapshot.
 #[derive(Debug)]
@@ -72,17 +72,17 @@ impl Sink for SnapshotSink {
 
     #[inline(always)]
     fn put_inline_entry(&mut self, keyspace: &Keyspace, entry: Entry<'_>) -> usize {
-        let payload = if keyspace.layout == Layout::Counter {
-            inline_counter::trim_padding(entry.value)
-        } else {
-            self.payload.clear();
-            put_signed(&mut self.payload, get_inline_number(entry.value));
-            &self.payload
-        };
-        self.writer.put_record(keyspace.get_table_id(), entry.name, payload);
+        self.writer.put_record_with(keyspace.get_table_id(), entry.name, |output| {
+            if keyspace.layout == Layout::Counter {
+                inline_counter::append_columns(entry.value, output);
+            } else {
+                put_signed(output, get_inline_number(entry.value));
+            }
+        });
         RECORD_COST + entry.name.len() / 16
     }
 
+    #[inline(always)]
     fn put_cell(&mut self, keyspace: &Keyspace, name: &[u8], cell: &Cell) -> usize {
         let (table, close_timestamp) = (keyspace.get_table_id(), cell.get_close_timestamp());
         if cell.value.get_heap_size() > PIECE_BYTES {
@@ -90,11 +90,11 @@ impl Sink for SnapshotSink {
             self.large_values.push(LargeValue::Cell { table, name: name.to_vec(), close_timestamp, pieces });
             return CELL_COST + PIECE_BYTES;
         }
-        self.payload.clear();
-        Cell::put_header(close_timestamp, &mut self.payload);
-        cell.value.encode(&mut self.payload);
-        self.writer.put_record(table, name, &self.payload);
-        CELL_COST + (name.len() + self.payload.len()) / 2
+        let payload_size = self.writer.put_record_with(table, name, |output| {
+            Cell::put_header(close_timestamp, output);
+            cell.value.encode(output);
+        });
+        CELL_COST + (name.len() + payload_size) / 4
     }
 
     fn put_acknowledgement(&mut self, group_index: u32, name: &[u8]) -> usize {

@@ -5,9 +5,9 @@
 
 use std::ops::Range;
 
-use super::EntryId;
 use super::allocator::BLOCK_BYTES;
 use super::block::Block;
+use super::{EntryId, prefetch_address};
 use crate::Epoch;
 use crate::short_slice::{copy_short_slice, is_same_slice};
 
@@ -16,6 +16,8 @@ const BLOCK_UNITS: usize = BLOCK_BYTES / UNIT_BYTES;
 const HEADER_BYTES: usize = 6;
 const NAME_LENGTH_BITS: u32 = 12;
 const INITIAL_BLOCK_BYTES: usize = 256;
+/// How far a scan prefetches ahead. The processor's own prefetcher stops at the end of each small page.
+const SCAN_PREFETCH_BYTES: usize = 4 << 10;
 
 const MAX_NAME_BYTES: usize = (1 << NAME_LENGTH_BITS) - 1;
 
@@ -94,12 +96,18 @@ fn decode_shape(shape: u16) -> (usize, usize) {
     (value_offset, (value_offset + capacity + UNIT_BYTES - 1) & !(UNIT_BYTES - 1))
 }
 
+/// Returns the epoch and the shape.
+#[inline(always)]
+fn parse_header(&[epoch @ .., s0, s1]: &[u8; HEADER_BYTES]) -> (Epoch, u16) {
+    (Epoch::from_le_bytes(epoch), u16::from_le_bytes([s0, s1]))
+}
+
 #[inline(always)]
 fn parse_entry(bytes: &[u8]) -> Entry<'_> {
-    let &[e0, e1, e2, e3, s0, s1] = bytes.first_chunk().expect("an entry starts with a header");
-    let (value_offset, size) = decode_shape(u16::from_le_bytes([s0, s1]));
+    let (epoch, shape) = parse_header(bytes.first_chunk().expect("an entry starts with a header"));
+    let (value_offset, size) = decode_shape(shape);
     let (head, value) = bytes[..size].split_at(value_offset);
-    Entry { epoch: Epoch::from_le_bytes([e0, e1, e2, e3]), name: &head[HEADER_BYTES..], value }
+    Entry { epoch, name: &head[HEADER_BYTES..], value }
 }
 
 impl Arena {
@@ -208,28 +216,45 @@ impl Arena {
 
     /// Calls `visit` for the entries from `*cursor` on whose epoch is in `epochs`, until `*budget` is spent.
     /// Each entry costs 1 plus what `visit` returns. Returns whether the end was reached.
-    #[inline]
+    #[inline(always)]
     pub fn visit_entries<'a>(
         &'a self,
         cursor: &mut EntryId,
         epochs: Range<Epoch>,
         budget: &mut usize,
-        mut visit: impl FnMut(Entry<'a>) -> usize,
+        mut visit: impl FnMut(EntryId, Entry<'a>) -> usize,
     ) -> bool {
         let epochs = epochs.start.max(FREE_EPOCH + 1)..epochs.end;
         let (mut block_index, mut offset) = split_id(*cursor);
+        let mut remaining_budget = *budget;
         while let Some(block) = self.blocks.get(block_index) {
-            while offset < block.used_bytes && block.newest_epoch >= epochs.start {
-                if *budget == 0 {
-                    *cursor = (block_index * BLOCK_UNITS + offset / UNIT_BYTES) as EntryId;
-                    return false;
+            let used_bytes = if block.newest_epoch >= epochs.start { &block.bytes[..block.used_bytes] } else { &[] };
+            // Neighbors usually have one shape. Assuming so lets the processor read on without waiting for each header.
+            while let Some(header) = used_bytes.get(offset..).and_then(<[u8]>::first_chunk) {
+                let shape = parse_header(header).1;
+                let (value_offset, size) = decode_shape(shape);
+                while let Some(bytes) = used_bytes.get(offset..offset + size)
+                    && let Some((epoch, entry_shape)) = bytes.first_chunk().map(parse_header)
+                    && entry_shape == shape
+                {
+                    let id = (block_index * BLOCK_UNITS + offset / UNIT_BYTES) as EntryId;
+                    if remaining_budget == 0 {
+                        (*cursor, *budget) = (id, 0);
+                        return false;
+                    }
+                    prefetch_address(bytes.as_ptr().wrapping_add(SCAN_PREFETCH_BYTES));
+                    remaining_budget -= 1;
+                    offset += size;
+                    if epochs.contains(&epoch) {
+                        let (head, value) = bytes.split_at(value_offset);
+                        let cost = visit(id, Entry { epoch, name: &head[HEADER_BYTES..], value });
+                        remaining_budget = remaining_budget.saturating_sub(cost);
+                    }
                 }
-                let entry = parse_entry(&block.bytes[offset..]);
-                offset += entry.get_size();
-                *budget = budget.saturating_sub(if epochs.contains(&entry.epoch) { 1 + visit(entry) } else { 1 });
             }
             (block_index, offset) = (block_index + 1, 0);
         }
+        *budget = remaining_budget;
         true
     }
 

@@ -52,28 +52,39 @@ impl Bucket {
     }
 }
 
-/// A search for a tag that pauses before each bucket, so that the bucket can be prefetched.
+/// A search for a tag that has located its first bucket and not read it, so that the bucket can be prefetched.
 #[derive(Clone, Copy)]
 pub struct Probe<'a> {
     bucket: &'a Bucket,
-    number: u32,
     tag: Tag,
 }
 
 impl Probe<'_> {
+    /// A probe that finds nothing.
+    pub const EMPTY: Probe<'static> =
+        Probe { bucket: &Bucket { tags: [0; BUCKET_SLOTS], entries: [0; BUCKET_SLOTS] }, tag: Tag::MIN };
+
     #[inline(always)]
     pub fn get_address(&self) -> *const u8 {
         std::ptr::from_ref(self.bucket).cast()
     }
-}
 
-#[derive(Clone, Copy)]
-pub enum ProbeResult {
-    /// The first entry with the tag. Its name may differ.
-    Candidate(EntryId),
-    Absent,
-    /// The probe continues in the next bucket.
-    Overflow,
+    /// Returns the address of the bucket into which the first one overflows, unless that is the last of its segment.
+    #[inline(always)]
+    pub fn get_next_address(&self) -> *const u8 {
+        self.get_address().wrapping_add(size_of::<Bucket>())
+    }
+
+    /// Returns the first entry with the tag in the first bucket. Its name may differ.
+    #[inline(always)]
+    pub fn find_in_bucket(&self) -> Option<EntryId> {
+        self.bucket.entries.get(self.bucket.match_tag(self.tag.get()).trailing_zeros() as usize).copied()
+    }
+
+    #[inline(always)]
+    pub fn is_bucket_full(&self) -> bool {
+        self.bucket.is_full()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -128,25 +139,7 @@ impl Index {
 
     #[inline(always)]
     pub fn begin_probe(&self, tag: Tag) -> Probe<'_> {
-        self.create_probe(tag, self.get_home_bucket(tag.get()))
-    }
-
-    #[inline(always)]
-    fn create_probe(&self, tag: Tag, number: usize) -> Probe<'_> {
-        Probe { bucket: self.get_bucket(number), number: number as u32, tag }
-    }
-
-    /// Reads the bucket of `probe`, and advances `probe` if the bucket overflows.
-    #[inline(always)]
-    pub fn continue_probe<'a>(&'a self, probe: &mut Probe<'a>) -> ProbeResult {
-        match probe.bucket.match_tag(probe.tag.get()) {
-            0 if probe.bucket.is_full() => {
-                *probe = self.create_probe(probe.tag, self.get_next_bucket(probe.number as usize));
-                ProbeResult::Overflow
-            }
-            0 => ProbeResult::Absent,
-            slots => ProbeResult::Candidate(probe.bucket.entries[slots.trailing_zeros() as usize % BUCKET_SLOTS]),
-        }
+        Probe { bucket: self.get_bucket(self.get_home_bucket(tag.get())), tag }
     }
 
     /// Returns the bucket number, the slot index and the entry of the first slot with `tag` that satisfies `is_match`.

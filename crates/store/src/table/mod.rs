@@ -1,12 +1,13 @@
 //! The key table: a map from names to short byte values, each stamped with the epoch of its last change.
 //!
-//! A lookup touches one index bucket and one arena entry. Callers hide both cache misses by running
-//! `begin_probe`, `continue_probe` and `confirm_entry`, each over a whole group of keys.
+//! A lookup touches one index bucket and one arena entry. Callers hide both cache misses by running the stages of
+//! `lookup`, each over a whole group of keys.
 
 mod allocator;
 mod arena;
 mod block;
 mod index;
+mod lookup;
 mod prefetch;
 mod slab;
 
@@ -15,8 +16,9 @@ use std::ops::Range;
 pub use arena::Entry;
 use arena::{Arena, FREE_EPOCH, OpenWord};
 use index::{Index, Tag};
-pub use index::{Probe, ProbeResult};
-pub use prefetch::{PrefetchQueue, prefetch_address};
+pub use lookup::{Candidate, Target, find_candidates};
+pub use prefetch::PrefetchQueue;
+use prefetch::prefetch_address;
 pub use slab::Slab;
 
 use crate::Epoch;
@@ -24,25 +26,6 @@ use crate::short_slice::is_same_slice;
 
 /// The position of an entry. Scans visit entries in this order. It changes only when a value outgrows its capacity.
 pub type EntryId = u32;
-
-/// The first entry that a staged lookup found under a key's tag, if any. Its name may differ.
-#[derive(Clone, Copy, Debug)]
-pub struct Candidate(EntryId);
-
-impl Candidate {
-    /// No arena is large enough to use this ID.
-    pub const NONE: Candidate = Candidate(EntryId::MAX);
-
-    #[inline(always)]
-    pub fn new(id: EntryId) -> Candidate {
-        Candidate(id)
-    }
-
-    #[inline(always)]
-    pub fn get_id(self) -> Option<EntryId> {
-        (self.0 != Candidate::NONE.0).then_some(self.0)
-    }
-}
 
 /// A name with its seeded hash.
 #[derive(Clone, Copy, Debug, Default)]
@@ -75,29 +58,21 @@ impl KeyTable {
         self.key_count
     }
 
-    /// Starts a staged lookup. The caller prefetches the probe's address before `continue_probe`.
+    /// Returns the index bucket that a lookup of `key` reads first, for the caller to prefetch.
     #[inline(always)]
-    pub fn begin_probe(&self, key: HashedName<'_>) -> Probe<'_> {
-        self.index.begin_probe(key.get_tag())
+    pub fn get_bucket_address(&self, key: HashedName<'_>) -> *const u8 {
+        self.index.begin_probe(key.get_tag()).get_address()
     }
 
-    /// Reads one bucket of a staged lookup. Returns its result, and the addresses to prefetch for the next stage.
+    /// Opens the candidate of `target` if it is the entry of its key. Every value in the table must have at least 8
+    /// bytes.
     #[inline(always)]
-    pub fn continue_probe<'a>(&'a self, key: HashedName<'_>, probe: &mut Probe<'a>) -> (ProbeResult, [*const u8; 2]) {
-        match self.index.continue_probe(probe) {
-            result @ ProbeResult::Candidate(id) => (result, self.arena.get_entry_addresses(id, key.name.len())),
-            result => (result, [probe.get_address(); 2]),
-        }
+    pub fn open_word(&mut self, target: &Target<'_>) -> Option<(EntryId, OpenWord<'_>)> {
+        let id = target.candidate.get_id()?;
+        Some((id, self.arena.open_word(id, target.key.name)?))
     }
 
-    /// Opens `candidate` if it is the entry of `key`. Every value in the table must have at least 8 bytes.
-    #[inline(always)]
-    pub fn open_word(&mut self, key: HashedName<'_>, candidate: Candidate) -> Option<(EntryId, OpenWord<'_>)> {
-        // `Candidate::NONE` is in no block.
-        Some((candidate.0, self.arena.open_word(candidate.0, key.name)?))
-    }
-
-    /// Completes a staged lookup. The table may have changed since `continue_probe` returned `candidate`.
+    /// Completes a staged lookup. The table may have changed since `find_candidates` set `candidate`.
     #[inline(always)]
     pub fn confirm_entry(&self, key: HashedName<'_>, candidate: Candidate) -> Option<(EntryId, Entry<'_>)> {
         if let Some(id) = candidate.get_id() {
@@ -111,15 +86,11 @@ impl KeyTable {
 
     #[inline(always)]
     pub fn find_entry(&self, key: HashedName<'_>) -> Option<(EntryId, Entry<'_>)> {
-        let mut found = None;
-        self.index.find_entry(key.get_tag(), |id| {
-            let entry = self.arena.get_entry(id);
-            found = is_same_slice(entry.name, key.name).then_some((id, entry));
-            found.is_some()
-        });
-        found
+        let id = self.index.find_entry(key.get_tag(), |id| is_same_slice(self.arena.get_entry(id).name, key.name))?;
+        Some((id, self.arena.get_entry(id)))
     }
 
+    #[inline(always)]
     pub fn get_entry(&self, id: EntryId) -> Entry<'_> {
         self.arena.get_entry(id)
     }
@@ -151,13 +122,13 @@ impl KeyTable {
     }
 
     /// See [`Arena::visit_entries`].
-    #[inline]
+    #[inline(always)]
     pub fn visit_entries<'a>(
         &'a self,
         cursor: &mut EntryId,
         epochs: Range<Epoch>,
         budget: &mut usize,
-        visit: impl FnMut(Entry<'a>) -> usize,
+        visit: impl FnMut(EntryId, Entry<'a>) -> usize,
     ) -> bool {
         self.arena.visit_entries(cursor, epochs, budget, visit)
     }
