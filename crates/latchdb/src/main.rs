@@ -1,5 +1,6 @@
 //! The `latchdb` command line. Each subcommand is one module with an `Arguments` type and a `run_command` function.
 
+mod allocator;
 mod backup;
 mod bench;
 mod check;
@@ -23,9 +24,6 @@ mod token;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(name = "latchdb", version, long_version = describe_versions(), about)]

@@ -28,6 +28,7 @@ enum LogFormat {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    crate::allocator::configure_for_replica()?;
     install_logger(arguments.log_format);
     install_panic_hook();
     run_server(&Config::load(&arguments.config)?, ServeOptions { allow_insecure: arguments.allow_insecure })?;
