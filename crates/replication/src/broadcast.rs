@@ -4,15 +4,17 @@ use std::collections::VecDeque;
 
 use latchdb_command::{ReplicaId, StreamId};
 
-use crate::clock::{MILLISECOND, Micros};
+use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::context::Context;
 use crate::entry::{Entry, Holder};
+use crate::fitness::{Fitness, select_best};
 use crate::frame_queue::FrameQueue;
-use crate::message::{Message, RelayAssignment};
+use crate::message::{Message, RelayDuty};
 use crate::stream_map::StreamMap;
 
 /// Candidates that are probed in each remote region, beyond those in use.
 const SPARE_RELAY_COUNT: usize = 2;
+const DUTY_PERIOD: Micros = 10 * SECOND;
 /// Covers the difference between the paths to two relays.
 const RELAY_SKEW: Micros = 5 * MILLISECOND;
 
@@ -46,6 +48,8 @@ pub(crate) struct Broadcaster {
     fanned_out: StreamMap<SequenceWindow>,
     /// For each remote region, the probed relays in order of preference.
     relay_candidates: Vec<Vec<ReplicaId>>,
+    /// Until then, this replica counts as a sender of its hub's frames.
+    duty_until: Micros,
 }
 
 impl Broadcaster {
@@ -63,8 +67,11 @@ impl Broadcaster {
     /// Returns the peers that pass this replica's entries on: its forwarders, and the relays in use.
     pub fn list_neighbors(&self, context: &Context) -> Vec<ReplicaId> {
         let forwarders = list_row_peers(context);
-        // In a grid, only a `Close` goes to this replica's own relays.
-        let copy_count = if context.get_grid().has_rows() { 0 } else { context.settings.wide_area_copies };
+        let copy_count = match context.get_grid().has_rows() {
+            true if context.now < self.duty_until => usize::MAX,
+            true => 0,
+            false => context.settings.wide_area_copies,
+        };
         let relays = self.relay_candidates.iter().flat_map(|candidates| candidates.iter().take(copy_count).copied());
         relays.chain(forwarders).collect()
     }
@@ -126,12 +133,24 @@ impl Broadcaster {
             self.send_to_relays(context, entries);
         }
         if let Some(entries) = self.row.take_due_entries(context.now, context.get_broadcast_tick()) {
-            let message = Message::Forward { entries, assignments: Vec::new() };
+            let message = Message::Forward { entries, duty: RelayDuty::default() };
             context.outbox.multicast_message(list_row_peers(context), message);
         }
         if let Some(entries) = self.column.take_due_entries(context.now, context.get_broadcast_tick()) {
             send_to_column(context, entries, mirrored);
         }
+    }
+
+    /// Sends a hub's `entries` to one relay in each other region, if `duty` names this replica.
+    pub fn perform_relay_duty(&mut self, context: &mut Context, entries: &[Entry], duty: &RelayDuty) {
+        let Some(rank) = duty.senders.iter().position(|&sender| sender == context.replica) else { return };
+        self.duty_until = context.now + DUTY_PERIOD;
+        let select_relay = |candidates: &Vec<ReplicaId>| {
+            let relays = select_best(candidates.clone(), duty.senders.len(), |&relay| context.rate_peer(relay).max(Fitness::Normal));
+            relays.get(usize::from(duty.relay_index).checked_rem(relays.len())?).copied()
+        };
+        let relays = self.relay_candidates.iter().filter_map(select_relay).collect();
+        context.outbox.multicast_message(relays, Message::Relay { entries: entries.to_vec(), rank: rank as u8 });
     }
 
     fn send_to_relays(&self, context: &mut Context, entries: Vec<Entry>) {
@@ -156,15 +175,6 @@ fn list_row_peers(context: &Context) -> Vec<ReplicaId> {
     let mut forwarders = grid.select_forwarders(grid.find_row(context.replica), |peer| context.rate_peer(peer));
     forwarders.remove(grid.find_column(context.replica));
     forwarders
-}
-
-/// Sends a hub's `entries` to the relays that it assigned to this replica.
-pub(crate) fn send_to_assigned_relays(context: &mut Context, entries: &[Entry], assignments: &[RelayAssignment]) {
-    let own = Vec::from_iter(assignments.iter().filter(|assignment| assignment.forwarder == context.replica));
-    for group in own.chunk_by(|first, second| first.rank == second.rank) {
-        let relays = group.iter().map(|assignment| assignment.relay).collect();
-        context.outbox.multicast_message(relays, Message::Relay { entries: entries.to_vec(), rank: group[0].rank });
-    }
 }
 
 /// Sends `entries` down this replica's column. Its primary mirror gets only the commit point of the batches that it has.

@@ -106,16 +106,6 @@ impl Context {
         }
     }
 
-    /// Returns the fittest of `peers`, in their order: at least `minimum_count`, and all that are not slow.
-    pub fn select_best_peers(&self, mut peers: Vec<ReplicaId>, minimum_count: usize) -> Vec<ReplicaId> {
-        let mut ratings: Vec<Fitness> = peers.iter().map(|&peer| self.rate_peer(peer)).collect();
-        ratings.sort();
-        if let Some(&worst) = ratings.get(minimum_count.saturating_sub(1)) {
-            peers.retain(|&peer| self.rate_peer(peer) <= worst.max(Fitness::Normal));
-        }
-        peers
-    }
-
     /// Notes whether a third of the region is short of CPU. Fewer are relieved by passing frames on in their stead.
     pub fn update_congestion(&mut self) {
         let members = self.membership.get_region_members(self.region);

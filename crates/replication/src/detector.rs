@@ -19,6 +19,7 @@ struct Peer {
     status: PeerStatus,
     /// When the probe that `status` answers was sent.
     confirmed_at: Micros,
+    round_trip: Micros,
     live_until: Micros,
     next_probe_at: Micros,
     /// The current probe interval plus the failure timeout.
@@ -35,6 +36,11 @@ impl FailureDetector {
         self.peers.get(&replica).filter(|peer| now < peer.live_until).map(|peer| peer.status)
     }
 
+    /// Returns the duration of the last probe of `replica`, if it is live.
+    pub fn get_round_trip(&self, replica: ReplicaId, now: Micros) -> Option<Micros> {
+        self.peers.get(&replica).filter(|peer| now < peer.live_until).map(|peer| peer.round_trip)
+    }
+
     /// Returns the incarnation of `replica` that answered last, or 0.
     pub fn get_last_incarnation(&self, replica: ReplicaId) -> u64 {
         self.peers.get(&replica).map_or(0, |peer| peer.status.incarnation)
@@ -49,10 +55,11 @@ impl FailureDetector {
         self.peers.contains_key(&replica)
     }
 
-    pub fn handle_reply(&mut self, source: ReplicaId, sent_at: Micros, status: PeerStatus) {
+    pub fn handle_reply(&mut self, source: ReplicaId, sent_at: Micros, status: PeerStatus, now: Micros) {
         if let Some(peer) = self.peers.get_mut(&source).filter(|peer| sent_at >= peer.confirmed_at) {
             peer.status = status;
             peer.confirmed_at = sent_at;
+            peer.round_trip = now.saturating_sub(sent_at);
             peer.live_until = sent_at + peer.lease;
         }
     }
@@ -102,7 +109,6 @@ pub(crate) fn send_probes(
     let targets: Vec<ReplicaId> = context.list_local_peers().chain(relays.iter().copied()).collect();
     let slow_interval = base_interval.max(PROBE_INTERVAL_PER_PEER * targets.len() as u64);
     let now = context.now;
-    context.detector.peers.retain(|peer, _| targets.contains(peer));
     let mut destinations = Vec::new();
     for target in targets {
         let interval = if partners.contains(&target) {

@@ -10,12 +10,12 @@ use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::ReplicaId;
 
-use crate::broadcast::send_to_assigned_relays;
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::context::Context;
 use crate::entry::Entry;
+use crate::fitness::{Fitness, select_best};
 use crate::frame_queue::FrameQueue;
-use crate::message::{GatherStage, Message, RelayAssignment};
+use crate::message::{GatherStage, Message, RelayDuty};
 
 /// How long the hops from an origin to the hub and back may take, in addition to their ticks.
 const ECHO_TIMEOUT: Micros = 40 * MILLISECOND;
@@ -26,8 +26,8 @@ const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 4;
 /// A region uses one more route for each such size of its batches in a tick, which bounds the traffic of a hub.
 const ROUTE_BYTES_PER_TICK: u64 = 80 << 10;
 const RATE_INTERVAL: Micros = SECOND;
-/// How long after its last frame a hub keeps probing its forwarders and relays.
-const HUB_PERIOD: Micros = 10 * SECOND;
+/// How long after its last frame a collector or a hub keeps probing the next hop often.
+const ROLE_PERIOD: Micros = 10 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Gatherer {
@@ -82,7 +82,7 @@ impl Gatherer {
 
     /// Returns the peers to which this replica sends, as an origin, a collector or a hub.
     pub fn list_neighbors(&self, context: &Context) -> Vec<ReplicaId> {
-        let mut neighbors = self.list_hub_relays(context);
+        let mut neighbors = Vec::new();
         if context.get_grid().has_rows() {
             neighbors.push(select_collector(context, self.select_route(context)));
         }
@@ -92,14 +92,8 @@ impl Gatherer {
         neighbors
     }
 
-    /// Returns the members of other regions among which this replica, if it is a hub, chooses its relays.
-    pub fn list_hub_relays(&self, context: &Context) -> Vec<ReplicaId> {
-        let routes = self.list_recent_routes(context, GatherStage::Hub);
-        routes.flat_map(|route| list_relay_candidates(context, route)).flatten().collect()
-    }
-
     fn list_recent_routes(&self, context: &Context, stage: GatherStage) -> impl Iterator<Item = u8> {
-        let is_recent = move |queue: &FrameQueue| context.now < queue.get_flush_time() + HUB_PERIOD;
+        let is_recent = move |queue: &FrameQueue| context.now < queue.get_flush_time() + ROLE_PERIOD;
         self.queues.iter().filter(move |(key, queue)| key.0 == stage && is_recent(queue)).map(|(key, _)| key.1)
     }
 
@@ -140,10 +134,8 @@ impl Gatherer {
                 GatherStage::Hub => {
                     self.frame_count += 1;
                     let forwarders = list_row(context, route);
-                    let mut assignments = assign_relays(context, route, &forwarders, self.frame_count);
-                    send_to_assigned_relays(context, &entries, &assignments);
-                    assignments.retain(|assignment| assignment.forwarder != context.replica);
-                    context.outbox.multicast_message(forwarders, Message::Forward { entries, assignments });
+                    let duty = assign_relay_duty(context, route, &forwarders, self.frame_count);
+                    context.outbox.multicast_message(forwarders, Message::Forward { entries, duty });
                 }
             }
         }
@@ -177,29 +169,18 @@ fn select_hub(context: &Context, route: u8) -> ReplicaId {
     context.get_grid().select_hub(route, |peer| context.rate_peer(peer))
 }
 
-/// Returns, for each other region, the members that relay this region's `route`.
-fn list_relay_candidates(context: &Context, route: u8) -> impl Iterator<Item = Vec<ReplicaId>> {
-    let remote_regions = context.membership.list_regions().filter(|&region| region != context.region);
-    remote_regions.map(move |region| context.grids[usize::from(region.0)].list_route_relays(context.region, route))
-}
-
-/// The hub sends the first copy of frame `frame_number` itself, which saves a hop. The others rotate over the pairs of a
-/// forwarder and a relay. Each of those connections carries so few frames that a lost packet delays hardly any other, and
-/// its congestion window does not limit the region.
-fn assign_relays(context: &Context, route: u8, forwarders: &[ReplicaId], frame_number: usize) -> Vec<RelayAssignment> {
-    let copy_count = context.settings.wide_area_copies.max(1);
-    let forwarders = context.select_best_peers(forwarders.to_vec(), 1);
-    let mut assignments = Vec::new();
-    for candidates in list_relay_candidates(context, route) {
-        let relays = context.select_best_peers(candidates, copy_count);
-        for rank in 0..copy_count.min(relays.len()) {
-            let forwarder_index = frame_number / relays.len() + assignments.len();
-            assignments.push(RelayAssignment {
-                forwarder: if rank == 0 { context.replica } else { forwarders[forwarder_index % forwarders.len()] },
-                relay: relays[(frame_number + rank) % relays.len()],
-                rank: rank as u8,
-            });
-        }
-    }
-    assignments
+/// Chooses the forwarders that send frame `frame_number` to the other regions, one for each copy.
+///
+/// The frames rotate over the forwarders and over their relays. Each connection then carries so few that a lost packet
+/// delays hardly any other, and its congestion window does not limit the region.
+fn assign_relay_duty(context: &Context, route: u8, forwarders: &[ReplicaId], frame_number: usize) -> RelayDuty {
+    let (grid, copy_count) = (context.get_grid(), context.settings.wide_area_copies.max(1));
+    // A replica's relays are in the row that it has itself, and copies are merged only within one row.
+    let row = grid.get_route_row(context.region, route);
+    let rate_sender = |&peer: &ReplicaId| (context.rate_peer(peer).max(Fitness::Normal), grid.find_row(peer) != row);
+    let mut senders = select_best(forwarders.to_vec(), copy_count, rate_sender);
+    let sender_count = senders.len();
+    senders.rotate_left(frame_number % sender_count);
+    senders.truncate(copy_count);
+    RelayDuty { senders, relay_index: (frame_number / sender_count) as u8 }
 }

@@ -93,15 +93,6 @@ impl Grid {
         candidates[usize::from(route) % candidates.len()]
     }
 
-    /// Returns the members that take turns as the relays of `route` in the region `source`.
-    pub fn list_route_relays(&self, source: RegionId, route: u8) -> Vec<ReplicaId> {
-        if self.has_rows() {
-            self.members[self.get_route_row(source, route) * self.column_count..][..self.column_count].to_vec()
-        } else {
-            self.members.clone()
-        }
-    }
-
     /// Returns the members in the order in which the origin at `origin_index` of another region prefers them as relays.
     /// Consecutive relays are in different failure groups. The first ones share a row, so that their forwarders see both
     /// copies of an entry and send only one.

@@ -10,9 +10,10 @@ use crate::fitness::Fitness;
 /// Each pair of replicas has one connection per lane and direction, so that repair cannot delay commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
-    /// Mirroring, probes, gossip and closing.
+    /// Mirroring, probes, gossip and closing. Also frames to relays, because probes keep these connections open, and
+    /// opening one to another region would delay a frame by a round trip.
     Control,
-    /// Committed batches.
+    /// Committed batches within a region.
     Broadcast,
     /// Fetched batches and state delta chunks.
     Repair,
@@ -59,8 +60,8 @@ pub struct PeerStatus {
     pub is_leaving: bool,
     /// Whether it cannot apply batches as fast as the cluster commits them.
     pub is_backlogged: bool,
-    /// The mean time by which its timers run late.
-    pub timer_delay_us: u32,
+    /// The upper quartile of its round trips within its region.
+    pub round_trip_us: u32,
     pub fitness: Fitness,
 }
 
@@ -71,12 +72,13 @@ pub enum GatherStage {
     Hub,
 }
 
-/// Tells `forwarder` to send a hub's frame to `relay`, in another region, as the copy with `rank`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RelayAssignment {
-    pub forwarder: ReplicaId,
-    pub relay: ReplicaId,
-    pub rank: u8,
+/// Tells the forwarders which of them send a hub's frame to the other regions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayDuty {
+    /// Indexed by the rank of the copy.
+    pub senders: Vec<ReplicaId>,
+    /// Selects one of a sender's relays in each region, modulo their number.
+    pub relay_index: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,7 +141,7 @@ pub enum Message {
     Forward {
         #[serde(with = "crate::entry_list")]
         entries: Vec<Entry>,
-        assignments: Vec<RelayAssignment>,
+        duty: RelayDuty,
     },
     /// Committed entries for a relay, which fans them out in its region after a delay that grows with `rank`.
     Relay {
@@ -210,7 +212,7 @@ pub enum Message {
 impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
-            Message::Frame { .. } | Message::Forward { .. } | Message::Relay { .. } | Message::Gather { .. } => {
+            Message::Frame { .. } | Message::Forward { .. } | Message::Gather { .. } => {
                 Lane::Broadcast
             }
             Message::Fetched { .. } => Lane::Repair,

@@ -50,6 +50,8 @@ struct Gap {
     /// Peers that have applied the next entry and no longer have it.
     evicted_by: Vec<ReplicaId>,
     is_relayed_here: bool,
+    /// The time and the sequence of the last entry that a frame carried, even if it was known.
+    last_broadcast: Option<(Micros, u64)>,
 }
 
 #[derive(Default)]
@@ -98,9 +100,12 @@ impl Repairer {
         }
     }
 
-    /// Notes that this replica is a relay of `stream`, and may fetch from its region at once.
-    pub fn mark_relayed(&mut self, stream: StreamId) {
-        self.gaps.entry(stream).and_modify(|gap| gap.is_relayed_here = true);
+    /// Notes that a frame carried an entry of `stream`. A relay of the stream may fetch from its region at once.
+    pub fn record_broadcast(&mut self, now: Micros, stream: StreamId, sequence: u64, is_relay: bool) {
+        if let Some(gap) = self.gaps.get_mut(&stream) {
+            gap.last_broadcast = Some((now, sequence));
+            gap.is_relayed_here |= is_relay;
+        }
     }
 
     /// Returns the regions with a missing entry that only a state delta can replace.
@@ -219,6 +224,13 @@ impl Gap {
             self.fetch_at = context.now + get_grace(context);
         }
         if context.now < self.fetch_at || inbox.is_awaiting_snapshot(context.membership.get_stream_region(stream)) {
+            return true;
+        }
+        // Frames that are late but complete will bring the entry. A fetch would double the traffic of a slow machine.
+        if self
+            .last_broadcast
+            .is_some_and(|(time, sequence)| sequence <= received && context.now < time + get_grace(context))
+        {
             return true;
         }
         self.descriptor = self.descriptor.or(context.table.get_stream(stream).map(|state| state.descriptor));

@@ -76,6 +76,19 @@ impl Report {
         Ok(())
     }
 
+    /// Shows whether the tail belongs to a few slow machines or to all.
+    fn write_replica_spread(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let mut replicas = Vec::from_iter(&self.excess_by_replica);
+        replicas.sort_by(|a, b| a.1.p99_ms.unwrap_or(f64::MAX).total_cmp(&b.1.p99_ms.unwrap_or(f64::MAX)));
+        let Some((worst_name, _)) = replicas.last() else { return Ok(()) };
+        let [best, median, worst] = [0, replicas.len() / 2, replicas.len() - 1]
+            .map(|index| replicas[index].1.format_quantile(replicas[index].1.p99_ms));
+        writeln!(
+            formatter,
+            "excess p99   {best} ms at the best replica, {median} at the median, {worst} at {worst_name}"
+        )
+    }
+
     fn write_resources(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
@@ -134,6 +147,7 @@ impl Display for Report {
             writeln!(formatter, "{:<34}{summary}", get_metric_label(metric))?;
         }
         writeln!(formatter)?;
+        self.write_replica_spread(formatter)?;
         self.write_resources(formatter)?;
         self.write_verdict(formatter)
     }

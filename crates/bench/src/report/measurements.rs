@@ -80,6 +80,8 @@ pub struct Measurements {
     pub(super) acknowledged_count: u64,
     pub(super) answered_query_count: u64,
     pub(super) latencies: BTreeMap<Metric, Latencies>,
+    /// `Metric::ThresholdExcess`, by the name of the replica.
+    pub(super) excess_by_replica: BTreeMap<String, Latencies<2>>,
     pub(super) counts: BTreeMap<Count, u64>,
     /// By error code.
     pub(super) errors: BTreeMap<String, ErrorCount>,
@@ -108,6 +110,12 @@ impl Measurements {
             && let Some(interval) = self.find_interval(scheduled_us)
         {
             interval.latencies[index].record_samples(latency_us, count);
+        }
+    }
+
+    pub fn record_replica_excess(&mut self, replica_name: &str, scheduled_us: u64, excess_us: Option<u64>) {
+        if scheduled_us >= self.warmup_us {
+            self.excess_by_replica.entry(replica_name.to_owned()).or_default().record_samples(excess_us, 1);
         }
     }
 
@@ -142,13 +150,14 @@ impl Measurements {
         self.counts.get(&name).copied().unwrap_or(0)
     }
 
-    /// Both must measure the same workload.
+    /// Both must measure the same workload, at different replicas.
     pub fn merge_measurements(&mut self, other: &Measurements) {
         self.acknowledged_count += other.acknowledged_count;
         self.answered_query_count += other.answered_query_count;
         for (&metric, latencies) in &other.latencies {
             self.latencies.entry(metric).or_default().merge_samples(latencies);
         }
+        self.excess_by_replica.extend(other.excess_by_replica.clone());
         other.counts.iter().for_each(|(&name, &count)| self.add_count(name, count));
         other.errors.iter().for_each(|(code, errors)| self.add_errors(code, errors.count, &errors.example));
         for (interval, other) in self.timeline.iter_mut().zip(&other.timeline) {

@@ -22,6 +22,8 @@ pub struct Report {
     pub acknowledged_per_s: f64,
     pub answered_queries_per_s: f64,
     pub latencies: BTreeMap<Metric, LatencySummary>,
+    /// `Metric::ThresholdExcess`, by the name of the replica.
+    pub excess_by_replica: BTreeMap<String, LatencySummary>,
     pub counts: BTreeMap<Count, u64>,
     pub errors: BTreeMap<String, ErrorCount>,
     /// Peer bytes into one replica, on average, for each acknowledged update of the cluster.
@@ -135,6 +137,9 @@ fn summarize_result(result: GeneratorResult) -> Report {
             .latencies
             .iter()
             .map(|(&metric, samples)| (metric, samples.compute_summary()))
+            .collect(),
+        excess_by_replica: (measurements.excess_by_replica.iter())
+            .map(|(name, samples)| (name.clone(), samples.compute_summary()))
             .collect(),
         timeline: timeline.collect(),
         counts: measurements.counts,

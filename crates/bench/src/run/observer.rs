@@ -75,6 +75,9 @@ async fn observe_key(context: Arc<Context>, target: Arc<Target>, kind: SeriesKin
         SeriesKind::Round => &[(Metric::Sealed, latency_us)],
         SeriesKind::HomeRound => &[(Metric::HomeSealed, latency_us)],
     };
+    if kind == SeriesKind::Probe {
+        records.measurements.record_replica_excess(&connection.name, scheduled_us, finding.map(|_| excess_us));
+    }
     for &(metric, sample_us) in samples {
         records.measurements.record_latency(metric, scheduled_us, finding.map(|_| sample_us), 1);
     }

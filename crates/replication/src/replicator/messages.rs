@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use latchdb_command::{Frontier, ReplicaId, StreamId};
 
 use super::Replicator;
-use crate::broadcast::send_to_assigned_relays;
 use crate::entry::{Entry, Holder};
 use crate::message::{Gossip, Message};
 use crate::repair::FetchReply;
@@ -44,7 +43,7 @@ impl Replicator {
             }
             Message::ProbeReply { incarnation, sent_at, status } => {
                 if incarnation == context.status.incarnation {
-                    context.detector.handle_reply(source, sent_at, status);
+                    context.detector.handle_reply(source, sent_at, status, context.now);
                 }
             }
             Message::Append { descriptor, committed, batch } => {
@@ -74,8 +73,7 @@ impl Replicator {
                     if !self.context.get_grid().has_rows() {
                         self.broadcaster.observe_entry(&entry);
                     }
-                    self.gatherer.confirm_entry(&self.context, &entry);
-                    self.receive_entry(source, entry);
+                    self.receive_broadcast(source, entry);
                 }
                 if let Some((stream, sequence)) = commit {
                     self.held.raise_committed(stream, sequence);
@@ -86,20 +84,17 @@ impl Replicator {
             Message::Gather { entries, stage, route } => {
                 entries.into_iter().for_each(|entry| self.gatherer.collect_entry(stage, route, entry));
             }
-            Message::Forward { entries, assignments } => {
-                send_to_assigned_relays(context, &entries, &assignments);
+            Message::Forward { entries, duty } => {
+                self.broadcaster.perform_relay_duty(context, &entries, &duty);
                 for entry in entries {
-                    self.gatherer.confirm_entry(&self.context, &entry);
                     self.broadcaster.forward_entry(&entry);
-                    self.receive_entry(source, entry);
+                    self.receive_broadcast(source, entry);
                 }
             }
             Message::Relay { entries, rank } => {
                 for entry in entries {
-                    let stream = entry.get_stream();
                     self.broadcaster.relay_entry(&self.context, entry.clone(), rank);
-                    self.receive_entry(source, entry);
-                    self.repairer.mark_relayed(stream);
+                    self.receive_broadcast(source, entry);
                 }
             }
             Message::Prepare { descriptor, ballot, removed } => {
@@ -149,6 +144,13 @@ impl Replicator {
             }
             Message::ReportCheckpoint { round, frontier } => self.truncator.handle_report(source, round, frontier),
         }
+    }
+
+    fn receive_broadcast(&mut self, source: ReplicaId, entry: Entry) {
+        let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
+        self.gatherer.confirm_entry(&self.context, &entry);
+        self.receive_entry(source, entry);
+        self.repairer.record_broadcast(self.context.now, stream, sequence, !self.context.is_local(source));
     }
 
     fn receive_entry(&mut self, source: ReplicaId, entry: Entry) {

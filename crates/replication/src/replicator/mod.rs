@@ -99,7 +99,7 @@ impl Replicator {
                 can_mirror: true,
                 is_leaving: false,
                 is_backlogged: false,
-                timer_delay_us: 0,
+                round_trip_us: 0,
                 fitness: Fitness::Normal,
             },
             settings: options.settings,

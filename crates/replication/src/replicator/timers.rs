@@ -42,14 +42,13 @@ impl Replicator {
 
     fn run_periodic_work(&mut self) {
         self.context.status.is_backlogged = self.is_backlogged();
-        let stall = self.context.now - self.next_timer_at;
-        let is_falling_behind = self.is_falling_behind() && self.catch_up.is_serving();
-        self.fitness.record_delay(&mut self.context, stall, is_falling_behind);
+        self.fitness.update_rating(&mut self.context, self.catch_up.is_serving());
         self.context.update_congestion();
         let is_current =
             self.catch_up.is_caught_up() && self.inbox.get_paused_regions().is_empty() && !self.is_backlogged();
         let own_region_bytes = self.get_own_region_bytes();
         let context = &mut self.context;
+        let stall = context.now - self.next_timer_at;
         if stall > STALL_THRESHOLD {
             context.detector.handle_local_stall(stall, context.now);
         }
@@ -76,8 +75,7 @@ impl Replicator {
         let relays = self.broadcaster.list_probed_relays();
         let partners: Vec<ReplicaId> = self.closer.list_open_streams().flat_map(Descriptor::list_replicas).collect();
         let neighbors = [self.broadcaster.list_neighbors(context), self.gatherer.list_neighbors(context)].concat();
-        let probed_relays = [relays.clone(), self.gatherer.list_hub_relays(context)].concat();
-        send_probes(context, &partners, &neighbors, &probed_relays);
+        send_probes(context, &partners, &neighbors, &relays);
         self.gatherer.update_route_count(context, own_region_bytes);
         if context.status.is_leaving && !self.origin.has_uncommitted_batches() {
             self.origin.abandon_stream(context);
