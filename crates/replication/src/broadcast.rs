@@ -146,7 +146,9 @@ impl Broadcaster {
         let Some(rank) = duty.senders.iter().position(|&sender| sender == context.replica) else { return };
         self.duty_until = context.now + DUTY_PERIOD;
         let select_relay = |candidates: &Vec<ReplicaId>| {
-            let relays = select_best(candidates.clone(), duty.senders.len(), |&relay| context.rate_peer(relay).max(Fitness::Normal));
+            let relays = select_best(candidates.clone(), duty.senders.len(), |&relay| {
+                context.rate_peer(relay).max(Fitness::Normal)
+            });
             relays.get(usize::from(duty.relay_index).checked_rem(relays.len())?).copied()
         };
         let relays = self.relay_candidates.iter().filter_map(select_relay).collect();

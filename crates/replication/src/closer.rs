@@ -18,8 +18,11 @@ const PROPOSER_STAGGER: Micros = 150 * MILLISECOND;
 /// How long another holder has to finish its ballot, or a live origin to close its own stream.
 const COMPETITOR_TIMEOUT: Micros = 400 * MILLISECOND;
 const RETRANSMIT_TIMEOUT: Micros = 200 * MILLISECOND;
-/// How long a stream may hold back seals that this replica is ready for.
-const LAG_TIMEOUT: Micros = 2 * SECOND;
+/// How long a stream may hold back seals that this replica is ready for, in addition to a few ticks. Every seal waits for
+/// the slowest origin, so this is what one failing machine can add to all of them.
+const LAG_TIMEOUT: Micros = 300 * MILLISECOND;
+/// How far a new region may be behind the sponsor in another region that admits it.
+const REMOTE_LAG_TIMEOUT: Micros = 2 * SECOND;
 
 /// An open stream that this replica may have to close.
 struct Candidate {
@@ -31,7 +34,7 @@ struct Candidate {
     highest_round: u64,
 }
 
-/// What a healthy origin should show by `LAG_TIMEOUT` after `taken_at`, by scope.
+/// What a healthy origin should show by the lag timeout after `taken_at`, by scope.
 #[derive(Clone, Copy, Default)]
 struct Expectation {
     taken_at: Micros,
@@ -54,15 +57,21 @@ impl Closer {
         self.candidates.values().map(|candidate| &candidate.descriptor)
     }
 
-    /// Returns the expectation of `LAG_TIMEOUT` ago. A stream below it is lagging.
-    fn get_due_expectation(&self, now: Micros) -> Expectation {
-        self.expectations.front().filter(|oldest| oldest.taken_at + LAG_TIMEOUT <= now).copied().unwrap_or_default()
+    /// Returns the newest expectation that is at least `age` old.
+    fn find_expectation(&self, now: Micros, age: Micros) -> Expectation {
+        self.expectations.iter().rfind(|expectation| expectation.taken_at + age <= now).copied().unwrap_or_default()
     }
 
     /// Whether the stream `descriptor`, whose origin has `watermarks`, would not be closed for lagging. Its mirrors
     /// judge that, and they may have entries that neither its origin nor this replica can get during a partition.
     pub fn is_admissible(&self, context: &Context, descriptor: Descriptor, watermarks: [Timestamp; 2]) -> bool {
-        let expected = self.get_due_expectation(context.now).peer_watermarks;
+        // Half of the timeout keeps an origin near the limit from being closed and admitted in turn.
+        let age = if context.is_local(descriptor.stream.get_origin()) {
+            get_lag_timeout(context) / 2
+        } else {
+            REMOTE_LAG_TIMEOUT
+        };
+        let expected = self.find_expectation(context.now, age).peer_watermarks;
         let is_reached = |scope: Scope| watermarks[scope.get_index()] >= expected[scope.get_index()];
         is_reached(Scope::Global) && (is_reached(Scope::Regional) || !context.is_local(descriptor.stream.get_origin()))
     }
@@ -82,7 +91,8 @@ impl Closer {
         }
         let peer_watermarks = peer_watermarks.map(|watermark| watermark.min(timestamp));
         self.expectations.push_back(Expectation { taken_at: context.now, marks, peer_watermarks });
-        while self.expectations.get(1).is_some_and(|next| next.taken_at + LAG_TIMEOUT <= context.now) {
+        let max_age = REMOTE_LAG_TIMEOUT.max(get_lag_timeout(context));
+        while self.expectations.get(1).is_some_and(|next| next.taken_at + max_age <= context.now) {
             self.expectations.pop_front();
         }
     }
@@ -111,7 +121,7 @@ impl Closer {
     pub fn run_timers(&mut self, context: &mut Context, held: &HeldStreams, origin: &mut Origin, is_current: bool) {
         self.sample_expectation(context, is_current);
         self.update_candidates(context, held);
-        let expected_marks = self.get_due_expectation(context.now).marks;
+        let expected_marks = self.find_expectation(context.now, get_lag_timeout(context)).marks;
         for candidate in self.candidates.values_mut() {
             let Some(delay) = candidate.find_close_delay(context, held, origin, expected_marks) else {
                 candidate.suspected_at = None;
@@ -156,6 +166,10 @@ impl Closer {
             candidate.next_attempt_at = context.draw_deadline(COMPETITOR_TIMEOUT);
         }
     }
+}
+
+fn get_lag_timeout(context: &Context) -> Micros {
+    LAG_TIMEOUT + 4 * (context.get_broadcast_tick() + context.get_batch_interval())
 }
 
 impl Candidate {

@@ -33,7 +33,8 @@ pub(crate) struct FitnessMeter {
 impl FitnessMeter {
     /// Round trips include every wait for a core, in this process and in the network stack below it.
     pub fn update_rating(&mut self, context: &mut Context, is_serving: bool) {
-        let round_trips = context.list_local_peers().filter_map(|peer| context.detector.get_round_trip(peer, context.now));
+        let round_trips =
+            context.list_local_peers().filter_map(|peer| context.detector.get_round_trip(peer, context.now));
         let own_delay = find_quantile(round_trips.collect(), 75);
         context.status.round_trip_us = own_delay.try_into().unwrap_or(u32::MAX);
         let statuses = context.list_local_peers().filter_map(|peer| context.get_live_status(peer));
@@ -59,7 +60,11 @@ fn find_quantile(mut delays: Vec<Micros>, percent: usize) -> Micros {
 }
 
 /// Returns, in their order, the `minimum_count` of `peers` that have the lowest ratings, and all that tie with them.
-pub(crate) fn select_best<R: Ord>(mut peers: Vec<ReplicaId>, minimum_count: usize, rate_peer: impl Fn(&ReplicaId) -> R) -> Vec<ReplicaId> {
+pub(crate) fn select_best<R: Ord>(
+    mut peers: Vec<ReplicaId>,
+    minimum_count: usize,
+    rate_peer: impl Fn(&ReplicaId) -> R,
+) -> Vec<ReplicaId> {
     let mut ratings: Vec<R> = peers.iter().map(&rate_peer).collect();
     ratings.sort();
     if let Some(worst) = ratings.get(minimum_count.saturating_sub(1)) {

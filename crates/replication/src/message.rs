@@ -212,9 +212,7 @@ pub enum Message {
 impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
-            Message::Frame { .. } | Message::Forward { .. } | Message::Gather { .. } => {
-                Lane::Broadcast
-            }
+            Message::Frame { .. } | Message::Forward { .. } | Message::Gather { .. } => Lane::Broadcast,
             Message::Fetched { .. } => Lane::Repair,
             _ => Lane::Control,
         }

@@ -84,7 +84,9 @@ impl Membership {
                 self.are_valid_entries(entries)
                     && commit.is_none_or(|(stream, sequence)| self.is_valid_stream(stream) && sequence < MAX_NUMBER)
             }
-            Message::Forward { entries, .. } | Message::Gather { entries, .. } | Message::Relay { entries, .. } => self.are_valid_entries(entries),
+            Message::Forward { entries, .. } | Message::Gather { entries, .. } | Message::Relay { entries, .. } => {
+                self.are_valid_entries(entries)
+            }
             Message::Prepare { descriptor, ballot, .. } => {
                 self.is_valid_descriptor(descriptor) && self.is_valid_vote(ballot, None)
             }
