@@ -153,7 +153,7 @@ def test_every_code_block_is_run_or_listed() -> None:
 def test_readme_transcript_gives_the_documented_replies(working_directory: Path) -> None:
     port = find_free_base_port()
     # scripts/test-install covers `cargo install`.
-    replacements = {"$ cargo install --path crates/latchdb\n": "", "7400": port}
+    replacements = {"$ cargo install --locked --path crates/latchdb\n": "", "7400": port}
     transcript = replace_substrings(find_code_block("README.md", "$ redis-cli"), replacements)
     setup, _, remainder = transcript.partition(f"$ redis-cli -p {port}\n")
     redis_transcript, _, teardown = remainder.partition("$ ")

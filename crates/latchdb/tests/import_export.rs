@@ -135,6 +135,7 @@ async fn writes_nothing_from_file_with_one_bad_row() {
         (baseline, "shots:bob,,1", "use a keyspace of type tally"),
         (baseline, "seasons:1,,1", "extend path"),
         (baseline, "badges:bob,gold,", "fires on several rows together"),
+        ("bad.csv --keyspace friends", "", "line 2: key \"friends:ada\" already starts with its keyspace"),
         ("bad.csv --event-id redis", "wins:bob,,1", "pass --acknowledge-events"),
         ("bad.csv --deliver-events", "wins:bob,,1", "pass --event-id"),
         ("bad.jsonl", "", "line 1: expected one JSON object per line"),

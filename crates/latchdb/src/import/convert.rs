@@ -73,7 +73,13 @@ impl<'a> Converter<'a> {
         let mut fields = Fields { row, is_base64: encoding.is_some() };
         let mut key = fields.take_text("key", |row| &mut row.key)?;
         if let Some(keyspace) = &self.options.keyspace {
-            key = [keyspace.as_bytes(), b":", &key].concat();
+            let prefix = [keyspace.as_bytes(), b":"].concat();
+            ensure!(
+                !key.starts_with(&prefix),
+                "key {} already starts with its keyspace: omit --keyspace, and write every key in full",
+                quote_bytes(&key)
+            );
+            key = [prefix, key].concat();
         }
         let keyspace = self.find_keyspace(&key)?;
         self.check_triggers(keyspace)?;
