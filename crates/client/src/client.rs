@@ -76,9 +76,9 @@ impl Client {
     /// Makes this session's later queries reflect everything that the session of `token_text` had seen.
     pub fn join_session(&self, token_text: &str) -> Result<(), CommandError> {
         let Some(token) = SessionStart::parse_text(token_text.as_bytes())?.into_token() else { return Ok(()) };
-        let (cluster_id, expected_id) = (token.cluster_id.0, self.shared.pool.get_cluster_id().0);
+        let (cluster_id, expected_id) = (token.cluster_id, self.shared.pool.get_cluster_id());
         if cluster_id != expected_id {
-            let message = format!("session token belongs to cluster {cluster_id:016x}, expected {expected_id:016x}");
+            let message = format!("session token belongs to cluster {cluster_id}, expected {expected_id}");
             return Err(CommandError::new_malformed(message));
         }
         self.session.join_token(&token);

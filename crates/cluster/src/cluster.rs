@@ -4,12 +4,12 @@ use std::io::{PipeReader, PipeWriter};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use latchdb_server::ClusterDirectory;
+use latchdb_server::{ClusterDirectory, raise_open_file_limit};
 use rustix::process::Signal;
 
 use crate::error::{ClusterError, Context, Result};
 use crate::observation::poll_until;
-use crate::ports::{PortReservations, raise_file_limit};
+use crate::ports::PortReservations;
 use crate::process::{Process, kill_processes};
 use crate::setup::{allocate_replicas, assign_paths, create_files, get_deployment_path, reuse_files};
 use crate::supervisor::{self, request_reload};
@@ -42,7 +42,7 @@ impl Cluster {
     /// stopped cluster with the same options, it resumes with its data.
     pub async fn start(binary: &Path, directory: &Path, options: &ClusterOptions) -> Result<Cluster> {
         let cluster = Cluster::new(binary, directory)?;
-        cluster.launch(options).await?;
+        cluster.start_processes(options).await?;
         Ok(cluster)
     }
 
@@ -53,16 +53,17 @@ impl Cluster {
         let directory = tempfile::TempDir::with_prefix("latchdb-").with_operation("create a temporary directory")?;
         let mut cluster = Cluster::new(binary, &directory.keep())?;
         cluster.owner_pipe = Some(owner_pipe);
-        cluster.launch(options).await?;
+        cluster.start_processes(options).await?;
         Ok(cluster)
     }
 
-    async fn launch(&self, options: &ClusterOptions) -> Result<()> {
+    async fn start_processes(&self, options: &ClusterOptions) -> Result<()> {
         if Process::list_all(&self.directory).iter().any(Process::is_running) {
             let message = format!("a cluster is running in {:?}: run `latchdb cluster stop` first", self.directory);
             return Err(ClusterError::InvalidArgument(message));
         }
-        raise_file_limit();
+        // Children inherit the limit, and a cluster needs several sockets per pair of replicas.
+        raise_open_file_limit();
         let _ports = match Manifest::get_path(&self.directory).exists() {
             true => reuse_files(&self.directory, options).map(|()| PortReservations::default())?,
             false => create_files(&self.directory, options)?,

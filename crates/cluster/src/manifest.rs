@@ -96,7 +96,7 @@ impl Manifest {
     }
 
     /// Replaces the file atomically, so readers need no lock.
-    pub(crate) fn save(&self, directory: &Path) -> Result<()> {
+    pub(crate) fn save_file(&self, directory: &Path) -> Result<()> {
         let path = Manifest::get_path(directory);
         let temporary_path = path.with_extension("partial");
         let text = serde_json::to_string_pretty(self).with_path("encode", &path)? + "\n";
@@ -109,7 +109,7 @@ impl Manifest {
         lock.lock().with_path("lock", directory)?;
         let mut manifest = Manifest::load(directory)?;
         let result = modify(&mut manifest)?;
-        manifest.save(directory)?;
+        manifest.save_file(directory)?;
         Ok(result)
     }
 

@@ -41,7 +41,9 @@ impl LinkConditions {
             format!("round_trip_ms is {round_trip_ms}, expected 0 to {MAX_ROUND_TRIP_MS}")
         } else if !(0.0..=MAX_LOSS_PERCENT).contains(&self.loss_percent) {
             format!("loss_percent is {}, expected 0 to {MAX_LOSS_PERCENT}", self.loss_percent)
-        } else if let Some(region) = linked_regions.find(|&region| replicas.iter().all(|x| x.region != *region)) {
+        } else if let Some(region) =
+            linked_regions.find(|&region| replicas.iter().all(|replica| replica.region != *region))
+        {
             format!("a link names the unknown region {region:?}")
         } else if let Some(link) = self.links.iter().find(|link| link.regions[0] == link.regions[1]) {
             format!("a link names the region {:?} twice", link.regions[0])
@@ -108,7 +110,8 @@ pub(crate) struct Route {
 impl Route {
     /// A `source_index` that the manifest does not list gets a route without faults.
     pub fn from_manifest(manifest: &Manifest, source_index: usize, destination_index: usize) -> Route {
-        let [Some(source), Some(destination)] = [source_index, destination_index].map(|x| manifest.replicas.get(x))
+        let [Some(source), Some(destination)] =
+            [source_index, destination_index].map(|index| manifest.replicas.get(index))
         else {
             return Route::default();
         };

@@ -49,11 +49,3 @@ impl PortReservations {
         bind_socket().with_operation(format_args!("bind {address}"))
     }
 }
-
-/// Raises the limit on open files for this process and its children. A cluster needs several sockets per pair of replicas.
-pub(crate) fn raise_file_limit() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // A small cluster works with the default limit.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-}

@@ -71,7 +71,9 @@ impl ClusterOptions {
             }));
         }
         match placements.iter().find(|placement| regions.contains(&placement.name)) {
-            Some(x) => Err(ClusterError::InvalidArgument(format!("region {:?} has the name of a replica", x.name))),
+            Some(placement) => {
+                Err(ClusterError::InvalidArgument(format!("region {:?} has the name of a replica", placement.name)))
+            }
             None => Ok(placements),
         }
     }
@@ -148,7 +150,7 @@ pub(crate) fn create_files(directory: &Path, options: &ClusterOptions) -> Result
         conditions: options.conditions.clone(),
         partition: Partition::default(),
     };
-    manifest.save(directory)?;
+    manifest.save_file(directory)?;
     Ok(ports)
 }
 
@@ -162,7 +164,7 @@ pub(crate) fn reuse_files(directory: &Path, options: &ClusterOptions) -> Result<
         let comparisons = [
             (
                 "regions or replicas_per_region",
-                genesis.members.iter().map(|x| &x.name).eq(placements.iter().map(|x| &x.name)),
+                genesis.members.iter().map(|replica| &replica.name).eq(placements.iter().map(|replica| &replica.name)),
             ),
             ("schema", genesis.schema == options.schema),
             ("base_port", options.base_port.is_none() || options.base_port == first_port),

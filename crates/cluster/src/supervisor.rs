@@ -14,7 +14,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::Manifest;
 use crate::error::{Context, Result};
-use crate::ports::{PortReservations, raise_file_limit};
+use crate::ports::PortReservations;
 use crate::process::{Process, kill_processes};
 use crate::proxy::{accept_connection, run_proxy};
 
@@ -45,7 +45,7 @@ pub async fn run_supervisor(directory: &Path, is_temporary: bool) -> Result<()> 
 }
 
 async fn serve_reloads(directory: &Path) -> Result<()> {
-    raise_file_limit();
+    latchdb_server::raise_open_file_limit();
     let manifest = Manifest::load(directory)?;
     let control_address = manifest.control_address;
     let mut supervisor = Supervisor {

@@ -1,5 +1,7 @@
 //! Identifiers of clusters, regions, replicas, streams and writers.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 /// A hybrid logical clock value, in microseconds.
@@ -8,6 +10,12 @@ pub type Timestamp = u64;
 /// The random identity that initialization gives to a cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
 
 /// The index of a region in order of creation, which is also its counter column.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use latchdb_cluster::{
     Cluster, ClusterError, ClusterOptions, LinkConditions, RegionLink, WAIT_TIMEOUT, run_supervisor,
 };
 
+use crate::schema::read_schema_file;
 use crate::table::format_table;
 
 /// How long `restart` waits for readiness while a partition or another stopped replica may be preventing it.
@@ -159,9 +160,8 @@ async fn run_action(directory: &Path, action: Action) -> anyhow::Result<()> {
 }
 
 async fn start_cluster(binary: &Path, directory: &Path, arguments: StartArguments) -> anyhow::Result<()> {
-    let read_schema = |path| std::fs::read_to_string(path).with_context(|| format!("cannot read --schema {path:?}"));
     let options = ClusterOptions {
-        schema: arguments.schema.as_ref().map(read_schema).transpose()?.unwrap_or_default(),
+        schema: arguments.schema.as_deref().map(read_schema_file).transpose()?.unwrap_or_default(),
         backup_file: arguments.restore,
         regions: arguments.regions,
         replicas_per_region: arguments.replicas_per_region,

@@ -28,7 +28,7 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
-    pub fn build_client_options(&self) -> anyhow::Result<ClientOptions> {
+    fn build_client_options(&self) -> anyhow::Result<ClientOptions> {
         // Clap cannot require an argument that is global.
         let address = self.address.as_ref().ok_or_else(|| anyhow!("--address or LATCHDB_ADDRESS is required"))?;
         self.build_options_for_address(address)
@@ -42,19 +42,17 @@ impl ConnectionArguments {
     }
 
     pub fn open_connection(&self) -> anyhow::Result<Connection> {
-        Connection::open(self.build_client_options()?)
+        Connection::open_without_retries(self.build_client_options()?)
     }
 
     /// Connects to another replica with the same credentials.
     pub fn open_connection_to_address(&self, address: &str) -> anyhow::Result<Connection> {
-        Connection::open(self.build_options_for_address(address)?)
+        Connection::open_without_retries(self.build_options_for_address(address)?)
     }
 
-    /// Connects, sends `request` and blocks until its response. Do not call it from asynchronous code.
+    /// Connects, and sends `request` with the retries of the client library. Do not call it from asynchronous code.
     pub fn send_request(&self, request: AdminRequest) -> anyhow::Result<AdminResponse> {
-        let options = self.build_client_options()?;
-        let runtime = Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(async { Ok(Client::connect(options).await?.send_admin_request(request).await?) })
+        Ok(Connection::open(self.build_client_options()?)?.send_request(request)?)
     }
 }
 
@@ -68,8 +66,11 @@ pub struct Connection {
 impl Connection {
     fn open(options: ClientOptions) -> anyhow::Result<Connection> {
         let (runtime, timeout) = (Builder::new_current_thread().enable_all().build()?, options.request_timeout);
-        let options = ClientOptions { max_retry_count: 0, is_hedging_enabled: false, ..options };
         Ok(Connection { client: runtime.block_on(Client::connect(options))?, runtime, timeout })
+    }
+
+    fn open_without_retries(options: ClientOptions) -> anyhow::Result<Connection> {
+        Connection::open(ClientOptions { max_retry_count: 0, is_hedging_enabled: false, ..options })
     }
 
     /// Returns the value of `--timeout-seconds`.

@@ -21,7 +21,9 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.connection.send_request(AdminRequest::Explain { key: arguments.key })? {
-        AdminResponse::Explanation(x) if arguments.json => println!("{}", serde_json::to_string_pretty(&x)?),
+        AdminResponse::Explanation(explanation) if arguments.json => {
+            println!("{}", serde_json::to_string_pretty(&explanation)?)
+        }
         AdminResponse::Explanation(explanation) => println!("{}", format_explanation(&explanation)),
         response => return Err(build_response_error(&response)),
     }

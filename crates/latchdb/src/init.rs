@@ -1,11 +1,11 @@
 //! `latchdb init`: sets up a production cluster.
 
-use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use latchdb_server::{InitOptions, Topology, initialize_cluster};
+
+use crate::schema::read_schema_file;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -31,7 +31,7 @@ pub struct DeploymentArguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let schema = fs::read_to_string(&arguments.schema).with_context(|| arguments.schema.display().to_string())?;
+    let schema = read_schema_file(&arguments.schema)?;
     create_deployment(&arguments.deployment, InitOptions { schema, ..InitOptions::default() })
 }
 
@@ -42,7 +42,7 @@ pub fn create_deployment(arguments: &DeploymentArguments, content: InitOptions) 
     let directory = initialize_cluster(&arguments.output_directory, options)?;
 
     let genesis = directory.get_genesis();
-    println!("Created cluster {:016x} with {} replicas.\n", genesis.cluster_id.0, genesis.members.len());
+    println!("Created cluster {} with {} replicas.\n", genesis.cluster_id, genesis.members.len());
     println!("Move each directory to its machine, and run `latchdb serve --config DIRECTORY` there:");
     for member in &genesis.members {
         println!("  {}", directory.get_replica_directory(&member.name).display());

@@ -8,6 +8,7 @@ mod cluster;
 mod confirmation;
 mod connection;
 mod demo;
+mod download;
 mod explain;
 mod export;
 mod import;

@@ -107,7 +107,7 @@ fn add_replicas(connection: &Connection, addition: &Addition) -> anyhow::Result<
         (Topology::load(&addition.topology)?, ClusterDirectory::open(&addition.cluster_directory)?);
     topology.validate()?;
     ensure!(!topology.replicas.is_empty(), "{:?} lists no replica", addition.topology);
-    let (expected_id, status) = (format!("{:016x}", directory.get_genesis().cluster_id.0), connection.get_status()?);
+    let (expected_id, status) = (directory.get_genesis().cluster_id.to_string(), connection.get_status()?);
     ensure!(
         status.cluster_id == expected_id,
         "--address leads to cluster {}, but --cluster-directory belongs to cluster {expected_id}",
@@ -171,7 +171,8 @@ fn wait_until_ready(
 /// Returns the replica's name if it is safe to stop.
 fn check_restart(status: anyhow::Result<Status>) -> Result<String, CommandError> {
     let Status { name, region, failure_group, members, restart_blocker, .. } = check_readiness(status)?;
-    let mut other_groups = members.iter().filter(|x| x.region == region && x.failure_group != failure_group);
+    let mut other_groups =
+        members.iter().filter(|member| member.region == region && member.failure_group != failure_group);
     let unreachable = other_groups.find(|member| member.is_reachable == Some(false));
     match restart_blocker.or(unreachable.map(|member| format!("{} is unreachable", member.name))) {
         Some(reason) => Err(build_transient_error(reason)),

@@ -1,6 +1,6 @@
 //! `latchdb schema`: shows and changes the schema of a running cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -42,11 +42,15 @@ enum Action {
     },
 }
 
+pub fn read_schema_file(path: &Path) -> anyhow::Result<String> {
+    std::fs::read_to_string(path).with_context(|| format!("cannot read the schema {path:?}"))
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let request = match arguments.action {
         Action::Show => AdminRequest::GetSchema,
         Action::Apply { file, backfill, no_backfill } => AdminRequest::ApplySchema {
-            schema: std::fs::read_to_string(&file).with_context(|| format!("cannot read the schema {file:?}"))?,
+            schema: read_schema_file(&file)?,
             backfill: (backfill || no_backfill).then_some(backfill),
         },
         Action::Retire { keyspace, yes } => {

@@ -73,6 +73,8 @@ fn format_status(status: &Status) -> String {
 }
 
 pub fn format_seal_blockers(blockers: &[SealBlocker]) -> String {
-    let rows = blockers.iter().map(|x| [x.replica.clone(), format!("{} ms", x.lag_ms), x.holders.join(", ")]);
+    let rows = blockers
+        .iter()
+        .map(|blocker| [blocker.replica.clone(), format!("{} ms", blocker.lag_ms), blocker.holders.join(", ")]);
     format_table(["ORIGIN", "LAG", "HOLDERS"], rows)
 }

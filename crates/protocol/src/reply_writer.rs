@@ -157,7 +157,7 @@ impl<'a> ReplyWriter<'a> {
 
     /// Writes the reply to `HELLO`: the fields that Redis sends, then the replica's identity.
     pub fn write_hello(&mut self, connection_id: u64, identity: &ReplicaIdentity) {
-        let cluster_id = format!("{:016x}", identity.cluster_id.0);
+        let cluster_id = identity.cluster_id.to_string();
         let text_fields = [
             ("server", "latchdb"),
             ("version", env!("CARGO_PKG_VERSION")),

@@ -93,9 +93,9 @@ impl Gateway {
         if token.cluster_id == self.identity.cluster_id {
             return Ok(());
         }
-        let (actual, expected) = (token.cluster_id.0, self.identity.cluster_id.0);
+        let (actual, expected) = (token.cluster_id, self.identity.cluster_id);
         Err(CommandError::new_malformed(format!(
-            "session token belongs to another cluster: its cluster_id is {actual:016x}, expected {expected:016x}"
+            "session token belongs to another cluster: its cluster_id is {actual}, expected {expected}"
         )))
     }
 

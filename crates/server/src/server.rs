@@ -143,7 +143,7 @@ impl Server {
         tracing::info!(
             name = config.name,
             version = env!("CARGO_PKG_VERSION"),
-            cluster_id = format!("{:016x}", genesis.cluster_id.0),
+            cluster_id = %genesis.cluster_id,
             resp = %config.listen.resp,
             http = %config.listen.http,
             peer = %config.listen.peer,

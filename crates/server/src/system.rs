@@ -25,7 +25,7 @@ pub(crate) fn minimize_timer_slack() {
 }
 
 /// Raises the soft limit on open files to the hard limit, and returns the limit in effect.
-pub(crate) fn raise_open_file_limit() -> u64 {
+pub fn raise_open_file_limit() -> u64 {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });

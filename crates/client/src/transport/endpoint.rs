@@ -71,9 +71,9 @@ impl Endpoints {
             Ok(handshake) => handshake,
             Err(error) => return self.set_state(index, EndpointState::Failed(error)),
         };
-        let (cluster_id, expected_id) = (identity.cluster_id.0, self.cluster_id.get_or_init(|| identity.cluster_id).0);
+        let (cluster_id, expected_id) = (identity.cluster_id, *self.cluster_id.get_or_init(|| identity.cluster_id));
         if cluster_id != expected_id {
-            let reason = format!("it belongs to cluster {cluster_id:016x}, expected {expected_id:016x}");
+            let reason = format!("it belongs to cluster {cluster_id}, expected {expected_id}");
             return self.set_state(index, build_state(reason));
         }
         let connection = Arc::new(Connection::new(identity, Health::new(self.options.min_hedge_delay)));

@@ -70,7 +70,8 @@ impl Tournament {
         let mut game_servers = Vec::new();
         for region in REGIONS {
             let replicas = manifest.select_replicas(&[region])?;
-            let cells: Vec<_> = replicas.iter().map(|x| format!("{} {}", x.name, x.resp_address)).collect();
+            let cells: Vec<_> =
+                replicas.iter().map(|replica| format!("{} {}", replica.name, replica.resp_address)).collect();
             narrator.print_step(&cells.join("   "));
             game_servers.push(cluster.connect_client(&[region]).await?);
         }

@@ -61,7 +61,9 @@ fn visit_value<'a>(
             });
         }
         (Value::Set(set), _) => set.iter().map(Content::Member).collect(),
-        (Value::Top(top), _) => top.get_entries().iter().map(|x| Content::Score(&x.member, x.score)).collect(),
+        (Value::Top(top), _) => {
+            top.get_entries().iter().map(|entry| Content::Score(&entry.member, entry.score)).collect()
+        }
         (Value::Slots(slots), _) => (slots.list_candidates().into_iter())
             .flat_map(|(index, candidates)| candidates.into_iter().map(move |value| Content::Slot(index, value)))
             .collect(),

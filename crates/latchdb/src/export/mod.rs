@@ -16,8 +16,8 @@ use latchdb_store::Store;
 
 use self::flatten::visit_rows;
 use self::writer::RowWriter;
-use crate::backup::{Download, warn_about_unreachable_replicas};
 use crate::connection::ConnectionArguments;
+use crate::download::{Download, warn_about_unreachable_replicas};
 use crate::row::Format;
 
 #[derive(clap::Args)]
@@ -49,7 +49,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             load_store(&reader.read_chunk()?.unwrap_or_default(), || Ok(reader.read_chunk()?))?
         }
         None => {
-            let mut download = Download::begin(arguments.connection.open_connection()?)?;
+            let mut download = Download::request_snapshot(arguments.connection.open_connection()?)?;
             load_store(&download.header.0.clone(), || download.read_chunk())?
         }
     };

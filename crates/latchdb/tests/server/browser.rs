@@ -57,7 +57,7 @@ impl Browser {
             output
                 .split(0)
                 .map_while(|bytes| serde_json::from_slice(&bytes.ok()?).ok())
-                .try_for_each(|x| sender.send(x))
+                .try_for_each(|message| sender.send(message))
         });
         let mut browser = Browser {
             process,

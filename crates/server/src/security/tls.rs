@@ -38,13 +38,13 @@ impl PeerTls {
             roots.add(certificate).map_err(|error| ServerError::from_file(&config.ca_file, error))?;
         }
         let (chain, key) = (read_certificates(&config.certificate_file)?, read_private_key(&config.private_key_file)?);
-        PeerTls::build(Arc::new(roots), chain, key, replica_name).map_err(|error| {
+        PeerTls::from_certificates(Arc::new(roots), chain, key, replica_name).map_err(|error| {
             let reason = format!("not usable as the peer certificate of replica {replica_name:?}: {error}");
             ServerError::from_file(&config.certificate_file, reason)
         })
     }
 
-    fn build(
+    fn from_certificates(
         roots: Arc<RootCertStore>,
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,

@@ -52,7 +52,7 @@ pub(super) fn issue_certificate(
 /// The subject depends only on `cluster_id`, so issuing a certificate needs the key but not the CA certificate.
 fn build_authority_parameters(cluster_id: ClusterId) -> CertificateParams {
     let mut parameters = CertificateParams::default();
-    set_subject_and_validity(&mut parameters, &format!("latchdb cluster {:016x}", cluster_id.0), AUTHORITY_VALIDITY);
+    set_subject_and_validity(&mut parameters, &format!("latchdb cluster {cluster_id}"), AUTHORITY_VALIDITY);
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     parameters
