@@ -5,7 +5,8 @@ single-threaded state machine, so the question is what runs beside it, and how w
 
 **Choice.** One engine thread, one log thread, one checkpoint thread at nice 5, and two tokio runtimes: one for clients
 and one for peers. The engine takes its whole queue in one swap, and a producer makes a system call only if the engine is
-asleep. It collects a turn's outputs before it wakes anyone.
+asleep. It collects a turn's outputs before it wakes anyone. While it sleeps, a client thread may run the turn of a
+[small query](query-latency.md) itself.
 
 All figures are from `experiments/server_variants/measure.py`: three replicas on loopback with one client thread each,
 variants alternated, three runs in order. The 32-core AMD EPYC machine had a load average of 40 to 100 from other work,
@@ -55,8 +56,7 @@ These were measured with one runtime. Each cell is engine + sockets.
 | TLS and tokens everywhere | 1734+1526, 1588+1381, 1641+1671 | 573+272, 513+235, 481+218 | Not measured |
 
 - **mimalloc** looked 10 to 20% better after two runs of the last column, and the third reversed that. It raised the peak
-  resident size of a small replica from 44 to 74-84 MiB. The system allocator stays. Memory at 30 million keys was not
-  compared, and could change this.
+  resident size of a small replica from 44 to 74-84 MiB. It was not adopted on these figures, but later, in `136c574`.
 - **Direct writes** take 21% off the socket thread at `peak` and add 13% to the engine, by the medians. The total is
   about the same, but the engine is the one thread that cannot be scaled, its share would grow with the number of peers,
   and the variant handles neither TLS nor a full socket.

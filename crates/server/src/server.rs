@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use crate::client_listener::{MAX_CONCURRENT_REJECTIONS, serve_clients};
-use crate::engine::{EngineHandle, Event, start_engine};
+use crate::engine::{EngineHandle, Event, refill_caller_budget, start_engine};
 use crate::gateway::Gateway;
 use crate::http::HttpProtocol;
 use crate::metrics::Metrics;
@@ -56,8 +56,12 @@ pub fn run_server(config: &Config, options: ServeOptions) -> Result<(), ServerEr
 }
 
 fn start_runtime(thread_name: &str, thread_count: usize) -> Result<Runtime, ServerError> {
-    let runtime =
-        Builder::new_multi_thread().worker_threads(thread_count).thread_name(thread_name).enable_all().build();
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name(thread_name)
+        .on_thread_unpark(refill_caller_budget)
+        .enable_all()
+        .build();
     runtime.map_err(ServerError::wrap_system("start the network threads"))
 }
 

@@ -1,7 +1,7 @@
-//! The engine thread.
+//! Runs the turns of the replica: on the engine thread, or for a small query on the thread that submits it.
 
-use std::sync::Arc;
 use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
@@ -19,7 +19,7 @@ use crate::system::{minimize_timer_slack, spawn_thread};
 /// A turn does about a millisecond of work, so a much longer one points to a starved or swapping machine.
 const SLOW_TURN_DURATION: Duration = Duration::from_millis(100);
 
-struct Driver {
+pub(super) struct Driver {
     replica: Replica,
     /// The origin of the replica's clock.
     epoch: Instant,
@@ -31,6 +31,8 @@ struct Driver {
     routes: HashMap<RequestId, Route>,
     completions: Vec<(RequestId, Completion)>,
     published_catalog_version: Option<u32>,
+    /// When the engine thread will run its next turn at the latest.
+    wake_time: Micros,
 }
 
 /// Starts the three threads, which run until the process exits. On return `peers` knows the members.
@@ -47,44 +49,62 @@ pub(crate) fn start_engine(
         checkpoint: disk::start_checkpoint_thread(checkpoint_worker, handle.clone())?,
         replica,
         epoch: Instant::now(),
-        handle,
+        handle: handle.clone(),
         metrics,
         peers,
         routes: HashMap::new(),
         completions: Vec::new(),
         published_catalog_version: None,
+        wake_time: 0,
     };
     driver.dispatch_outputs();
-    spawn_thread("engine", move || driver.run_turns())
+    assert!(handle.driver.set(Mutex::new(driver)).is_ok(), "the engine is started once");
+    spawn_thread("engine", move || run_engine_turns(&handle))
+}
+
+fn run_engine_turns(handle: &EngineHandle) {
+    minimize_timer_slack();
+    let mut events = Vec::new();
+    loop {
+        let mut driver = handle.driver.wait().lock().unwrap();
+        let turn_end = driver.run_turn(events.drain(..));
+        driver.wake_time = driver.replica.get_next_deadline();
+        let timeout = driver.wake_time.saturating_sub(driver.convert_instant(turn_end));
+        drop(driver);
+        handle.mailbox.take_all(&mut events, Duration::from_micros(timeout));
+    }
 }
 
 impl Driver {
-    fn run_turns(mut self) {
-        minimize_timer_slack();
-        let mut events = Vec::new();
-        let mut turn_end = Instant::now();
-        loop {
-            let timeout = self.replica.get_next_deadline().saturating_sub(self.convert_instant(turn_end));
-            self.handle.mailbox.take_all(&mut events, Duration::from_micros(timeout));
-            let turn_start = Instant::now();
-            let now = self.convert_instant(turn_start);
-            let has_events = !events.is_empty();
-            for event in events.drain(..) {
-                self.handle_event(now, event);
-            }
-            // Frames and commits leave before the joins of this turn, which take most of its time.
-            if has_events {
-                self.replica.send_due_messages();
-                self.dispatch_outputs();
-            }
-            self.replica.run_turn(now);
-            self.dispatch_outputs();
-            turn_end = Instant::now();
-            if turn_end - turn_start > SLOW_TURN_DURATION {
-                tracing::warn!(duration_ms = (turn_end - turn_start).as_millis(), "slow engine turn");
-            }
-            self.metrics.engine_turn_seconds.observe((turn_end - turn_start).as_secs_f64());
+    /// Runs a turn on the calling thread, and wakes the engine thread if that turn leaves work for it.
+    pub(super) fn run_caller_turn(&mut self, event: Event) {
+        self.run_turn(std::iter::once(event));
+        if self.replica.get_next_deadline() < self.wake_time {
+            self.handle.push_event(Event::Wake);
         }
+    }
+
+    /// Returns the end of the turn.
+    fn run_turn(&mut self, events: impl ExactSizeIterator<Item = Event>) -> Instant {
+        let turn_start = Instant::now();
+        let now = self.convert_instant(turn_start);
+        let has_events = events.len() > 0;
+        for event in events {
+            self.handle_event(now, event);
+        }
+        // Frames and commits leave before the joins of this turn, which take most of its time.
+        if has_events {
+            self.replica.send_due_messages();
+            self.dispatch_outputs();
+        }
+        self.replica.run_turn(now);
+        self.dispatch_outputs();
+        let turn_end = Instant::now();
+        if turn_end - turn_start > SLOW_TURN_DURATION {
+            tracing::warn!(duration_ms = (turn_end - turn_start).as_millis(), "slow engine turn");
+        }
+        self.metrics.engine_turn_seconds.observe((turn_end - turn_start).as_secs_f64());
+        turn_end
     }
 
     fn convert_instant(&self, instant: Instant) -> Micros {
@@ -109,6 +129,7 @@ impl Driver {
                 drop(permit);
             }
             Event::Input(input) => self.replica.handle_input(now, input),
+            Event::Wake => {}
         }
     }
 

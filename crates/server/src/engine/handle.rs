@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -12,6 +12,8 @@ use latchdb_replica::{Input, RequestId};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_util::sync::CancellationToken;
 
+use super::caller_budget::try_charge_queries;
+use super::driver::Driver;
 use super::mailbox::Mailbox;
 use crate::budget::ByteBudget;
 
@@ -81,6 +83,8 @@ pub(crate) enum Event {
         permit: OwnedSemaphorePermit,
     },
     Input(Input),
+    /// A turn on another thread has made the replica's deadline earlier.
+    Wake,
 }
 
 /// The part of the catalog that authorization needs. It is published before any response that reflects it.
@@ -92,6 +96,8 @@ pub(crate) struct TriggerIndex {
 
 pub(crate) struct EngineHandle {
     pub(super) mailbox: Mailbox<Event>,
+    /// The engine thread holds this lock except between turns. Responses are sent under it, so they stay in order.
+    pub(super) driver: OnceLock<Mutex<Driver>>,
     pub(super) budgets: [ByteBudget; 4],
     next_request_id: AtomicU64,
     pub triggers: RwLock<Arc<TriggerIndex>>,
@@ -103,6 +109,7 @@ impl EngineHandle {
     pub fn new() -> EngineHandle {
         EngineHandle {
             mailbox: Mailbox::new(),
+            driver: OnceLock::new(),
             budgets: REQUEST_BUDGET_BYTES.map(ByteBudget::new),
             next_request_id: AtomicU64::new(1),
             triggers: RwLock::default(),
@@ -153,7 +160,21 @@ impl EngineHandle {
         }
         let id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
         let route = Route { sender: sender.clone(), kind, charged_bytes, submitted_at: Instant::now() };
-        self.push_event(Event::Request { id, input: build_input(id), route });
+        let input = build_input(id);
+        let is_within_budget = matches!(
+            &input,
+            Input::Request { request: Request::Queries { queries, .. }, .. } if try_charge_queries(queries.get_count())
+        );
+        let event = Event::Request { id, input, route };
+        // A sleeping engine has no work queued or due, so the turn does little besides the query.
+        if is_within_budget
+            && self.mailbox.is_consumer_asleep()
+            && let Some(Ok(mut driver)) = self.driver.get().map(Mutex::try_lock)
+        {
+            driver.run_caller_turn(event);
+        } else {
+            self.push_event(event);
+        }
         Ok(id)
     }
 

@@ -29,6 +29,10 @@ impl<T> Mailbox<T> {
         }
     }
 
+    pub fn is_consumer_asleep(&self) -> bool {
+        self.state.lock().unwrap().is_consumer_asleep
+    }
+
     /// Swaps the queued items into the empty `buffer`, after waiting up to `timeout` for one. It may return early.
     pub fn take_all(&self, buffer: &mut Vec<T>, timeout: Duration) {
         let mut state = self.state.lock().unwrap();

@@ -1,10 +1,12 @@
 //! The threads that drive a `Replica`: the engine, the log writer and the checkpoint writer.
 
+mod caller_budget;
 mod disk;
 mod driver;
 mod handle;
 mod mailbox;
 
+pub(crate) use caller_budget::refill_caller_budget;
 pub(crate) use driver::start_engine;
 pub(crate) use handle::{
     Completion, EngineHandle, Event, REQUEST_OVERHEAD_BYTES, ReplySender, RequestKind, TriggerIndex,
