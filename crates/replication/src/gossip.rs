@@ -7,22 +7,16 @@ use rand::seq::IndexedRandom;
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::context::Context;
-use crate::inbox::Inbox;
 use crate::message::{Gossip, Message};
 
 /// How long gossip describes its sender.
 const PROGRESS_LIFETIME: Micros = 3 * SECOND;
-/// The load averages about this many timer runs.
-const LOAD_SAMPLE_COUNT: u32 = 128;
-const FULL_LOAD: u32 = 1 << 16;
 
 /// What a peer had applied when it last gossiped.
 #[derive(Clone, Debug)]
 pub struct PeerProgress {
     pub peer: ReplicaId,
     pub region_bytes: Vec<u64>,
-    /// The share of recent time in which it had entries left to apply, in tenths.
-    pub load: u8,
     received_at: Micros,
 }
 
@@ -35,8 +29,6 @@ impl PeerProgress {
 #[derive(Default)]
 pub(crate) struct Gossiper {
     progress: BTreeMap<ReplicaId, PeerProgress>,
-    /// A moving average from 0 to `FULL_LOAD`.
-    load: u32,
     next_gossip_at: Micros,
     gossip_count: u64,
 }
@@ -45,7 +37,6 @@ pub(crate) fn build_gossip(context: &Context) -> Box<Gossip> {
     Box::new(Gossip {
         frontier: context.table.get_frontier(),
         region_bytes: context.table.get_region_bytes().to_vec(),
-        load: 0,
         removed: context.membership.list_removed(),
         is_blocked: false,
         reply_request: None,
@@ -53,30 +44,23 @@ pub(crate) fn build_gossip(context: &Context) -> Box<Gossip> {
     })
 }
 
+/// Answers `request` with a frontier that also names each retired stream that the requester lacks. Found only
+/// through the batches that retired them, those streams would cost a round trip for each link of their chain.
+pub(crate) fn build_gossip_reply(context: &Context, request: &Gossip) -> Box<Gossip> {
+    let mut reply = build_gossip(context);
+    let known = context.table.expand_frontier(&request.frontier);
+    let positions = context.table.get_streams().iter().map(|state| (state.descriptor.stream, state.sequence));
+    reply.frontier.join(&positions.filter(|&(stream, sequence)| sequence > known.get_sequence(stream)).collect());
+    reply.reply_to = request.reply_request;
+    reply
+}
+
 impl Gossiper {
-    fn build_report(&self, context: &Context) -> Box<Gossip> {
-        let mut gossip = build_gossip(context);
-        gossip.load = (10 * self.load / FULL_LOAD) as u8;
-        gossip
-    }
-
-    /// Answers `request` with a frontier that also names each retired stream that the requester lacks. Found only
-    /// through the batches that retired them, those streams would cost a round trip for each link of their chain.
-    pub fn build_reply(&self, context: &Context, request: &Gossip) -> Box<Gossip> {
-        let mut reply = self.build_report(context);
-        let known = context.table.expand_frontier(&request.frontier);
-        let positions = context.table.get_streams().iter().map(|state| (state.descriptor.stream, state.sequence));
-        reply.frontier.join(&positions.filter(|&(stream, sequence)| sequence > known.get_sequence(stream)).collect());
-        reply.reply_to = request.reply_request;
-        reply
-    }
-
     /// Gossips to one peer in the region. Every other time, it adds one live relay, and one unreachable relay of each
     /// region. That gossip waits for its connection, and so reports a heal before a probe could return. `relays` are
     /// ordered by region.
-    pub fn run_timers(&mut self, context: &mut Context, relays: &[ReplicaId], inbox: &Inbox) {
+    pub fn run_timers(&mut self, context: &mut Context, relays: &[ReplicaId], is_blocked: bool) {
         self.progress.retain(|_, peer| context.now < peer.received_at + PROGRESS_LIFETIME);
-        self.load = (self.load * (LOAD_SAMPLE_COUNT - 1) + u32::from(inbox.has_work()) * FULL_LOAD) / LOAD_SAMPLE_COUNT;
         if context.now < self.next_gossip_at {
             return;
         }
@@ -89,13 +73,13 @@ impl Gossiper {
         let unreachable_by_region = unreachable.chunk_by(|left, right| get_region(left) == get_region(right));
         let groups = [&local[..], &live].into_iter().chain(unreachable_by_region);
         let destinations = groups.filter_map(|group| group.choose(&mut context.random)).copied().collect();
-        let mut gossip = self.build_report(context);
-        gossip.is_blocked = inbox.is_blocked();
+        let mut gossip = build_gossip(context);
+        gossip.is_blocked = is_blocked;
         context.outbox.multicast_message(destinations, Message::Gossip(gossip));
     }
 
-    pub fn record_progress(&mut self, now: Micros, peer: ReplicaId, region_bytes: Vec<u64>, load: u8) {
-        self.progress.insert(peer, PeerProgress { peer, region_bytes, load, received_at: now });
+    pub fn record_progress(&mut self, now: Micros, peer: ReplicaId, region_bytes: Vec<u64>) {
+        self.progress.insert(peer, PeerProgress { peer, region_bytes, received_at: now });
     }
 
     pub fn list_peer_progress(&self) -> impl Iterator<Item = &PeerProgress> {

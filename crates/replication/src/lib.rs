@@ -52,6 +52,7 @@ mod watermark;
 
 pub use clock::{MILLISECOND, Micros, SECOND};
 pub use entry::{Batch, Close, Control, Descriptor, Entry, Holder};
+pub use fitness::Fitness;
 pub use gossip::PeerProgress;
 pub use holder::Record;
 pub use inbox::Pause;

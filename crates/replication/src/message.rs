@@ -85,8 +85,6 @@ pub struct RelayDuty {
 pub struct Gossip {
     pub frontier: Frontier,
     pub region_bytes: Vec<u64>,
-    /// See `PeerProgress::load`.
-    pub load: u8,
     pub removed: Vec<ReplicaId>,
     /// Whether an entry waits for a retired stream. It asks for gossip in return, which names such streams too.
     pub is_blocked: bool,

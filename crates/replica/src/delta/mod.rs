@@ -72,8 +72,19 @@ pub(crate) enum ChunkContent {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum DeltaMessage {
     Request(DeltaRequest),
-    Offer(Box<DeltaOffer>),
-    Decline,
+    /// Passes the request of a replica in another region to a faster replica of this one.
+    Delegate {
+        requester: ReplicaId,
+        request: DeltaRequest,
+    },
+    /// `addressee` is the replica that the request was sent to: the source, or the one that delegated to it.
+    Offer {
+        addressee: ReplicaId,
+        offer: Box<DeltaOffer>,
+    },
+    Decline {
+        addressee: ReplicaId,
+    },
     /// Sent to the source, or to the owner of a stripe.
     RequestChunks {
         id: DeltaId,
@@ -89,15 +100,18 @@ pub(crate) enum DeltaMessage {
 impl DeltaMessage {
     /// An offer uses the lane of the chunks, so that their connection is open when they are requested.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, DeltaMessage::Offer(_) | DeltaMessage::Chunk { .. })
+        matches!(self, DeltaMessage::Offer { .. } | DeltaMessage::Chunk { .. })
     }
 
     fn is_valid(&self, membership: &Membership) -> bool {
         match self {
             DeltaMessage::Request(request) => membership.is_valid_frontier(&request.frontier),
-            DeltaMessage::Offer(offer) => offer.position.is_valid(membership),
+            DeltaMessage::Delegate { requester, request } => {
+                membership.is_member(*requester) && membership.is_valid_frontier(&request.frontier)
+            }
+            DeltaMessage::Offer { offer, .. } => offer.position.is_valid(membership),
             DeltaMessage::RequestChunks { id, .. } => membership.is_known(id.source),
-            DeltaMessage::Decline | DeltaMessage::Chunk { .. } => true,
+            DeltaMessage::Decline { .. } | DeltaMessage::Chunk { .. } => true,
         }
     }
 
@@ -147,8 +161,14 @@ impl DeltaExchange {
                 tracing::warn!("dropped an invalid state delta message")
             }
             DeltaMessage::Request(request) => self.source.handle_request(node, sender, request),
-            DeltaMessage::Offer(offer) => self.receiver.handle_offer(node, sender, *offer),
-            DeltaMessage::Decline => self.receiver.handle_decline(node, sender),
+            DeltaMessage::Delegate { requester, request } => {
+                self.source.accept_request(node, requester, sender, request)
+            }
+            DeltaMessage::Offer { addressee, offer } if offer.id.source == sender => {
+                self.receiver.handle_offer(node, addressee, *offer)
+            }
+            DeltaMessage::Offer { .. } => {}
+            DeltaMessage::Decline { addressee } => self.receiver.handle_decline(node, addressee),
             DeltaMessage::RequestChunks { id, indexes } if id.source == node.id => {
                 self.source.handle_chunk_request(node, sender, id, indexes)
             }

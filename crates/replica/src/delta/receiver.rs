@@ -165,21 +165,21 @@ impl DeltaReceiver {
         }
     }
 
-    pub fn handle_decline(&mut self, node: &mut Node, sender: ReplicaId) {
-        self.abort_transfers(node, |phase| matches!(phase, Phase::Requested { source, .. } if *source == sender));
+    pub fn handle_decline(&mut self, node: &mut Node, addressee: ReplicaId) {
+        self.abort_transfers(node, |phase| matches!(phase, Phase::Requested { source, .. } if *source == addressee));
     }
 
     /// The offer may answer a peer's request, an earlier request, or one of an earlier process.
-    pub fn handle_offer(&mut self, node: &mut Node, sender: ReplicaId, offer: DeltaOffer) {
+    pub fn handle_offer(&mut self, node: &mut Node, addressee: ReplicaId, offer: DeltaOffer) {
         let table = node.replicator.get_table();
         let is_known = |transfer: &Transfer| transfer.get_offer().is_some_and(|known| known.id == offer.id);
-        if offer.id.source != sender || !table.dominates(&offer.base) || self.transfers.iter().any(is_known) {
+        if !table.dominates(&offer.base) || self.transfers.iter().any(is_known) {
             return;
         }
         let downloading = self.collect_regions(|transfer| transfer.get_offer().is_some());
         let available = table.find_dominating_regions(&offer.position.streams).difference(downloading);
         let requested = self.collect_regions(|transfer| {
-            matches!(transfer.phase, Phase::Requested { source, region, .. } if source == sender && available.contains(region))
+            matches!(transfer.phase, Phase::Requested { source, region, .. } if source == addressee && available.contains(region))
         });
         let adoptable = node.replicator.find_adoptable_regions(node.store.get_key_count(), &offer.position.streams);
         let lagging = adoptable.intersection(offer.regions).union(requested).intersection(available);
@@ -191,7 +191,7 @@ impl DeltaReceiver {
         self.transfers.retain(|transfer| !is_replaced(transfer) && node.replicator.is_serving());
         let absent = get_absent_regions(node).intersection(available).difference(self.collect_regions(|_| true));
         tracing::info!(
-            source = node.catalog.get_member(sender).name,
+            source = node.catalog.get_member(offer.id.source).name,
             regions = lagging.difference(absent).0,
             "downloading a state delta"
         );

@@ -1,7 +1,7 @@
 //! Chooses the source of a state delta.
 
 use latchdb_command::{RegionId, ReplicaId};
-use latchdb_replication::PeerProgress;
+use latchdb_replication::{Fitness, PeerProgress};
 use rand::seq::IndexedRandom;
 
 use crate::node::Node;
@@ -22,20 +22,14 @@ pub(super) fn select_source(node: &mut Node, region: RegionId, failure_count: us
         .filter(|progress| is_usable(progress.peer) && progress.get_bytes(region) > own_bytes)
         .collect();
     let highest_bytes = ahead.iter().map(|progress| progress.get_bytes(region)).max().unwrap_or(own_bytes);
-    let local = || {
-        let nearly_current =
-            ahead.iter().filter(|progress| progress.get_bytes(region) >= own_bytes.midpoint(highest_bytes));
-        nearly_current.filter(|progress| node.is_local(progress.peer))
-    };
+    let nearly_current =
+        ahead.iter().filter(|progress| progress.get_bytes(region) >= own_bytes.midpoint(highest_bytes));
+    let local: Vec<ReplicaId> =
+        nearly_current.map(|progress| progress.peer).filter(|&peer| node.is_local(peer)).collect();
     let attempt = failure_count % ATTEMPTS_PER_REGION;
     let members = membership.get_region_members(region);
-    let lowest_load = local().map(|progress| progress.load).min().filter(|_| attempt < SHARED_SOURCE_COUNT);
-    let candidates: Vec<ReplicaId> = if let Some(lowest_load) = lowest_load {
-        // A source scans in the time that its joins leave. After a failure, the load was not the deciding property.
-        local()
-            .filter(|progress| progress.load == lowest_load || failure_count > 0)
-            .map(|progress| progress.peer)
-            .collect()
+    let candidates = if !local.is_empty() && attempt < SHARED_SOURCE_COUNT {
+        if failure_count == 0 { select_fittest(node, local) } else { local }
     } else if region != node.region && attempt < SHARED_SOURCE_COUNT && !members.is_empty() {
         let shared = members[(usize::from(node.region.0) * SHARED_SOURCE_COUNT + attempt) % members.len()];
         // Right after a heal, no probe has returned yet.
@@ -44,4 +38,21 @@ pub(super) fn select_source(node: &mut Node, region: RegionId, failure_count: us
         ahead.iter().map(|progress| progress.peer).collect()
     };
     candidates.choose(&mut node.random).copied()
+}
+
+/// A source scans in the time that its joins leave, so a slow machine takes many times longer than a fast one.
+fn select_fittest(node: &Node, mut replicas: Vec<ReplicaId>) -> Vec<ReplicaId> {
+    let best = replicas.iter().map(|&replica| node.replicator.rate_replica(replica)).min();
+    replicas.retain(|&replica| Some(node.replicator.rate_replica(replica)) == best);
+    replicas
+}
+
+/// Returns the replica that should serve another region in place of this one, which the requesters there have chosen
+/// without knowing its speed.
+pub(super) fn select_delegate(node: &mut Node) -> ReplicaId {
+    if node.replicator.rate_replica(node.id) <= Fitness::Normal {
+        return node.id;
+    }
+    let members = node.replicator.get_membership().get_region_members(node.region).to_vec();
+    select_fittest(node, members).choose(&mut node.random).copied().unwrap_or(node.id)
 }

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use latchdb_command::{Frontier, ReplicaId};
+use latchdb_command::{Frontier, RegionId, ReplicaId};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{ScanId, SnapshotStep};
 use rand::RngExt;
 
 use super::compression::{ChunkEncoder, EncodedChunk};
 use super::history::EpochHistory;
+use super::selection::select_delegate;
 use super::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
 use crate::node::Node;
 
@@ -23,8 +24,11 @@ const REMOTE_SHARING_PERIOD: Micros = 10 * SECOND;
 /// The replicas of a region were cut off at slightly different frontiers, so the base is this much older than the
 /// first requester needs.
 const REMOTE_BASE_MARGIN: Micros = 2 * SECOND;
-/// While the source is falling behind on its own joins, its scans run only this often.
+const DELEGATION_PERIOD: Micros = 3 * SECOND;
+/// While the source is falling behind on its own joins, its scans run only this often, and get about a fifth of its time.
 const BUSY_STEP_INTERVAL: Micros = 3 * MILLISECOND;
+/// About half a millisecond.
+const STEPS_PER_TURN: usize = 4;
 const IDLE_TIMEOUT: Micros = 3 * SECOND;
 /// A snapshot that has been idle this long gives way to a new one.
 const EVICTION_TIMEOUT: Micros = 500 * MILLISECOND;
@@ -44,6 +48,18 @@ struct Snapshot {
 }
 
 impl Snapshot {
+    fn advance_scan(&mut self, node: &mut Node) {
+        match self.scan.map(|scan| node.store.poll_snapshot(scan)) {
+            None | Some(SnapshotStep::InProgress) => {}
+            Some(SnapshotStep::Chunk(chunk)) => self.chunks.push(self.encoder.encode_chunk(chunk)),
+            Some(SnapshotStep::Finished) => {
+                let byte_count: usize = self.chunks.iter().map(EncodedChunk::get_size).sum();
+                tracing::info!(chunk_count = self.chunks.len(), byte_count, "scanned a state delta");
+                self.scan = None;
+            }
+        }
+    }
+
     fn send_available_chunks(&mut self, node: &mut Node) {
         let chunk_count = self.chunks.len() as u32;
         let id = self.offer.id;
@@ -59,30 +75,58 @@ impl Snapshot {
     }
 }
 
+struct WaitingRequest {
+    request: DeltaRequest,
+    addressee: ReplicaId,
+    received_at: Micros,
+}
+
 #[derive(Default)]
 pub(super) struct DeltaSource {
     pub history: EpochHistory,
-    requests: BTreeMap<ReplicaId, (Micros, DeltaRequest)>,
+    /// By requester.
+    requests: BTreeMap<ReplicaId, WaitingRequest>,
+    /// The replica that serves each remote region, and until when. It must not change while the region's requests arrive.
+    delegates: BTreeMap<RegionId, (ReplicaId, Micros)>,
     snapshots: Vec<Snapshot>,
     produced_at: Micros,
 }
 
 impl DeltaSource {
     pub fn handle_request(&mut self, node: &mut Node, requester: ReplicaId, request: DeltaRequest) {
+        if !node.is_local(requester) && !request.is_full {
+            self.delegates.retain(|_, delegate| node.now < delegate.1);
+            let entry = self.delegates.entry(node.replicator.get_membership().get_region(requester));
+            let (delegate, _) = *entry.or_insert_with(|| (select_delegate(node), node.now + DELEGATION_PERIOD));
+            if delegate != node.id {
+                return DeltaMessage::Delegate { requester, request }.send_to(node, delegate);
+            }
+        }
+        self.accept_request(node, requester, node.id, request);
+    }
+
+    pub fn accept_request(
+        &mut self,
+        node: &mut Node,
+        requester: ReplicaId,
+        addressee: ReplicaId,
+        request: DeltaRequest,
+    ) {
         // Whatever the requester has and this replica lacks must be replayed here first.
         node.replicator.handle_frontier(requester, &request.frontier);
-        self.requests.insert(requester, (node.now, request));
+        self.requests.insert(requester, WaitingRequest { request, addressee, received_at: node.now });
         self.answer_requests(node);
     }
 
     fn answer_requests(&mut self, node: &mut Node) {
-        for (requester, (received_at, request)) in std::mem::take(&mut self.requests) {
-            if let Some((offer, destinations)) = self.find_offer(node, requester, &request) {
-                DeltaMessage::Offer(Box::new(offer)).multicast_to(node, destinations);
-            } else if node.now >= received_at + REQUEST_TIMEOUT {
-                DeltaMessage::Decline.send_to(node, requester);
+        for (requester, waiting) in std::mem::take(&mut self.requests) {
+            let addressee = waiting.addressee;
+            if let Some((offer, destinations)) = self.find_offer(node, requester, &waiting.request) {
+                DeltaMessage::Offer { addressee, offer: Box::new(offer) }.multicast_to(node, destinations);
+            } else if node.now >= waiting.received_at + REQUEST_TIMEOUT {
+                DeltaMessage::Decline { addressee }.send_to(node, requester);
             } else {
-                self.requests.insert(requester, (received_at, request));
+                self.requests.insert(requester, waiting);
             }
         }
     }
@@ -165,21 +209,14 @@ impl DeltaSource {
     }
 
     pub fn produce_chunks(&mut self, node: &mut Node) {
-        if node.replicator.is_falling_behind() && node.now < self.produced_at + BUSY_STEP_INTERVAL {
-            return;
-        }
+        let step_count = match node.replicator.is_falling_behind() {
+            true if node.now < self.produced_at + BUSY_STEP_INTERVAL => return,
+            false if node.replicator.has_applicable_entries() => 1,
+            _ => STEPS_PER_TURN,
+        };
         self.produced_at = node.now;
-        for snapshot in &mut self.snapshots {
-            let Some(scan) = snapshot.scan else { continue };
-            match node.store.poll_snapshot(scan) {
-                SnapshotStep::InProgress => continue,
-                SnapshotStep::Chunk(chunk) => snapshot.chunks.push(snapshot.encoder.encode_chunk(chunk)),
-                SnapshotStep::Finished => {
-                    let byte_count: usize = snapshot.chunks.iter().map(EncodedChunk::get_size).sum();
-                    tracing::info!(chunk_count = snapshot.chunks.len(), byte_count, "scanned a state delta");
-                    snapshot.scan = None;
-                }
-            }
+        for snapshot in self.snapshots.iter_mut().filter(|snapshot| snapshot.scan.is_some()) {
+            (0..step_count).for_each(|_| snapshot.advance_scan(node));
             snapshot.send_available_chunks(node);
         }
     }

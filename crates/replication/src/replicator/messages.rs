@@ -6,6 +6,7 @@ use latchdb_command::{Frontier, ReplicaId, StreamId};
 
 use super::Replicator;
 use crate::entry::{Entry, Holder};
+use crate::gossip::build_gossip_reply;
 use crate::message::{Gossip, Message};
 use crate::repair::FetchReply;
 use crate::table::StreamState;
@@ -190,10 +191,10 @@ impl Replicator {
         self.remove_members(&gossip.removed);
         self.handle_frontier(source, &gossip.frontier);
         if gossip.reply_request.is_some() || gossip.is_blocked {
-            let reply = self.gossiper.build_reply(&self.context, &gossip);
+            let reply = build_gossip_reply(&self.context, &gossip);
             self.context.outbox.send_message(source, Message::Gossip(reply));
         }
-        self.gossiper.record_progress(self.context.now, source, gossip.region_bytes, gossip.load);
+        self.gossiper.record_progress(self.context.now, source, gossip.region_bytes);
         if gossip.reply_to == Some(self.context.status.incarnation) {
             self.catch_up.record_frontier(&self.context, source, gossip.frontier);
         }

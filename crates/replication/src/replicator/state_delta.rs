@@ -1,8 +1,9 @@
 //! What the receiver of a state delta needs from the protocol.
 
-use latchdb_command::RegionSet;
+use latchdb_command::{RegionSet, ReplicaId};
 
 use super::Replicator;
+use crate::fitness::Fitness;
 use crate::gossip::PeerProgress;
 use crate::inbox::Pause;
 use crate::lag::LagRule;
@@ -31,6 +32,11 @@ impl Replicator {
     /// Returns the peers that gossiped recently.
     pub fn list_peer_progress(&self) -> impl Iterator<Item = &PeerProgress> {
         self.gossiper.list_peer_progress()
+    }
+
+    /// Returns how promptly `replica`, a member of this region, runs.
+    pub fn rate_replica(&self, replica: ReplicaId) -> Fitness {
+        self.context.rate_peer(replica)
     }
 
     /// Stops applying the streams of `pause.regions`, and resumes all others.

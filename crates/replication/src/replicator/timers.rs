@@ -95,7 +95,7 @@ impl Replicator {
             self.broadcaster.prune_closed_streams(context);
         }
 
-        self.gossiper.run_timers(context, &relays, &self.inbox);
+        self.gossiper.run_timers(context, &relays, self.inbox.is_blocked());
         self.repairer.run_timers(context, &mut self.inbox, &self.held);
         let has_unclosed_streams = self.closer.list_open_streams().any(|open| !context.is_running(open.holders[0]));
         self.catch_up.run_timers(context, &relays, has_unclosed_streams);

@@ -45,6 +45,28 @@ fn region_that_was_cut_off_shares_one_delta_for_all_other_regions() {
 }
 
 #[test]
+fn slow_replica_delegates_a_delta_to_another() {
+    run_scripts(&[5, 3], &build_delta_settings(), |script| {
+        let (connected, isolated) = (Vec::from_iter(0..5), Vec::from_iter(5..8));
+        script.cut(&connected, &isolated);
+        write_backlog(script, &[0]);
+        // The second region sends its requests to replica 2.
+        for _ in 0..20 {
+            script.cluster.pause_process(2, 70 * MILLISECOND);
+            script.run_for(100 * MILLISECOND);
+        }
+        let list_sent_bytes =
+            |script: &Script| Vec::from_iter(script.list_statuses().map(|status| status.counters.peer_bytes_sent));
+        let sent_before = list_sent_bytes(script);
+        script.heal(&connected, &isolated);
+        assert!(script.wait_for_keys() < SECOND, "the first request failed");
+
+        let (sent, delta_bytes) = (list_sent_bytes(script), script.get_status(5).counters.state_delta_bytes);
+        assert!(sent[2] - sent_before[2] < delta_bytes / 2, "{sent_before:?} became {sent:?} for {delta_bytes} bytes");
+    });
+}
+
+#[test]
 fn deltas_from_regions_that_were_all_cut_off_run_concurrently() {
     run_scripts(&[3; 5], &build_delta_settings(), |script| {
         let splits = [3, 6, 9, 12].map(|end| (Vec::from_iter(0..end), Vec::from_iter(end..15)));
