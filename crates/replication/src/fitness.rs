@@ -8,13 +8,17 @@ use crate::context::Context;
 
 /// Smaller differences between machines are not worth a change of roles.
 const DELAY_MARGIN: Micros = MILLISECOND;
-/// A rating improves only after this long, so that roles do not oscillate under a steady load.
-const HOLD_PERIOD: Micros = 20 * SECOND;
+/// The moving average spans about this many timer intervals. Roles that follow noise cost more than slow machines.
+const SAMPLE_COUNT: u64 = 256;
+/// One long pause counts no more than this.
+const MAX_DELAY: Micros = 100 * MILLISECOND;
+/// Long enough that the intervals do not oscillate under a steady load.
+const CONGESTION_PERIOD: Micros = 10 * SECOND;
 
 /// How well a member can pass frames on, best first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Fitness {
-    /// It is at least as prompt as the median member, and is preferred as a hub.
+    /// It is more prompt than the median member, and is preferred as a hub.
     Fast,
     #[default]
     Normal,
@@ -27,7 +31,9 @@ pub enum Fitness {
 
 #[derive(Default)]
 pub(crate) struct FitnessMeter {
-    held_until: Micros,
+    /// `SAMPLE_COUNT` times the moving average.
+    delay_sum: Micros,
+    congested_until: Micros,
 }
 
 impl FitnessMeter {
@@ -35,21 +41,20 @@ impl FitnessMeter {
     pub fn update_rating(&mut self, context: &mut Context, is_serving: bool) {
         let round_trips =
             context.list_local_peers().filter_map(|peer| context.detector.get_round_trip(peer, context.now));
-        let own_delay = find_quantile(round_trips.collect(), 75);
-        context.status.round_trip_us = own_delay.try_into().unwrap_or(u32::MAX);
+        self.delay_sum -= self.delay_sum / SAMPLE_COUNT;
+        self.delay_sum += find_quantile(round_trips.collect(), 75).min(MAX_DELAY);
+        let own_delay = self.delay_sum / SAMPLE_COUNT;
+        context.status.round_trip_us = own_delay as u32;
         let statuses = context.list_local_peers().filter_map(|peer| context.get_live_status(peer));
         let median_delay = find_quantile(statuses.map(|status| status.round_trip_us.into()).collect(), 50);
-        let current = context.status.fitness;
-        let rating = if context.status.is_backlogged && is_serving {
-            Fitness::Congested
-        } else {
-            rate_delay(own_delay, median_delay, current)
-        };
-        // Until its peers have reported, a replica has nothing to compare itself with.
-        let rating = if median_delay == 0 { Fitness::Normal } else { rating };
-        if rating >= current || context.now >= self.held_until {
-            context.status.fitness = rating;
-            self.held_until = context.now + HOLD_PERIOD;
+        if context.status.is_backlogged && is_serving {
+            self.congested_until = context.now + CONGESTION_PERIOD;
+        }
+        let is_congested = context.now < self.congested_until;
+        let fitness =
+            if is_congested { Fitness::Congested } else { rate_delay(own_delay, median_delay, context.status.fitness) };
+        if std::mem::replace(&mut context.status.fitness, fitness) != fitness {
+            tracing::debug!(?fitness, round_trip_us = own_delay, median_us = median_delay, "changed fitness");
         }
     }
 }
@@ -73,12 +78,13 @@ pub(crate) fn select_best<R: Ord>(
     peers
 }
 
-/// A fast member keeps its rating at a somewhat higher delay, because the work of a hub raises it.
+/// Each limit favors the `current` rating. For a fast member that also allows for the work of a hub.
 fn rate_delay(delay: Micros, median_delay: Micros, current: Fitness) -> Fitness {
-    let fast_limit = if current == Fitness::Fast { median_delay * 3 / 2 } else { median_delay };
-    if delay <= fast_limit {
+    let fast_percent = if current == Fitness::Fast { 140 } else { 85 };
+    let slow_percent = if current >= Fitness::Slow { 140 } else { 180 };
+    if delay < median_delay * fast_percent / 100 {
         Fitness::Fast
-    } else if delay <= 2 * median_delay + DELAY_MARGIN {
+    } else if delay <= median_delay * slow_percent / 100 + DELAY_MARGIN {
         Fitness::Normal
     } else {
         Fitness::Slow
@@ -91,7 +97,7 @@ mod tests {
 
     #[test]
     fn rates_a_delay_against_the_median_with_hysteresis() {
-        assert_eq!(rate_delay(900, 1000, Fitness::Normal), Fitness::Fast);
+        assert_eq!(rate_delay(800, 1000, Fitness::Normal), Fitness::Fast);
         assert_eq!(rate_delay(1200, 1000, Fitness::Normal), Fitness::Normal);
         assert_eq!(rate_delay(1200, 1000, Fitness::Fast), Fitness::Fast);
         assert_eq!(rate_delay(3500, 1000, Fitness::Fast), Fitness::Slow);

@@ -34,6 +34,8 @@ pub(crate) struct Gatherer {
     own: FrameQueue,
     /// Own batches that have not returned from a hub, each with the time at which it was sent.
     unconfirmed: VecDeque<(Micros, Entry)>,
+    /// Until then, another timeout moves this origin to the next route.
+    suspected_until: Micros,
     failover_count: u32,
     failover_until: Micros,
     /// The entries that this replica holds as a collector or as a hub, by route.
@@ -73,18 +75,19 @@ impl Gatherer {
         }
     }
 
-    fn select_route(&self, context: &Context) -> u8 {
+    /// Returns the route that is `offset` after the one in use.
+    fn select_route(&self, context: &Context, offset: usize) -> u8 {
         let grid = context.get_grid();
         let preferred = grid.find_row(context.replica) % (1 + self.extra_route_count);
         let failover_count = if context.now < self.failover_until { self.failover_count } else { 0 };
-        ((preferred + failover_count as usize) % grid.get_route_count()) as u8
+        ((preferred + failover_count as usize + offset) % grid.get_route_count()) as u8
     }
 
     /// Returns the peers to which this replica sends, as an origin, a collector or a hub.
     pub fn list_neighbors(&self, context: &Context) -> Vec<ReplicaId> {
         let mut neighbors = Vec::new();
         if context.get_grid().has_rows() {
-            neighbors.push(select_collector(context, self.select_route(context)));
+            neighbors.push(select_collector(context, self.select_route(context, 0)));
         }
         neighbors
             .extend(self.list_recent_routes(context, GatherStage::Collector).map(|route| select_hub(context, route)));
@@ -97,11 +100,14 @@ impl Gatherer {
         self.queues.iter().filter(move |(key, queue)| key.0 == stage && is_recent(queue)).map(|(key, _)| key.1)
     }
 
-    fn get_echo_deadline(&self, context: &Context) -> Option<Micros> {
-        let &(sent_at, _) = self.unconfirmed.front()?;
+    fn get_echo_timeout(&self, context: &Context) -> Micros {
         let timeout = ECHO_TIMEOUT + 2 * context.get_broadcast_tick() + context.get_wide_area_tick();
-        let doubling_count = if sent_at < self.failover_until { self.failover_count } else { 0 };
-        Some(sent_at + (timeout << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT)))
+        let doubling_count = if context.now < self.failover_until { self.failover_count } else { 0 };
+        timeout << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT)
+    }
+
+    fn get_echo_deadline(&self, context: &Context) -> Option<Micros> {
+        self.unconfirmed.front().map(|&(sent_at, _)| sent_at + self.get_echo_timeout(context))
     }
 
     pub fn get_deadline(&self, context: &Context) -> Option<Micros> {
@@ -114,15 +120,23 @@ impl Gatherer {
 
     pub fn flush_frames(&mut self, context: &mut Context) {
         if self.get_echo_deadline(context).is_some_and(|deadline| deadline <= context.now) {
+            tracing::debug!(batch_count = self.unconfirmed.len(), "a hub returned no echo");
+            let spare_route = self.select_route(context, 1);
+            // One timeout is usually a short pause of some machine, and a second route costs every replica more frames.
+            if context.now < self.suspected_until {
+                self.failover_count = if context.now < self.failover_until { self.failover_count + 1 } else { 1 };
+                self.failover_until = context.now + FAILOVER_PERIOD;
+                self.suspected_until = 0;
+            } else {
+                self.suspected_until = context.now + self.get_echo_timeout(context) * 3 / 2;
+            }
             // A batch is sent again only once. If that copy is lost too, its receivers fetch it.
-            self.failover_count = if context.now < self.failover_until { self.failover_count + 1 } else { 1 };
-            self.failover_until = context.now + FAILOVER_PERIOD;
             let entries = self.unconfirmed.drain(..).map(|(_, entry)| entry).collect();
-            self.send_to_collector(context, entries);
+            send_to_collector(context, spare_route, entries);
         }
         if let Some(entries) = self.own.take_due_entries(context.now, context.get_broadcast_tick()) {
             self.unconfirmed.extend(entries.iter().map(|entry| (context.now, entry.clone())));
-            self.send_to_collector(context, entries);
+            send_to_collector(context, self.select_route(context, 0), entries);
         }
         for (&(stage, route), queue) in &mut self.queues {
             let Some(entries) = queue.take_due_entries(context.now, get_tick(context, stage)) else { continue };
@@ -140,12 +154,11 @@ impl Gatherer {
             }
         }
     }
+}
 
-    fn send_to_collector(&self, context: &mut Context, entries: Vec<Entry>) {
-        let route = self.select_route(context);
-        let message = Message::Gather { entries, stage: GatherStage::Collector, route };
-        context.outbox.send_message(select_collector(context, route), message);
-    }
+fn send_to_collector(context: &mut Context, route: u8, entries: Vec<Entry>) {
+    let message = Message::Gather { entries, stage: GatherStage::Collector, route };
+    context.outbox.send_message(select_collector(context, route), message);
 }
 
 fn get_tick(context: &Context, stage: GatherStage) -> Micros {

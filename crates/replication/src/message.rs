@@ -60,7 +60,7 @@ pub struct PeerStatus {
     pub is_leaving: bool,
     /// Whether it cannot apply batches as fast as the cluster commits them.
     pub is_backlogged: bool,
-    /// The upper quartile of its round trips within its region.
+    /// A moving average of the upper quartile of its round trips within its region.
     pub round_trip_us: u32,
     pub fitness: Fitness,
 }
