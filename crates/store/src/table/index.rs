@@ -12,7 +12,7 @@ use super::EntryId;
 use super::block::Block;
 
 const BUCKET_SLOTS: usize = 8;
-const SEGMENT_BUCKETS: usize = 512;
+const SEGMENT_BUCKETS: usize = 2048;
 const BLOCK_BUCKETS: usize = Block::<Bucket>::FULL_LENGTH;
 
 /// The part of a key's hash that the index stores. Zero marks an empty slot.
