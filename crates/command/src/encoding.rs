@@ -97,9 +97,9 @@ impl<'a> Reader<'a> {
         usize::try_from(self.read_varint()?).ok().filter(|&count| count <= self.0.len())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read_bytes(&mut self) -> Option<&'a [u8]> {
-        let length = self.read_count()?;
+        let length = if *self.0.first()? < 0x80 { self.read_byte()?.into() } else { self.read_count()? };
         self.0.split_off(..length)
     }
 

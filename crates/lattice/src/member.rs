@@ -34,6 +34,13 @@ pub(crate) fn hash_member(member: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(member)
 }
 
+impl Default for Member {
+    #[inline]
+    fn default() -> Member {
+        Member(Storage::Inline { length: 0, bytes: [0; INLINE_CAPACITY] })
+    }
+}
+
 impl From<&[u8]> for Member {
     fn from(source: &[u8]) -> Member {
         if source.len() > INLINE_CAPACITY {

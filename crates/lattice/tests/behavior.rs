@@ -55,6 +55,15 @@ fn large_tally_takes_under_ten_bytes_per_event_and_leaves_snapshot_unchanged() {
 }
 
 #[test]
+fn small_tally_takes_eight_bytes_per_unit_event_beside_a_weighted_one() {
+    let mut tally = Tally::default();
+    tally.add(0, 50, MAX_TOTAL);
+    assert_eq!(tally.get_heap_size(), 0);
+    (1..99).for_each(|event_hash| _ = tally.add(event_hash, 1, MAX_TOTAL));
+    assert_eq!((tally.get_total(), tally.get_heap_size()), (148, 800));
+}
+
+#[test]
 fn counter_saturates() {
     let mut counter = Counter::default();
     assert!(counter.add(0, u64::MAX) && !counter.add(0, 1) && counter.add(31, MAX_TOTAL));

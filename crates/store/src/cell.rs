@@ -6,7 +6,7 @@ use latchdb_lattice::{Lattice, LatticeType, Value};
 use latchdb_schema::Keyspace as Definition;
 
 /// The cost of one `Releaser::poll`, in units of `STEP_BUDGET`.
-pub const RELEASE_COST: usize = 300;
+pub const RELEASE_COST: usize = 1000;
 
 /// The close timestamp of a key that is not closed.
 const OPEN: Timestamp = Timestamp::MAX;

@@ -15,7 +15,7 @@ pub struct DotSet {
     writers: Trie<WriterDots>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct WriterDots {
     writer: u64,
     /// Ascending, not empty, and neither overlapping nor adjacent.

@@ -15,7 +15,7 @@ pub struct Map<V: Lattice> {
     entries: Arc<Trie<MapEntry<V>>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct MapEntry<V> {
     hash: u64,
     member: Member,

@@ -38,7 +38,7 @@ impl Default for Timestamps {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Candidate {
     /// The slot index in the high bits keeps the candidates in index order.
     hash: u64,

@@ -42,10 +42,10 @@ struct Events {
     weighted: Trie<WeightedEvent>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct UnitEvent(u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct WeightedEvent {
     hash: u64,
     amount: u64,

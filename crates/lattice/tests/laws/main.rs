@@ -2,10 +2,13 @@
 
 mod strategies;
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::fmt::Debug;
 
-use latchdb_lattice::{Counter, Digester, DotSet, Lattice, LatticeType, Splitter, Update, Value, inline_counter};
+use latchdb_lattice::{
+    Counter, Digester, DotSet, Lattice, LatticeType, MAX_TOTAL, Splitter, Tally, Update, Value, inline_counter,
+};
 use proptest::prelude::*;
 use strategies::{Seed, build_value, generate_composed_type, generate_history};
 
@@ -131,6 +134,13 @@ fn check_laws(lattice_type: &LatticeType, histories: &[Vec<Seed>; 3], size_limit
         _ => check_freezing(lattice_type, &values[index], &histories[index]),
     });
     check_join_laws(&partly_frozen, lattice_type);
+    for column_mask in [u32::MAX, 0x5555_5555] {
+        let [mut expected, other, _] = partly_frozen.clone();
+        let (mut actual, encoding) = (expected.clone(), encode_value(&other));
+        let is_changed = expected.join_columns(&other, lattice_type, column_mask);
+        assert_eq!(actual.join_encoded(lattice_type, &mut encoding.as_slice(), column_mask), Ok(is_changed));
+        assert_eq!(actual, expected, "join of an encoding");
+    }
     for value in [&joined, &compute_join(&partly_frozen[0], &partly_frozen[1], lattice_type)] {
         assert_eq!(decode_value(lattice_type, &encode_value(value)), *value, "round trip");
         check_pieces(lattice_type, value, size_limit);
@@ -209,6 +219,29 @@ fn build_dot_set(runs: &[(u64, u64, u64)]) -> DotSet {
 }
 
 proptest! {
+    #[test]
+    fn tally_keeps_largest_amount_of_each_event_in_every_representation(
+        events in prop::collection::vec(
+            (0..200u64, prop_oneof![40 => Just(1), 10 => 2..9u64, 3 => 65_534..65_538u64, 1 => 1u64 << 30..1 << 31]),
+            0..300,
+        ),
+    ) {
+        let (mut tally, mut amounts) = (Tally::default(), BTreeMap::new());
+        for (event_index, amount) in events {
+            let event_hash = event_index.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let largest_amount = amounts.entry(event_hash).or_default();
+            assert_eq!(tally.add(event_hash, amount, MAX_TOTAL), amount > *largest_amount);
+            *largest_amount = amount.max(*largest_amount);
+            assert_eq!(tally.get_total(), amounts.values().sum());
+        }
+        let mut expected = Tally::default();
+        for (&event_hash, &amount) in &amounts {
+            assert!(tally.contains(event_hash, amount) && !tally.contains(event_hash, amount + 1));
+            expected.add(event_hash, amount, MAX_TOTAL);
+        }
+        assert_eq!(tally, expected);
+    }
+
     #[test]
     fn dot_set_obeys_laws(runs in [generate_runs(), generate_runs(), generate_runs()], size_limit in 0..64usize) {
         let sets = runs.each_ref().map(|runs| build_dot_set(runs));

@@ -1,4 +1,4 @@
-//! An append-only array that grows without copying more than one chunk.
+//! A stack that grows without copying more than one chunk.
 
 use std::ops::{Index, IndexMut};
 
@@ -7,7 +7,7 @@ use allocator_api2::vec::Vec as Chunk;
 use super::allocator::{BLOCK_BYTES, BlockAllocator};
 
 pub struct Slab<T> {
-    /// Every chunk but the last is full, and none is empty.
+    /// Every chunk but the last is full.
     chunks: Vec<Chunk<T, BlockAllocator>>,
 }
 
@@ -39,10 +39,10 @@ impl<T> Slab<T> {
         index
     }
 
+    /// Keeps a chunk that it empties, so that alternating `push` and `pop` never allocate repeatedly.
     pub fn pop(&mut self) -> Option<T> {
-        let element = self.chunks.last_mut()?.pop();
         self.chunks.pop_if(|chunk| chunk.is_empty());
-        element
+        self.chunks.last_mut()?.pop()
     }
 
     pub fn get_memory_bytes(&self) -> usize {

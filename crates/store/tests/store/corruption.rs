@@ -1,12 +1,13 @@
 //! Corrupt payloads and chunks give an error or some valid state, and never a panic.
 
+use latchdb_command::encoding::put_varint;
 use latchdb_command::{RegionId, RegionSet};
 use latchdb_store::Delta;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
 use crate::convergence::{NAMES, generate_update};
-use crate::harness::{Replica, create_final_query, create_tally};
+use crate::harness::{Replica, create_final_query, create_increment, create_tally, create_update};
 
 #[derive(Clone, Debug)]
 enum Mutation {
@@ -101,4 +102,27 @@ fn rejects_truncated_input_and_unknown_version_region_or_keyspace() {
     chunk[0] = 9;
     let error = source.install_chunk(&chunk, RegionSet::ALL).unwrap_err();
     assert_eq!(error.to_string(), "snapshot chunk has version 9: expected 1");
+}
+
+#[test]
+fn rejects_increment_that_continues_no_dot_of_its_own_payload() {
+    let prepare_payload = |sequences: &[u64]| {
+        let create_item = |(key, &sequence)| create_update(key, create_increment(0, sequence, 1));
+        // The names share no prefix, so the second record depends on the first only for its dot.
+        let updates: Vec<_> = ["shots:a", "shots:b"].into_iter().zip(sequences).map(create_item).collect();
+        Replica::new(0).prepare_batch(&updates, 1).0.payload
+    };
+    let apply_payloads = |payloads: &[&[u8]]| {
+        let deltas = payloads.iter().map(|&payload| Delta { region: RegionId(0), timestamp: 1, payload });
+        Replica::new(0).apply_deltas(&deltas.collect::<Vec<_>>())
+    };
+    let first_record = prepare_payload(&[1]);
+    let continuation = prepare_payload(&[1, 2]).split_off(first_record.len());
+    assert!(apply_payloads(&[&[&first_record[..], &continuation].concat()]).is_ok());
+    assert!(apply_payloads(&[&first_record, &continuation]).is_err());
+    // The first record ends with its sequence number, and `u64::MAX` has no successor.
+    let mut last_record = first_record[..first_record.len() - 1].to_vec();
+    put_varint(&mut last_record, u64::MAX);
+    assert!(apply_payloads(&[&last_record]).is_ok());
+    assert!(apply_payloads(&[&[last_record, continuation].concat()]).is_err());
 }

@@ -128,6 +128,17 @@ fn finds_every_key_after_growth_within_the_memory_target() {
 }
 
 #[test]
+fn finds_every_cell_after_growth_over_several_blocks() {
+    const KEY_COUNT: u64 = 140_000;
+    let mut replica = Replica::new(0);
+    let create_item = |index| create_update(format!("spend:{index}"), create_increment(0, index, index));
+    for updates in (1..=KEY_COUNT).map(create_item).collect::<Vec<_>>().chunks(10_000) {
+        replica.commit_updates(updates, 1);
+    }
+    (1..=KEY_COUNT).for_each(|index| replica.assert_total(&format!("spend:{index}"), index as i64));
+}
+
+#[test]
 fn payload_packs_digits_uuids_and_runs_of_dots() {
     let measure_payload = |format_name: fn(u64) -> String| {
         let create_item = |index| create_update(format!("shots:{}", format_name(index)), create_increment(0, index, 1));
@@ -167,6 +178,35 @@ proptest! {
         runs.iter().for_each(|run| _ = origin.commit_updates(&create_run(run), 1));
         origin.assert_total("shots:a", total);
         prop_assert_eq!(origin.get_statistics().applied_update_count, sequences.len() as u64);
+    }
+
+    #[test]
+    fn overlapping_runs_of_dots_count_once_across_inline_counters_and_cells(
+        runs in prop::collection::vec((1..900u64, 1..700u64), 1..6),
+        key_indexes in prop::collection::vec(0..4usize, 1..12),
+    ) {
+        const KEYS: [&str; 3] = ["shots:a", "spend:a", "shots:b"];
+        // The last index selects a counter inside a map.
+        let get_key = |sequence: u64| KEYS.get(key_indexes[sequence as usize % key_indexes.len()]).copied();
+        let create_item = |sequence| {
+            let increment = create_increment(0, sequence, 1 + sequence % 100);
+            match get_key(sequence) {
+                Some(key) => create_update(key, increment),
+                None => create_update("season_statistics:a", increment).with_path(["ada", "shots"]),
+            }
+        };
+        let commit_run = |&(first, length): &(u64, u64)| {
+            Replica::new(0).commit_updates(&(first..first + length).map(create_item).collect::<Vec<_>>(), 1)
+        };
+        let (mut receiver, mut expected) = (Replica::new(1), Replica::new(0));
+        receiver.apply_batches(&runs.iter().map(commit_run).collect::<Vec<_>>());
+        let sequences: BTreeSet<u64> = runs.iter().flat_map(|&(first, length)| first..first + length).collect();
+        for key in KEYS {
+            let counted = sequences.iter().filter(|&&sequence| get_key(sequence) == Some(key));
+            receiver.assert_total(key, counted.map(|sequence| 1 + sequence % 100).sum::<u64>() as i64);
+        }
+        expected.commit_updates(&sequences.into_iter().map(create_item).collect::<Vec<_>>(), 1);
+        prop_assert_eq!(receiver.compute_digest(), expected.compute_digest());
     }
 
     #[test]

@@ -1,19 +1,22 @@
 //! A copy-on-write hash trie with sorted leaves, which stores every unbounded collection in this crate.
 //!
 //! Entries are ordered by hash and then by key, whatever the order of insertion. That order makes encodings canonical
-//! and lets a walk resume from a hash. A small trie is one `Vec`. See `journal/large-values.md` for the alternatives.
+//! and lets a walk resume from a hash. A small trie is one leaf. See `journal/large-values.md` for the alternatives.
+
+mod leaf;
 
 use std::fmt;
 use std::ops::Range;
 use triomphe::Arc;
 
+use self::leaf::Leaf;
 use crate::lattice::{get_address_range, get_arc_size};
 use crate::pieces::{PieceWriter, Position};
 
 const BRANCH_BITS: u32 = 4;
 const BRANCH_WIDTH: usize = 1 << BRANCH_BITS;
 
-pub trait Entry: Clone {
+pub trait Entry: Clone + Default {
     /// A leaf with more entries is split. It bounds the cost of an insertion and of a copy on write.
     const LEAF_CAPACITY: usize;
     /// Whether hashes are uniformly distributed, so that a leaf can be searched by interpolation.
@@ -40,7 +43,7 @@ pub struct Trie<E> {
 
 #[derive(Clone)]
 enum Node<E> {
-    Leaf(Vec<E>),
+    Leaf(Leaf<E>),
     Branch(Arc<Children<E>>),
 }
 
@@ -52,10 +55,13 @@ fn get_child_index(hash: u64, depth_bits: u32) -> usize {
     (hash << depth_bits >> (u64::BITS - BRANCH_BITS)) as usize
 }
 
-/// Hashes are uniform, so interpolation lands within a few entries of the result, in adjacent cache lines.
+/// Returns the indexes around the interpolated position of `hash`, among which a search usually ends.
 #[inline]
-fn estimate_index(entry_count: usize, depth_bits: u32, hash: u64) -> usize {
-    ((u128::from(hash.unbounded_shl(depth_bits)) * entry_count as u128) >> u64::BITS) as usize
+fn get_search_window(entry_count: usize, depth_bits: u32, hash: u64) -> Range<usize> {
+    const WINDOW_LENGTH: usize = 6;
+    let estimate = ((u128::from(hash.unbounded_shl(depth_bits)) * entry_count as u128) >> u64::BITS) as usize;
+    let end = (estimate + WINDOW_LENGTH / 2).max(WINDOW_LENGTH).min(entry_count);
+    end.saturating_sub(WINDOW_LENGTH)..end
 }
 
 /// Returns the index of the entry, or the index at which to insert it.
@@ -65,7 +71,9 @@ fn search_leaf<E: Entry>(entries: &[E], depth_bits: u32, hash: u64, key: &[u8]) 
         return entries.binary_search_by(|entry| entry.get_key().cmp(key));
     }
     let mut index = if E::IS_HASH_UNIFORM {
-        estimate_index(entries.len(), depth_bits, hash)
+        // Counting takes no branch that depends on the entries, and usually leaves the loops below nothing to do.
+        let window = get_search_window(entries.len(), depth_bits, hash);
+        window.start + entries[window].iter().filter(|entry| entry.get_hash() < hash).count()
     } else {
         entries.partition_point(|entry| entry.get_hash() < hash)
     };
@@ -91,8 +99,7 @@ fn get_leaf_search_range<E: Entry>(entries: &[E], depth_bits: u32, hash: u64) ->
     if !E::IS_HASH_UNIFORM {
         return get_address_range(entries);
     }
-    let index = estimate_index(entries.len(), depth_bits, hash);
-    get_address_range(&entries[index.saturating_sub(3)..entries.len().min(index + 3)])
+    get_address_range(&entries[get_search_window(entries.len(), depth_bits, hash)])
 }
 
 /// A search that pauses before it reads each node, so that the node can be prefetched.
@@ -117,6 +124,7 @@ impl<E: Entry> Descent<'_, E> {
                 true
             }
             Node::Leaf(entries) => {
+                visit_range(entries.get_header_range());
                 visit_range(get_leaf_search_range(entries, self.depth_bits, self.hash));
                 false
             }
@@ -136,35 +144,36 @@ impl<E: Entry> Node<E> {
         (node, depth_bits)
     }
 
-    fn get_entries_mut(&mut self) -> &mut Vec<E> {
+    #[inline]
+    fn get_leaf_mut(&mut self) -> &mut Leaf<E> {
         match self {
-            Node::Leaf(entries) => entries,
+            Node::Leaf(leaf) => leaf,
             Node::Branch(_) => unreachable!("find_leaf_mut returns a leaf"),
         }
     }
 
-    /// Detaches a leaf that no clone shares. Returns no entries once the node is empty.
-    fn release_leaf(&mut self) -> Vec<E> {
-        let entries = match self {
-            Node::Leaf(entries) => return std::mem::take(entries),
-            Node::Branch(children) => Arc::get_mut(children)
-                .and_then(|children| children.iter_mut().map(Node::release_leaf).find(|entries| !entries.is_empty())),
-        };
-        entries.unwrap_or_else(|| {
-            *self = Node::Leaf(Vec::new());
-            Vec::new()
-        })
+    /// Detaches one leaf or exhausted branch that no clone shares, and drops the references to the shared nodes before
+    /// it. Returns its entries, or `None` if there was no such node.
+    fn release_leaf(&mut self) -> Option<Leaf<E>> {
+        if let Node::Branch(children) = self
+            && let Some(leaf) =
+                Arc::get_mut(children).and_then(|children| children.iter_mut().find_map(Node::release_leaf))
+        {
+            return Some(leaf);
+        }
+        match std::mem::replace(self, Node::Leaf(Leaf::default())) {
+            Node::Leaf(leaf) => (!leaf.is_empty() && !leaf.is_shared()).then_some(leaf),
+            Node::Branch(children) => children.is_unique().then(Leaf::default),
+        }
     }
 
     #[cold]
     fn split_leaf(&mut self, depth_bits: u32) {
-        let mut entries = std::mem::take(self.get_entries_mut()).into_iter();
+        let mut entries = self.get_leaf_mut().get_entries_mut();
         *self = Node::Branch(Arc::new(std::array::from_fn(|child_index| {
-            let is_in_child = |entry: &E| get_child_index(entry.get_hash(), depth_bits) == child_index;
-            let entry_count = entries.as_slice().partition_point(is_in_child);
-            let mut child_entries = Vec::with_capacity(entry_count);
-            child_entries.extend(entries.by_ref().take(entry_count));
-            Node::Leaf(child_entries)
+            let entry_count =
+                entries.partition_point(|entry| get_child_index(entry.get_hash(), depth_bits) == child_index);
+            Node::Leaf(Leaf::take_entries(entries.split_off_mut(..entry_count).expect("entry_count is in range"), 0))
         })));
     }
 }
@@ -215,9 +224,9 @@ impl<E: Entry> Trie<E> {
         Descent { node: &self.root, depth_bits: 0, hash }
     }
 
-    /// Removes the entries of one leaf, or returns `None` if only clones hold more. The trie may only be dropped after.
+    /// Frees one node and returns its entries, or `None` if only clones hold more. The trie may only be dropped after.
     pub fn release_leaf(&mut self) -> Option<Vec<E>> {
-        Some(self.root.release_leaf()).filter(|entries| !entries.is_empty())
+        Some(self.root.release_leaf()?.get_entries_mut().iter_mut().map(std::mem::take).collect())
     }
 
     /// Calls `update_entry` with the entry, if present. If absent, the entry that `update_entry` returns is inserted.
@@ -225,10 +234,10 @@ impl<E: Entry> Trie<E> {
     #[inline]
     pub fn upsert(&mut self, hash: u64, key: &[u8], update_entry: impl FnOnce(Option<&mut E>) -> Option<E>) -> bool {
         let (leaf, depth_bits) = self.root.find_leaf_mut(hash);
-        let entries = leaf.get_entries_mut();
+        let entries = leaf.get_leaf_mut();
         let index = match search_leaf(entries, depth_bits, hash, key) {
             Ok(index) => {
-                let entry = &mut entries[index];
+                let entry = &mut entries.get_entries_mut()[index];
                 self.heap_size -= entry.get_heap_size();
                 update_entry(Some(entry));
                 self.heap_size += entry.get_heap_size();
@@ -239,10 +248,7 @@ impl<E: Entry> Trie<E> {
         let Some(entry) = update_entry(None) else { return false };
         self.entry_count += 1;
         self.heap_size += size_of::<E>() + entry.get_heap_size();
-        if entries.len() == entries.capacity() {
-            entries.reserve_exact(entries.len() / 8 + 1);
-        }
-        entries.insert(index, entry);
+        entries.insert_entry(index, entry);
         if entries.len() > E::LEAF_CAPACITY && depth_bits < u64::BITS {
             leaf.split_leaf(depth_bits);
             self.heap_size += get_arc_size::<Children<E>>();
@@ -258,11 +264,8 @@ impl<E: Entry> Trie<E> {
 
     pub fn remove(&mut self, hash: u64, key: &[u8]) -> Option<E> {
         let (leaf, depth_bits) = self.root.find_leaf_mut(hash);
-        let entries = leaf.get_entries_mut();
-        let entry = entries.remove(search_leaf(entries, depth_bits, hash, key).ok()?);
-        if entries.len() + entries.len() / 8 + 1 < entries.capacity() {
-            entries.shrink_to_fit();
-        }
+        let entries = leaf.get_leaf_mut();
+        let entry = entries.remove_entry(search_leaf(entries, depth_bits, hash, key).ok()?);
         self.entry_count -= 1;
         self.heap_size -= size_of::<E>() + entry.get_heap_size();
         Some(entry)
@@ -337,9 +340,9 @@ impl<'a, E> Iterator for Iter<'a, E> {
     }
 }
 
-impl<E> Default for Trie<E> {
+impl<E: Default> Default for Trie<E> {
     fn default() -> Self {
-        Trie { root: Node::Leaf(Vec::new()), entry_count: 0, heap_size: 0 }
+        Trie { root: Node::Leaf(Leaf::default()), entry_count: 0, heap_size: 0 }
     }
 }
 
@@ -380,11 +383,15 @@ mod tests {
 
     proptest! {
         #[test]
-        fn matches_sorted_set_and_resumes_among_colliding_hashes(
+        fn matches_sorted_set_isolates_clones_and_resumes_among_colliding_hashes(
             operations in prop::collection::vec((0..6u64, 0..64u32, 0..5u8, prop::bool::weighted(0.8)), 0..150),
         ) {
             let (mut trie, mut model) = (Trie::default(), BTreeSet::new());
+            let mut clones = Vec::new();
             for (bits, shift, key, is_insertion) in operations {
+                if shift % 8 == 0 {
+                    clones.push((trie.clone(), model.clone()));
+                }
                 let entry = (bits.rotate_right(shift / 16), [key]);
                 if is_insertion {
                     assert_eq!(trie.insert_with(entry.0, &entry.1, || entry), model.insert(entry));
@@ -392,6 +399,10 @@ mod tests {
                     assert_eq!(trie.remove(entry.0, &entry.1), model.take(&entry));
                 }
                 assert_eq!((trie.get(entry.0, &entry.1), trie.len()), (model.get(&entry), model.len()));
+            }
+            for (mut clone, expected) in clones {
+                assert!(clone.iter().eq(&expected));
+                while clone.release_leaf().is_some() {}
             }
             assert!(trie.iter().eq(&model));
             for (index, (position, _)) in trie.iter_from(Position::default()).enumerate() {

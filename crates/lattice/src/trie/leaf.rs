@@ -1,0 +1,84 @@
+//! The entries of one leaf, in a single reference-counted allocation.
+
+use std::mem::take;
+use std::ops::{Deref, Range};
+
+use triomphe::Arc;
+
+use crate::lattice::get_address_range;
+
+/// A copy-on-write vector. Unlike `Arc<Vec<E>>`, it reaches its elements with one cache miss.
+#[derive(Clone, Default)]
+pub struct Leaf<E> {
+    /// The entries, followed by default values as spare capacity. `None` has no capacity.
+    elements: Option<Arc<[E]>>,
+    length: u32,
+}
+
+impl<E: Clone + Default> Leaf<E> {
+    /// Moves `entries` to a new leaf that has space for `spare_count` more.
+    pub fn take_entries(entries: &mut [E], spare_count: usize) -> Leaf<E> {
+        let (length, capacity) = (entries.len() as u32, entries.len() + spare_count);
+        let elements = (0..capacity).map(|index| entries.get_mut(index).map(take).unwrap_or_default());
+        Leaf { elements: (capacity > 0).then(|| elements.collect()), length }
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.elements.as_ref().is_some_and(|elements| !elements.is_unique())
+    }
+
+    /// Returns the entries and the spare capacity, after copying them if a clone shares them.
+    #[inline]
+    fn get_elements_mut(&mut self) -> &mut [E] {
+        let Some(elements) = &mut self.elements else { return &mut [] };
+        if !elements.is_unique() {
+            *elements = elements.iter().cloned().collect();
+        }
+        Arc::get_mut(elements).expect("the elements are not shared")
+    }
+
+    #[inline]
+    pub fn get_entries_mut(&mut self) -> &mut [E] {
+        let length = self.len();
+        &mut self.get_elements_mut()[..length]
+    }
+
+    /// A full leaf grows by an eighth.
+    pub fn insert_entry(&mut self, index: usize, entry: E) {
+        let length = self.len();
+        if length == self.get_elements_mut().len() {
+            *self = Leaf::take_entries(self.get_entries_mut(), length / 8 + 1);
+        }
+        self.length += 1;
+        let entries = self.get_entries_mut();
+        entries[length] = entry;
+        entries[index..].rotate_right(1);
+    }
+
+    pub fn remove_entry(&mut self, index: usize) -> E {
+        let entries = self.get_entries_mut();
+        let entry = take(&mut entries[index]);
+        entries[index..].rotate_left(1);
+        self.length -= 1;
+        if self.len() + self.len() / 8 + 1 < self.get_elements_mut().len() {
+            *self = Leaf::take_entries(self.get_entries_mut(), 0);
+        }
+        entry
+    }
+
+    /// Returns memory next to the reference count, which every modification reads.
+    #[inline]
+    pub fn get_header_range(&self) -> Range<*const u8> {
+        let range = get_address_range(self);
+        range.start..range.end.min(range.start.wrapping_add(1))
+    }
+}
+
+impl<E> Deref for Leaf<E> {
+    type Target = [E];
+
+    #[inline]
+    fn deref(&self) -> &[E] {
+        self.elements.as_ref().map_or(&[], |elements| &elements[..self.length as usize])
+    }
+}
