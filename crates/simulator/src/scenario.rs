@@ -121,7 +121,10 @@ fn generate_members(random: &mut Random) -> Vec<MemberDefinition> {
         let sizes =
             [(3, 40), (4, 6 * larger_weight), (5, 2 * larger_weight), (6, larger_weight), (7, larger_weight / 2)];
         // Above 12 replicas, a region fans out through a grid.
-        let is_large = region_index == 0 && region_count <= 2 && random.draw_range(1..=200) == 1;
+        let is_large = match region_index {
+            0 => region_count <= 2 && random.draw_range(1..=200) == 1,
+            _ => members.len() > 12 && random.draw_percent(60),
+        };
         let size = if is_large { random.draw_range(13..=17) as usize } else { random.choose_weighted(&sizes) };
         let group_count = if size > 3 && random.draw_percent(25) { 4 } else { 3 };
         for index in 0..size {

@@ -82,6 +82,9 @@ impl Replicator {
                     self.check_gap(source, stream, sequence);
                 }
             }
+            Message::Gather { entries, .. } if !context.get_grid().has_rows() => {
+                entries.into_iter().for_each(|entry| self.broadcaster.publish_entry(context, entry));
+            }
             Message::Gather { entries, stage, route } => {
                 entries.into_iter().for_each(|entry| self.gatherer.collect_entry(stage, route, entry));
             }

@@ -214,6 +214,10 @@ impl Replicator {
         if replicas.iter().filter(|&&replica| self.context.membership.remove_member(replica)).count() > 0 {
             self.context.update_grids();
             self.broadcaster.update_membership(&self.context);
+            if !self.context.get_grid().has_rows() {
+                // The region has no hub any more. Repair delivers what was on its way to one.
+                self.gatherer = Gatherer::default();
+            }
             // This replica may now have one of the last copies of what the removed ones stored.
             self.context.request_checkpoint();
             self.write_removals();

@@ -1,0 +1,63 @@
+//! Broadcast in regions that are large enough for a grid and a hub.
+
+use latchdb_command::admin::AdminRequest;
+use latchdb_replica::Settings;
+
+use super::script::{Script, run_scripts};
+use crate::time::{MILLISECOND, SECOND};
+
+const REGION_SIZE: usize = 13;
+
+/// Submits one key at every running replica, and returns the time until all of them have all keys.
+fn broadcast_keys(script: &mut Script) -> u64 {
+    for node in Vec::from_iter(script.cluster.list_running_nodes()) {
+        script.submit_scores(node, 1);
+    }
+    script.wait_for_keys()
+}
+
+fn count_fetched_batches(script: &Script) -> u64 {
+    script.list_statuses().map(|status| status.counters.fetched_batches).sum()
+}
+
+#[test]
+fn frames_reach_large_and_small_regions_without_repair() {
+    run_scripts(&[REGION_SIZE, REGION_SIZE + 1, 3], &Settings::default(), |script| {
+        let fetched_count = count_fetched_batches(script);
+        for _ in 0..12 {
+            broadcast_keys(script);
+        }
+        assert_eq!(count_fetched_batches(script), fetched_count);
+    });
+}
+
+#[test]
+fn frames_bypass_a_lost_hub_before_its_failure_is_detected() {
+    // Without gossip nothing is repaired, so the keys can arrive only by broadcast.
+    let mut settings = Settings::default();
+    settings.replication.gossip_interval_ms = 3_600_000;
+    // Any of these may be the hub. The first three are forwarders, whose columns rely on repair.
+    for lost_node in 3..REGION_SIZE {
+        run_scripts(&[REGION_SIZE], &settings, |script| {
+            script.cut(&[lost_node], &Vec::from_iter((0..REGION_SIZE).filter(|&node| node != lost_node)));
+            script.destroy_node(lost_node);
+            let duration = broadcast_keys(script);
+            assert!(duration < 300 * MILLISECOND, "without replica {lost_node}, the keys took {duration} us");
+        });
+    }
+}
+
+#[test]
+fn region_that_shrinks_to_one_column_keeps_broadcasting() {
+    run_scripts(&[REGION_SIZE, 3], &Settings::default(), |script| {
+        broadcast_keys(script);
+        script.destroy_node(12);
+        script.run_for(3 * SECOND);
+        let removal = AdminRequest::RemoveReplica { name: "n12".to_owned() };
+        script.wait_until(|script| script.run_admin_request(0, removal.clone()).is_ok());
+        script.run_for(SECOND);
+        let fetched_count = count_fetched_batches(script);
+        broadcast_keys(script);
+        assert_eq!(count_fetched_batches(script), fetched_count);
+    });
+}
