@@ -324,9 +324,7 @@ impl Replica {
             self.run_timers();
         }
         let node = &mut self.node;
-        if self.deltas.run_turn(node) {
-            self.checkpointer.request_checkpoint(node);
-        }
+        self.deltas.run_turn(node);
         self.has_store_maintenance = node.store.run_maintenance();
         self.updates.run_turn(node);
         self.queries.run_turn(node);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::ReplicaId;
-use latchdb_replication::{Micros, SECOND};
+use latchdb_replication::{Fitness, MILLISECOND, Micros, SECOND};
 
 use super::DeltaOffer;
 use super::compression::EncodedChunk;
@@ -12,7 +12,12 @@ use crate::node::Node;
 const CHUNK_TIMEOUT: Micros = SECOND;
 /// Added for the first chunk from another region, which needs a new connection in each direction.
 const CONNECTION_TIMEOUT: Micros = SECOND;
+/// A slow owner causes no stall, since it keeps delivering. Once one chunk in `HEDGE_DIVISOR` remains, those that take
+/// `HEDGE_DELAY` longer are requested twice.
+const HEDGE_DELAY: Micros = 250 * MILLISECOND;
+const HEDGE_DIVISOR: usize = 12;
 const MAX_STALL_COUNT: usize = 3;
+const MIN_OWNER_COUNT: usize = 8;
 /// Keeps one connection's share below the transport's queue limit.
 const WINDOW_PER_SUPPLIER: usize = 512;
 /// About 130 MB, which fills a round trip of 260 ms at the rate at which a machine can receive.
@@ -20,28 +25,38 @@ const MAX_WINDOW: usize = 2048;
 
 pub(super) struct Download {
     pub offer: DeltaOffer,
-    /// The owners of the stripes, or only the source.
+    /// The members of this region, or only the source.
     suppliers: Vec<ReplicaId>,
+    /// The suppliers that own stripes. An owner sends as much as it receives, and the region waits for the slowest.
+    owners: Vec<ReplicaId>,
     chunks: BTreeMap<u32, EncodedChunk>,
     outstanding: BTreeSet<u32>,
     next_index: u32,
     chunk_count: Option<u32>,
     progressed_at: Micros,
     stall_count: usize,
+    /// When the last few chunks are also requested through other owners.
+    hedge_at: Option<Micros>,
 }
 
 impl Download {
     pub fn new(node: &Node, offer: DeltaOffer) -> Download {
         let (source, members) = (offer.id.source, node.replicator.get_membership().get_region_members(node.region));
+        let suppliers = if node.is_local(source) { vec![source] } else { members.to_vec() };
+        // In a small region, every connection to the source is needed for its bandwidth.
+        let mut owners = suppliers.clone();
+        owners.retain(|&member| node.replicator.rate_replica(member) <= Fitness::Normal);
         Download {
             offer,
-            suppliers: if node.is_local(source) { vec![source] } else { members.to_vec() },
+            owners: if owners.len() < MIN_OWNER_COUNT.max(suppliers.len() / 2) { suppliers.clone() } else { owners },
+            suppliers,
             chunks: BTreeMap::new(),
             outstanding: BTreeSet::new(),
             next_index: 0,
             chunk_count: None,
             progressed_at: node.now + if node.is_local(source) { 0 } else { CONNECTION_TIMEOUT },
             stall_count: 0,
+            hedge_at: None,
         }
     }
 
@@ -62,6 +77,8 @@ impl Download {
             self.stall_count += 1;
             indexes.extend(&self.outstanding);
         }
+        let is_hedging = self.poll_hedge(node.now) && indexes.is_empty();
+        indexes.extend(self.outstanding.iter().filter(|_| is_hedging));
         let window = (WINDOW_PER_SUPPLIER * self.suppliers.len() / transfer_count).min(MAX_WINDOW);
         // Refilling an eighth of the window at a time keeps the requests few.
         let (first, end) = (self.next_index, self.chunk_count.unwrap_or(u32::MAX));
@@ -74,19 +91,38 @@ impl Download {
         if indexes.is_empty() {
             return indexes_by_supplier;
         }
-        let mut reachable = self.suppliers.clone();
-        reachable.retain(|&peer| peer == self.offer.id.source || node.replicator.is_reachable(peer) == Some(true));
+        let mut owners = self.owners.clone();
+        owners.retain(|&peer| peer == self.offer.id.source || node.replicator.is_reachable(peer) == Some(true));
+        // After a stall, a chunk goes through another owner, unless the source may just not have produced it yet.
+        let produced_count = self.chunk_count.or(self.chunks.last_key_value().map(|(last, _)| last + 1)).unwrap_or(0);
         for index in indexes {
-            // After a stall, each chunk goes through another stripe owner. Replicas that disagree on whether one owner
-            // is reachable still agree on the stripes of all others.
-            let (stripe_count, position) = (self.suppliers.len(), index as usize + self.stall_count);
-            let owner = Some(&self.suppliers[position % stripe_count]).filter(|owner| reachable.contains(owner));
-            let substitute = || reachable.get((position / stripe_count + self.stall_count) % reachable.len().max(1));
-            if let Some(&supplier) = owner.or_else(substitute) {
-                indexes_by_supplier.entry(supplier).or_default().push(index);
-            }
+            let attempt = if index <= produced_count { self.stall_count + usize::from(is_hedging) } else { 0 };
+            let supplier = self.list_stripe_candidates(index).filter(|peer| owners.contains(peer)).nth(attempt);
+            let fallback = if node.is_local(self.offer.id.source) { self.offer.id.source } else { node.id };
+            indexes_by_supplier.entry(supplier.unwrap_or(fallback)).or_default().push(index);
         }
         indexes_by_supplier
+    }
+
+    /// Returns `true` once.
+    fn poll_hedge(&mut self, now: Micros) -> bool {
+        let Some(chunk_count) = self.chunk_count.filter(|_| self.suppliers.len() > 1) else { return false };
+        if (chunk_count as usize).saturating_sub(self.chunks.len()) > chunk_count as usize / HEDGE_DIVISOR {
+            return false;
+        }
+        let is_due = now >= *self.hedge_at.get_or_insert(now + HEDGE_DELAY);
+        if is_due {
+            self.hedge_at = Some(Micros::MAX);
+        }
+        is_due
+    }
+
+    /// Returns the suppliers in their order for the chunk `index`. Replicas that disagree on whether one of them is an
+    /// owner still agree on all other chunks, and its chunks spread over the rest.
+    fn list_stripe_candidates(&self, index: u32) -> impl Iterator<Item = ReplicaId> {
+        let (count, index) = (self.suppliers.len(), index as usize);
+        let substitute_offsets = (0..count - 1).map(move |step| 1 + (index / count + step) % (count - 1));
+        [0].into_iter().chain(substitute_offsets).map(move |offset| self.suppliers[(index + offset) % count])
     }
 
     pub fn handle_data(&mut self, node: &mut Node, index: u32, chunk: EncodedChunk) {

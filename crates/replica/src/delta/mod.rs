@@ -198,8 +198,7 @@ impl DeltaExchange {
         self.stripes.expire_chunks(node);
     }
 
-    /// Returns whether a state delta has just been installed.
-    pub fn run_turn(&mut self, node: &mut Node) -> bool {
+    pub fn run_turn(&mut self, node: &mut Node) {
         self.source.produce_chunks(node);
         for (supplier, id, indexes) in self.receiver.plan_requests(node) {
             if supplier == node.id {
@@ -208,12 +207,10 @@ impl DeltaExchange {
                 DeltaMessage::RequestChunks { id, indexes }.send_to(node, supplier);
             }
         }
-        let is_installed = self.receiver.install_chunk(node);
-        if is_installed {
+        if !self.source.has_urgent_scan(node.now) && self.receiver.install_chunk(node) {
             // A peer that has installed the same snapshot must not be sent its keys again.
             self.source.history.take_sample(node);
         }
-        is_installed
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {

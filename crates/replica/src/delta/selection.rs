@@ -1,7 +1,7 @@
 //! Chooses the source of a state delta.
 
 use latchdb_command::{RegionId, ReplicaId};
-use latchdb_replication::{Fitness, PeerProgress};
+use latchdb_replication::PeerProgress;
 use rand::seq::IndexedRandom;
 
 use crate::node::Node;
@@ -47,12 +47,12 @@ fn select_fittest(node: &Node, mut replicas: Vec<ReplicaId>) -> Vec<ReplicaId> {
     replicas
 }
 
-/// Returns the replica that should serve another region in place of this one, which the requesters there have chosen
-/// without knowing its speed.
-pub(super) fn select_delegate(node: &mut Node) -> ReplicaId {
-    if node.replicator.rate_replica(node.id) <= Fitness::Normal {
-        return node.id;
-    }
-    let members = node.replicator.get_membership().get_region_members(node.region).to_vec();
-    select_fittest(node, members).choose(&mut node.random).copied().unwrap_or(node.id)
+/// Returns the replica that should serve `region` in place of this one, which the requesters there have chosen without
+/// knowing its speed. No two regions have the same candidates.
+pub(super) fn select_delegate(node: &mut Node, region: RegionId) -> ReplicaId {
+    let membership = node.replicator.get_membership();
+    let members = membership.get_region_members(node.region).iter().copied();
+    let candidates = members.skip(usize::from(region.0)).step_by(membership.get_region_count());
+    let fittest = select_fittest(node, candidates.chain([node.id]).collect());
+    if fittest.contains(&node.id) { node.id } else { fittest.choose(&mut node.random).copied().unwrap_or(node.id) }
 }

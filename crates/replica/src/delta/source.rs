@@ -24,6 +24,8 @@ const REMOTE_SHARING_PERIOD: Micros = 10 * SECOND;
 /// The replicas of a region were cut off at slightly different frontiers, so the base is this much older than the
 /// first requester needs.
 const REMOTE_BASE_MARGIN: Micros = 2 * SECOND;
+/// How long a scan may keep this replica from installing its own delta.
+const PRIORITY_PERIOD: Micros = 6 * SECOND;
 const DELEGATION_PERIOD: Micros = 3 * SECOND;
 /// While the source is falling behind on its own joins, its scans run only this often, and get about a fifth of its time.
 const BUSY_STEP_INTERVAL: Micros = 3 * MILLISECOND;
@@ -96,8 +98,9 @@ impl DeltaSource {
     pub fn handle_request(&mut self, node: &mut Node, requester: ReplicaId, request: DeltaRequest) {
         if !node.is_local(requester) && !request.is_full {
             self.delegates.retain(|_, delegate| node.now < delegate.1);
-            let entry = self.delegates.entry(node.replicator.get_membership().get_region(requester));
-            let (delegate, _) = *entry.or_insert_with(|| (select_delegate(node), node.now + DELEGATION_PERIOD));
+            let region = node.replicator.get_membership().get_region(requester);
+            let entry = self.delegates.entry(region);
+            let (delegate, _) = *entry.or_insert_with(|| (select_delegate(node, region), node.now + DELEGATION_PERIOD));
             if delegate != node.id {
                 return DeltaMessage::Delegate { requester, request }.send_to(node, delegate);
             }
@@ -206,6 +209,11 @@ impl DeltaSource {
 
     pub fn is_producing(&self) -> bool {
         self.snapshots.iter().any(|snapshot| snapshot.scan.is_some())
+    }
+
+    /// Whether a scan should have this replica's time before an installation, since a whole region may wait for it.
+    pub fn has_urgent_scan(&self, now: Micros) -> bool {
+        self.snapshots.iter().any(|snapshot| snapshot.scan.is_some() && now < snapshot.created_at + PRIORITY_PERIOD)
     }
 
     pub fn produce_chunks(&mut self, node: &mut Node) {

@@ -6,7 +6,7 @@ use latchdb_replica::Settings;
 use latchdb_storage::FileSystem;
 
 use super::script::{Script, run_scripts};
-use crate::cluster::StopKind;
+use crate::cluster::{StopKind, list_links};
 use crate::time::{MILLISECOND, SECOND};
 
 fn build_delta_settings() -> Settings {
@@ -52,7 +52,8 @@ fn slow_replica_delegates_a_delta_to_another() {
         write_backlog(script, &[0]);
         // The second region sends its requests to replica 2.
         for _ in 0..20 {
-            script.cluster.pause_process(2, 70 * MILLISECOND);
+            let end = script.cluster.get_time() + 90 * MILLISECOND;
+            script.cluster.network.stall_links(&list_links(&[2], &connected), end);
             script.run_for(100 * MILLISECOND);
         }
         let list_sent_bytes =
@@ -63,6 +64,23 @@ fn slow_replica_delegates_a_delta_to_another() {
 
         let (sent, delta_bytes) = (list_sent_bytes(script), script.get_status(5).counters.state_delta_bytes);
         assert!(sent[2] - sent_before[2] < delta_bytes / 2, "{sent_before:?} became {sent:?} for {delta_bytes} bytes");
+    });
+}
+
+#[test]
+fn region_does_not_wait_for_a_stripe_owner_that_stalls() {
+    run_scripts(&[3, 18], &build_delta_settings(), |script| {
+        let (connected, isolated) = (Vec::from_iter(0..3), Vec::from_iter(3..21));
+        script.cut(&connected, &isolated);
+        write_backlog(script, &[0; 4]);
+        script.heal(&connected, &isolated);
+        let end = script.cluster.get_time() + 10 * SECOND;
+        script.cluster.network.stall_links(&list_links(&[2], &[4]), end);
+        let count_bytes = |script: &Script| script.get_status(10).counters.state_delta_bytes;
+        script.wait_until(|script| count_bytes(script) > 0);
+        let duration = script.wait_until(|script| script.get_status(10).counters.state_deltas > 0);
+        assert!(duration < 800 * MILLISECOND, "the last chunks took {duration} us of virtual time");
+        script.wait_for_keys();
     });
 }
 
