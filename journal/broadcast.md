@@ -56,5 +56,41 @@ The long intervals cost 15 ms at the median and buy the tail, so they apply only
 and refused 2% of all updates in a run with faults. Now a third of the region must be behind. The price is that a lone
 slow machine can fall far behind, until it takes a state delta.
 
-**Not measured.** One relay against two, and any run at 1% loss. The second copy rests on the arithmetic above and on the
-simulator, in which one relay can delay seals past 3 s when it dies.
+## A hub for each region
+
+With ticks on all three stages, an update waited up to 44 ms for them alone, and each replica still sent 1,300 frames a
+second. Under a budget of M messages a second, stages of degree d wait at least (sum of the square roots of d)^2 / M in all:
+43 ms for the degrees 8, 5 and 6. Only fewer, larger frames escape that. If a region first joins its batches into one
+frame, every later stage can pass it on at once, and a replica receives 5 frames a tick. A probe showed that 30 KB cost
+about as much as 100 bytes on these machines, and that an idle round trip takes 1.7 to 2.9 ms. I had rejected hubs above
+because of their bursts; that was true only of a hub that sends to everyone itself.
+
+All rows are at 2 million updates/s, on one set of 200 machines, some of which lost 40 to 60% of their time to the
+hypervisor. Their own answers set the overall p99, so the p99 of the median replica says more about the design.
+
+| Step | Acknowledgement p50 | Excess p50 | Excess p99: all, median replica | Sealed p50 / p99 |
+|---|---|---|---|---|
+| Ticked grid, `8c288d4` | 19 | 63 | 952, 124 | 766 / 2,961 |
+| Hub and rows in fixed positions; two runs | 18 and 19 | 50 and 50 | 261 and 712 | 414 / 1,120 and 484 / 1,921 |
+| Roles by timer delay, held for 20 s; 4 ms batches; no fetch while frames arrive in order | 17 | 49 | 1,124, 322 | 1,974 / miss |
+| Roles by round trips, held for 20 s; relays on probed connections; streams closed after 0.7 s of lag | 16 | 54 | 234, 151 | 510 / 997 |
+| Ratings smoothed over 5 s; a route changes only after two timeouts | 13 | 35 | 201, 87 | 476 / 956 |
+
+The later rows also have a faster join, so the table does not isolate the hub. [The last section](#variants-on-the-final-code) does.
+
+What went wrong:
+
+- **A hub makes every answer depend on five more machines.** The first version was better at the median and worse in the
+  tail. It pays only if slow machines get no role.
+- **Timer delay was the wrong signal.** The worst machine was slow in the tunnel below the process. Round trips include that.
+- **Holding a bad rating for 20 s was a ratchet.** Noise made nearly every replica slow at some moment, the ratings then said
+  nothing, and roles moved all the time: 11.9 bytes an update instead of 9.4.
+- **A spare route had no connections.** Its first frames waited a round trip between regions, so one 56 ms pause cost up to
+  260 ms. Frames now use the connections that probes keep open. That also gave up a first copy sent by the hub itself.
+- **Repair made slow machines slower.** Gossip overtook their late frames, they fetched the same batches, and then the frames
+  were all duplicates, so they never stopped: 16,000 to 25,000 fetched batches in 5 s.
+- **Equal intervals lock in a delay.** With clients and batches both at 5 ms, any delay of a batch passed to all later ones.
+- **One sick machine held every seal at 2 s**, just under the lag at which its stream would be closed.
+
+Real-time priority, or 100 microsecond time slices, for the socket and log threads changed nothing measurable: excess p50
+was 47 to 53 ms in every 5 s window but one, whatever the setting. The waits are in the hypervisor, not in the guest.

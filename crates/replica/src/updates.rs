@@ -19,6 +19,8 @@ const MAX_BATCH_UPDATE_COUNT: u32 = 16_384;
 /// waits in the queue, where it can still be refused, and not in every replica's log.
 const MAX_UNAPPLIED_UPDATE_COUNT: u32 = MAX_BATCH_UPDATE_COUNT;
 const MAX_BATCH_BYTES: usize = 1 << 20;
+/// How long sealable updates wait for a replica that is behind the watermark that it has promised.
+const PROMISE_WAIT_TIMEOUT: Micros = 200 * MILLISECOND;
 const DEFERRAL_RETRY_INTERVAL: Micros = 5 * MILLISECOND;
 /// Admission normally takes milliseconds. After this long, the client is better off at another replica.
 const ADMISSION_TIMEOUT: Micros = SECOND;
@@ -48,6 +50,7 @@ pub(crate) struct UpdatePipeline {
     deferred: Vec<Part>,
     /// The time of the next retry of `deferred`, and the table version of the last.
     next_retry_at: Micros,
+    behind_promise_since: Option<Micros>,
     retried_version: u64,
     delta: DeltaBuilder,
     pub is_memory_exhausted: bool,
@@ -235,7 +238,9 @@ impl UpdatePipeline {
     pub fn expire_parts(&mut self, node: &mut Node) {
         let now = node.now;
         let is_admitted = Scope::BOTH.into_iter().all(|scope| node.replicator.is_admitted(scope));
-        let (timeout, error) = if node.replicator.is_behind_promise() {
+        self.behind_promise_since =
+            node.replicator.is_behind_promise().then(|| self.behind_promise_since.unwrap_or(now));
+        let (timeout, error) = if self.behind_promise_since.is_some_and(|since| now >= since + PROMISE_WAIT_TIMEOUT) {
             (
                 0,
                 CommandError::new(
@@ -243,7 +248,7 @@ impl UpdatePipeline {
                     "this replica is behind, and accepts no updates to sealable keys",
                 ),
             )
-        } else if is_admitted {
+        } else if is_admitted || self.behind_promise_since.is_some() {
             (
                 REQUEST_TIMEOUT,
                 CommandError::new(ErrorCode::Unknown, "the key is closed and not yet final; retry the same update"),

@@ -10,6 +10,7 @@
 //! | `holder` | Stores the batches of own and mirrored streams, and votes on their `Close` |
 //! | `closer` | Decides when a stream must end, and proposes its `Close` |
 //! | `broadcast`, `grid` | Sends committed entries to the region, and through relays to other regions |
+//! | `gather`, `fitness` | Joins the batches of a large region at a hub, and rates replicas for such roles |
 //! | `inbox` | Orders received entries and applies them to the `table` |
 //! | `table`, `watermark` | The applied position of each stream, and the watermarks that follow from it |
 //! | `gossip`, `repair`, `cache` | Finds gaps and fetches the missing entries |

@@ -24,6 +24,8 @@ const RETRANSMIT_TIMEOUT: Micros = 100 * MILLISECOND;
 const ADMISSION_RETRY_INTERVAL: Micros = 50 * MILLISECOND;
 /// For this long after a sealable update, heartbeats run ahead of the next one, which saves its seal a network delay.
 const SPECULATION_PERIOD: Micros = SECOND;
+/// How far a replica's watermark may trail that of a peer before it promises, which delays its own sealable updates.
+const PROMISE_MARGIN: Timestamp = 20 * MILLISECOND;
 const MIN_HEARTBEAT_INTERVAL: Micros = 4 * MILLISECOND;
 /// The heartbeat interval when no seal waits. These heartbeats only keep lag reports current.
 const SLOW_HEARTBEAT_INTERVAL: Micros = 200 * MILLISECOND;
@@ -99,11 +101,11 @@ pub(crate) struct Origin {
     clock: HybridClock,
     /// Control records for the next batch.
     control: Control,
-    /// The highest watermarks that a batch of this region has shown.
+    /// The highest watermarks that a batch of this region has shown. A replica whose own are lower shows these instead,
+    /// so that seals do not wait for it, and keeps that promise by accepting no sealable update until it has reached them.
     peer_watermarks: [Timestamp; 2],
-    /// Set while this replica is behind on applying. It then shows `peer_watermarks` instead of its own, so that seals
-    /// do not wait for it, and keeps that promise by accepting no sealable update until it has reached them.
-    pub is_promising_ahead: bool,
+    /// Whether this replica is behind on applying, so that it promises without `PROMISE_MARGIN`.
+    pub is_behind: bool,
     appended_at: Micros,
     next_admission_request_at: Micros,
 }
@@ -115,7 +117,7 @@ impl Origin {
             clock,
             control: Control::default(),
             peer_watermarks: [0; 2],
-            is_promising_ahead: false,
+            is_behind: false,
             appended_at: 0,
             next_admission_request_at: 0,
         }
@@ -282,7 +284,8 @@ impl Origin {
         let own = self.current.as_mut().expect("append_batch requires a stream");
         own.timestamp = self.clock.issue_timestamp(context.now, context.table.get_max_timestamp());
         own.watermarks = Scope::BOTH.map(|scope| {
-            let promised = if self.is_promising_ahead { self.peer_watermarks[scope.get_index()] } else { 0 };
+            let margin = if self.is_behind { 0 } else { PROMISE_MARGIN };
+            let promised = self.peer_watermarks[scope.get_index()].saturating_sub(margin);
             context.get_watermark(scope).max(promised).max(own.watermarks[scope.get_index()]).min(own.timestamp)
         });
         let control = std::mem::take(&mut self.control);

@@ -57,7 +57,7 @@ impl Replicator {
         }
         self.context.table.refresh_watermarks();
         self.backlogged_since = self.inbox.has_work().then(|| self.backlogged_since.unwrap_or(self.context.now));
-        self.origin.is_promising_ahead = !self.inbox.get_paused_regions().is_empty() || self.is_falling_behind();
+        self.origin.is_behind = !self.inbox.get_paused_regions().is_empty() || self.is_falling_behind();
     }
 
     fn cache_batch(&mut self, region: RegionId, batch: &Batch) {
