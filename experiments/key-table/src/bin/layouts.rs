@@ -1,6 +1,6 @@
 //! Times only the memory accesses of three layouts of a table with 30 million keys, on x86-64 Linux.
 //!
-//! `cargo run --release -- [small-pages]`
+//! `cargo run --release --bin layouts -- [small-pages]`
 
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::time::Instant;
