@@ -40,7 +40,13 @@ tracing another failure.
 | An origin's own empty batches were exempt from the log limit. | `unbounded_log`, 1 in a million | They stop at one and a half times the limit. |
 | A region with one failure group could never truncate. With the previous fix its heartbeats then stopped for good, and with them the change that adds replacements. | `replacement_stalled`, 1 in 720,000 | Its truncation quorum needs no second failure group. |
 | A fetch whose reply did not fit the inbox was repeated at once, and each duplicated reply started another such loop. | One schedule in 720,000 never ended, and had grown to 12 GB. The check `message_storm` now reports it in a second. | Such a fetch waits for its timeout. |
-| After a restart, a holder had a batch in its log and its checkpoint, but no record that it was committed. It answered a fetch as if the batch were evicted, and was not asked again. | `not_converged`, 1 in a million (seed 2763503 at `060a433`) | An applied batch counts as committed. That seed passes with the fix; no test of the current schedules reproduces it. |
+| After a restart, a holder had a batch in its log and its checkpoint, but no record that it was committed. It answered a fetch as if the batch were evicted, and was not asked again. | `not_converged`, 1 in a million (seed 2763503 at `060a433`) | An applied batch counts as committed. A unit test reproduces it. |
+| In a split region, two replicas each lacked a batch that the other had evicted, so their watermarks stayed apart. The higher one closed the other's stream for lagging, and a third, as low as the second, admitted its next one: 45 generations in 15 s. | `not_quiet`, 1 in a million (seed 4500245 at `2173a61`) | A sponsor requires the highest watermark that a reachable replica of its region has shown, in both scopes. |
+| After a failed sync, a mirror is a new incarnation that cannot vote for 1 s. No working mirror could replace it, so the origin kept its stream, and losing the third holder in that second left it without a quorum. | `seals_stalled`, 1 in a million (seed 2565220 at `060a433`) | The origin opens a stream that names the new incarnation. Failed retries keep that incarnation. |
+| A session waited 2 s for one lost batch, and got `LAGGING`. With slow timers, gossip took 0.9 s to show the gap, and the replica then left the fetch to a relay for 1 s. | `final_read_failed`, 1 in a million (seed 4382500 at `2173a61`) | After 300 ms, a waiting session fetches from the origin. |
+| Every start logs the catalog again, under the same version. Only older versions were obsolete, so each start kept one more log segment, and a corrupt one raised its alarm at every restart. | Real machines | A rewritten record releases the earlier segments. |
+
+The last four have scripted tests, each of which fails without its fix.
 
 ## Found by reading the interfaces
 
@@ -58,17 +64,6 @@ tracing another failure.
   replaced them. It needs a current join catalog, which the simulated operator supplies.
 - With `wide_area_copies = 1`, seals took over 3 s to resume in 2 of about 12,000 timed schedules, after the only relay
   failed. Timed schedules now keep the default of 2.
-- A mirror restarts after an fsync failure, and another holder of the stream is lost 0.7 s later, before the origin has
-  rotated. Seals then wait for that holder. This is two faults, and took 1 schedule in a million past the 3 s (seed 2565220
-  at `060a433`).
-- One side of a large idle region that is split in two can keep closing and opening streams during the split: 45
-  generations in 15 s. In both cases a replica on that side lacked a batch that it could not fetch there. The cause is not
-  known (`not_quiet`, seed 2458668 at `060a433`, and 4500245 at `2173a61`).
-- An empty batch from a replica that had been isolated took over 2.1 s after the heal to reach another region, so a session
-  that covered it got `LAGGING`. That is within G2. The simulator had already declared convergence, and reports
-  `final_read_failed` (seed 4382500 at `2173a61`). The check is unchanged.
-- On real machines, a corrupt log segment stayed on disk for 10 minutes, and raised its alarm again at the next restart.
-  The cause was not investigated.
 - A session whose token covers batches that were lost with two destroyed disks gets `LAGGING` for good. It is never
   served an older state, but the error does not say that a new session is needed.
 
@@ -114,6 +109,6 @@ The history has four more changes that the previous section omits.
 | Change | Verdict |
 |---|---|
 | `e848d6a`: simulated clients join the token of every update response | Too broad. Real clients join only a token that acknowledges or reveals state, so the extra joins could hide a violation of G4. The simulator now follows their rule. |
-| `d0c8d80`: `single_copy` exempts a stream with two destroyed holders | Needed, since such batches are applied by design. **Weaker:** no check requires that they are answered `UNKNOWN`, which was the fix. |
+| `d0c8d80`: `single_copy` exempts a stream with two destroyed holders | Needed, since such batches are applied by design. It was weaker, because no check required that they are answered `UNKNOWN`. A scripted test now does. |
 | `04da57c`: the operator refreshes the survivors' join catalog | It avoids a real limit, listed under "Found and not fixed". The guarantees had promised that an empty disk needs no operator. |
 | `123e24e`: the mutation `forward_twice` was dropped | No schedule detects it, so that fix is untested, as [the simulator's journal](simulator.md) says. |

@@ -3,27 +3,103 @@
 **Problem.** A replica that has missed minutes of updates must catch up at the cost of the keys changed. Counter columns
 are not a lattice between arbitrary states, so they can be taken only from a snapshot that dominates.
 
-**Download first, or install while downloading.** Installing as chunks arrive would save the shorter of the two phases,
-2 to 8 s. But once one column is raised without its dots, the region cannot resume replay: if the source dies, the
-receiver needs a new source that dominates the dead one, which may not exist. I chose to download everything first. Not
-built the other way.
+## Download first, or install while downloading
 
-**Replay or delta.** Replay costs 10 bytes and one join per update; a delta costs a scan at the source, and about 12 bytes
-and one join per changed key. The switch is at 64 MiB per region, 16 s of one region at peak. It follows from that
-arithmetic and was not swept. With 1 million keys it was too high: on 15 machines a cut of 90 s was still replayed, in
-9.6 s, because each of four regions stayed below it. The regions now share a budget of 12 bytes for each key, and at least
-64 MiB. That leaves the threshold unchanged at 30 million keys, and in a single region.
+Installing as chunks arrive would save the shorter of the two phases, 2 to 4 s. Neither way to do it was built.
 
-**Compression.** Chunks use LZ4. Batches use none: front-coded names and dot runs already give 9.3 bytes an update, and
-the CPU of the slowest machines is the bottleneck.
+- **Everything.** Once one column is raised without its dots, the region cannot resume replay. If the source dies, the
+  receiver needs a new source that dominates the dead one, which may not exist.
+- **Only the keyspaces without counters.** Those joins are safe in any order. But session tokens must then cover the
+  source's frontier, so if the link fails again during the download, every session at that replica gets `LAGGING` until the
+  next heal. Feeds and backups would have to wait too, because an imported key can arrive without its acknowledgement.
 
-**Measurements.** 200 machines, 30 million keys, one region cut off for 60 s at 2 million updates/s. One run each.
+## Replay or delta
+
+Three local replicas at 2 million updates/s with Zipf keys, which is about 19 MB/s. One is paused, and the time runs from
+its resumption until it accepts updates and lags by under 500 ms, while the load continues. One run each, on 10 cores of a
+machine whose load varied between 16 and 45 on 32 cores, so differences under 30% mean little.
+
+```sh
+scripts/measure_repair.py pause --directory sweep --keys $KEYS --rate 2000000 --fault-s 1 2 4 8 16 --recovery-s 12 \
+    --set=settings.replication.{cache_bytes_per_region=1000000000,inbox_bytes=2000000000} \
+    --set=settings.replication.state_delta_threshold_bytes=$THRESHOLD # 2000000000 for replay, 12000000 for deltas
+```
+
+| Pause | Backlog | 3 million keys: replay | Delta | 30 million keys: replay | Delta |
+|---|---|---|---|---|---|
+| 1 s | 19 MB | 0.2 s | None was requested | 0.2 s | None was requested |
+| 2 s | 38 MB | 0.6 s | 0.6 s, 14 MB | 0.3 s | 4.6 s, two of 26 MB |
+| 4 s | 76 MB | 1.0 s | 0.7 s, 20 MB | 1.4 s | 5.7 s, two of 34 MB |
+| 8 s | 152 MB | 1.7 s | 1.3 s, 31 MB | 2.1 s | 2.3 s, 58 MB |
+| 16 s | 304 MB | 3.5 s | 1.1 s, 45 MB | 6.3 s | 5.2 s, two of 59 MB |
+
+Replay grows with the backlog. A delta has a floor, the scan of every key, so the two meet at about 40 MB for 3 million
+keys, and between 150 and 300 MB for 30 million. **The switch is 7 bytes for each key, and at least 64 MiB, shared by the
+regions.** It leans toward replay, because a delta also loads its source and stops the receiver's updates.
+
+- The earlier switch, 64 MiB per region, was too low for one region with 30 million keys, and too high for five with
+  1 million: on 15 machines a cut of 90 s was still replayed, in 9.6 s.
+- A switch below what arrives during one delta chains them. That caused each second delta in the table.
+- A failure group that was paused for 7 s is at the switch or below it, so a delta cannot help it. In the simulator, which
+  charges no CPU, 7 of 21 replicas have fetched such a backlog after 0.4 s, almost all of it within their region. What
+  remains on real machines is the join of 14 million updates in the time that the load leaves.
+
+## Compression
+
+LZ4 shrank a delta of the benchmark's keys by 9%, and a whole store by 27%, nearly all of it in the tallies. It was a
+quarter of the source's scan. A chunk that does not shrink by a quarter now turns it off for the next 31. Batches use
+none: front-coded names and dot runs already give 9.3 bytes an update.
+
+## Roofline of a heal
+
+| Step | Limit | What sets it |
+|---|---|---|
+| Notice | Up to 0.4 s, and 1.5 round trips to the nearest region | The next connection attempt, and the first gossip |
+| Request | 1.5 round trips | A new connection to the source |
+| Scan | 0.7 s for all 30 million keys on a quiet core | The offer and the requests for chunks overlap with it |
+| Transfer | 2.4 s for 360 MB | Each replica sends and receives all of it, at about 150 MB/s a core. 40 connections at 3 to 11 MB/s are no lower limit. It overlaps with the scan. |
+| Install | 100 to 240 ns a key on the 200 machines: 1.3 to 3.4 s for a cut of 60 s | In series with the rest |
+
+With every key changed, that is about 7 s on a median machine and 11 s on the slowest, by arithmetic.
+
+## Changes to the heal
+
+| Change | Evidence |
+|---|---|
+| Gossip goes to unreachable relays too, instead of following a probe | 200 machines: the last replica requested after 1.8 s, instead of 2.5 s |
+| The source offers its snapshot to the requester's whole region | 200 machines: 5 snapshots instead of 35, and no second delta |
+| The whole window is requested at once, and one `End` answers all indexes past the end | One round trip, by count. Not measured alone. |
+| Batches after the snapshot are fetched during the download | Not measured alone |
+| An epoch is sampled right after an installation, so a second delta omits the keys of the first | Not measured |
+| Regions that need different sources download concurrently | Simulator, five regions cut from each other: under 1 s, against 1.14 s with one request at a time. **No gain** on 15 local processes: 1.2 s either way with small settings, and 6.0 s against 5.3 s with 6 million keys, where they were short of CPU and the earlier code mostly replayed. |
+| A source scans before it installs its own delta | 200 machines, before: 8.2 s for 2,871 chunks, of which 3 s went to its installation |
+| Slow members own no stripe, and the last twelfth of the chunks is hedged | 200 machines, before: the region waited 2.7 s after the scan, most likely for an owner with 56% steal. Simulator, one stalled owner: under 0.8 s instead of 1.18 s. |
+| A source delegates to a fitter member; a local source is among the fittest | Not measured |
+| No checkpoint follows an installation | 200 machines, before: all replicas wrote one at once, during the scans for their digests |
+
+Together with the faster scan and installation of the store, on local processes:
+
+| Scenario of `scripts/measure_repair.py` | `8c288d4` | After |
+|---|---|---|
+| `heal`: 2 regions of 3, 30 million keys, 15 million changed on each side | 8.6 s | 4.3 to 5.6 s in three runs |
+| `heal`: 2 regions of 14, 2 million keys | 4.8 s | 2.3 s |
+| `empty`: 30 million keys at 2 million updates/s, serving after | 13 s, by its log | 7.8 and 11.1 s |
+| The same, accepting updates after | 16.4 s | 9.3 and 14.2 s |
+
+An empty replica spent 9 s installing, and then always took a second delta, because the backlog of the first exceeded
+64 MiB. It also chose its source at random, and a source that was falling behind scanned for one step in 3 ms. On 200
+machines, with joins up to four times slower, these are the likely causes of its 55 s; that run was not traced.
+
+## Runs on 200 machines
+
+30 million keys, one region cut off for 60 s at 2 million updates/s. One run each.
 
 | Version | Snapshots taken | Last replica current after |
 |---|---|---|
 | First | 31 | 32 s |
 | The request lists retired streams; sources yield to their joins; ticks adapt | 80 | 46 s |
 | A remote snapshot is shared for 10 s, and its base is 2 s older | 35 | 30 s; about 180 replicas after 10 s |
+| The first six changes above | 5 | 16 s, and 13 s after the last update; the other regions after 8 s |
 
 - In the first run, the cut-off region sent *every* key. It had not seen the others retire some closed streams, so it took
   their absence from the request as ignorance of them, and fell back to a base from before they were opened.
@@ -31,6 +107,6 @@ the CPU of the slowest machines is the bottleneck.
   different frontiers, so they could not share a snapshot. Each source ran three scans at once and declined the rest.
 - With sharing fixed, half of the cut-off region took a second delta of the same size. Each lacked a second of batches
   after the snapshot, asked its peers, and they had skipped those batches too. That looked like an eviction.
-  Since `060a433`, evictions outside a stream's region count only after 1.5 s. Its gain at 200 machines is not measured.
+  Since `060a433`, evictions outside a stream's region count only after 1.5 s.
 - An empty replica once chose a source in another region, 65 ms after it started and before its peers had answered, and
   needed 43 s to download from a source that I had throttled whenever it had any batch to apply.
