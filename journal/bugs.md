@@ -65,7 +65,7 @@ The last four have scripted tests, each of which fails without its fix.
 - With `wide_area_copies = 1`, seals took over 3 s to resume in 2 of about 12,000 timed schedules, after the only relay
   failed. Timed schedules now keep the default of 2.
 - A session whose token covers batches that were lost with two destroyed disks gets `LAGGING` for good. It is never
-  served an older state, but the error does not say that a new session is needed.
+  served an older state, and the error names a new session as the remedy, but no replica can tell this from ordinary lag.
 
 ## Failures that were the simulator's
 

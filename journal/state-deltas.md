@@ -46,8 +46,8 @@ regions.** It leans toward replay, because a delta also loads its source and sto
 
 ## Compression
 
-LZ4 shrank a delta of the benchmark's keys by 9%, and a whole store by 27%, nearly all of it in the tallies. It was a
-quarter of the source's scan. A chunk that does not shrink by a quarter now turns it off for the next 31. Batches use
+LZ4 shrank a delta of the benchmark's keys by 9%. In a whole store some chunks shrink more, for 27% in all, and compressing
+only those is a fifth of the scan. A chunk that does not shrink by a quarter now turns it off for the next 31. Batches use
 none: front-coded names and dot runs already give 9.3 bytes an update.
 
 ## Roofline of a heal
@@ -72,7 +72,7 @@ With every key changed, that is about 7 s on a median machine and 11 s on the sl
 | Batches after the snapshot are fetched during the download | Not measured alone |
 | An epoch is sampled right after an installation, so a second delta omits the keys of the first | Not measured |
 | Regions that need different sources download concurrently | Simulator, five regions cut from each other: under 1 s, against 1.14 s with one request at a time. **No gain** on 15 local processes: 1.2 s either way with small settings, and 6.0 s against 5.3 s with 6 million keys, where they were short of CPU and the earlier code mostly replayed. |
-| A source scans before it installs its own delta | 200 machines, before: 8.2 s for 2,871 chunks, of which 3 s went to its installation |
+| A source scans before it installs its own delta | 200 machines, before: 8.2 s for 2,871 chunks, during 3 s of which it also installed |
 | Slow members own no stripe, and the last twelfth of the chunks is hedged | 200 machines, before: the region waited 2.7 s after the scan, most likely for an owner with 56% steal. Simulator, one stalled owner: under 0.8 s instead of 1.18 s. |
 | A source delegates to a fitter member; a local source is among the fittest | Not measured |
 | No checkpoint follows an installation | 200 machines, before: all replicas wrote one at once, during the scans for their digests |
@@ -86,7 +86,7 @@ Together with the faster scan and installation of the store, on local processes:
 | `empty`: 30 million keys at 2 million updates/s, serving after | 13 s, by its log | 7.8 and 11.1 s |
 | The same, accepting updates after | 16.4 s | 9.3 and 14.2 s |
 
-An empty replica spent 9 s installing, and then always took a second delta, because the backlog of the first exceeded
+An empty replica spent 9 s installing, and then took a second delta, because the backlog of the first exceeded
 64 MiB. It also chose its source at random, and a source that was falling behind scanned for one step in 3 ms. On 200
 machines, with joins up to four times slower, these are the likely causes of its 55 s; that run was not traced.
 
