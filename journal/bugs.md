@@ -46,7 +46,8 @@ tracing another failure.
 | A session waited 2 s for one lost batch, and got `LAGGING`. With slow timers, gossip took 0.9 s to show the gap, and the replica then left the fetch to a relay for 1 s. | `final_read_failed`, 1 in a million (seed 4382500 at `2173a61`) | After 300 ms, a waiting session fetches from the origin. |
 | Every start logs the catalog again, under the same version. Only older versions were obsolete, so each start kept one more log segment, and a corrupt one raised its alarm at every restart. | Real machines | A rewritten record releases the earlier segments. |
 
-The last four have scripted tests, each of which fails without its fix.
+The last four have scripted tests, each of which fails without its fix. Seeds 4500245 and 4382500 pass with the fixes
+applied to their commit.
 
 ## Found by reading the interfaces
 

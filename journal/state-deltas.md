@@ -44,6 +44,11 @@ regions.** It leans toward replay, because a delta also loads its source and sto
   charges no CPU, 7 of 21 replicas have fetched such a backlog after 0.4 s, almost all of it within their region. What
   remains on real machines is the join of 14 million updates in the time that the load leaves.
 
+A gap also needs a delta when nobody has its entries. On 27 replicas, three took a delta from 205 ms away for a backlog of
+1.5 s, right after two restarted replicas had skipped those batches, and a seal took 3.5 s. The logs do not show the
+replies, but one report of an eviction was enough to cause that. It now takes two from the stream's region, one from its
+last reachable holder, or 1.9 s after the first. That run was not repeated.
+
 ## Compression
 
 LZ4 shrank a delta of the benchmark's keys by 9%. In a whole store some chunks shrink more, for 27% in all, and compressing

@@ -26,6 +26,32 @@ const MIN_FETCH_BYTES: usize = 64 << 10;
 const MAX_FETCH_BYTES: usize = 2 << 20;
 const MAX_SUPPLIER_COUNT: usize = 4;
 
+/// The peers that have applied the next entry of a gap, and do not have it.
+#[derive(Default)]
+struct Evictions {
+    peers: Vec<ReplicaId>,
+    /// How many of them are in the region of the stream.
+    home_count: usize,
+    first_reported_at: Option<Micros>,
+}
+
+impl Evictions {
+    fn add_peer(&mut self, peer: ReplicaId, is_home: bool, now: Micros) {
+        if !self.peers.contains(&peer) {
+            self.peers.push(peer);
+            self.home_count += usize::from(is_home);
+            self.first_reported_at.get_or_insert(now);
+        }
+    }
+
+    /// Whether no replica is likely to supply the entry. One peer may have skipped it by a state delta, and after a heal
+    /// so may a whole other region. The remaining suppliers then get the time of an unanswered fetch and of one more.
+    fn is_decisive(&self, now: Micros, has_unheard_holder: bool) -> bool {
+        self.home_count > usize::from(has_unheard_holder)
+            || self.first_reported_at.is_some_and(|time| now >= time + REMOTE_FETCH_TIMEOUT + FETCH_TIMEOUT)
+    }
+}
+
 /// A stream in which some peer is ahead.
 #[derive(Default)]
 struct Gap {
@@ -47,8 +73,7 @@ struct Gap {
     /// The first sequence of the fetch in flight.
     requested: Option<u64>,
     attempt_count: usize,
-    /// Peers that have applied the next entry and no longer have it.
-    evicted_by: Vec<ReplicaId>,
+    evictions: Evictions,
     is_relayed_here: bool,
     /// The time and the sequence of the last entry that a frame carried, even if it was known.
     last_broadcast: Option<(Micros, u64)>,
@@ -110,7 +135,7 @@ impl Repairer {
 
     /// Returns the regions with a missing entry that only a state delta can replace.
     pub fn find_evicted_regions(&self, context: &Context) -> RegionSet {
-        let evicted = self.gaps.iter().filter(|&(&stream, gap)| gap.is_evicted(context, stream));
+        let evicted = self.gaps.iter().filter(|(_, gap)| gap.is_evicted(context));
         evicted.map(|(&stream, _)| context.membership.get_stream_region(stream)).collect()
     }
 
@@ -159,8 +184,10 @@ impl Repairer {
             gap.is_relayed_here |= !context.is_local(reply.source);
         } else {
             gap.suppliers.retain(|known| known.0 != reply.source);
-            if reply.applied >= reply.first && !gap.evicted_by.contains(&reply.source) {
-                gap.evicted_by.push(reply.source);
+            if reply.applied >= reply.first {
+                let is_home =
+                    context.membership.get_region(reply.source) == context.membership.get_stream_region(reply.stream);
+                gap.evictions.add_peer(reply.source, is_home, context.now);
             }
             gap.fetch_at = context.now + BROADCAST_GRACE * (gap.attempt_count as u64).saturating_sub(1).min(10);
         }
@@ -180,20 +207,23 @@ pub(crate) struct FetchReply {
     pub descriptor: Option<Descriptor>,
 }
 
+fn may_answer(context: &Context, peer: ReplicaId) -> bool {
+    context.membership.is_member(peer) && (context.is_live(peer) || !context.detector.is_probed(peer))
+}
+
 fn get_grace(context: &Context) -> Micros {
     BROADCAST_GRACE + 2 * context.get_broadcast_tick() + context.get_wide_area_tick()
 }
 
 impl Gap {
-    /// Whether no replica is likely to supply the next entry. One eviction is not enough, since the holders may have it
-    /// in their logs. Nor are evictions in another region than the stream's: after a heal, its replicas have skipped the
-    /// same entries by a state delta, and the few that this one lacks cost far less than another delta.
-    fn is_evicted(&self, context: &Context, stream: StreamId) -> bool {
-        let region = context.membership.get_stream_region(stream);
-        let is_decisive = |&peer: &ReplicaId| {
-            context.membership.get_region(peer) == region || context.now >= self.progressed_at + REMOTE_FETCH_TIMEOUT
+    fn is_evicted(&self, context: &Context) -> bool {
+        let is_unheard = |holder: &ReplicaId| {
+            *holder != context.replica && may_answer(context, *holder) && !self.evictions.peers.contains(holder)
         };
-        self.attempt_count >= 3 && self.evicted_by.iter().any(is_decisive)
+        self.attempt_count >= 3 && {
+            let has_unheard_holder = self.descriptor.is_none_or(|known| known.list_replicas().iter().any(is_unheard));
+            self.evictions.is_decisive(context.now, has_unheard_holder)
+        }
     }
 
     /// Sends a fetch if one is due. Returns whether the gap remains.
@@ -213,7 +243,7 @@ impl Gap {
         if received > std::mem::replace(&mut self.received, received) {
             self.progressed_at = context.now;
             self.attempt_count = 0;
-            self.evicted_by.clear();
+            self.evictions = Evictions::default();
             self.remote_fetch_at = 0;
             if self.requested.take_if(|first| *first <= received).is_some() {
                 self.fetch_at = context.now + get_grace(context);
@@ -256,7 +286,7 @@ impl Gap {
     /// Rotates through the peers that may have the next entry: local suppliers, remote ones, then the holders.
     fn select_supplier(&self, context: &Context, stream: StreamId) -> Option<ReplicaId> {
         let may_cross_regions = self.is_relayed_here
-            || !self.evicted_by.is_empty()
+            || !self.evictions.peers.is_empty()
             || context.now >= self.progressed_at + RELAY_TIMEOUT
             || context.rank_relays(stream.get_origin(), context.region).first() == Some(&context.replica);
         let advertised = self.suppliers.iter().rev().filter(|known| known.1 > self.received).map(|known| known.0);
@@ -265,22 +295,39 @@ impl Gap {
             self.descriptor.map_or_else(|| vec![stream.get_origin()], |descriptor| descriptor.list_replicas());
         let mut candidates: Vec<ReplicaId> = Vec::new();
         for peer in local.into_iter().chain(remote).chain(holders) {
-            let is_reachable = context.is_live(peer) || !context.detector.is_probed(peer);
             let is_allowed = peer != context.replica
-                && context.membership.is_member(peer)
                 && (context.is_local(peer) || (may_cross_regions && context.now >= self.remote_fetch_at));
-            if is_reachable && is_allowed && !candidates.contains(&peer) {
+            if may_answer(context, peer) && is_allowed && !candidates.contains(&peer) {
                 candidates.push(peer);
             }
         }
-        if self.evicted_by.iter().any(|&peer| context.is_local(peer))
-            && candidates.iter().any(|&peer| !context.is_local(peer) && !self.evicted_by.contains(&peer))
+        if self.evictions.peers.iter().any(|&peer| context.is_local(peer))
+            && candidates.iter().any(|&peer| !context.is_local(peer) && !self.evictions.peers.contains(&peer))
         {
             candidates.retain(|&peer| !context.is_local(peer) || context.is_local(stream.get_origin()));
         }
-        if candidates.iter().any(|peer| !self.evicted_by.contains(peer)) {
-            candidates.retain(|peer| !self.evicted_by.contains(peer));
+        if candidates.iter().any(|peer| !self.evictions.peers.contains(peer)) {
+            candidates.retain(|peer| !self.evictions.peers.contains(peer));
         }
         candidates.get(self.attempt_count % candidates.len().max(1)).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_eviction_is_decisive_only_after_a_timeout_or_from_the_last_holder() {
+        let mut evictions = Evictions::default();
+        assert!(!evictions.is_decisive(10 * SECOND, true));
+        for (peer, is_home) in [(0, true), (0, true), (3, false), (4, false)] {
+            evictions.add_peer(ReplicaId(peer), is_home, 10 * SECOND);
+        }
+        assert!(!evictions.is_decisive(11 * SECOND, true));
+        assert!(evictions.is_decisive(11 * SECOND, false));
+        assert!(evictions.is_decisive(12 * SECOND, true));
+        evictions.add_peer(ReplicaId(1), true, 11 * SECOND);
+        assert!(evictions.is_decisive(11 * SECOND, true));
     }
 }
