@@ -43,6 +43,11 @@ The chosen variant was then alternated four times with its parent commit, `c8181
 
 The fear was that a preempted socket thread would hold the lock and delay commits. The last row shows no such delay.
 
+A pipeline of `FINAL .. WAIT` on final keys, which runs one command at a time, rose from 15,000 to 80,000 a second, in
+single runs on different machines. Charging each request at least 32 queries was tried for a million single waiting
+queries. On a busy machine, posting and answering them took 14.7, 13.3 and 12.3 s, against 14.7, 13.9 and 13.8 s without.
+That is within the noise, so it was dropped.
+
 ## What remains
 
 At RESP 12 x 250 the socket thread is now 75% busy, at about 80 µs a request. A request of 16 queries costs it 28 µs, so
