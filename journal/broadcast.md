@@ -88,7 +88,7 @@ What went wrong:
 - **A spare route had no connections.** Its first frames waited a round trip between regions, so one 56 ms pause cost up to
   260 ms. Frames now use the connections that probes keep open. That also gave up a first copy sent by the hub itself.
 - **Repair made slow machines slower.** Gossip overtook their late frames, they fetched the same batches, and then the frames
-  were all duplicates, so they never stopped: 16,000 to 25,000 fetched batches in 5 s.
+  were all duplicates, so they never stopped: 13,000 to 17,000 fetched batches in 5 s.
 - **Equal intervals lock in a delay.** With clients and batches both at 5 ms, any delay of a batch passed to all later ones.
 - **One sick machine held every seal at 2 s**, just under the lag at which its stream would be closed.
 
