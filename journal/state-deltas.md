@@ -46,8 +46,14 @@ regions.** It leans toward replay, because a delta also loads its source and sto
 
 A gap also needs a delta when nobody has its entries. On 27 replicas, three took a delta from 205 ms away for a backlog of
 1.5 s, right after two restarted replicas had skipped those batches, and a seal took 3.5 s. The logs do not show the
-replies, but one report of an eviction was enough to cause that. It now takes two from the stream's region, one from its
-last reachable holder, or 1.9 s after the first. That run was not repeated.
+replies, but one report of an eviction was enough to cause that. Now every reachable holder must report one, or 1.9 s must
+pass after the first. That run was not repeated.
+
+**After a restart, a source has no epochs older than its checkpoint**, so a requester that is behind that checkpoint gets
+every key. On 27 replicas that all lost power during a partition, 50 KB of differences became deltas of 22.6 MB, and the heal
+took 12.4 s at 1% loss. A log below 64 MiB is now kept while another region is unreachable, so such a backlog is replayed; a
+scripted test shows that, and the run was not repeated. A backlog above the switch still costs the whole store after a
+restart. Storing each key's epoch in the checkpoint would fix that, at the price of a new format.
 
 ## Compression
 

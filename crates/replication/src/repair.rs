@@ -30,8 +30,8 @@ const MAX_SUPPLIER_COUNT: usize = 4;
 #[derive(Default)]
 struct Evictions {
     peers: Vec<ReplicaId>,
-    /// How many of them are in the region of the stream.
-    home_count: usize,
+    /// Whether one of them is in the region of the stream.
+    has_home_peer: bool,
     first_reported_at: Option<Micros>,
 }
 
@@ -39,15 +39,15 @@ impl Evictions {
     fn add_peer(&mut self, peer: ReplicaId, is_home: bool, now: Micros) {
         if !self.peers.contains(&peer) {
             self.peers.push(peer);
-            self.home_count += usize::from(is_home);
+            self.has_home_peer |= is_home;
             self.first_reported_at.get_or_insert(now);
         }
     }
 
-    /// Whether no replica is likely to supply the entry. One peer may have skipped it by a state delta, and after a heal
-    /// so may a whole other region. The remaining suppliers then get the time of an unanswered fetch and of one more.
+    /// Whether no replica is likely to supply the entry. A peer that has restarted or skipped it by a state delta says
+    /// nothing about the logs of the holders, so those get the time of an unanswered fetch and of one more.
     fn is_decisive(&self, now: Micros, has_unheard_holder: bool) -> bool {
-        self.home_count > usize::from(has_unheard_holder)
+        (self.has_home_peer && !has_unheard_holder)
             || self.first_reported_at.is_some_and(|time| now >= time + REMOTE_FETCH_TIMEOUT + FETCH_TIMEOUT)
     }
 }
@@ -216,14 +216,15 @@ fn get_grace(context: &Context) -> Micros {
 }
 
 impl Gap {
-    fn is_evicted(&self, context: &Context) -> bool {
+    fn has_unheard_holder(&self, context: &Context) -> bool {
         let is_unheard = |holder: &ReplicaId| {
             *holder != context.replica && may_answer(context, *holder) && !self.evictions.peers.contains(holder)
         };
-        self.attempt_count >= 3 && {
-            let has_unheard_holder = self.descriptor.is_none_or(|known| known.list_replicas().iter().any(is_unheard));
-            self.evictions.is_decisive(context.now, has_unheard_holder)
-        }
+        self.descriptor.is_none_or(|descriptor| descriptor.list_replicas().iter().any(is_unheard))
+    }
+
+    fn is_evicted(&self, context: &Context) -> bool {
+        self.attempt_count >= 3 && self.evictions.is_decisive(context.now, self.has_unheard_holder(context))
     }
 
     /// Sends a fetch if one is due. Returns whether the gap remains.
@@ -294,6 +295,8 @@ impl Gap {
         let holders =
             self.descriptor.map_or_else(|| vec![stream.get_origin()], |descriptor| descriptor.list_replicas());
         let mut candidates: Vec<ReplicaId> = Vec::new();
+        // Once a cache in the stream's region lacks the entry, the others probably do too.
+        let remote = if self.evictions.has_home_peer && self.has_unheard_holder(context) { Vec::new() } else { remote };
         for peer in local.into_iter().chain(remote).chain(holders) {
             let is_allowed = peer != context.replica
                 && (context.is_local(peer) || (may_cross_regions && context.now >= self.remote_fetch_at));
@@ -318,16 +321,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_eviction_is_decisive_only_after_a_timeout_or_from_the_last_holder() {
+    fn evictions_are_decisive_only_after_a_timeout_or_without_an_unheard_holder() {
         let mut evictions = Evictions::default();
         assert!(!evictions.is_decisive(10 * SECOND, true));
-        for (peer, is_home) in [(0, true), (0, true), (3, false), (4, false)] {
+        for (peer, is_home) in [(0, true), (1, true), (3, false), (4, false)] {
             evictions.add_peer(ReplicaId(peer), is_home, 10 * SECOND);
         }
         assert!(!evictions.is_decisive(11 * SECOND, true));
         assert!(evictions.is_decisive(11 * SECOND, false));
         assert!(evictions.is_decisive(12 * SECOND, true));
-        evictions.add_peer(ReplicaId(1), true, 11 * SECOND);
-        assert!(evictions.is_decisive(11 * SECOND, true));
     }
 }

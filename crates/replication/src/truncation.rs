@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use latchdb_command::{Frontier, ReplicaId};
 use rand::RngExt;
 
-use crate::clock::{MILLISECOND, Micros};
+use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::context::Context;
 use crate::holder::{HeldStreams, Record};
 use crate::message::Message;
@@ -24,6 +24,10 @@ use crate::outbox::Output;
 const ROUND_INTERVAL: Micros = 250 * MILLISECOND;
 /// Bounds the queries per second in a large region.
 const ROUND_INTERVAL_PER_MEMBER: Micros = 50 * MILLISECOND;
+/// A small log is kept while another region is unreachable, and for this long after. Its replicas can then replay it
+/// even if this region restarts meanwhile, after which a state delta would have every key.
+const RETENTION_PERIOD: Micros = 10 * SECOND;
+const MAX_RETAINED_BYTES: usize = 64 << 20;
 
 /// A frontier that has passed step 1.
 struct Pending {
@@ -38,6 +42,7 @@ pub(crate) struct Truncator {
     round_ends_at: Micros,
     reports: BTreeMap<ReplicaId, Frontier>,
     pending: Option<Pending>,
+    retained_until: Micros,
 }
 
 impl Truncator {
@@ -59,8 +64,14 @@ impl Truncator {
         if context.now < self.round_ends_at {
             return;
         }
+        if has_unreachable_region(context) {
+            self.retained_until = context.now + RETENTION_PERIOD;
+        }
+        let is_retained = context.now < self.retained_until
+            && !is_log_filling(context, held)
+            && held.get_byte_count(|_| true) < MAX_RETAINED_BYTES;
         let reports = std::mem::take(&mut self.reports);
-        if is_quorum(context, |member| reports.contains_key(&member)) {
+        if !is_retained && is_quorum(context, |member| reports.contains_key(&member)) {
             self.finish_round(context, held, &reports);
         }
         let members = context.membership.get_region_members(context.region).to_vec();
@@ -103,6 +114,11 @@ fn get_regional_checkpoint(context: &Context) -> Frontier {
     let mut frontier = context.checkpoint.clone();
     frontier.retain(|stream, _| context.is_local(stream.get_origin()));
     frontier
+}
+
+fn has_unreachable_region(context: &Context) -> bool {
+    let mut regions = context.membership.list_regions().map(|region| context.membership.get_region_members(region));
+    regions.any(|members| !members.is_empty() && !members.iter().any(|&member| context.is_live(member)))
 }
 
 /// An origin refuses updates when its own batches fill a third of the log limit, so truncation hurries before that.

@@ -98,6 +98,25 @@ fn deltas_from_regions_that_were_all_cut_off_run_concurrently() {
 }
 
 #[test]
+fn small_backlog_is_replayed_although_its_region_restarted_during_the_partition() {
+    run_scripts(&[9, 3], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
+        let (connected, isolated) = (Vec::from_iter(0..9), Vec::from_iter(9..12));
+        script.cut(&connected, &isolated);
+        let update = script.submit_scores(0, 10);
+        script.wait_for_acknowledgement(update);
+        for _ in 0..2 {
+            script.run_for(5 * SECOND);
+            connected.iter().for_each(|&node| script.restart_node(node));
+        }
+        script.run_for(8 * SECOND);
+        script.heal(&connected, &isolated);
+        script.wait_for_keys();
+        script.run_for(5 * SECOND);
+        assert!(isolated.iter().all(|&node| script.get_status(node).counters.state_deltas == 0));
+    });
+}
+
+#[test]
 fn waiting_session_fetches_a_batch_that_gossip_has_not_reported() {
     let mut settings = Settings::default();
     settings.replication.gossip_interval_ms = 60_000;
