@@ -26,7 +26,7 @@ loaded machine (see `key-table.md`), as the 5th percentile of the whole join in 
 | UUID, front-coded | 40.9 | not comparable |
 | UUID in 16 bytes (**chosen**) | 20.5 | 84 |
 
-Packed digits are no slower to decode than a literal, because two fixed-size stores replace a copy of variable length.
+Packed digits are no slower to decode than a literal, because a fixed-size store replaces a copy of variable length.
 Only lowercase UUIDs with hyphens are packed. With UUID names the 16-byte budget cannot be met by encoding alone: the name
 has 122 random bits.
 

@@ -9,26 +9,37 @@ without stopping writes. The simulator also needs a store that costs nothing whe
 ## Design
 
 - One table per keyspace, so no key stores its keyspace, and retirement drops whole blocks.
-- **Index:** extendible hashing over 32 KiB segments. A bucket is one cache line of 8 tags and 8 entry IDs. Growth
-  splits one segment and never reads an entry. A slot costs 10 to 20 bytes a key, depending on the load.
+- **Index:** extendible hashing over 128 KiB segments. A bucket is one cache line of 8 tags and 8 entry IDs. Growth
+  splits one segment and never reads an entry. Tags are skewed 2:1, so the splits are spread evenly over a doubling and
+  a slot always costs about 14 bytes a key.
 - **Arena:** variable-length entries of epoch, name and value. Counters, maxima and minima are inline. Other values are
   32-byte cells in a slab.
+- **Joins** run in groups of 256, in stages, with a burst of prefetches between stages. Numbers are grouped by keyspace,
+  and cells have a group of their own.
 - **Scans:** a writer gives a scan the old state of an entry that the scan has yet to reach, and the new epoch stamp makes
   the walk skip that entry. A per-block maximum of the stamps lets a state delta skip unchanged blocks.
+- **Memory:** index, arena and slab are huge pages that a background thread faults in. The heap has small pages.
 
-Not built: entries inside the buckets. That saves one of the two cache misses, about 9 ns by the probe below, but entries
-would move on every split, and scans depend on their order.
+| Update | Random pages | Cache lines |
+|---|---|---|
+| `counter`, in any region's column, `max` or `min` | 2: bucket, entry | 2; 3 if the entry straddles a line |
+| `tally` of up to 2 events, or at its cap | 3: and the cell | 3 |
+| `tally` of 3 to 128 events | 4: and the event list | 4, and one more per 8 events |
+| Member of a million-member map | 2 or 3: the last branches, the leaf | About 10 |
+| `slots(64)` | 3, recently used: header, candidates, timestamps | Up to 50 |
 
 ## How it was measured
 
-`cargo run --release -p latchdb-store --example measure_store`: 30 million keys, the `peak` mix, batches of 30, 32 batches
-a call. The machine was a 32-core AMD EPYC guest **with a load average of 40 to 120**, so means vary by up to 3x between
-runs and maxima include preemption. Variants ran at the same time as each other. Instruction counts are from callgrind.
+`cargo run --release -p latchdb-store --example measure_store`: 30 million keys and the `peak` mix. `--small-pages`
+imitates a host on which address translation is slow. The machines were 32-core AMD EPYC guests without hardware
+counters, so instruction counts are from callgrind.
 
-The roofline, from a probe of random reads in 1 GiB of huge pages: 225 to 270 ns when dependent, and 9 ns with 64
-adjacent prefetches. Two misses a join give 18 ns.
+Steps were measured on a machine with a load average of 15 to 120, where one binary varies by 3x between runs. So the
+variants of a row ran at the same time, in the second table on the same core, and only figures within a row compare.
 
 ## Steps
+
+Batches of 30, 32 batches a call, tallies with amount 1:
 
 | Step | Join, ns an update, before -> after | Notes |
 |---|---|---|
@@ -39,42 +50,121 @@ adjacent prefetches. Two misses a join give 18 ns.
 | In-place path for numbers, one-byte counter addition, fixed-size name decoding, dots checked per run | 119 -> 79; counters and maxima alone 59 -> 44 (5th percentile) | About 880 -> 660 instructions an update. |
 | Background thread that faults in huge pages | insertion 250 -> 105 (mean); p99 call 8.1 -> 0.4 ms | Installing into an empty store: 197 -> 165. |
 
+Batches of 50, 20 batches a call, and tallies that start with one larger amount, as `latchdb bench preload` creates them.
+Figures are from the median call.
+
+| Step | Join, ns an update, before -> after | Notes |
+|---|---|---|
+| Small tallies hold amounts; cells prefetched level by level, in their own group; prefetches moved into the probe loops | 223 -> 175, 225 -> 178, 220 -> 175 | Made together. Counters and maxima alone lost: 55 -> 59, 81 -> 94. |
+| Names decoded with one vector store; increments without a branch; dots tracked only per run | 144 -> 126; counters and maxima alone 94 -> 74 | One run |
+| Prefetches back in loops of their own | 127 -> 109; counters and maxima alone 87 -> 71 | One run |
+| Lookups and joins one keyspace at a time | no gain: 106 -> 109, 150 -> 148 | 549 -> 515 instructions. Kept, because installs share its loops. |
+| Segments of 128 KiB instead of 32, for a directory that stays in the cache | 109 -> 105, 148 -> 145 | Close to the noise |
+| Groups of 128, 512 or 1,024 instead of 256 | 70 -> 69, 72, 72 | Not kept |
+| Prefetches into the second-level cache | 142 -> 149, 228 -> 248 | Not kept |
+| The second line of each entry prefetched in a later loop | 141 -> 142, 226 -> 228 | Not kept |
+| Skewed tags | Insertion, p99 call: 360 to 417 -> 231 to 266 µs | Slowest call 9.8 to 11.3 -> 0.7 to 4.7 ms, in three runs |
+
+Together, in three runs each:
+
+| | Before | After |
+|---|---|---|
+| Uniform | 223, 225, 220 | 125, 128, 128 |
+| Zipf 0.99 | 202, 172, 199 | 128, 100, 129 |
+| Uniform, small pages | 344, 303, 297 | 217, 186, 191 |
+| Zipf 0.99, small pages | 250, 255, 256 | 149, 166, 167 |
+| UUID names, one run | 191 | 136 |
+| Only tallies | 1,064, 1,067, 1,083 | 243, 245, 278 |
+
 Wrong guesses:
 
-- **"A prefetch is free."** The first version prefetched inside the loops that hash and probe, and a third of the join's
-  samples were on the prefetch instructions. A prefetch that misses the TLB holds up retirement, and under a hypervisor
-  nearly all of them miss. With long loop bodies, only a few fit the reorder window.
-- **"The join is bound by memory."** Once the prefetches overlapped they were a fifth of the time. The rest was instructions.
-- **"A huge page faults in 100 microseconds."** It took 1.8 to 5.5 ms here.
+- **"A prefetch is free."** This was guessed twice. A prefetch that misses the TLB holds up retirement, and under a
+  hypervisor nearly all of them miss, so only those in the reorder window overlap. In `experiments/key-table`
+  (`prefetch_spacing`), one costs 8.6 ns in a tight loop, 22 with 25 instructions between two, and 44 with 50. With small
+  pages it is 41, 57 and 100.
+- **"The join is bound by memory."** Once the prefetches overlap they are a quarter to a third of the time.
+- **"The microbenchmark has the workload's values."** Its tallies had amount 1. The workload's first event has more, which
+  took 195 bytes a key instead of 79, and three cache misses that nothing prefetched.
+- **"A huge page faults in 100 microseconds."** It takes 2 to 8 ms when the host has yet to map it.
+
+## Entries inside the hash table
+
+`experiments/key-table` (`layouts`) times only the memory accesses of each layout, in ns an update. The ranges cover two
+runs, except for slotted pages.
+
+| Layout | Uniform | Zipf | Uniform, small pages | Zipf, small pages |
+|---|---|---|---|---|
+| **Index and arena** | 16 | 13-14 | 33-46 | 21-34 |
+| The same, with popular keys created first | 16 | 11-12 | 29-43 | 16-25 |
+| Slotted pages: a directory, then bucket and entry in one page | 22 | 18 | 41 | 31 |
+| Inline 32-byte slots | 10-11 | 9 | 17-25 | 16-20 |
+
+Inline slots save a third to a half of the memory time, which is 10 to 15% of a join. They would take about 55 bytes a key
+instead of 46, move whole entries on every split, and still need an arena for longer names and larger counters. They
+were not built.
+
+## Page faults and the allocator
+
+These guests return free 2 MiB ranges to their host, so nearly every new huge page costs 512 host faults, about 8 ms.
+mimalloc asked for huge pages, and at 2 million updates/s the engine spent about a tenth of its time in such faults. Peer
+and client threads had them too.
+
+The heap now has small pages, so a fault takes microseconds. Returning small pages is slow in turn: freeing 400 MB
+stalled one call for 121 ms. So a background thread purges the heap every 10 s (`crates/latchdb/src/allocator.rs`).
+
+Three replicas of two cores, 30 million keys and 2 million updates/s, in runs of 8 s with `scripts/measure_region.py`.
+Figures are the acknowledgement p99 in milliseconds. The machine ran only these benchmarks, two clusters at a time.
+
+| Store | Heap | `peak` | 90% new keys | Resident, MiB |
+|---|---|---|---|---|
+| `8d5087e` | mimalloc, huge pages | 40, 11, 9.8 | 109, 16, 15 | 3,578 to 3,634 |
+| `8d5087e` | mimalloc, small pages | 30, 20, 29 | 211, 26, 16 | 3,299 to 3,334 |
+| Now | **mimalloc, small pages** | 9.6, 9.2, 9.7 | 9.8, 10.8, 9.3 | 2,246 to 2,320 |
+| Now | glibc | 8.9, 9.8, 9.7 | 9.4, 9.7, 8.9 | 2,148 to 2,211 |
+
+- Only the first run of the first two rows found the machine's memory unmapped. With mapped memory, small pages made the
+  old store worse, probably because it kept 1.2 GB of tallies on the heap.
+- Small pages cost the present store 3% of its join: 91, 109, 134 -> 95, 112, 139 ns.
+- Their gain was measured once, on the busy machine, whose host keeps taking memory back: 26 -> 12 ms at `peak`, and
+  130 -> 41 ms with new keys. That comparison also includes the step "one keyspace at a time".
+- glibc is as fast as mimalloc at this load, and takes about 100 MiB less. It was not compared with small requests, after a
+  large free, or at 200 replicas, so mimalloc stays.
 
 ## Result
 
-Means of three runs, in ns an item. The first two columns ran side by side.
+Means of three runs, in ns an item, on that machine and at the same time as those clusters. Scans and installs are per key
+of the store.
 
-| | First version | Now |
+| | `8d5087e` | Now |
 |---|---|---|
-| Join, uniform | 535, 233, 193 | 244, 128, 84 (median call: 81, 72, 78) |
-| Join, Zipf 0.99 | | 250, 93, 66 |
-| Join, UUID names | | 282, 135, 85 |
-| Join, only counters and maxima | | 84, 50, 53 |
-| Join during a snapshot | 462, 296, 268 | 308, 156, 120 |
-| Validate and encode at the origin | 527, 334, 220 | 229, 155, 127 |
-| Threshold query on a tally | 253, 201, 162 | 153, 99, 83 |
-| Snapshot, per key | 60, 75, 42 | 32, 23, 22 |
-| Digest, per key | 44, 27, 35 | 49, 35, 34 |
-| Install into an empty store | 437, 196, 148 | 387, 270, 157 |
-| Install with no change | 109, 89, 82 | 100, 100, 73 |
+| Join, uniform | 128, 150, 156 | 81, 85, 92 |
+| Join, Zipf 0.99 | 149, 156, 129 | 98, 80, 79 |
+| Join, small pages | 161, 185, 174 | 99, 99, 93 |
+| Join, only counters and maxima | 71, 75, 71 | 59, 58, 57 |
+| Join during a snapshot | 287, 322, 305 | 159, 132, 143 |
+| Insert | 321, 169, 158 | 117, 116, 115 |
+| Validate and encode at the origin | 133, 140, 144 | 91, 94, 97 |
+| Threshold query on a tally | 307, 334, 333 | 108, 109, 109 |
+| Snapshot | 52, 67, 61 | 35, 31, 30 |
+| Snapshot of the changes of 6 million updates | 19, 17, 18 | 7.9, 8.5, 8.0 |
+| Digest | 50, 54, 51 | 39, 31, 31 |
+| Install into an empty store | 318, 177, 177 | 132, 131, 129 |
+| Install with every key changed | 191, 215, 204 | 102, 118, 92 |
 
-| Bytes a key, after one update | 15-byte name | UUID name |
-|---|---|---|
-| `counter` | 45 to 51 | 75 |
-| `max` | 43 to 47 | 68 |
-| `tally` with one event | 78 | 93 |
+The gains of scans and installs come from small tallies, from joining encoded cells in place, and from prefetching only
+the cells that a scan reports. They were not measured separately.
+
+| Bytes a key, after one update | 15-byte name |
+|---|---|
+| `counter`, `max` | 46 |
+| `tally` with one event | 79 |
 
 ## Still missed
 
-- The join takes 50 ns or more, not 31.
-- Installing 30 million keys takes 4.7 s at best, not 2 to 3. About half of the samples are page faults.
-- Calls still stall for 5 to 15 ms when keys arrive faster than the background thread faults in pages, and when the
-  allocator touches a new huge page for cells or scan buffers.
+- The join takes 80 ns, not 31. It runs about 515 instructions, spread evenly over decoding, hashing, probing and joining.
+- Scanning 30 million keys takes 1 s, and installing them 3 to 4 s, not 2. Where the host has yet to map the memory,
+  installing into an empty store took 7 s.
+- The slowest insertion calls and scan steps take 1 to 2 ms, and the slowest installs of a chunk 3 ms. A call still stalls
+  for 8 ms or more when keys arrive faster than the background thread faults in pages.
+- On a system whose transparent huge pages are set to `always`, the heap gets huge pages and their stalls again.
 - The arena reuses the space of a relocated counter only for an entry of the same size, and never compacts.

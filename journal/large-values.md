@@ -23,7 +23,7 @@ while a clone is alive.
 | `imbl` `OrdMap` | 91-119 ns | 881-1,244 ns | under 1 µs | 3.3-4.3 µs | 109 | by member |
 | **Hash trie with sorted leaves** | 47-64 ns | 325-451 ns | about 1 µs | 7-13 µs | 60 | by hash |
 
-The trie's row goes through `Value::apply_update`, so it alone includes the path and type checks.
+The trie was measured with leaves that their branch owns. Its row goes through `Value::apply_update`, so it alone includes the path and type checks.
 
 | 4 million events of amount 1 | New event | Duplicate | Bytes an event | Bytes an event, 50 events |
 |---|---|---|---|---|
@@ -33,10 +33,11 @@ The trie's row goes through `Value::apply_update`, so it alone includes the path
 
 ## Choice
 
-A 16-way trie on the leading bits of a fixed hash, with reference-counted branches and sorted `Vec` leaves that grow
+A 16-way trie on the leading bits of a fixed hash, with reference-counted branches and sorted leaves that grow
 by an eighth. A leaf is searched by interpolation. One implementation (`trie.rs`) serves maps, sets, tallies, slots and
 dot sets. A library was the first candidate, but both `imbl` sets take at least twice the memory target for events. A
-tally of up to 128 events with amount 1 is a boxed slice, so that ten million small tallies have no header each.
+tally of up to 128 events is a boxed slice, or inline up to two events, so that ten million small tallies have no header
+each. An amount other than 1 adds one word.
 
 Walks over the million-member map:
 
@@ -46,18 +47,41 @@ Walks over the million-member map:
 | Digest | 39-44 ms | 16-18 µs | 21-34 µs | 0.1 ms |
 | Ranking | 427-674 ms | 97-120 µs | 170-250 µs | 6.1 ms (0.4 and 1.1 ms in the other runs; cause not isolated) |
 
-## Tried and rejected: reference-counted leaves
+## Sharing leaves
 
-A branch owns its leaves, so the first update after a clone copies 16 leaves, about 240 members. With each leaf behind
-its own `Arc` it copies one (`experiments/large-values/shared-leaves.patch`). Alternating runs, three each:
+If a branch owns its leaves, the first update after a clone copies 16 leaves, about 240 members. With each leaf an
+`Arc<Vec>` it copies one (`experiments/large-values/shared-leaves.patch`, against `8d5087e`). Alternating runs, three each:
 
 | | Update, 1 million | After clone | New tally event | `DotSet` insertion | Bytes an event |
 |---|---|---|---|---|---|
 | Owned leaves | 394-477 ns | 7.3-17 µs | 275-384 ns | 15-19 ns | 8.9 |
 | Shared leaves | 614-704 ns | 1.9-2.6 µs | 399-425 ns | 21-26 ns | 9.4 |
 
-The extra cache miss adds about half to every update, whereas the copy is paid once per snapshot and at most once per
-branch. Owned leaves stay. Reconsider if snapshots show in the latency tail of a hot map.
+The extra cache miss adds about half to every update, so that design lost. But with owned leaves, every checkpoint copies
+all 57 MB of a hot leaderboard within a few thousand updates, into memory that has to be faulted in.
+
+A leaf is now one allocation that holds its reference count and its entries (`trie/leaf.rs`), which costs a cache line
+but no further page. In one run each of `measure_store` on a busy machine, in ns an update:
+
+| | Million members | `slots(64)` | `peak` mix | Added by a running snapshot, with a tenth of the updates on the map |
+|---|---|---|---|---|
+| Owned leaves | 348 | 289 | 105 | 87 |
+| One shared allocation | 371 | 390 | 106 | 52 |
+
+That machine's memory was already mapped. The gain where the host must map it is expected to be larger, and is unmeasured.
+
+## Prefetching
+
+`AccessPlan` walks a map one level at a time, so a group of updates overlaps the misses of each level. Three runs of
+`measure_store --keyspaces board`, with both versions on the same core of a busy machine, in ns an update:
+
+| | 100 members | 1 million | Ratio |
+|---|---|---|---|
+| Only the leaf prefetched | 131, 169, 180 | 445, 580, 584 | 3.2 to 3.4 |
+| Every level prefetched | 131, 176, 192 | 277, 368, 371 | 1.9 to 2.1 |
+
+Unpinned runs beside other benchmarks did not confirm the gain: 434 to 497 ns before, and 463 to 850 after. The two versions
+met different loads there, and the small map varied as much.
 
 ## Semantics that the laws decided
 
@@ -71,8 +95,8 @@ branch. Owned leaves stay. Reconsider if snapshots show in the latency tail of a
 
 ## Known costs
 
-- A million members cost about seven times as much per update as a hundred. `std`'s `HashMap` shows a larger ratio, so
-  the likely cause is cache misses. Prefetching across the updates of a batch is untried.
+- In a batch, a million members cost about twice as much per update as a hundred. A single update has nothing to overlap
+  with, and costs about seven times as much.
 - Dropping the last reference to the million-member map takes 15-19 ms, in one step. `Releaser` frees it a leaf at a time.
 - The member hash has no seed, because it defines the canonical order. Members crafted to have equal 64-bit hashes stay
   correct, but share one leaf, where insertion takes linear time.

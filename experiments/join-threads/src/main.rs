@@ -87,6 +87,7 @@ impl Shard {
             is_admitted_regionally: true,
             is_memory_exhausted: false,
             is_privileged: false,
+            is_baseline: false,
         };
         let mut exceptions = Vec::new();
         self.store.prepare_updates(&self.packer.finish(), &context, &mut self.builder, &mut exceptions);
