@@ -1,5 +1,6 @@
 //! Times convergence, and then repeats every query at every replica.
 
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
@@ -16,6 +17,8 @@ use crate::schema::FEEDS;
 /// Far beyond the promised time, so that a slow run shows how slow it was.
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_micros(6 * CONVERGENCE_LIMIT_US);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Longer than `POLL_INTERVAL`, because each digest scans every key and delays the final reads.
+const READ_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const QUERIES_PER_REQUEST: usize = 1_000;
 /// The number of pages after which a feed that does not end is an error.
@@ -35,7 +38,10 @@ pub(crate) async fn read_converged_state(
             let new_scans = FEEDS.iter().flat_map(|&feed| start_scan(recorder, feed, 1 + index as u32 % 2));
             read_replica(recorder, endpoint, &requests, continued_scans.chain(new_scans).collect())
         });
-        let queries = try_join_all(reads).await;
+        let queries = tokio::select! {
+            queries = try_join_all(reads) => queries,
+            never = poll_digests(recorder) => match never {},
+        };
         // An unknown update can take effect after the digests were first equal. The reads are then not final.
         let is_stable = fetch_statuses(recorder)
             .await
@@ -79,6 +85,15 @@ async fn wait_for_convergence(recorder: &Recorder, deadline: Instant) -> (Option
     }
 }
 
+/// Records digests until it is cancelled. If an unknown update takes effect during the reads, the checker times
+/// convergence by the next equal digests, and that time must not include the reads.
+async fn poll_digests(recorder: &Recorder) -> Infallible {
+    loop {
+        tokio::time::sleep(READ_POLL_INTERVAL).await;
+        fetch_statuses(recorder).await;
+    }
+}
+
 /// Fetches every replica's status, and records the digests.
 async fn fetch_statuses(recorder: &Recorder) -> Vec<Result<Status, String>> {
     let fetch_status = async |endpoint: &Endpoint| {
@@ -102,20 +117,24 @@ async fn read_replica(
     for requests in requests.chunks(QUERIES_PER_REQUEST) {
         send_final_queries(recorder, endpoint, requests, &[], &mut queries).await?;
     }
-    for ShardScan { request, mut cursor } in scans {
-        for page_index in 0.. {
-            let next_cursor =
-                send_final_queries(recorder, endpoint, std::slice::from_ref(&request), &cursor, &mut queries).await?;
-            match (queries.last().map(|query| &query.answer), next_cursor) {
-                _ if page_index == MAX_FEED_PAGES => {
-                    return Err(format!("{request:?} has over {MAX_FEED_PAGES} pages"));
-                }
-                (Some(Answer::Feed(events)), Some(next_cursor)) if !events.is_empty() => cursor = next_cursor,
-                _ => break,
-            }
+    let pages = try_join_all(scans.into_iter().map(|scan| read_shard(recorder, endpoint, scan))).await?;
+    queries.extend(pages.into_iter().flatten());
+    Ok(queries)
+}
+
+/// Returns the pages of `scan`, from its cursor up to the first empty one.
+async fn read_shard(recorder: &Recorder, endpoint: &Endpoint, scan: ShardScan) -> Result<Vec<Query>, String> {
+    let ShardScan { request, mut cursor } = scan;
+    let mut pages = Vec::new();
+    while pages.len() < MAX_FEED_PAGES {
+        let next_cursor =
+            send_final_queries(recorder, endpoint, std::slice::from_ref(&request), &cursor, &mut pages).await?;
+        match (pages.last().map(|page| &page.answer), next_cursor) {
+            (Some(Answer::Feed(events)), Some(next_cursor)) if !events.is_empty() => cursor = next_cursor,
+            _ => return Ok(pages),
         }
     }
-    Ok(queries)
+    Err(format!("{request:?} has over {MAX_FEED_PAGES} pages"))
 }
 
 /// Appends to `queries`, and returns a feed's next cursor.
