@@ -67,7 +67,7 @@ These were measured with one runtime. Each cell is engine + sockets.
 
 TCP doubles its retransmission interval, so after a partition of a minute a connection can stay silent for most of
 another. `TCP_USER_TIMEOUT` of 2 s ends it while the interval is still about a second, and overlapping connection
-attempts every 400 ms replace the kernel's SYN backoff. Only accepted sockets have keepalive: together with the user
+attempts every 200 ms replace the kernel's SYN backoff. Only accepted sockets have keepalive: together with the user
 timeout, one lost probe would end a healthy connection. A timeout is not reported as `PeerDisconnected`.
 
 The cost is that a peer that reads nothing for 2 s loses the queued messages, which repair then has to fetch. Tests cover

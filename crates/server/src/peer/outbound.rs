@@ -25,7 +25,7 @@ use crate::socket::KEEPALIVE_IDLE_TIME;
 #[cfg(target_os = "linux")]
 const TCP_USER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The kernel repeats a SYN only after a second or more, so overlapping attempts find a healed link sooner.
-const CONNECT_ATTEMPT_INTERVAL: Duration = Duration::from_millis(400);
+const CONNECT_ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
