@@ -21,8 +21,8 @@ const RETRANSMIT_TIMEOUT: Micros = 200 * MILLISECOND;
 /// How long a stream may hold back seals that this replica is ready for, in addition to a few ticks. Every seal waits for
 /// the slowest origin, so this is what one failing machine can add to all of them.
 const LAG_TIMEOUT: Micros = 300 * MILLISECOND;
-/// How far a new region may be behind the sponsor in another region that admits it.
-const REMOTE_LAG_TIMEOUT: Micros = 2 * SECOND;
+/// The same when many streams lag, so that closing them would only add load, and for a region that another one admits.
+const LONG_LAG_TIMEOUT: Micros = 2 * SECOND;
 
 /// An open stream that this replica may have to close.
 struct Candidate {
@@ -69,11 +69,26 @@ impl Closer {
         let age = if context.is_local(descriptor.stream.get_origin()) {
             get_lag_timeout(context) / 2
         } else {
-            REMOTE_LAG_TIMEOUT
+            LONG_LAG_TIMEOUT
         };
         let expected = self.find_expectation(context.now, age).peer_watermarks;
         let is_reached = |scope: Scope| watermarks[scope.get_index()] >= expected[scope.get_index()];
         is_reached(Scope::Global) && (is_reached(Scope::Regional) || !context.is_local(descriptor.stream.get_origin()))
+    }
+
+    /// Returns the marks below which a stream is closed. The short timeout is for a few slow machines, not for overload.
+    fn select_expected_marks(&self, context: &Context) -> [Marks; 2] {
+        let recent = self.find_expectation(context.now, get_lag_timeout(context)).marks;
+        let expected = recent[Scope::Global.get_index()];
+        let counted = context.table.list_counted_streams(Scope::Global);
+        let lagging_count =
+            counted.filter(|(state, marks)| state.region == context.region && marks.meet(expected) != expected).count();
+        let member_count = context.membership.get_region_members(context.region).len();
+        if context.is_congested || lagging_count > member_count.div_ceil(16) {
+            self.find_expectation(context.now, LONG_LAG_TIMEOUT.max(get_lag_timeout(context))).marks
+        } else {
+            recent
+        }
     }
 
     fn sample_expectation(&mut self, context: &Context, is_current: bool) {
@@ -91,7 +106,7 @@ impl Closer {
         }
         let peer_watermarks = peer_watermarks.map(|watermark| watermark.min(timestamp));
         self.expectations.push_back(Expectation { taken_at: context.now, marks, peer_watermarks });
-        let max_age = REMOTE_LAG_TIMEOUT.max(get_lag_timeout(context));
+        let max_age = LONG_LAG_TIMEOUT.max(get_lag_timeout(context));
         while self.expectations.get(1).is_some_and(|next| next.taken_at + max_age <= context.now) {
             self.expectations.pop_front();
         }
@@ -121,7 +136,7 @@ impl Closer {
     pub fn run_timers(&mut self, context: &mut Context, held: &HeldStreams, origin: &mut Origin, is_current: bool) {
         self.sample_expectation(context, is_current);
         self.update_candidates(context, held);
-        let expected_marks = self.find_expectation(context.now, get_lag_timeout(context)).marks;
+        let expected_marks = self.select_expected_marks(context);
         for candidate in self.candidates.values_mut() {
             let Some(delay) = candidate.find_close_delay(context, held, origin, expected_marks) else {
                 candidate.suspected_at = None;

@@ -19,6 +19,13 @@ use crate::message::{GatherStage, Message, RelayDuty};
 
 /// How long the hops from an origin to the hub and back may take, in addition to their ticks.
 const ECHO_TIMEOUT: Micros = 40 * MILLISECOND;
+/// The hops of a large batch take longer, all the more if every origin sends one at once.
+const ECHO_TIMEOUT_PER_BYTE: Micros = 2;
+/// A route that delivers other frames is slow and not broken, so a second copy would only add load, up to this time.
+const SLOW_ROUTE_TIMEOUT: Micros = SECOND;
+/// With this much on its way to the hub and back, an origin appends no updates. Overload of the network then reaches the
+/// update queue, which sheds it.
+const WINDOW_BYTES: usize = 64 << 10;
 /// How long an origin avoids a route that returned no echo. By then the failure detector has replaced a dead member.
 const FAILOVER_PERIOD: Micros = 2 * SECOND;
 /// Each failover within that period doubles the timeout, up to this many times, so that overload is not amplified.
@@ -34,6 +41,9 @@ pub(crate) struct Gatherer {
     own: FrameQueue,
     /// Own batches that have not returned from a hub, each with the time at which it was sent.
     unconfirmed: VecDeque<(Micros, Entry)>,
+    /// The collector of the last own frame, and when a frame of this region last came back through it.
+    collector: Option<ReplicaId>,
+    echoed_at: Micros,
     /// Until then, another timeout moves this origin to the next route.
     suspected_until: Micros,
     failover_count: u32,
@@ -56,12 +66,20 @@ impl Gatherer {
         self.queues.entry((stage, route)).or_default().push_entry(entry);
     }
 
-    /// Notes that a hub has sent `entry` out.
-    pub fn confirm_entry(&mut self, context: &Context, entry: &Entry) {
+    /// Notes that a hub has sent `entry` out, and that it came from `source`.
+    pub fn confirm_entry(&mut self, context: &Context, source: ReplicaId, entry: &Entry) {
         let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
+        let is_on_route = self.collector.is_some_and(|collector| collector == source || collector == context.replica);
+        if is_on_route && context.is_local(stream.get_origin()) {
+            self.echoed_at = context.now;
+        }
         if stream.get_origin() == context.replica {
             self.unconfirmed.retain(|(_, own)| own.get_stream() != stream || own.get_sequence() != sequence);
         }
+    }
+
+    pub fn is_window_full(&self) -> bool {
+        self.unconfirmed.iter().map(|(_, entry)| entry.get_size()).sum::<usize>() > WINDOW_BYTES
     }
 
     /// `region_bytes` is the size of this region's applied batches.
@@ -107,7 +125,9 @@ impl Gatherer {
     }
 
     fn get_echo_deadline(&self, context: &Context) -> Option<Micros> {
-        self.unconfirmed.front().map(|&(sent_at, _)| sent_at + self.get_echo_timeout(context))
+        let (sent_at, entry) = self.unconfirmed.front()?;
+        let timeout = self.get_echo_timeout(context) + ECHO_TIMEOUT_PER_BYTE * entry.get_size() as u64;
+        Some((self.echoed_at.max(*sent_at) + timeout).min(sent_at + SLOW_ROUTE_TIMEOUT))
     }
 
     pub fn get_deadline(&self, context: &Context) -> Option<Micros> {
@@ -136,7 +156,7 @@ impl Gatherer {
         }
         if let Some(entries) = self.own.take_due_entries(context.now, context.get_broadcast_tick()) {
             self.unconfirmed.extend(entries.iter().map(|entry| (context.now, entry.clone())));
-            send_to_collector(context, self.select_route(context, 0), entries);
+            self.collector = Some(send_to_collector(context, self.select_route(context, 0), entries));
         }
         for (&(stage, route), queue) in &mut self.queues {
             let Some(entries) = queue.take_due_entries(context.now, get_tick(context, stage)) else { continue };
@@ -156,9 +176,10 @@ impl Gatherer {
     }
 }
 
-fn send_to_collector(context: &mut Context, route: u8, entries: Vec<Entry>) {
-    let message = Message::Gather { entries, stage: GatherStage::Collector, route };
-    context.outbox.send_message(select_collector(context, route), message);
+fn send_to_collector(context: &mut Context, route: u8, entries: Vec<Entry>) -> ReplicaId {
+    let collector = select_collector(context, route);
+    context.outbox.send_message(collector, Message::Gather { entries, stage: GatherStage::Collector, route });
+    collector
 }
 
 fn get_tick(context: &Context, stage: GatherStage) -> Micros {

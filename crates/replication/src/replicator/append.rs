@@ -54,9 +54,9 @@ impl Replicator {
         Scope::BOTH.into_iter().any(|scope| self.origin.is_behind_promise(&self.context, scope))
     }
 
-    /// Returns when `append_batch` may be called, or `None` until earlier batches commit.
+    /// Returns when `append_batch` may be called, or `None` until earlier batches are committed and broadcast.
     pub fn get_append_time(&self) -> Option<Micros> {
-        self.origin.get_append_time(&self.context)
+        self.origin.get_append_time(&self.context).filter(|_| !self.gatherer.is_window_full())
     }
 
     /// Appends `payload`, which was validated with no call to `apply_entries` or `adopt_streams` since. Returns the
