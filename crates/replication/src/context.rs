@@ -8,6 +8,7 @@ use crate::clock::{MILLISECOND, Micros};
 use crate::detector::FailureDetector;
 use crate::entry::Holder;
 use crate::fitness::Fitness;
+use crate::grace::GraceEstimator;
 use crate::grid::Grid;
 use crate::membership::Membership;
 use crate::message::PeerStatus;
@@ -37,6 +38,7 @@ pub(crate) struct Context {
     /// Until then, a peer is waiting for this replica's next checkpoint.
     pub checkpoint_urgent_until: Micros,
     pub detector: FailureDetector,
+    pub grace: GraceEstimator,
     pub outbox: Outbox,
     pub is_congested: bool,
     pub random: ChaCha8Rng,
@@ -136,8 +138,10 @@ impl Context {
     }
 
     /// Returns the interval at which a batch reaches the peers in this region, so that more heartbeats gain little.
+    /// Every replica handles every heartbeat, so in a very large cluster it is longer.
     pub fn get_heartbeat_tick(&self) -> Micros {
-        if self.get_grid().has_rows() { self.get_wide_area_tick() } else { self.get_broadcast_tick() }
+        let tick = if self.get_grid().has_rows() { self.get_wide_area_tick() } else { self.get_broadcast_tick() };
+        tick.max(2 * self.get_batch_interval())
     }
 
     /// Every replica handles every batch, so the interval bounds the batch headers per second. With several regions it
@@ -145,7 +149,7 @@ impl Context {
     pub fn get_batch_interval(&self) -> Micros {
         let cluster_size = self.membership.get_member_regions().len() as u64;
         let minimum = if self.grids.len() > 1 { 1500 } else { 200 };
-        self.settings.batch_interval_us.unwrap_or(self.scale_interval((20 * cluster_size).clamp(minimum, 4000)))
+        self.settings.batch_interval_us.unwrap_or(self.scale_interval((20 * cluster_size).clamp(minimum, 20_000)))
     }
 
     pub fn request_checkpoint(&mut self) {

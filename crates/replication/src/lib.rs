@@ -13,7 +13,7 @@
 //! | `gather`, `fitness` | Joins the batches of a large region at a hub, and rates replicas for such roles |
 //! | `inbox` | Orders received entries and applies them to the `table` |
 //! | `table`, `watermark` | The applied position of each stream, and the watermarks that follow from it |
-//! | `gossip`, `repair`, `cache` | Finds gaps and fetches the missing entries |
+//! | `gossip`, `repair`, `grace`, `cache` | Finds gaps and fetches the missing entries |
 //! | `lag` | Decides when a state delta is cheaper than fetching |
 //! | `catch_up` | Decides when a restarted replica may answer and vote |
 //! | `truncation` | Decides which log records no replica can need any more |
@@ -32,6 +32,7 @@ mod fitness;
 mod frame_queue;
 mod gather;
 mod gossip;
+mod grace;
 mod grid;
 mod holder;
 mod inbox;

@@ -145,6 +145,7 @@ impl Repairer {
     }
 
     pub fn run_timers(&mut self, context: &mut Context, inbox: &mut Inbox, held: &HeldStreams) {
+        context.grace.run_timers(context.now);
         let max_bytes = self.get_fetch_size();
         self.gaps.retain(|&stream, gap| gap.advance(context, inbox, held, stream, max_bytes));
     }
@@ -212,7 +213,7 @@ fn may_answer(context: &Context, peer: ReplicaId) -> bool {
 }
 
 fn get_grace(context: &Context) -> Micros {
-    BROADCAST_GRACE + 2 * context.get_broadcast_tick() + context.get_wide_area_tick()
+    BROADCAST_GRACE + 2 * context.get_broadcast_tick() + context.get_wide_area_tick() + context.grace.get_extension()
 }
 
 impl Gap {
@@ -274,6 +275,7 @@ impl Gap {
         context
             .outbox
             .send_message(supplier, Message::Fetch { stream, first, last, committed: self.committed, max_bytes });
+        context.grace.record_fetch(context.now, stream, first);
         self.requested = Some(first);
         self.attempt_count += 1;
         self.fetch_at = context.now + FETCH_TIMEOUT;

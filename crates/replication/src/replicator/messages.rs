@@ -152,6 +152,7 @@ impl Replicator {
 
     fn receive_broadcast(&mut self, source: ReplicaId, entry: Entry) {
         let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
+        self.context.grace.record_broadcast(self.context.now, stream, sequence);
         self.gatherer.confirm_entry(&self.context, source, &entry);
         self.receive_entry(source, entry);
         self.repairer.record_broadcast(self.context.now, stream, sequence, !self.context.is_local(source));

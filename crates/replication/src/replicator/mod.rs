@@ -22,6 +22,7 @@ use crate::detector::FailureDetector;
 use crate::fitness::{Fitness, FitnessMeter};
 use crate::gather::Gatherer;
 use crate::gossip::Gossiper;
+use crate::grace::GraceEstimator;
 use crate::holder::HeldStreams;
 use crate::inbox::Inbox;
 use crate::membership::Membership;
@@ -110,6 +111,7 @@ impl Replicator {
             checkpoint: Frontier::default(),
             checkpoint_urgent_until: 0,
             detector: FailureDetector::default(),
+            grace: GraceEstimator::default(),
             outbox: Outbox::new(options.replica),
             random,
         };
