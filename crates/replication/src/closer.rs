@@ -21,7 +21,11 @@ const RETRANSMIT_TIMEOUT: Micros = 200 * MILLISECOND;
 /// How long a stream may hold back seals that this replica is ready for, in addition to a few ticks. Every seal waits for
 /// the slowest origin, so this is what one failing machine can add to all of them.
 const LAG_TIMEOUT: Micros = 300 * MILLISECOND;
-/// The same when many streams lag, so that closing them would only add load, and for a region that another one admits.
+/// A `Close` costs every replica time in proportion to the number of streams, so a very large cluster waits longer.
+const LAG_TIMEOUT_PER_MEMBER: Micros = 1500;
+/// More closed streams than this, not yet retired, mean that closing has not helped.
+const MAX_RECENT_CLOSE_COUNT: usize = 8;
+/// The lag timeout when many streams lag, so that closing them would only add load, and for a region that another one admits.
 const LONG_LAG_TIMEOUT: Micros = 2 * SECOND;
 
 /// An open stream that this replica may have to close.
@@ -84,7 +88,8 @@ impl Closer {
         let lagging_count =
             counted.filter(|(state, marks)| state.region == context.region && marks.meet(expected) != expected).count();
         let member_count = context.membership.get_region_members(context.region).len();
-        if context.is_congested || lagging_count > member_count.div_ceil(16) {
+        let closed_count = context.table.list_active_streams().filter(|state| state.close.is_some()).count();
+        if context.is_congested || lagging_count > member_count.div_ceil(16) || closed_count > MAX_RECENT_CLOSE_COUNT {
             self.find_expectation(context.now, LONG_LAG_TIMEOUT.max(get_lag_timeout(context))).marks
         } else {
             recent
@@ -184,7 +189,9 @@ impl Closer {
 }
 
 fn get_lag_timeout(context: &Context) -> Micros {
-    LAG_TIMEOUT + 4 * (context.get_broadcast_tick() + context.get_batch_interval())
+    let member_count = context.membership.get_member_regions().len() as u64;
+    LAG_TIMEOUT.max(LAG_TIMEOUT_PER_MEMBER * member_count)
+        + 4 * (context.get_broadcast_tick() + context.get_batch_interval())
 }
 
 impl Candidate {
