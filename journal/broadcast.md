@@ -94,3 +94,45 @@ What went wrong:
 
 Real-time priority, or 100 microsecond time slices, for the socket and log threads changed nothing measurable: excess p50
 was 47 to 53 ms in every 5 s window but one, whatever the setting. The waits are in the hypervisor, not in the guest.
+
+## Variants on the final code
+
+One run each, of 20 to 25 s at 2 million updates/s, on a second set of 200 machines. Runs of one variant differ by about
+2 ms at the median, and by a factor of two in the overall p99.
+
+| Variant of `fe1deae` | Acknowledgement p50 / p99 | Excess p50 | Excess p99: all, median replica | Sealed p50 / p99 | Home region p50 |
+|---|---|---|---|---|---|
+| Unchanged | 17 / 77 | 44 | 183, 113 | 476 / 1,176 | 162 |
+| No hub: [the ticked grid](../experiments/broadcast/ticked-grid.patch) | 19 / 96 | 54 | 253, 116 | 520 / 953 | 214 |
+| Promises only after 100 ms of backlog, not whenever a replica trails by 20 ms | 17 / 83 | 46 | 300, 118 | 504 / 1,215 | 177 |
+
+By itself the hub gains 10 ms at the median, and nothing that these runs resolve in the tail. On paper it saved 30 ms of
+ticks; its three extra hops cost 3 to 5 ms each under load. The tail is the machines' own: a query that touches no other
+replica has a p99 of 36 ms at a quarter of the peak, and 66 ms at peak.
+
+At 1% loss, two copies gave an excess p99 of 230 ms and a sealed p99 of 931 ms. One relay against two was not measured on
+real machines, nor was error correction built. The second copy rests on the arithmetic above and on the simulator, in which
+one relay can delay seals past 3 s when it dies.
+
+## Overload of the network
+
+Creating keys at 1.5 million/s with TLS, in bursts of 2,000 from every replica at once, saturated the socket threads and
+the tunnel, and not the joins. Shedding watched only the joins, so nothing was refused in time, and three mechanisms each
+answered lateness with more work: origins sent their batches again, replicas fetched what was on its way, and mirrors closed
+lagging streams, 6,000 times in 10 s. Updates timed out. The cluster recovered 30 s after the load stopped. The same happened
+with 1,000 replicas, five to a machine, where the shorter lag timeout was a regression.
+
+| Change, in order | Result |
+|---|---|
+| No second copy while the route delivers other frames; a window of 64 KiB; the long lag timeout when many streams lag | The TLS load still failed. |
+| A longer wait before a fetch after a needless one; batch and heartbeat intervals that keep growing with the cluster | 1,000 replicas: 38,000 of 50,000 updates/s acknowledged, against 23,000, and equal digests after 37 s, against none in 60 s. The TLS load was not repeated. |
+| The long lag timeout after 8 recent closes, and a short one that grows with the cluster | Not measured at 1,000 replicas. |
+
+Two things remain. A `Close` costs every replica time in proportion to the number of streams, so a storm of them feeds
+itself. And a replica that is 2 s behind on a small store asks for a state delta, which under general overload only adds work.
+
+## Next
+
+The join is still half of a replica's CPU, and most of that is page walks. Buffering increments by hash partition for about
+a second, and joining one partition at a time, would share each walk among several updates. Queries would have to scan one
+partition's buffer. That was not built.
