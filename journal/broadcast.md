@@ -107,8 +107,8 @@ One run each, of 20 to 25 s at 2 million updates/s, on a second set of 200 machi
 | Promises only after 100 ms of backlog, not whenever a replica trails by 20 ms | 17 / 83 | 46 | 300, 118 | 504 / 1,215 | 177 |
 
 By itself the hub gains 10 ms at the median, and nothing that these runs resolve in the tail. On paper it saved 30 ms of
-ticks; its three extra hops cost 3 to 5 ms each under load. The tail is the machines' own: a query that touches no other
-replica has a p99 of 36 ms at a quarter of the peak, and 66 ms at peak.
+ticks; its three extra hops cost 3 to 5 ms each under load. The tail is the machines' own: a plain threshold
+query has a p99 of 36 ms at a quarter of the peak, and 66 ms at peak.
 
 At 1% loss, two copies gave an excess p99 of 230 ms and a sealed p99 of 931 ms. One relay against two was not measured on
 real machines, nor was error correction built. The second copy rests on the arithmetic above and on the simulator, in which
@@ -119,8 +119,8 @@ one relay can delay seals past 3 s when it dies.
 Creating keys at 1.5 million/s with TLS, in bursts of 2,000 from every replica at once, saturated the socket threads and
 the tunnel, and not the joins. Shedding watched only the joins, so nothing was refused in time, and three mechanisms each
 answered lateness with more work: origins sent their batches again, replicas fetched what was on its way, and mirrors closed
-lagging streams, 6,000 times in 10 s. Updates timed out. The cluster recovered 30 s after the load stopped. The same happened
-with 1,000 replicas, five to a machine, where the shorter lag timeout was a regression.
+lagging streams, 6,000 times in 10 s. Updates timed out. The cluster recovered about 20 s after the load stopped. The same happened
+with 1,000 replicas, five to a machine, which had done better before the hub. The shorter lag timeout is the likely cause.
 
 | Change, in order | Result |
 |---|---|

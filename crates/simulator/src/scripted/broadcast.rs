@@ -61,3 +61,22 @@ fn region_that_shrinks_to_one_column_keeps_broadcasting() {
         assert_eq!(count_fetched_batches(script), fetched_count);
     });
 }
+
+#[test]
+fn origin_stops_appending_while_its_batches_do_not_return_from_the_hub() {
+    let mut settings = Settings::default();
+    // The hub sends its first frame at once, and the next only after this tick.
+    settings.replication.wide_area_tick_us = Some(600 * MILLISECOND);
+    settings.replication.broadcast_tick_us = Some(MILLISECOND);
+    run_scripts(&[REGION_SIZE], &settings, |script| {
+        broadcast_keys(script);
+        let applied_count = script.get_status(4).key_count;
+        for _ in 0..10 {
+            script.submit_scores(4, 3_000);
+            script.run_for(20 * MILLISECOND);
+        }
+        let appended_count = script.get_status(4).key_count - applied_count;
+        assert!((3_000..=9_000).contains(&appended_count), "the origin appended {appended_count} of 30,000 updates");
+        script.wait_for_keys();
+    });
+}
