@@ -10,6 +10,9 @@ use crate::clock::{Micros, SECOND};
 use crate::stream_map::StreamMap;
 
 const MAX_EXTENSION: Micros = SECOND;
+/// Overload also lengthens the round trips within a region. Frames that are late while those are short went around a
+/// failure, and then repair must stay prompt.
+const MAX_EXTENSION_ROUND_TRIP_COUNT: u64 = 16;
 /// The extension decays with a time constant of this many timer intervals.
 const DECAY_INTERVAL_COUNT: u64 = 256;
 /// A frame that follows its fetch by more than this is not waited for.
@@ -30,9 +33,9 @@ pub(crate) struct GraceEstimator {
 }
 
 impl GraceEstimator {
-    /// Returns how much longer than usual a missing entry is left to broadcast.
-    pub fn get_extension(&self) -> Micros {
-        self.extension
+    /// Returns how much longer than usual a missing entry is left to broadcast, given this replica's `round_trip`.
+    pub fn get_extension(&self, round_trip: Micros) -> Micros {
+        self.extension.min(MAX_EXTENSION_ROUND_TRIP_COUNT * round_trip)
     }
 
     pub fn record_fetch(&mut self, now: Micros, stream: StreamId, sequence: u64) {
@@ -64,11 +67,12 @@ mod tests {
             (GraceEstimator::default(), StreamId::new(ReplicaId(0), 1), StreamId::new(ReplicaId(1), 1));
         estimator.record_fetch(0, lost, 7);
         estimator.record_broadcast(50_000, lost, 8);
-        assert_eq!(estimator.get_extension(), 0);
+        assert_eq!(estimator.get_extension(SECOND), 0);
         estimator.record_fetch(0, late, 7);
         estimator.record_broadcast(50_000, late, 7);
-        assert_eq!(estimator.get_extension(), 100_000);
+        assert_eq!(estimator.get_extension(SECOND), 100_000);
+        assert_eq!(estimator.get_extension(1_000), 16_000);
         (0..3000).for_each(|_| estimator.run_timers(SECOND));
-        assert_eq!(estimator.get_extension(), 0);
+        assert_eq!(estimator.get_extension(SECOND), 0);
     }
 }

@@ -213,7 +213,10 @@ fn may_answer(context: &Context, peer: ReplicaId) -> bool {
 }
 
 fn get_grace(context: &Context) -> Micros {
-    BROADCAST_GRACE + 2 * context.get_broadcast_tick() + context.get_wide_area_tick() + context.grace.get_extension()
+    BROADCAST_GRACE
+        + 2 * context.get_broadcast_tick()
+        + context.get_wide_area_tick()
+        + context.grace.get_extension(context.status.round_trip_us.into())
 }
 
 impl Gap {
