@@ -19,6 +19,8 @@ const CALIBRATION_TIMEOUT: Duration = Duration::from_secs(600);
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_QUEUEING_US: u64 = 1_000;
+/// Two clocks may drift apart by one part in this many.
+const DRIFT_DIVISOR: u64 = 10_000;
 
 /// How far a generator's time may be from that of generator 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,14 +140,34 @@ impl Clock {
     }
 }
 
+/// Whether a sample is better than an estimate that has drifted for `age_us`. On a loaded machine, no round trip may come
+/// close to the minimum for many minutes.
+fn is_sample_useful(round_trip_us: u64, min_round_trip_us: u64, age_us: u64) -> bool {
+    round_trip_us <= min_round_trip_us + MAX_QUEUEING_US + 2 * age_us / DRIFT_DIVISOR
+}
+
 fn correct_drift(state: &Weak<State>, socket: &UdpSocket, mut min_round_trip_us: u64) {
+    let mut adopted_at = Instant::now();
     while let Some(clock) = state.upgrade().map(Clock) {
         if let Ok(sample) = clock.take_sample(socket)
-            && sample.round_trip_us <= min_round_trip_us + MAX_QUEUEING_US
+            && is_sample_useful(sample.round_trip_us, min_round_trip_us, adopted_at.elapsed().as_micros() as u64)
         {
+            adopted_at = Instant::now();
             min_round_trip_us = min_round_trip_us.min(sample.round_trip_us);
             clock.0.estimate_us.fetch_max(clock.adopt_sample(&sample), Relaxed);
         }
         thread::sleep(SAMPLE_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queued_sample_replaces_only_an_old_estimate() {
+        assert!(is_sample_useful(85_500, 85_000, 0));
+        assert!(!is_sample_useful(90_000, 85_000, 1_000_000));
+        assert!(is_sample_useful(90_000, 85_000, 30_000_000));
     }
 }
