@@ -128,6 +128,9 @@ with 1,000 replicas, five to a machine, which had done better before the hub. Th
 | A longer wait before a fetch after a needless one; batch and heartbeat intervals that keep growing with the cluster | 1,000 replicas: 38,000 of 50,000 updates/s acknowledged, against 23,000, and equal digests after 37 s, against none in 60 s. The TLS load was not repeated. |
 | The long lag timeout after 8 recent closes, and a short one that grows with the cluster | Not measured at 1,000 replicas. |
 
+The longer wait caused two slow seals in the simulator (seeds 6249894 and 6310313 at `a89a92b`): frames that went around a
+failure counted as late, and delayed the repair of lost ones. It is now at most 16 round trips within the region.
+
 Two things remain. A `Close` costs every replica time in proportion to the number of streams, so a storm of them feeds
 itself. And a replica that is 2 s behind on a small store asks for a state delta, which under general overload only adds work.
 
@@ -136,3 +139,18 @@ itself. And a replica that is 2 s behind on a small store asks for a state delta
 The join is still half of a replica's CPU, and most of that is page walks. Buffering increments by hash partition for about
 a second, and joining one partition at a time, would share each walk among several updates. Queries would have to scan one
 partition's buffer. That was not built.
+
+## A premature answer
+
+Four seconds before the end of a 30-minute run, the benchmark reported that a probe had reached 100 at one replica 28 ms before
+its deciding update was due, beyond the margin of 25 ms. A double-counted event would look like that, so I read the generators'
+raw observations.
+
+- The answer spread from that region at the usual speed. In each of the three other healthy regions it arrived with an excess of
+  0 to 15 ms at the fastest generators, some 40 ms less than usual. So the update itself had left early.
+- Four of that region's five generators saw their lowest latency fall from about 30 ms to under 8 ms during the run. The fifth
+  stayed at 22 ms, and saw this answer after an ordinary 34 ms. Its clock was ahead, and it sends by its clock.
+- The digests of 171 replicas were equal, after millions of redelivered events.
+
+A generator accepted a clock sample only within 1 ms of its lowest round trip ever, so under load it could go without one for many
+minutes. The limit now widens with the age of the estimate. The margin of the check is unchanged. The run was not repeated.

@@ -61,6 +61,9 @@ applied to their commit.
 
 ## Found and not fixed
 
+- G2 is missed with 30 million keys on two-core machines. After a cut of 10 minutes at peak, the region
+  [took one state delta after another](state-deltas.md#on-200-machines) for as long as the peak lasted.
+- Overload of the network, as opposed to the joins, can end in [timeouts and a storm of closes](broadcast.md#overload-of-the-network).
 - A replica with an empty disk, whose configuration names no living peer, cannot rejoin: it rejects the replicas that
   replaced them. It needs a current join catalog, which the simulated operator supplies.
 - With `wide_area_copies = 1`, seals took over 3 s to resume in 2 of about 12,000 timed schedules, after the only relay

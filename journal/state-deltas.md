@@ -121,3 +121,17 @@ machines, with joins up to four times slower, these are the likely causes of its
   Since `060a433`, evictions outside a stream's region count only after 1.5 s.
 - An empty replica once chose a source in another region, 65 ms after it started and before its peers had answered, and
   needed 43 s to download from a source that I had throttled whenever it had any batch to apply.
+
+## On 200 machines
+
+| Cut at peak | Before | After |
+|---|---|---|
+| 60 s, updates stop at the heal | 30 s; 15 s with overlapped steps | 10.4 s, once a source scans before it installs and slow machines own no stripe |
+| 77 s with uniform keys, 377 MB | Not measured | 13.4 s |
+| 10 minutes, 814 MB, updates continue | Not measured | Never, in 9 minutes |
+
+The last row is open. At peak a source had so little CPU to spare that its scan took 30 s, and a receiver needed as long again. The
+backlog that built up meanwhile was above the switch of 42 MB a region, so each installation ended in another request. Receivers
+also fetched over 100,000 batches in 5 s while they downloaded. Nothing slowed the writers: shedding needs a third of the *writer's*
+region to be behind, and the other regions kept up. Three changes follow from that, none of them built: replay a backlog that is
+already in the inbox instead of taking another delta, divide the scan among several sources, and shed in every region while one repairs.
