@@ -126,7 +126,7 @@ machines, with joins up to four times slower, these are the likely causes of its
 
 | Cut at peak | Before | After |
 |---|---|---|
-| 60 s, updates stop at the heal | 30 s; 15 s with overlapped steps | 10.4 s, once a source scans before it installs and slow machines own no stripe |
+| 60 s, updates stop at the heal | 30 s; about 16 s with overlapped steps | 10.4 s, once a source scans before it installs and slow machines own no stripe |
 | 77 s with uniform keys, 377 MB | Not measured | 13.4 s |
 | 10 minutes, 814 MB, updates continue | Not measured | Never, in 9 minutes |
 

@@ -1,4 +1,4 @@
-//! Rates how promptly this replica exchanges messages, so that its region gives the hops that others wait for to its best machines.
+//! Rates how promptly this replica exchanges messages, so that its region's best machines pass the frames on.
 
 use latchdb_command::ReplicaId;
 use serde::{Deserialize, Serialize};
