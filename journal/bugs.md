@@ -63,6 +63,9 @@ applied to their commit.
 
 - G2 is missed with 30 million keys on two-core machines. After a cut of 10 minutes at peak, the region
   [took one state delta after another](state-deltas.md#on-200-machines) for as long as the peak lasted.
+- G2 took 19 s with a million keys, after all regions were cut apart and every replica lost power. A restarted source knows no
+  earlier epoch, so it sends its whole store. One region then applied nothing for 5 s, for an unknown reason.
+- A repaired replica still raises `log_corrupt` again at its next restart.
 - Overload of the network, as opposed to the joins, can end in [timeouts and a storm of closes](broadcast.md#overload-of-the-network).
 - A replica with an empty disk, whose configuration names no living peer, cannot rejoin: it rejects the replicas that
   replaced them. It needs a current join catalog, which the simulated operator supplies.
