@@ -157,12 +157,12 @@ impl Node {
         token
     }
 
-    /// Joins the next committed batches into the store.
-    pub fn apply_entries(&mut self) {
+    /// Joins the next committed batches into the store. Unless `is_yielding`, a replica that is falling behind joins more
+    /// at once, and so spends less of its time on other work.
+    pub fn apply_entries(&mut self, is_yielding: bool) {
         let version = self.get_table_version();
         let mut batches = Vec::new();
-        // A replica that is falling behind spends less of its time between turns.
-        let max_bytes = APPLY_BYTES_PER_TURN * if self.replicator.is_falling_behind() { 4 } else { 1 };
+        let max_bytes = APPLY_BYTES_PER_TURN * if self.replicator.is_falling_behind() && !is_yielding { 4 } else { 1 };
         self.replicator.apply_entries(max_bytes, |region, entry| match entry {
             Entry::Batch(batch) if !batch.payload.is_empty() => batches.push((region, batch)),
             _ => {}

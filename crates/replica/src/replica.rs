@@ -319,7 +319,7 @@ impl Replica {
     /// Runs timers and about a millisecond of queued work at most.
     pub fn run_turn(&mut self, now: Micros) {
         self.set_time(now);
-        self.node.apply_entries();
+        self.node.apply_entries(self.deltas.has_urgent_scan(self.node.now));
         if self.node.now >= self.next_timer_at {
             self.run_timers();
         }

@@ -49,6 +49,25 @@ pub struct Pause {
     pub positions: Frontier,
 }
 
+/// The size of the queued entries, in all and by the region of their stream.
+#[derive(Default)]
+struct QueuedBytes {
+    total: usize,
+    by_region: [u64; RegionId::LIMIT],
+}
+
+impl QueuedBytes {
+    fn add_entry(&mut self, region: RegionId, entry: &Entry) {
+        self.total += entry.get_size();
+        self.by_region[usize::from(region.0)] += entry.get_size() as u64;
+    }
+
+    fn remove_entry(&mut self, region: RegionId, entry: &Entry) {
+        self.total -= entry.get_size();
+        self.by_region[usize::from(region.0)] -= entry.get_size() as u64;
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Inbox {
     queues: StreamMap<StreamQueue>,
@@ -56,7 +75,7 @@ pub(crate) struct Inbox {
     scheduled: VecDeque<StreamId>,
     /// Streams whose next entry waits for the `Close` of another stream.
     blocked: BTreeSet<StreamId>,
-    byte_count: usize,
+    queued_bytes: QueuedBytes,
     pause: Pause,
 }
 
@@ -65,8 +84,10 @@ impl Inbox {
         self.pause.regions
     }
 
-    pub fn is_awaiting_snapshot(&self, region: RegionId) -> bool {
-        self.pause.awaiting_snapshot.contains(region)
+    /// Whether a fetch can help `region`. While it is paused, that takes a chosen snapshot, and room for the reply.
+    pub fn accepts_fetches(&self, context: &Context, region: RegionId) -> bool {
+        !self.pause.regions.contains(region)
+            || (!self.pause.awaiting_snapshot.contains(region) && self.has_room_in_order(context, region))
     }
 
     pub fn set_pause(&mut self, pause: Pause, held: &HeldStreams) {
@@ -96,7 +117,20 @@ impl Inbox {
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.byte_count
+        self.queued_bytes.total
+    }
+
+    /// Returns the size of the queued entries, indexed by region.
+    pub fn get_region_bytes(&self) -> &[u64] {
+        &self.queued_bytes.by_region
+    }
+
+    /// Whether an entry of `region` fits that follows the received entries of its stream. Such entries may exceed
+    /// `inbox_bytes`, because without them the others are useless. A paused region leaves some of that room to the rest.
+    fn has_room_in_order(&self, context: &Context, region: RegionId) -> bool {
+        let limit = context.settings.inbox_bytes;
+        let reserved = if self.pause.regions.contains(region) { limit / 4 } else { 0 };
+        self.queued_bytes.total + reserved < 2 * limit
     }
 
     pub fn schedule_stream(&mut self, stream: StreamId) {
@@ -119,13 +153,15 @@ impl Inbox {
         if sequence <= applied || context.table.get_close(stream).is_some() {
             return;
         }
+        let region = context.membership.get_stream_region(stream);
+        let has_room_in_order = self.has_room_in_order(context, region);
         let queue = self.queues.entry(stream).or_default();
-        let fills_gap = sequence == queue.contiguous.max(applied) + 1
-            && !self.pause.regions.contains(context.membership.get_stream_region(stream));
-        let limit = context.settings.inbox_bytes * if fills_gap { 2 } else { 1 };
-        if self.byte_count < limit || sequence == applied + 1 {
-            self.byte_count += entry.get_size();
-            self.byte_count -= queue.insert_entry(entry).map_or(0, |replaced| replaced.get_size());
+        if self.queued_bytes.total < context.settings.inbox_bytes
+            || (has_room_in_order && sequence == queue.contiguous.max(applied) + 1)
+            || sequence == applied + 1
+        {
+            self.queued_bytes.add_entry(region, &entry);
+            queue.insert_entry(entry).inspect(|replaced| self.queued_bytes.remove_entry(region, replaced));
         }
         // A `Close` that does not fit here may still be in the log, and commits the batches before it.
         self.schedule_stream(stream);
@@ -188,15 +224,15 @@ impl Inbox {
         let state = context.table.get_stream(stream);
         let sequence = state.map_or(0, |state| state.sequence) + 1;
         let is_closed = state.is_some_and(|state| state.close.is_some());
-        let queue = self.queues.get_mut(&stream)?;
+        let (queue, region) = (self.queues.get_mut(&stream)?, context.membership.get_stream_region(stream));
         while let Some(stale) = queue.entries.pop_front_if(|first| is_closed || first.get_sequence() < sequence) {
-            self.byte_count -= stale.get_size();
+            self.queued_bytes.remove_entry(region, &stale);
         }
         if is_closed {
             self.queues.remove(&stream);
             return None;
         }
-        if self.pause.regions.contains(context.membership.get_stream_region(stream)) || held.is_frozen(stream) {
+        if self.pause.regions.contains(region) || held.is_frozen(stream) {
             return None;
         }
         // The log comes first: after a forced close it holds the `Close` at a sequence that a lost batch also had.
@@ -207,7 +243,6 @@ impl Inbox {
             return None;
         }
         let queued = queue.entries.pop_front_if(|first| first.get_sequence() == sequence);
-        self.byte_count -= queued.as_ref().map_or(0, Entry::get_size);
-        logged.or(queued)
+        logged.or(queued.inspect(|entry| self.queued_bytes.remove_entry(region, entry)))
     }
 }

@@ -58,6 +58,7 @@ pub use fitness::Fitness;
 pub use gossip::PeerProgress;
 pub use holder::Record;
 pub use inbox::Pause;
+pub use lag::DeltaCost;
 pub use membership::Membership;
 pub use message::{Lane, Message};
 pub use origin::Refusal;

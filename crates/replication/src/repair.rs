@@ -258,7 +258,8 @@ impl Gap {
             self.due_sequence = self.target;
             self.fetch_at = context.now + get_grace(context);
         }
-        if context.now < self.fetch_at || inbox.is_awaiting_snapshot(context.membership.get_stream_region(stream)) {
+        if context.now < self.fetch_at || !inbox.accepts_fetches(context, context.membership.get_stream_region(stream))
+        {
             return true;
         }
         // Frames that are late but complete will bring the entry. A fetch would double the traffic of a slow machine.

@@ -25,6 +25,8 @@ const MAX_WINDOW: usize = 2048;
 
 pub(super) struct Download {
     pub offer: DeltaOffer,
+    /// The size of the chunks that have arrived.
+    pub byte_count: u64,
     /// The members of this region, or only the source.
     suppliers: Vec<ReplicaId>,
     /// The suppliers that own stripes. An owner sends as much as it receives, and the region waits for the slowest.
@@ -48,6 +50,7 @@ impl Download {
         owners.retain(|&member| node.replicator.rate_replica(member) <= Fitness::Normal);
         Download {
             offer,
+            byte_count: 0,
             owners: if owners.len() < MIN_OWNER_COUNT.max(suppliers.len() / 2) { suppliers.clone() } else { owners },
             suppliers,
             chunks: BTreeMap::new(),
@@ -129,6 +132,7 @@ impl Download {
         // A stripe owner receives chunks that its peers asked for before it does.
         if self.outstanding.remove(&index) {
             node.counters.state_delta_bytes += chunk.get_size() as u64;
+            self.byte_count += chunk.get_size() as u64;
             self.chunks.insert(index, chunk);
             self.progressed_at = node.now;
             self.stall_count = 0;

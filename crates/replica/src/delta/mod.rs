@@ -18,7 +18,7 @@ mod source;
 mod stripe;
 
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
-use latchdb_replication::{Membership, Micros};
+use latchdb_replication::{Membership, Micros, SECOND};
 use serde::{Deserialize, Serialize};
 
 use self::compression::EncodedChunk;
@@ -27,6 +27,10 @@ use self::source::DeltaSource;
 use self::stripe::StripeCache;
 use crate::node::{Node, SnapshotPosition};
 use crate::wire::PeerMessage;
+
+/// How long a source and a stripe owner keep chunks that nobody requests. A receiver requests a whole window at once,
+/// and asks again for the chunks of a broken connection only after the others have arrived.
+const IDLE_TIMEOUT: Micros = 10 * SECOND;
 
 /// Names one snapshot of one source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -148,6 +152,11 @@ impl DeltaExchange {
 
     pub fn is_idle(&self) -> bool {
         !self.is_receiving() && !self.source.is_producing()
+    }
+
+    /// Whether a scan needs most of this replica's time.
+    pub fn has_urgent_scan(&self, now: Micros) -> bool {
+        self.source.has_urgent_scan(now)
     }
 
     /// Joins the whole state of `peer`, which is at the same frontier and has another digest.

@@ -3,7 +3,7 @@
 //! Each transfer pauses its own regions, so several can download at once. They are installed one after another.
 
 use latchdb_command::{RegionId, RegionSet, ReplicaId};
-use latchdb_replication::{MILLISECOND, Micros, Pause};
+use latchdb_replication::{DeltaCost, MILLISECOND, Micros, Pause, SECOND};
 
 use super::download::Download;
 use super::selection::{ATTEMPTS_PER_REGION, select_source};
@@ -19,6 +19,8 @@ const RETRY_DELAY: Micros = 250 * MILLISECOND;
 /// After a start, lets the peers in the region answer, so that no remote source is chosen. After a delta, lets the
 /// replay of the queued batches show whether another is needed.
 const SETTLE_DELAY: Micros = 300 * MILLISECOND;
+/// How long the size of an installed delta predicts that of the next.
+const PREDICTION_PERIOD: Micros = 60 * SECOND;
 
 enum Phase {
     /// The snapshot must dominate in `region`.
@@ -60,12 +62,14 @@ pub(super) struct DeltaReceiver {
     /// The downloaded ones are in the order of their completion, and the first of them is being installed.
     transfers: Vec<Transfer>,
     attempts: [RegionAttempts; RegionId::LIMIT],
+    /// When the last delta was installed, and its size.
+    last_installation: Option<(Micros, u64)>,
 }
 
 impl DeltaReceiver {
     pub fn new(now: Micros) -> DeltaReceiver {
         let attempts = RegionAttempts { next_request_at: now + SETTLE_DELAY, failure_count: 0 };
-        DeltaReceiver { transfers: Vec::new(), attempts: [attempts; RegionId::LIMIT] }
+        DeltaReceiver { transfers: Vec::new(), attempts: [attempts; RegionId::LIMIT], last_installation: None }
     }
 
     pub fn is_active(&self) -> bool {
@@ -94,6 +98,11 @@ impl DeltaReceiver {
         });
     }
 
+    fn estimate_cost(&self, node: &Node) -> DeltaCost {
+        let recent = self.last_installation.filter(|&(time, _)| node.now < time + PREDICTION_PERIOD);
+        DeltaCost { key_count: node.store.get_key_count(), previous_bytes: recent.map_or(0, |(_, size)| size) }
+    }
+
     /// A replica that does not serve yet may be empty, and each of its deltas would then have every key.
     fn may_add_transfer(&self, node: &Node) -> bool {
         !self.is_active() || node.replicator.is_serving()
@@ -101,7 +110,7 @@ impl DeltaReceiver {
 
     pub fn run_timers(&mut self, node: &mut Node) {
         let now = node.now;
-        self.abort_transfers(node, |phase| match phase {
+        self.abort_transfers(node, "timeout", |phase| match phase {
             Phase::Requested { deadline, .. } => now >= *deadline,
             Phase::Downloading(download) => download.is_failed(),
             Phase::Downloaded(_) => false,
@@ -112,7 +121,7 @@ impl DeltaReceiver {
         let is_delayed = |region: &RegionId| now < self.attempts[usize::from(region.0)].next_request_at;
         let delayed: RegionSet = node.replicator.get_membership().list_regions().filter(is_delayed).collect();
         let excluded = self.collect_regions(|_| true).union(delayed);
-        let lagging = node.replicator.find_lagging_regions(node.store.get_key_count(), excluded);
+        let lagging = node.replicator.find_lagging_regions(self.estimate_cost(node), excluded);
         let Some(failure_count) = lagging.iter().map(|region| self.attempts[usize::from(region.0)].failure_count).max()
         else {
             return self.update_attempts(RegionSet::ALL.difference(excluded), now, |_| 0);
@@ -156,17 +165,21 @@ impl DeltaReceiver {
         self.update_pause(node);
     }
 
-    fn abort_transfers(&mut self, node: &mut Node, is_failed: impl Fn(&Phase) -> bool) {
+    fn abort_transfers(&mut self, node: &mut Node, reason: &str, is_failed: impl Fn(&Phase) -> bool) {
         while let Some(index) = self.transfers.iter().position(|transfer| is_failed(&transfer.phase)) {
             let regions = self.transfers.remove(index).regions;
-            tracing::debug!(regions = regions.0, "abandoned a state delta");
+            tracing::info!(regions = regions.0, reason, "abandoned a state delta");
             self.update_attempts(regions, node.draw_deadline(RETRY_DELAY), |failure_count| failure_count + 1);
             self.update_pause(node);
         }
     }
 
     pub fn handle_decline(&mut self, node: &mut Node, addressee: ReplicaId) {
-        self.abort_transfers(node, |phase| matches!(phase, Phase::Requested { source, .. } if *source == addressee));
+        self.abort_transfers(
+            node,
+            "declined",
+            |phase| matches!(phase, Phase::Requested { source, .. } if *source == addressee),
+        );
     }
 
     /// The offer may answer a peer's request, an earlier request, or one of an earlier process.
@@ -181,7 +194,7 @@ impl DeltaReceiver {
         let requested = self.collect_regions(|transfer| {
             matches!(transfer.phase, Phase::Requested { source, region, .. } if source == addressee && available.contains(region))
         });
-        let adoptable = node.replicator.find_adoptable_regions(node.store.get_key_count(), &offer.position.streams);
+        let adoptable = node.replicator.find_adoptable_regions(self.estimate_cost(node), &offer.position.streams);
         let lagging = adoptable.intersection(offer.regions).union(requested).intersection(available);
         if lagging.is_empty() || (!downloading.is_empty() && !node.replicator.is_serving()) {
             return;
@@ -221,7 +234,7 @@ impl DeltaReceiver {
         let Some(position) = self.transfers.iter().position(|transfer| is_addressed(&transfer.phase)) else { return };
         let Phase::Downloading(download) = &mut self.transfers[position].phase else { return };
         match content {
-            ChunkContent::Gone => return self.abort_transfers(node, is_addressed),
+            ChunkContent::Gone => return self.abort_transfers(node, "snapshot released", is_addressed),
             ChunkContent::End { chunk_count } => download.handle_end(chunk_count),
             ChunkContent::Data(chunk) => download.handle_data(node, index, chunk),
         }
@@ -250,6 +263,7 @@ impl DeltaReceiver {
         tracing::info!("installed a state delta");
         node.finish_install(&download.offer.position, transfer.regions);
         node.counters.state_deltas += 1;
+        self.last_installation = Some((node.now, download.byte_count));
         let regions = self.transfers.remove(position).regions;
         self.update_attempts(regions, node.now + SETTLE_DELAY, |_| 0);
         self.update_pause(node);

@@ -10,7 +10,7 @@ use rand::RngExt;
 use super::compression::{ChunkEncoder, EncodedChunk};
 use super::history::EpochHistory;
 use super::selection::select_delegate;
-use super::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
+use super::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest, IDLE_TIMEOUT};
 use crate::node::Node;
 
 /// Bounds the memory for snapshots, each of which is at most the encoded state.
@@ -24,14 +24,17 @@ const REMOTE_SHARING_PERIOD: Micros = 10 * SECOND;
 /// The replicas of a region were cut off at slightly different frontiers, so the base is this much older than the
 /// first requester needs.
 const REMOTE_BASE_MARGIN: Micros = 2 * SECOND;
-/// How long a scan may keep this replica from installing its own delta.
-const PRIORITY_PERIOD: Micros = 6 * SECOND;
+/// How long a scan for another region goes before this replica's own joins and installation. The batches that the whole
+/// region receives meanwhile must fit into its inboxes.
+const PRIORITY_PERIOD: Micros = 20 * SECOND;
 const DELEGATION_PERIOD: Micros = 3 * SECOND;
-/// While the source is falling behind on its own joins, its scans run only this often, and get about a fifth of its time.
+/// While the source is falling behind on its own joins, its other scans run only this often, and get about a fifth of
+/// its time.
 const BUSY_STEP_INTERVAL: Micros = 3 * MILLISECOND;
 /// About half a millisecond.
 const STEPS_PER_TURN: usize = 4;
-const IDLE_TIMEOUT: Micros = 3 * SECOND;
+/// About three times as long as the joins of a turn.
+const URGENT_STEPS_PER_TURN: usize = 8;
 /// A snapshot that has been idle this long gives way to a new one.
 const EVICTION_TIMEOUT: Micros = 500 * MILLISECOND;
 
@@ -46,10 +49,15 @@ struct Snapshot {
     /// Requests for chunks that are not produced yet.
     waiting: BTreeSet<(u32, ReplicaId)>,
     created_at: Micros,
+    urgent_until: Micros,
     used_at: Micros,
 }
 
 impl Snapshot {
+    fn is_urgent(&self, now: Micros) -> bool {
+        self.scan.is_some() && now < self.urgent_until
+    }
+
     fn advance_scan(&mut self, node: &mut Node) {
         match self.scan.map(|scan| node.store.poll_snapshot(scan)) {
             None | Some(SnapshotStep::InProgress) => {}
@@ -180,6 +188,7 @@ impl DeltaSource {
         let id = DeltaId { source: node.id, number: node.random.random() };
         let offer = DeltaOffer { id, base, position: node.get_snapshot_position(), regions: request.regions };
         tracing::info!(epoch, "taking a snapshot for a state delta");
+        let is_private = request.is_full || node.is_local(requester);
         self.snapshots.push(Snapshot {
             applied: offer.position.streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect(),
             offer: offer.clone(),
@@ -188,10 +197,10 @@ impl DeltaSource {
             chunks: Vec::new(),
             waiting: BTreeSet::new(),
             created_at: node.now,
+            urgent_until: if is_private { 0 } else { node.now + PRIORITY_PERIOD },
             used_at: node.now,
         });
         let membership = node.replicator.get_membership();
-        let is_private = request.is_full || node.is_local(requester);
         let destinations =
             if is_private { &[requester] } else { membership.get_region_members(membership.get_region(requester)) };
         Some((offer, destinations.to_vec()))
@@ -211,19 +220,22 @@ impl DeltaSource {
         self.snapshots.iter().any(|snapshot| snapshot.scan.is_some())
     }
 
-    /// Whether a scan should have this replica's time before an installation, since a whole region may wait for it.
+    /// Whether a whole region waits for a scan.
     pub fn has_urgent_scan(&self, now: Micros) -> bool {
-        self.snapshots.iter().any(|snapshot| snapshot.scan.is_some() && now < snapshot.created_at + PRIORITY_PERIOD)
+        self.snapshots.iter().any(|snapshot| snapshot.is_urgent(now))
     }
 
     pub fn produce_chunks(&mut self, node: &mut Node) {
         let step_count = match node.replicator.is_falling_behind() {
-            true if node.now < self.produced_at + BUSY_STEP_INTERVAL => return,
+            true if node.now < self.produced_at + BUSY_STEP_INTERVAL => 0,
             false if node.replicator.has_applicable_entries() => 1,
             _ => STEPS_PER_TURN,
         };
-        self.produced_at = node.now;
+        if step_count > 0 {
+            self.produced_at = node.now;
+        }
         for snapshot in self.snapshots.iter_mut().filter(|snapshot| snapshot.scan.is_some()) {
+            let step_count = if snapshot.is_urgent(node.now) { URGENT_STEPS_PER_TURN } else { step_count };
             (0..step_count).for_each(|_| snapshot.advance_scan(node));
             snapshot.send_available_chunks(node);
         }

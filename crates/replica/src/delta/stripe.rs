@@ -6,12 +6,11 @@ use latchdb_command::ReplicaId;
 use latchdb_replication::{Micros, SECOND};
 
 use super::compression::EncodedChunk;
-use super::{ChunkContent, DeltaId, DeltaMessage};
+use super::{ChunkContent, DeltaId, DeltaMessage, IDLE_TIMEOUT};
 use crate::node::Node;
 
 /// A chunk is requested again only if the source has sent nothing for this long: it may be queued behind others.
 const RETRY_TIMEOUT: Micros = SECOND;
-const IDLE_TIMEOUT: Micros = 4 * SECOND;
 
 struct PendingChunk {
     requested_at: Micros,

@@ -6,27 +6,28 @@ use super::Replicator;
 use crate::fitness::Fitness;
 use crate::gossip::PeerProgress;
 use crate::inbox::Pause;
-use crate::lag::LagRule;
+use crate::lag::{DeltaCost, LagRule};
 use crate::table::StreamState;
 
 impl Replicator {
-    fn build_lag_rule(&self, key_count: u64) -> LagRule<'_> {
-        LagRule::new(&self.context.settings, self.context.table.get_region_bytes(), key_count, self.is_serving())
+    fn build_lag_rule(&self, cost: DeltaCost) -> LagRule<'_> {
+        let (applied_bytes, queued_bytes) = (self.context.table.get_region_bytes(), self.inbox.get_region_bytes());
+        LagRule::new(&self.context.settings, applied_bytes, queued_bytes, cost, self.is_serving())
     }
 
-    /// Returns regions outside `excluded` in which this replica, with `key_count` keys, is so far behind that it needs
-    /// a state delta. One source can supply them all; further regions may need another.
-    pub fn find_lagging_regions(&self, key_count: u64, excluded: RegionSet) -> RegionSet {
+    /// Returns regions outside `excluded` in which this replica is so far behind that it needs a state delta.
+    /// One source can supply them all; further regions may need another.
+    pub fn find_lagging_regions(&self, cost: DeltaCost, excluded: RegionSet) -> RegionSet {
         let peers = self.list_peer_progress().map(|progress| &progress.region_bytes[..]);
         let evicted = self.repairer.find_evicted_regions(&self.context);
-        self.build_lag_rule(key_count).find_lagging_regions(peers, evicted, excluded)
+        self.build_lag_rule(cost).find_lagging_regions(peers, evicted, excluded)
     }
 
     /// Returns the regions in which the table `streams` of a snapshot is far enough ahead to be worth downloading.
-    pub fn find_adoptable_regions(&self, key_count: u64, streams: &[StreamState]) -> RegionSet {
+    pub fn find_adoptable_regions(&self, cost: DeltaCost, streams: &[StreamState]) -> RegionSet {
         let mut snapshot_bytes = vec![0; self.context.membership.get_region_count()];
         streams.iter().for_each(|state| snapshot_bytes[usize::from(state.region.0)] += state.get_byte_count());
-        self.build_lag_rule(key_count).find_adoptable_regions(&snapshot_bytes)
+        self.build_lag_rule(cost).find_adoptable_regions(&snapshot_bytes)
     }
 
     /// Returns the peers that gossiped recently.
