@@ -13,7 +13,8 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{AttemptResult, LatencyClass, Pool, Route};
 
-/// The original attempt and two hedges: one for each failure group of a minimal region.
+/// The original attempt and two hedges: one for each failure group of a minimal region. While a replica is stalled, this
+/// limits only the attempts in flight.
 const MAX_ATTEMPTS_PER_EXCHANGE: usize = 3;
 
 struct Attempt {
@@ -87,7 +88,10 @@ impl Pool {
         for attempt in attempts {
             is_stalled |= attempt.route.connection.access_health(|health| health.detect_stall(class, Instant::now()));
         }
-        let route = self.select_hedge_route(used_routes).filter(|_| used_routes.len() < MAX_ATTEMPTS_PER_EXCHANGE)?;
+        // A replica that has refused is asked again, since it usually recovers long before a stalled one times out.
+        let pending_routes: Vec<Route> = attempts.iter().map(|attempt| attempt.route.clone()).collect();
+        let excluded = if is_stalled { &pending_routes } else { used_routes };
+        let route = self.select_hedge_route(excluded).filter(|_| excluded.len() < MAX_ATTEMPTS_PER_EXCHANGE)?;
         self.hedge_budget.try_withdraw(item_count, is_stalled).then(|| {
             self.hedge_count.fetch_add(1, Ordering::Relaxed);
             route

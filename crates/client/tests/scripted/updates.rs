@@ -195,6 +195,21 @@ async fn refused_hedge_does_not_decide_while_the_first_attempt_is_in_flight() {
 }
 
 #[tokio::test]
+async fn refused_hedge_is_repeated_while_the_first_replica_is_stalled() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    replicas[0].set_reaction(Reaction::Hold);
+    replicas[1].set_reaction(fail_with(ErrorCode::Refused));
+    let client = connect_client(&replicas, |options| {
+        (options.is_hedging_enabled, options.max_retry_count) = (true, 0);
+    })
+    .await;
+    let update = tokio::spawn(async move { client.tally_event("wins:a", "match-1", 1).await });
+    replicas[1].wait_for_requests(2).await;
+    replicas[1].set_reaction(Reaction::Succeed);
+    assert_eq!(update.await.unwrap().into_result(), Ok(()));
+}
+
+#[tokio::test]
 async fn update_without_a_reply_is_unknown_at_the_request_timeout() {
     let replicas = start_replicas(["eu-a-1"]).await;
     replicas[0].set_reaction(Reaction::Hold);
