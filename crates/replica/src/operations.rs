@@ -2,6 +2,8 @@
 //!
 //! Each step plans against the current catalog, so a request that timed out or lost a race can simply be repeated.
 
+use std::collections::BTreeSet;
+
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, MemberDefinition};
 use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, ReplicaId, Update, UpdatePacker};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
@@ -22,12 +24,15 @@ const RETRY_DELAY: Micros = 150 * MILLISECOND;
 const MAX_OPERATION_COUNT: usize = 16;
 const ACKNOWLEDGEMENTS_PER_STEP: usize = 2048;
 
+/// The names of a trigger and of one of its groups.
+type GroupName = (String, String);
+
 enum Step {
     Done,
     Wait,
     Propose(CatalogChange, Vec<String>),
-    /// Acknowledges old events for the groups without backfill. The flag says that no event was left out.
-    Acknowledge(PackedUpdates, bool),
+    /// Acknowledges old events for the groups without backfill. The listed groups have no other old events.
+    Acknowledge(PackedUpdates, Vec<GroupName>),
 }
 
 struct CatalogOperation {
@@ -37,9 +42,10 @@ struct CatalogOperation {
     next_step_at: Micros,
     /// The version that this operation has proposed, with the change and its description.
     proposal: Option<(u32, CatalogChange, Vec<String>)>,
-    /// While updates are in flight: whether their success completes the acknowledgement of old events.
-    in_flight: Option<bool>,
-    are_old_events_acknowledged: bool,
+    /// While updates are in flight: the groups that their success adds to `acknowledged_groups`.
+    in_flight: Option<Vec<GroupName>>,
+    /// The groups whose old events are all acknowledged. Another request can add an inactive group at any time.
+    acknowledged_groups: BTreeSet<GroupName>,
     /// Starts once the schema is final here. A peer answers only when it has this replica's catalog version.
     survey: Option<Survey>,
     report: Vec<String>,
@@ -65,7 +71,7 @@ impl Operations {
             next_step_at: node.now,
             proposal: None,
             in_flight: None,
-            are_old_events_acknowledged: false,
+            acknowledged_groups: BTreeSet::new(),
             survey: None,
             report: Vec::new(),
         });
@@ -80,7 +86,9 @@ impl Operations {
     pub fn run_timers(&mut self, node: &mut Node, updates: &mut UpdatePipeline) {
         for (id, result) in std::mem::take(&mut updates.open.operation_results) {
             if let Some(operation) = self.running.iter_mut().find(|operation| operation.id == id) {
-                operation.are_old_events_acknowledged |= operation.in_flight.take() == Some(true) && result.is_ok();
+                operation
+                    .acknowledged_groups
+                    .extend(operation.in_flight.take().filter(|_| result.is_ok()).unwrap_or_default());
                 if result.is_err() || operation.proposal.is_some() {
                     operation.next_step_at = node.draw_deadline(RETRY_DELAY);
                 }
@@ -132,8 +140,8 @@ impl CatalogOperation {
                 Step::Propose(change, description) => {
                     self.proposal = Some((node.catalog.get_version() + 1, change, description))
                 }
-                Step::Acknowledge(acknowledgements, is_complete) => {
-                    self.in_flight = Some(is_complete);
+                Step::Acknowledge(acknowledgements, groups) => {
+                    self.in_flight = Some(groups);
                     updates.submit_request(node, Requester::Operation(self.id), acknowledgements);
                 }
             }
@@ -146,7 +154,7 @@ impl CatalogOperation {
                 path: Path::ROOT,
                 operation: Operation::Fill { index: 0, value: &value },
             })?;
-            self.in_flight = Some(false);
+            self.in_flight = Some(Vec::new());
             updates.submit_request(node, Requester::Operation(self.id), packer.finish());
         }
         Ok(false)
@@ -204,7 +212,7 @@ impl CatalogOperation {
         {
             return Ok(Step::Wait);
         }
-        if self.are_old_events_acknowledged {
+        if groups.iter().all(|group| self.acknowledged_groups.contains(group)) {
             let changes: Vec<_> =
                 groups.into_iter().map(|(trigger, group)| SchemaChange::ActivateGroup { trigger, group }).collect();
             let description = changes.iter().map(ToString::to_string).collect();
@@ -222,10 +230,10 @@ impl CatalogOperation {
                 packer.push(&Update { key, path: Path::ROOT, operation: Operation::FeedAck { trigger, group } })?;
             }
             if packer.get_count() as usize >= ACKNOWLEDGEMENTS_PER_STEP {
-                return Ok(Step::Acknowledge(packer.finish(), false));
+                return Ok(Step::Acknowledge(packer.finish(), Vec::new()));
             }
         }
-        Ok(Step::Acknowledge(packer.finish(), true))
+        Ok(Step::Acknowledge(packer.finish(), groups))
     }
 }
 
