@@ -77,5 +77,17 @@ pub(crate) fn install_file(
     file_system.sync_directory()
 }
 
+/// Writes `contents` under `temporary_name`, and installs that file as `name`.
+pub(crate) fn replace_file(
+    file_system: &dyn FileSystem,
+    temporary_name: &str,
+    name: &str,
+    contents: &[u8],
+) -> io::Result<()> {
+    let file = file_system.create_file(temporary_name)?;
+    file.write_all_at(contents, 0)?;
+    install_file(file_system, &*file, temporary_name, name)
+}
+
 /// Bulk writers sync after this many bytes, which bounds the dirty data that a log sync can queue behind.
 pub(crate) const WRITEBACK_BYTES: u64 = 1 << 20;

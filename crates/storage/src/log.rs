@@ -5,12 +5,14 @@ use std::io;
 use std::sync::Arc;
 
 use crate::FileSystem;
-use crate::file_system::open_durable_file;
+use crate::file_system::{open_durable_file, replace_file};
 use crate::header::HEADER_BYTES;
 use crate::segment::{
-    LogRecord, MAX_PAYLOAD_BYTES, RECORD_HEADER_BYTES, encode_record, get_encoded_size, scan_segment,
+    LogRecord, MAX_PAYLOAD_BYTES, RECORD_HEADER_BYTES, encode_record, encode_segment, get_encoded_size, scan_segment,
 };
-use crate::segment_pool::{PreparedSegment, RetiredSegment, SegmentPool, format_segment_name, parse_segment_name};
+use crate::segment_pool::{
+    PreparedSegment, RetiredSegment, SegmentPool, format_segment_name, format_spare_name, parse_segment_name,
+};
 
 /// The encoding buffer is shrunk to this size after a larger append.
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -55,7 +57,8 @@ pub struct Log {
 
 impl Log {
     /// Passes every intact record to `visit`, oldest first, and makes what it read durable. Returns a description of
-    /// each corrupt range that it skipped. A torn tail is not corruption.
+    /// each corrupt range that it skipped. A torn tail is not corruption. A corrupt segment is rewritten without those
+    /// ranges, so that the next call reports only new corruption.
     ///
     /// Any subset of the records of an append that failed or was interrupted may be visited, not only a prefix.
     pub fn open(
@@ -76,6 +79,12 @@ impl Log {
                 summary.add_record(&record);
                 visit(record);
             })?;
+            // After an error, as on a full disk, either version of the segment has the records.
+            if !corrupt_ranges.is_empty()
+                && let Ok(size) = rewrite_segment(&*file_system, number, &contents)
+            {
+                summary.size = size;
+            }
             corruptions.extend(corrupt_ranges.iter().map(|range| format!("bytes {range:?} of {name} are corrupt")));
             summaries.insert(number, summary);
         }
@@ -166,4 +175,12 @@ impl Log {
         };
         self.summaries.iter().map(get_used_bytes).sum()
     }
+}
+
+/// Atomically replaces segment `number` with the intact records in its `contents`, and returns its new size.
+fn rewrite_segment(file_system: &dyn FileSystem, number: u64, contents: &[u8]) -> io::Result<u64> {
+    let (name, mut records) = (format_segment_name(number), Vec::new());
+    scan_segment(&name, contents, |record| records.push(record))?;
+    let rewritten = encode_segment(file_system.generate_salt(), &records);
+    replace_file(file_system, &format_spare_name(number), &name, &rewritten).map(|()| rewritten.len() as u64)
 }

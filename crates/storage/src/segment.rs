@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::header::{HEADER_BYTES, Magic, compute_checksum, decode_header, read_u32, read_u64};
+use crate::header::{HEADER_BYTES, Magic, compute_checksum, decode_header, encode_header, read_u32, read_u64};
 
 pub(crate) const MAGIC: &Magic = b"LTCH_LOG";
 
@@ -53,6 +53,14 @@ pub(crate) fn encode_record(buffer: &mut Vec<u8>, salt: u64, synced_length: u64,
     buffer.resize(buffer.len().next_multiple_of(ALIGNMENT), 0);
     let checksum = compute_checksum(salt, synced_length + start as u64, &[&buffer[start + 8..]]);
     buffer[start + 4..start + 8].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// Returns a whole segment with `records`. It must be synced before it gets its name, because its marker says so.
+pub(crate) fn encode_segment(salt: u64, records: &[LogRecord]) -> Vec<u8> {
+    let (mut body, mut marker) = (Vec::new(), Vec::new());
+    records.iter().for_each(|record| encode_record(&mut body, salt, HEADER_BYTES as u64, Some(record)));
+    encode_record(&mut marker, salt, (HEADER_BYTES + body.len()) as u64, None);
+    [encode_header(MAGIC, salt), body, marker].concat()
 }
 
 struct DecodedRecord {

@@ -24,6 +24,10 @@ pub(crate) fn format_segment_name(number: u64) -> String {
     format!("log-{number:012}")
 }
 
+pub(crate) fn format_spare_name(number: u64) -> String {
+    format!("{SPARE_PREFIX}{number}")
+}
+
 pub(crate) fn parse_segment_name(name: &str) -> Option<u64> {
     name.strip_prefix("log-")?.parse().ok().filter(|&number| format_segment_name(number) == name)
 }
@@ -47,7 +51,7 @@ impl Preparer {
     fn prepare_segment(&mut self) -> io::Result<PreparedSegment> {
         let number = self.next_number;
         self.next_number += 1;
-        let spare_name = self.spare_names.pop().unwrap_or_else(|| format!("{SPARE_PREFIX}{number}"));
+        let spare_name = self.spare_names.pop().unwrap_or_else(|| format_spare_name(number));
         let result = self.initialize_segment(&spare_name, number);
         match result {
             Ok(_) => self.next_capacity = self.next_capacity.saturating_mul(GROWTH_FACTOR).min(self.segment_bytes),
@@ -85,7 +89,7 @@ impl Preparer {
         for RetiredSegment { number, size } in segments {
             let name = format_segment_name(number);
             if size == self.segment_bytes && self.spare_names.len() + new_spare_names.len() < MAX_SPARE_COUNT {
-                let spare_name = format!("{SPARE_PREFIX}{number}");
+                let spare_name = format_spare_name(number);
                 self.file_system.rename_file(&name, &spare_name)?;
                 new_spare_names.push(spare_name);
             } else {

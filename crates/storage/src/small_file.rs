@@ -3,7 +3,7 @@
 use std::io;
 
 use crate::FileSystem;
-use crate::file_system::install_file;
+use crate::file_system::replace_file;
 use crate::header::{HEADER_BYTES, Magic, compute_checksum, decode_header, encode_header, read_u32};
 
 const MAGIC: &Magic = b"LTCHFILE";
@@ -12,10 +12,8 @@ const MAGIC: &Magic = b"LTCHFILE";
 pub fn write_small_file(file_system: &dyn FileSystem, name: &str, contents: &[u8]) -> io::Result<()> {
     let salt = file_system.generate_salt();
     let checksum = compute_checksum(salt, contents.len() as u64, &[contents]);
-    let temporary_name = format!("{name}.partial");
-    let file = file_system.create_file(&temporary_name)?;
-    file.write_all_at(&[&encode_header(MAGIC, salt), &checksum.to_le_bytes()[..], contents].concat(), 0)?;
-    install_file(file_system, &*file, &temporary_name, name)
+    let bytes = [&encode_header(MAGIC, salt), &checksum.to_le_bytes()[..], contents].concat();
+    replace_file(file_system, &format!("{name}.partial"), name, &bytes)
 }
 
 /// Returns `None` if the file does not exist. The error kind is `InvalidData` if it is corrupt, and `Unsupported` if it

@@ -108,6 +108,50 @@ fn reports_a_segment_without_a_valid_header() {
     assert_eq!(open_log(&disk).2, ["bytes 0..100 of log-000000000001 are corrupt"]);
 }
 
+/// Returns a disk whose only segment has lost one of its records, and the other records.
+fn create_corrupt_log(seed: u64) -> (Arc<MemoryFileSystem>, Vec<LogRecord>) {
+    let disk = Arc::new(MemoryFileSystem::new(seed));
+    open_log(&disk).0.append_and_sync(&create_records(0..4)).unwrap();
+    open_log(&disk);
+    assert!(disk.flip_bit("log-000000000001", 60, 0));
+    (disk, create_records(1..4))
+}
+
+#[test]
+fn reports_each_corruption_once() {
+    let (disk, expected) = create_corrupt_log(1);
+    disk.create_file("log-000000000002").unwrap().write_all_at(&[7; 100], 0).unwrap();
+    assert_eq!(open_log(&disk).2.len(), 2);
+    disk.lose_power();
+    let (_, records, corruptions) = open_log(&disk);
+    assert_eq!((records, corruptions), (expected, vec![]));
+
+    assert!(disk.flip_bit("log-000000000001", 60, 0));
+    let (_, records, corruptions) = open_log(&disk);
+    assert_eq!((records, corruptions.len()), (create_records(2..4), 1));
+}
+
+#[test]
+fn keeps_the_intact_records_of_a_corrupt_segment_at_every_crash_point() {
+    for (seed, operation_count) in (0..20).flat_map(|seed| (0..12).map(move |count| (seed, count))) {
+        let (disk, expected) = create_corrupt_log(seed);
+        disk.crash_after_operations(Some(operation_count));
+        let _ = Log::open(disk.clone(), OPTIONS, |_| {});
+        disk.lose_power();
+        assert_eq!(open_log(&disk).1, expected, "seed {seed}, operation_count {operation_count}");
+    }
+}
+
+#[test]
+fn opens_a_corrupt_log_on_a_full_disk() {
+    let (disk, expected) = create_corrupt_log(1);
+    disk.set_full(true);
+    for _ in 0..2 {
+        let (_, records, corruptions) = open_log(&disk);
+        assert_eq!((&records, corruptions.len()), (&expected, 1));
+    }
+}
+
 #[test]
 fn resumes_in_a_new_segment_after_a_sync_failure_or_a_full_disk() {
     for inject_fault in [MemoryFileSystem::set_sync_failing, MemoryFileSystem::set_full] {

@@ -1,6 +1,8 @@
 //! Fault sequences that random schedules reach too rarely. They run on the simulated cluster, under its invariants.
 
+mod backfill;
 mod broadcast;
 mod closing;
+mod corruption;
 mod repair;
 mod script;
