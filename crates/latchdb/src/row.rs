@@ -23,8 +23,15 @@ impl Format {
     }
 }
 
-/// The `encoding` of a row whose key, path, member or slot value is not UTF-8. All of those are then in base64.
+/// The `encoding` of a row whose key, path, member or slot value has no plain form. All of those are then in base64.
 pub const BASE64_ENCODING: &str = "base64";
+/// The empty text in a base64 row of a CSV file, where an empty cell is an absent field.
+pub const EMPTY_BASE64_CELL: &str = "=";
+
+/// Whether a key, member or event ID has white space at an end, which in a CSV file is taken for a typing error.
+pub fn has_outer_white_space(text: &str) -> bool {
+    text.trim() != text
+}
 
 /// Whether a spreadsheet could evaluate `text` once its leading apostrophes are removed.
 fn is_formula(text: &str) -> bool {

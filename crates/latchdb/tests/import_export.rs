@@ -5,7 +5,7 @@ mod common;
 use std::fs;
 
 use common::{BINARY, RespConnection, WAIT_MS, assert_contains, run_against_cluster, run_latchdb};
-use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT};
+use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_until};
 
 const SCHEMA: &str = r#"
 [keyspaces]
@@ -75,6 +75,79 @@ async fn round_trips_every_type_through_both_formats() {
     let error = import_file(&copy, "late.csv", late_rows).unwrap_err();
     assert_contains(&error, "line 2: SEALED");
     assert_contains(&error, "1 of 2 rows were rejected");
+}
+
+/// Each type, with updates that reach its top or its extreme values. The key is left out.
+const TYPES: [(&str, &[&[&str]]); 9] = [
+    ("max", &[&["MAX", "-9223372036854775808"]]),
+    ("min", &[&["MIN", "9223372036854775807"]]),
+    ("tally", &[&["TALLY", "a", "9223372036854775807"], &["TALLY", "b"]]),
+    ("tally(2)", &[&["TALLY", "a", "3"]]),
+    ("set", &[&["SADD", ""], &["SADD", " a"], &["SADD", "'"], &["SADD", "="]]),
+    ("top(2)", &[&["SCORE", "", "1"], &["SCORE", "a\n", "1"]]),
+    ("map(set)", &[&["SADD", "", "AT", ""], &["SADD", "a", "AT", " "]]),
+    ("map(tally(2))", &[&["TALLY", "a", "2", "AT", "x"]]),
+    ("record(a: max, b: tally)", &[&["TALLY", "a", "AT", "b"]]),
+];
+
+#[tokio::test]
+async fn imports_its_export_of_every_type_in_every_state() {
+    let define_keyspace =
+        |(index, (lattice_type, _))| format!("k{index} = {{ type = '{lattice_type}', sealable = true }}\n");
+    let keyspaces: String = TYPES.into_iter().enumerate().map(define_keyspace).collect();
+    let options = ClusterOptions::new(&["eu"], &format!("[keyspaces]\nrounds = {{ type = 'slots(2)' }}\n{keyspaces}"));
+    let source = TestCluster::start(BINARY, &options).await;
+    let mut commands = redis::pipe();
+    for (index, (_, updates)) in TYPES.into_iter().enumerate() {
+        for (name, update) in ["open ", "sealed"].into_iter().flat_map(|name| updates.iter().map(move |x| (name, x))) {
+            let key = format!("k{index}:{name}");
+            commands.cmd(update[0]).arg(key).arg(&update[1..]);
+        }
+        commands.cmd("SEAL").arg(format!("k{index}:sealed")).cmd("SEAL").arg(format!("k{index}:empty"));
+        commands.cmd("SEAL").arg([format!("k{index}:").as_bytes(), b"\xff"].concat());
+    }
+    let client = redis::Client::open(format!("redis://{}", source.find_replica("eu-1").unwrap().resp_address)).unwrap();
+    commands.exec(&mut client.get_connection().unwrap()).unwrap();
+    let slots = [("open", 0, ""), ("sealed", 0, ""), ("sealed", 1, " "), ("conflict", 0, "a"), ("conflict", 1, "b")];
+    let rows = slots.into_iter().chain([("conflict", 1, "c")]);
+    let rows =
+        rows.map(|(name, index, value)| format!(r#"{{"key":"rounds:{name}","index":{index},"value":"{value}"}}"#));
+    import_file(&source, "rounds.jsonl", Vec::from_iter(rows).join("\n")).unwrap();
+    wait_until_final(&source).await;
+    let exported = export_sorted_rows(&source);
+    assert_contains(&exported, r#"{"key":"k4:empty","state":"final"}"#);
+    assert_contains(&exported, r#""value":"c","state":"conflict""#);
+
+    // An import seals nothing, so a key that was sealed without a value stays absent.
+    let has_value = |row: &&str| (row.contains("\"value\"") || row.contains("\"member\"")) && !row.contains("\"0\"");
+    let reopen_row = |row: &str| if row.contains("rounds:") { row.to_owned() } else { row.replace("final", "open") };
+    let expected: Vec<_> = exported.lines().filter(has_value).map(reopen_row).collect();
+    for format in ["jsonl", "csv"] {
+        let content = run_against_cluster(&source, &format!("export --format {format}")).unwrap();
+        let copy = source.start_sibling(BINARY, &options).await;
+        let output = import_file(&copy, &format!("rows.{format} --event-id copy"), content).unwrap();
+        assert_contains(&output, "Skipped 14 rows of keys without a value");
+        wait_until_final(&copy).await;
+        assert_eq!(Vec::from_iter(export_sorted_rows(&copy).lines()), expected, "{format}");
+    }
+}
+
+async fn wait_until_final(cluster: &TestCluster) {
+    wait_until("every closed key is final", async || {
+        let status = cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap();
+        (status.closed_key_count == 0).then_some(()).ok_or(status.closed_key_count)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn keeps_a_conflict_whose_rows_are_in_different_batches() {
+    let cluster = start_cluster().await;
+    let other_rows: String = (0..5_000).map(|index| format!("rounds:other{index},0,a\n")).collect();
+    let content = format!("key,index,value\nrounds:1,0,ada\nrounds:1,1,bob\n{other_rows}rounds:1,1,eve\n");
+    assert_eq!(import_file(&cluster, "rounds.csv", content).unwrap(), "Imported 5003 rows.\n");
+    let connection = RespConnection::open(&cluster, "eu-1").await;
+    assert_eq!(connection.get_error_code(&format!("FINAL rounds:1 WAIT {WAIT_MS}")).await.unwrap(), "CONFLICT");
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
 
 use super::flatten::{Content, Row};
-use crate::row::{BASE64_ENCODING, Format, escape_formula};
+use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL, Format, escape_formula, has_outer_white_space};
 
 const CSV_COLUMNS: [&str; 7] = ["key", "path", "member", "index", "value", "state", "encoding"];
 
@@ -29,8 +29,7 @@ struct TextRow {
 }
 
 impl TextRow {
-    /// `escape` applies to each text that a client chose, other than the segments of the path.
-    fn new(row: &Row<'_>, escape: fn(&str) -> String) -> TextRow {
+    fn new(row: &Row<'_>, format: Format) -> TextRow {
         let (member, slot, number) = match row.content {
             Content::Empty => (None, None, None),
             Content::Number(number) => (None, None, Some(number)),
@@ -38,21 +37,33 @@ impl TextRow {
             Content::Score(member, score) => (Some(member), None, Some(score)),
             Content::Slot(index, value) => (None, Some((index, value)), None),
         };
-        let mut texts = row.path.iter().copied().chain([row.key]).chain(member).chain(slot.map(|slot| slot.1));
-        let is_binary = texts.any(|text| str::from_utf8(text).is_err());
+        let slot_value = slot.map(|slot| slot.1);
+        let mut texts = row.path.iter().copied().chain([row.key]).chain(member).chain(slot_value);
+        let is_base64 = texts.any(|text| str::from_utf8(text).is_err())
+            || (format == Format::Csv && !has_plain_csv_form(row.key, member, slot_value));
         let encode_text =
-            |bytes: &[u8]| if is_binary { STANDARD.encode(bytes) } else { String::from_utf8_lossy(bytes).into_owned() };
-        let escape_text = |bytes: &[u8]| escape(&encode_text(bytes));
+            |bytes: &[u8]| if is_base64 { STANDARD.encode(bytes) } else { String::from_utf8_lossy(bytes).into_owned() };
+        let escape_text = |bytes: &[u8]| match format {
+            Format::Jsonl => encode_text(bytes),
+            Format::Csv if bytes.is_empty() => escape_formula(EMPTY_BASE64_CELL),
+            Format::Csv => escape_formula(&encode_text(bytes)),
+        };
         TextRow {
             key: escape_text(row.key),
             path: row.path.iter().copied().map(encode_text).collect(),
             member: member.map(escape_text),
             index: slot.map(|slot| slot.0),
-            value: number.map(|number| number.to_string()).or(slot.map(|slot| escape_text(slot.1))),
+            value: number.map(|number| number.to_string()).or(slot_value.map(escape_text)),
             state: row.state,
-            encoding: is_binary.then_some(BASE64_ENCODING),
+            encoding: is_base64.then_some(BASE64_ENCODING),
         }
     }
+}
+
+/// Whether `import` reads these UTF-8 texts back from plain CSV cells.
+fn has_plain_csv_form(key: &[u8], member: Option<&[u8]>, slot_value: Option<&[u8]>) -> bool {
+    let is_trimmed = |text| !has_outer_white_space(&String::from_utf8_lossy(text));
+    is_trimmed(key) && member.is_none_or(is_trimmed) && !member.or(slot_value).is_some_and(<[u8]>::is_empty)
 }
 
 pub enum RowWriter<W: Write> {
@@ -82,11 +93,11 @@ impl<W: Write> RowWriter<W> {
     pub fn write_row(&mut self, row: &Row<'_>) -> io::Result<()> {
         match self {
             RowWriter::Jsonl(output) => {
-                serde_json::to_writer(&mut *output, &TextRow::new(row, str::to_owned))?;
+                serde_json::to_writer(&mut *output, &TextRow::new(row, Format::Jsonl))?;
                 output.write_all(b"\n")
             }
             RowWriter::Csv(writer) => {
-                let TextRow { key, path, member, index, value, state, encoding } = TextRow::new(row, escape_formula);
+                let TextRow { key, path, member, index, value, state, encoding } = TextRow::new(row, Format::Csv);
                 let path = if path.is_empty() { None } else { Some(serde_json::to_string(&path)?) };
                 writer.serialize((key, path, member, index, value, state, encoding)).map_err(convert_csv_error)
             }

@@ -6,14 +6,15 @@ use std::str::FromStr;
 use anyhow::{Context, anyhow, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use latchdb_command::{Operation, Path, Update, UpdatePacker, get_keyspace, quote_bytes};
+use latchdb_command::limits::validate_update;
+use latchdb_command::{Operation, Path, Update, get_keyspace, quote_bytes};
 use latchdb_lattice::LatticeType;
 use latchdb_schema::{Keyspace, Schema, Trigger, TriggerCondition};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::Interpretation;
 use super::reader::Row;
-use crate::row::BASE64_ENCODING;
+use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL};
 
 /// Converts the rows of one pass over a file.
 pub struct Converter<'a> {
@@ -33,6 +34,7 @@ impl Fields {
     fn decode_text(&self, name: &str, text: Option<String>) -> anyhow::Result<Vec<u8>> {
         let text = text.with_context(|| format!("{name} is missing"))?;
         match self.is_base64 {
+            true if text == EMPTY_BASE64_CELL => Ok(Vec::new()),
             true => STANDARD.decode(&text).map_err(|_| anyhow!("{name} is {text:?}: expected base64")),
             false => Ok(text.into_bytes()),
         }
@@ -45,6 +47,10 @@ impl Fields {
 
     fn take_score(&mut self) -> anyhow::Result<i64> {
         parse_number("value", self.row.value.take(), "a 64-bit integer")
+    }
+
+    fn is_empty_export_row(&self) -> bool {
+        self.row.state.is_some() && self.find_unused_field().is_none()
     }
 
     fn find_unused_field(&self) -> Option<&'static str> {
@@ -64,8 +70,12 @@ impl<'a> Converter<'a> {
         Converter { schema, options, single_row_tallies: HashSet::new() }
     }
 
-    /// Appends the one update of `row` to `packer`.
-    pub fn convert_row(&mut self, mut row: Row, packer: &mut UpdatePacker) -> anyhow::Result<()> {
+    /// Calls `visit` with the one update of `row`, unless the row stands for a key that was sealed without a value.
+    pub fn convert_row(
+        &mut self,
+        mut row: Row,
+        visit: impl FnOnce(&Update<'_>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let (encoding, segments) = (row.encoding.take(), std::mem::take(&mut row.path));
         if let Some(encoding) = encoding.as_ref().filter(|encoding| *encoding != BASE64_ENCODING) {
             bail!("encoding is {encoding:?}: expected {BASE64_ENCODING:?} or none");
@@ -82,6 +92,9 @@ impl<'a> Converter<'a> {
             key = [prefix, key].concat();
         }
         let keyspace = self.find_keyspace(&key)?;
+        if segments.is_empty() && fields.is_empty_export_row() && may_be_exported_without_value(keyspace) {
+            return Ok(());
+        }
         self.check_triggers(keyspace)?;
         let segments: Vec<_> =
             segments.into_iter().map(|segment| fields.decode_text("path", Some(segment))).collect::<Result<_, _>>()?;
@@ -123,7 +136,9 @@ impl<'a> Converter<'a> {
         if let Some(name) = fields.find_unused_field() {
             bail!("{name} is set, but type {leaf_type} has none");
         }
-        packer.push(&Update { key: &key, path, operation }).map_err(|error| anyhow!(error.message))
+        let update = Update { key: &key, path, operation };
+        validate_update(&update).map_err(|error| anyhow!(error.message))?;
+        visit(&update)
     }
 
     fn find_keyspace(&self, key: &[u8]) -> anyhow::Result<&'a Keyspace> {
@@ -166,6 +181,15 @@ impl<'a> Converter<'a> {
             None => bail!("a tally needs an event_id: add that column, or pass --event-id"),
         }
     }
+}
+
+/// Slots are never sealed without a value, and an empty `tally` or `counter` is exported as 0.
+fn may_be_exported_without_value(keyspace: &Keyspace) -> bool {
+    keyspace.is_sealable
+        && !matches!(
+            keyspace.lattice_type,
+            LatticeType::Slots { .. } | LatticeType::Tally { .. } | LatticeType::Counter
+        )
 }
 
 fn needs_several_rows(keyspace: &Keyspace, trigger: &Trigger) -> bool {

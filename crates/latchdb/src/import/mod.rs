@@ -1,6 +1,7 @@
 //! `latchdb import`: validates a whole file, and then writes its rows as idempotent updates.
 
 mod convert;
+mod disputes;
 mod reader;
 mod upload;
 
@@ -9,11 +10,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use latchdb_command::UpdatePacker;
+use latchdb_command::Update;
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_schema::Schema;
 
 use self::convert::Converter;
+use self::disputes::DisputedSlots;
 use self::reader::visit_rows;
 use self::upload::Upload;
 use crate::connection::{Connection, ConnectionArguments, build_response_error};
@@ -57,13 +59,22 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let connection = arguments.connection.open_connection()?;
     let schema = fetch_schema(&connection)?;
 
-    let (mut converter, mut row_count) = (Converter::new(&schema, interpretation), 0);
+    let (mut converter, mut disputes) = (Converter::new(&schema, interpretation), DisputedSlots::default());
+    let (mut read_count, mut row_count) = (0, 0);
     visit_rows(input_file, format, |line_number, row| {
-        row_count += 1;
-        converter.convert_row(row, &mut UpdatePacker::default()).with_context(|| format!("line {line_number}"))
+        read_count += 1;
+        let record_update = |update: &Update<'_>| {
+            row_count += 1;
+            disputes.record_update(update);
+            Ok(())
+        };
+        converter.convert_row(row, record_update).with_context(|| format!("line {line_number}"))
     })
     .with_context(|| format!("nothing was imported from {input_file:?}"))?;
-    ensure!(row_count > 0, "{input_file:?} has no rows");
+    ensure!(read_count > 0, "{input_file:?} has no rows");
+    if read_count > row_count {
+        println!("Skipped {} rows of keys without a value.", read_count - row_count);
+    }
     if arguments.dry_run {
         println!("{row_count} rows are valid. Nothing was written.");
         return Ok(ExitCode::SUCCESS);
@@ -74,8 +85,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut upload = Upload::new(&connection, interpretation.acknowledge_events, progress);
     converter = Converter::new(&schema, interpretation);
     let rejected_count = visit_rows(input_file, format, |line_number, row| {
-        upload.push_row(line_number, |packer| converter.convert_row(row, packer))
+        let send_update = |update: &Update<'_>| match disputes.postpone_update(line_number, update)? {
+            true => Ok(()),
+            false => upload.push_row(line_number, update),
+        };
+        converter.convert_row(row, send_update).with_context(|| format!("stopped at line {line_number}"))
     })
+    .and_then(|()| disputes.into_batches().try_for_each(|rows| upload.push_inseparable_rows(rows)))
     .and_then(|()| upload.finish())
     .context("the import is incomplete, and is safe to repeat")?;
     ensure!(rejected_count == 0, "{rejected_count} of {row_count} rows were rejected; the others are imported");

@@ -8,9 +8,8 @@ use anyhow::{Context, anyhow, bail, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::{Deserialize, Deserializer};
 
-use crate::row::{Format, unescape_formula};
+use crate::row::{Format, has_outer_white_space, unescape_formula};
 
-/// `state` is in an export, and is ignored.
 const COLUMNS: [&str; 8] = ["key", "path", "member", "index", "value", "event_id", "encoding", "state"];
 /// The last word of the label that spreadsheets put on a row of sums, as in "Grand Total", in common locales.
 const TOTAL_LABELS: [&str; 14] = [
@@ -47,7 +46,8 @@ pub struct Row {
     #[serde(deserialize_with = "deserialize_scalar")]
     pub event_id: Option<String>,
     pub encoding: Option<String>,
-    state: Option<String>,
+    /// Marks a row of an export. Its value is ignored.
+    pub state: Option<String>,
 }
 
 fn deserialize_scalar<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
@@ -155,7 +155,7 @@ fn parse_record(columns: &[String], record: &csv::StringRecord) -> anyhow::Resul
             "key" if is_total_label(cell) => {
                 bail!("key {cell:?} looks like a row of totals: remove the row, or use JSON Lines if it is a key")
             }
-            "key" | "member" | "event_id" if cell.trim() != cell => {
+            "key" | "member" | "event_id" if has_outer_white_space(cell) => {
                 bail!("{column} {cell:?} starts or ends with white space: remove it, or use JSON Lines to keep it")
             }
             "key" => &mut row.key,

@@ -3,8 +3,8 @@
 use anyhow::Context;
 use indicatif::ProgressBar;
 use latchdb_client::{CommandError, PackedUpdates, UpdateBatch};
-use latchdb_command::UpdatePacker;
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
+use latchdb_command::{Update, UpdatePacker};
 
 use crate::connection::{Connection, build_response_error, retry_until_timeout};
 
@@ -13,31 +13,47 @@ const BATCH_ROW_COUNT: usize = 4096;
 const BATCH_BYTES: usize = 512 << 10;
 const MAX_PRINTED_REJECTIONS: u64 = 20;
 
+/// Updates with their line numbers.
+#[derive(Default)]
+pub struct RowBatch {
+    packer: UpdatePacker,
+    line_numbers: Vec<u64>,
+}
+
+impl RowBatch {
+    pub fn push_row(&mut self, line_number: u64, update: &Update<'_>) -> Result<(), CommandError> {
+        self.packer.push(update).map(|()| self.line_numbers.push(line_number))
+    }
+}
+
 pub struct Upload<'a> {
     connection: &'a Connection,
     is_baseline: bool,
-    packer: UpdatePacker,
-    /// The line of each update in `packer`.
-    line_numbers: Vec<u64>,
+    batch: RowBatch,
     rejected_count: u64,
     progress: ProgressBar,
 }
 
 impl<'a> Upload<'a> {
     pub fn new(connection: &'a Connection, is_baseline: bool, progress: ProgressBar) -> Upload<'a> {
-        let (packer, line_numbers) = Default::default();
-        Upload { connection, is_baseline, packer, line_numbers, rejected_count: 0, progress }
+        Upload { connection, is_baseline, batch: RowBatch::default(), rejected_count: 0, progress }
     }
 
-    /// `pack_update` appends exactly one update.
-    pub fn push_row(
-        &mut self,
-        line_number: u64,
-        pack_update: impl FnOnce(&mut UpdatePacker) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        pack_update(&mut self.packer).with_context(|| format!("line {line_number} changed after its validation"))?;
-        self.line_numbers.push(line_number);
-        if self.line_numbers.len() >= BATCH_ROW_COUNT || self.packer.get_byte_count() >= BATCH_BYTES {
+    pub fn push_row(&mut self, line_number: u64, update: &Update<'_>) -> anyhow::Result<()> {
+        self.batch.push_row(line_number, update)?;
+        self.flush_full_batch()
+    }
+
+    /// Sends all of `rows` in the same request.
+    pub fn push_inseparable_rows(&mut self, mut rows: RowBatch) -> anyhow::Result<()> {
+        for (update, line_number) in rows.packer.finish().iter().zip(rows.line_numbers) {
+            self.batch.push_row(line_number, &update)?;
+        }
+        self.flush_full_batch()
+    }
+
+    fn flush_full_batch(&mut self) -> anyhow::Result<()> {
+        if self.batch.line_numbers.len() >= BATCH_ROW_COUNT || self.batch.packer.get_byte_count() >= BATCH_BYTES {
             self.flush_batch()?;
         }
         Ok(())
@@ -45,7 +61,7 @@ impl<'a> Upload<'a> {
 
     /// Returns the number of rows that the cluster has rejected for good, such as those of sealed keys.
     pub fn finish(&mut self) -> anyhow::Result<u64> {
-        if !self.line_numbers.is_empty() {
+        if !self.batch.line_numbers.is_empty() {
             self.flush_batch()?;
         }
         self.progress.finish_and_clear();
@@ -53,7 +69,8 @@ impl<'a> Upload<'a> {
     }
 
     fn flush_batch(&mut self) -> anyhow::Result<()> {
-        let (updates, line_numbers) = (self.packer.finish(), std::mem::take(&mut self.line_numbers));
+        let RowBatch { mut packer, line_numbers } = std::mem::take(&mut self.batch);
+        let updates = packer.finish();
         let rejections = retry_until_timeout(self.connection.get_timeout(), || {
             let failures = self.send_updates(&updates)?;
             match failures.iter().find(|failure| failure.1.code.is_transient()) {
