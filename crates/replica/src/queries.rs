@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
-use latchdb_command::{Answer, CommandError, ErrorCode, PackedQueries, ResponseBody, SessionToken};
+use latchdb_command::{Answer, CommandError, ErrorCode, PackedQueries, ResponseBody, SessionToken, StreamId};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::WatchId;
 
@@ -43,12 +43,33 @@ struct LaggingQuery {
 }
 
 impl LaggingQuery {
+    /// Returns the first position of the token that is not covered, once this replica has caught up after its start.
+    fn find_missing_position(&self, node: &Node) -> Option<(StreamId, u64)> {
+        let token = self.token.as_ref().filter(|_| node.replicator.is_serving())?;
+        token.frontier.get_positions().get(self.position_index).copied()
+    }
+
     fn fetch_missing_entries(&self, node: &mut Node) {
-        let token = self.token.as_ref().filter(|_| node.now >= self.fetch_at && node.replicator.is_serving());
-        if let Some(&(stream, sequence)) =
-            token.and_then(|token| token.frontier.get_positions().get(self.position_index))
-        {
+        if let Some((stream, sequence)) = self.find_missing_position(node).filter(|_| node.now >= self.fetch_at) {
             node.replicator.request_entries(stream, sequence);
+        }
+    }
+
+    /// Returns why the request is refused, unless it may keep waiting until `lag_until`.
+    fn find_refusal(&self, node: &Node, lag_until: Micros) -> Option<&'static str> {
+        // Only a forced close can end a stream before a batch that some replica has applied.
+        let is_lost = |(stream, _)| node.replicator.get_table().get_close(stream).is_some();
+        if self.find_missing_position(node).is_some_and(is_lost) {
+            Some("the session token covers updates that were lost with destroyed disks: start a new session")
+        } else if node.now < lag_until {
+            None
+        } else if node.replicator.is_serving() && !self.has_feed_events {
+            Some(
+                "this replica is behind the session token: retry, or try another replica. If updates were lost with \
+                 destroyed disks, no replica will reach the token: start a new session",
+            )
+        } else {
+            Some("this replica is catching up")
         }
     }
 
@@ -152,14 +173,8 @@ impl QueryPipeline {
         self.lagging.retain_mut(|request| {
             if request.is_covered(node) {
                 self.ready.push_back(request.id);
-            } else if node.now >= self.open[&request.id].lag_until {
+            } else if let Some(reason) = request.find_refusal(node, self.open[&request.id].lag_until) {
                 self.open.remove(&request.id);
-                let reason = if node.replicator.is_serving() && !request.has_feed_events {
-                    "this replica is behind the session token: retry, or try another replica. If updates were lost \
-                     with destroyed disks, no replica will reach the token: start a new session"
-                } else {
-                    "this replica is catching up"
-                };
                 node.send_response(request.id, ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, reason)));
             } else {
                 request.fetch_missing_entries(node);
