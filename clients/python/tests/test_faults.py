@@ -2,13 +2,17 @@
 
 from __future__ import annotations
 
+import contextlib
+import dataclasses
 import pickle
+import select
+import socket
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support import SINGLE_ATTEMPT_OPTIONS, WAIT_SECONDS, ClientFactory, seal_and_read, wait_until
+from support import FAULT_OPTIONS, SINGLE_ATTEMPT_OPTIONS, WAIT_SECONDS, ClientFactory, seal_and_read, wait_until
 
 import latchdb
 from latchdb.testing import DroppingProxy, LocalCluster
@@ -178,6 +182,29 @@ def test_every_increment_counts_once_while_replicas_fail_under_load(
         for worker in workers:
             worker.result()
     assert seal_and_read(client, key) == sum(acknowledged_counts)
+
+
+def test_request_probes_only_one_of_the_addresses_that_have_failed(
+    cluster: LocalCluster, create_client: ClientFactory, name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each probe of a lost machine takes a connect timeout, so five of them would use up the request timeout."""
+    monkeypatch.setattr("latchdb._core.routing._MAX_DEMOTION_SECONDS", 0)
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(5)]
+        silent_addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+        options = dataclasses.replace(FAULT_OPTIONS, connect_timeout_seconds=1)
+        client = create_client([*silent_addresses, *cluster.list_addresses("eu")], options)
+
+        def count_probes() -> int:
+            probed_listeners = select.select(listeners, [], [], 0)[0]
+            for listener in probed_listeners:
+                listener.accept()[0].close()
+            return len(probed_listeners)
+
+        client.tally_event(f"wins:{name}", "match-1")
+        assert count_probes() == 5
+        assert client.get_progress(f"wins:{name}") == 1
+        assert count_probes() == 1
 
 
 def test_waiting_query_survives_the_crash_of_its_replica(

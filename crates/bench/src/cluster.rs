@@ -1,5 +1,6 @@
 //! The replicas under test, and each generator's share of them.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -9,6 +10,9 @@ use serde::Deserialize;
 use crate::connection::Credentials;
 use crate::coordination::Group;
 use crate::workload::Lane;
+
+/// A client connects to all of its addresses, so whole regions would take a quadratic number of connections.
+const MAX_FAILOVER_REPLICA_COUNT: usize = 16;
 
 #[derive(Clone, Debug, Args)]
 pub struct ClusterOptions {
@@ -67,17 +71,18 @@ impl Cluster {
         &self.regions[lane.region][lane.index]
     }
 
-    /// Returns the replica of `lane`, followed by up to two of its region's replicas in other failure groups.
+    /// Returns the replica of `lane`, followed by others of its region, with the failure groups taking turns.
     pub fn list_failover_replicas(&self, lane: Lane) -> Vec<&Replica> {
         let (earlier, later) = self.regions[lane.region].split_at(lane.index);
-        let mut replicas: Vec<&Replica> = Vec::new();
-        for candidate in later.iter().chain(earlier) {
-            let is_new_group = replicas.iter().all(|chosen| chosen.failure_group != candidate.failure_group);
-            if replicas.len() < 3 && (is_new_group || candidate.failure_group.is_empty()) {
-                replicas.push(candidate);
-            }
+        let mut group_sizes: HashMap<&str, usize> = HashMap::new();
+        let mut replicas = Vec::new();
+        for replica in later.iter().chain(earlier) {
+            let group_size = group_sizes.entry(&replica.failure_group).or_default();
+            replicas.push((*group_size, replica));
+            *group_size += 1;
         }
-        replicas
+        replicas.sort_by_key(|&(index_in_group, _)| index_in_group);
+        replicas.into_iter().take(MAX_FAILOVER_REPLICA_COUNT).map(|(_, replica)| replica).collect()
     }
 
     /// Returns this generator's lanes. Every generator of `group` must call it.
@@ -110,6 +115,19 @@ impl Cluster {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn lane_fails_over_to_other_failure_groups_and_then_to_the_rest_of_its_region() {
+        let create_replica = |(index, failure_group): (usize, char)| Replica {
+            name: index.to_string(),
+            region: "eu".to_owned(),
+            failure_group: failure_group.to_string(),
+            resp_address: String::new(),
+        };
+        let cluster = Cluster { regions: vec!["aabbcc".chars().enumerate().map(create_replica).collect()] };
+        let replicas = cluster.list_failover_replicas(cluster.list_lanes()[2]);
+        assert_eq!(String::from_iter(replicas.iter().map(|replica| replica.name.as_str())), "240351");
+    }
 
     #[test]
     fn generators_must_cover_every_replica_once() {

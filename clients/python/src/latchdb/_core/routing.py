@@ -37,10 +37,17 @@ class _Endpoint:
     address: Address
     region: str | None = None
     demoted_until: float = -math.inf
+    has_failed: bool = False
+    """Whether the last attempt failed. Once the demotion ends, the first attempt of a request probes the address."""
 
     def demote_endpoint(self, now: float, lost_seconds: float) -> None:
         duration = max(lost_seconds * _DEMOTION_PER_LOST_SECOND, _MIN_DEMOTION_SECONDS)
         self.demoted_until = now + min(duration, _MAX_DEMOTION_SECONDS)
+        self.has_failed = True
+
+    def get_rank(self, now: float, is_retry: bool) -> tuple[bool, bool]:
+        """A retry probes no further address, because a few lost machines would take the whole request timeout."""
+        return self.demoted_until > now, is_retry and self.has_failed
 
 
 @dataclass(frozen=True)
@@ -89,7 +96,7 @@ class Router:
             if not usable:
                 return
             now = self.transport.get_time()
-            endpoint = min(usable, key=lambda entry: (attempt_counts[entry], entry.demoted_until > now))
+            endpoint = min(usable, key=lambda entry: (attempt_counts[entry], entry.get_rank(now, retry_count > 0)))
             backoff = _compute_backoff(attempt_counts[endpoint], retry_count)
             # An attempt that starts just before the deadline would turn a refusal into an unknown outcome.
             if retry_count > self._options.max_retry_count or (retry_count > 0 and now + 2 * backoff >= deadline):
@@ -125,6 +132,8 @@ class Router:
             reply = await _exchange_request(connection, endpoint.address, request, deadline)
             if all(map(_is_replica_failure, reply.results)):
                 demote_endpoint()
+            else:
+                endpoint.has_failed = False
             return reply
 
         try:
