@@ -24,7 +24,7 @@ pub(crate) enum Listener {
 pub(crate) struct Metrics {
     registry: Registry,
     /// Indexed by `RequestKind`.
-    pub request_seconds: [Histogram; 4],
+    pub request_seconds: [Histogram; RequestKind::ALL.len()],
     pub engine_turn_seconds: Histogram,
     pub log_sync_seconds: Histogram,
     /// Indexed by `Listener`.

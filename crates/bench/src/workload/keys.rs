@@ -2,6 +2,7 @@
 
 use latchdb_command::{Condition, Dot, Operation, Path, Query, Threshold, Update, WriterId};
 use serde::{Deserialize, Serialize};
+use strum::{EnumCount, VariantArray};
 
 use super::options::MAX_PLAYER_COUNT;
 use super::random::mix_bits;
@@ -16,7 +17,7 @@ const UUID_INVERSE: u64 = 0xf1de_83e1_9937_733d;
 /// The event ID that the preload uses.
 const PRELOAD_EVENT: u64 = 0;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, EnumCount, VariantArray)]
 pub enum Family {
     Wins,
     Shots,
@@ -27,7 +28,7 @@ pub enum Family {
 }
 
 impl Family {
-    pub const ALL: [Family; 5] = [Family::Wins, Family::Shots, Family::Best, Family::Board, Family::HotCounter];
+    pub const ALL: [Family; Family::COUNT] = *Family::VARIANTS.as_array().unwrap();
 
     /// Whether the join is a maximum, as opposed to a sum.
     pub fn is_maximum(self) -> bool {

@@ -140,7 +140,7 @@ pub struct Workload {
     pub duration_s: u64,
     pub distribution: Distribution,
     /// Updates per second, in the order of [`Family::ALL`].
-    pub family_rates: [u64; 5],
+    pub family_rates: [u64; Family::ALL.len()],
     pub fill_rate: u64,
     pub home_region: Option<usize>,
     pub home_round_rate: u64,

@@ -83,12 +83,12 @@ pub struct ScheduledUpdate {
 pub struct Schedule {
     pub plan: Plan,
     /// In the order of [`SeriesKind::ALL`].
-    pub series: [Series; 3],
+    pub series: [Series; SeriesKind::ALL.len()],
     seed: u64,
     player_arrivals: Vec<Arrivals>,
     /// In the order of [`Family::ALL`].
-    popularities: [Popularity; 5],
-    cumulative_rates: [u64; 5],
+    popularities: [Popularity; Family::ALL.len()],
+    cumulative_rates: [u64; Family::ALL.len()],
 }
 
 impl Schedule {

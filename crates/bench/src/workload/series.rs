@@ -1,6 +1,7 @@
 //! Keys whose deciding update has a known time, so that any generator can wait for their answers.
 
 use serde::{Deserialize, Serialize};
+use strum::{EnumCount, VariantArray};
 
 use super::{Arrivals, Lane, SLOT_COUNT, SplitMix};
 
@@ -8,7 +9,7 @@ use super::{Arrivals, Lane, SLOT_COUNT, SplitMix};
 const SPAN_S: f64 = 1.0;
 const DISPUTED_PERCENT: f64 = 1.0;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, EnumCount, VariantArray)]
 #[serde(rename_all = "snake_case")]
 pub enum SeriesKind {
     /// A tally. Step 0 is an event worth one less than the cap, step 1 redelivers it, and step 2 reaches the cap.
@@ -20,7 +21,7 @@ pub enum SeriesKind {
 }
 
 impl SeriesKind {
-    pub const ALL: [SeriesKind; 3] = [SeriesKind::Probe, SeriesKind::Round, SeriesKind::HomeRound];
+    pub const ALL: [SeriesKind; SeriesKind::COUNT] = *SeriesKind::VARIANTS.as_array().unwrap();
 
     pub fn get_step_count(self) -> u64 {
         match self {

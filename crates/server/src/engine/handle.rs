@@ -9,6 +9,7 @@ use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::{CommandError, ErrorCode, ReplicaId, Request, Response};
 use latchdb_replica::{Input, RequestId};
+use strum::{EnumCount, IntoStaticStr, VariantArray};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_util::sync::CancellationToken;
 
@@ -18,12 +19,13 @@ use super::mailbox::Mailbox;
 use crate::budget::ByteBudget;
 
 /// The bytes of unanswered requests of each `RequestKind`. Waiting queries cannot starve updates or operators.
-const REQUEST_BUDGET_BYTES: [usize; 4] = [256 << 20, 256 << 20, 512 << 20, 64 << 20];
+const REQUEST_BUDGET_BYTES: [usize; RequestKind::COUNT] = [256 << 20, 256 << 20, 512 << 20, 64 << 20];
 
 /// An estimate of the memory that an unanswered request uses besides its items.
 pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 256;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
 pub(crate) enum RequestKind {
     Updates,
     Queries,
@@ -32,8 +34,7 @@ pub(crate) enum RequestKind {
 }
 
 impl RequestKind {
-    pub const ALL: [RequestKind; 4] =
-        [RequestKind::Updates, RequestKind::Queries, RequestKind::WaitingQueries, RequestKind::Admin];
+    pub const ALL: [RequestKind; RequestKind::COUNT] = *RequestKind::VARIANTS.as_array().unwrap();
 
     /// Returns the kind of `request` and the bytes that it is charged while it is unanswered.
     pub fn classify_request(request: &Request) -> (RequestKind, usize) {
@@ -49,7 +50,7 @@ impl RequestKind {
     }
 
     pub fn get_name(self) -> &'static str {
-        ["updates", "queries", "waiting_queries", "admin"][self as usize]
+        self.into()
     }
 }
 
@@ -98,7 +99,7 @@ pub(crate) struct EngineHandle {
     pub(super) mailbox: Mailbox<Event>,
     /// The engine thread holds this lock except between turns. Responses are sent under it, so they stay in order.
     pub(super) driver: OnceLock<Mutex<Driver>>,
-    pub(super) budgets: [ByteBudget; 4],
+    pub(super) budgets: [ByteBudget; RequestKind::COUNT],
     next_request_id: AtomicU64,
     pub triggers: RwLock<Arc<TriggerIndex>>,
     /// Cancelled when the replica has handed over its streams.
