@@ -59,20 +59,36 @@ applied to their commit.
 | Three copies of new data directories started a second history, and nothing showed it. | Each peer message carries 4 bytes per region that identify its genesis `Close`. |
 | In the Rust client, an update with an unreachable home region held all calls of its request until the timeout. | Single calls are batched by keyspace. |
 
+## Found after the release check
+
+Each has a test that fails without its fix.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A schema request remembered that it had acknowledged the old events, but not for which groups. If a concurrent request added a group without backfill meanwhile, the first activated that group too, and paid prizes were delivered again. | Review of `operations.rs`. The scripted test failed at its first delay. | The request keeps the names of the groups. |
+| An import sent the two values of a disputed slot in different batches. If the first closed the round, the second got `SEALED`, and the round was final without its conflict. | Review, while testing every state of every type through an export | The rows of a slot that has several go last, in one request. |
+| An import stopped at a key that was sealed without a value. In CSV it also refused an empty member, and white space at the end of a key or member. | The same test | Such a key is skipped. CSV has the texts in base64; a leading apostrophe was rejected, because it would change what older files mean. |
+| A corrupt segment raised `log_corrupt` at every start until truncation deleted it, which takes a checkpoint of every replica that answers. | Real machines | Recovery rewrites the segment with its intact records. |
+| 1,223 updates failed while three replicas of a region of 15 were gone. Each client of the load generator had exactly three addresses. The Rust client and the recorder use every address that they are given. | Real machines | The generator gives each client 16. |
+| When their demotions ended together, the Python client tried every dead address in one request, at 2 s each. Five lost machines could fail requests again and again. | Review, for the previous bug | A retry prefers an address whose last attempt worked. |
+
 ## Found and not fixed
 
 - G2 is missed with 30 million keys on two-core machines. After a cut of 10 minutes at peak, the region
   [took one state delta after another](state-deltas.md#on-200-machines) for as long as the peak lasted.
 - G2 took 19 s with a million keys, after all regions were cut apart and every replica lost power. A restarted source knows no
   earlier epoch, so it sends its whole store. One region then applied nothing for 5 s, for an unknown reason.
-- A repaired replica still raises `log_corrupt` again at its next restart.
 - Overload of the network, as opposed to the joins, can end in [timeouts and a storm of closes](broadcast.md#overload-of-the-network).
 - A replica with an empty disk, whose configuration names no living peer, cannot rejoin: it rejects the replicas that
-  replaced them. It needs a current join catalog, which the simulated operator supplies.
+  replaced them. It needs a current join catalog, which the simulated operator supplies. To learn the catalog from a
+  stranger, the handshake would have to accept any certificate of the cluster, a removed replica's included, and the stranger
+  would have to push the catalog, since the replica has no address to ask. I judged that worse than copying one file.
 - With `wide_area_copies = 1`, seals took over 3 s to resume in 2 of about 12,000 timed schedules, after the only relay
   failed. Timed schedules now keep the default of 2.
-- A session whose token covers batches that were lost with two destroyed disks gets `LAGGING` for good. It is never
-  served an older state, and the error names a new session as the remedy, but no replica can tell this from ordinary lag.
+- A session whose token covers batches that were lost with two destroyed disks gets `LAGGING` for good, because serving it
+  would move its reads backward. A position beyond a stream's `Close` proves the loss, and the error now says so at once.
+  An earlier version of this entry claimed that such a session is never served an older state. That is wrong if it saw only
+  one lost batch: the `Close` takes that batch's sequence number, and a token cannot tell the two apart.
 
 ## Failures that were the simulator's
 
