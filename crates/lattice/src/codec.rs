@@ -11,6 +11,10 @@ pub enum DecodeError {
     OutOfRange { name: &'static str, value: u64, limit: u64 },
 }
 
+pub const MAX_VARINT_BYTES: usize = 10;
+/// The continuation bits of 8 varint bytes.
+pub const HIGH_BITS: u64 = 0x8080_8080_8080_8080;
+
 #[inline]
 pub fn get_varint_size(value: u64) -> usize {
     (value | 1).ilog2() as usize / 7 + 1
@@ -23,22 +27,67 @@ pub fn iter_varint_bytes(value: u64) -> impl Iterator<Item = u8> {
     (0..size).map(move |index| (value >> (7 * index)) as u8 & 0x7f | u8::from(index + 1 < size) << 7)
 }
 
-#[inline]
-pub fn write_varint(output: &mut Vec<u8>, value: u64) {
-    if value < 0x80 { output.push(value as u8) } else { output.extend(iter_varint_bytes(value)) }
+/// Moves each 7 of the low 56 bits of `value` to a byte of their own.
+#[inline(always)]
+fn spread_septets(mut value: u64) -> u64 {
+    value = value & 0x0fff_ffff | (value & 0x00ff_ffff_f000_0000) << 4;
+    value = value & 0x0000_3fff_0000_3fff | (value & 0x0fff_c000_0fff_c000) << 2;
+    value & 0x007f_007f_007f_007f | (value & 0x3f80_3f80_3f80_3f80) << 1
 }
 
+/// The inverse of `spread_septets`. It ignores the continuation bits.
+#[inline(always)]
+pub fn gather_septets(mut word: u64) -> u64 {
+    word = word & 0x007f_007f_007f_007f | word >> 1 & 0x3f80_3f80_3f80_3f80;
+    word = word & 0x0000_3fff_0000_3fff | word >> 2 & 0x0fff_c000_0fff_c000;
+    word & 0x0fff_ffff | word >> 4 & 0x00ff_ffff_f000_0000
+}
+
+#[inline(always)]
+pub fn write_varint(output: &mut Vec<u8>, value: u64) {
+    if value < 0x80 {
+        return output.push(value as u8);
+    }
+    let size = get_varint_size(value);
+    if size > 8 {
+        return output.extend(iter_varint_bytes(value));
+    }
+    let end = output.len() + size;
+    output.extend_from_slice(&(spread_septets(value) | HIGH_BITS >> (8 * (9 - size))).to_le_bytes());
+    output.truncate(end);
+}
+
+#[inline]
 pub fn write_signed(output: &mut Vec<u8>, value: i64) {
     write_varint(output, (value << 1 ^ value >> 63) as u64);
 }
 
+#[inline(always)]
 pub fn write_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
     write_varint(output, bytes.len() as u64);
     output.extend_from_slice(bytes);
 }
 
-#[inline]
+#[inline(always)]
 pub fn read_varint(input: &mut &[u8]) -> Result<u64, DecodeError> {
+    if let [byte @ ..0x80, remainder @ ..] = *input {
+        *input = remainder;
+        return Ok((*byte).into());
+    }
+    if let Some(word) = input.first_chunk().copied().map(u64::from_le_bytes)
+        && let last_bytes @ 1.. = !word & HIGH_BITS
+    {
+        *input = &input[last_bytes.trailing_zeros() as usize / 8 + 1..];
+        return Ok(gather_septets(word & (last_bytes ^ (last_bytes - 1))));
+    }
+    // Passing a copy lets the caller's slice stay in registers.
+    let mut copy = *input;
+    let result = read_varint_bytewise(&mut copy);
+    *input = copy;
+    result
+}
+
+fn read_varint_bytewise(input: &mut &[u8]) -> Result<u64, DecodeError> {
     let mut value = 0;
     for shift in (0..u64::BITS).step_by(7) {
         let byte = *input.split_off_first().ok_or(DecodeError::Truncated)?;
@@ -54,7 +103,7 @@ pub fn read_varint(input: &mut &[u8]) -> Result<u64, DecodeError> {
 }
 
 /// Reads a varint that must be less than `limit`.
-#[inline]
+#[inline(always)]
 pub fn read_bounded(input: &mut &[u8], name: &'static str, limit: u64) -> Result<u64, DecodeError> {
     match read_varint(input)? {
         value if value < limit => Ok(value),
@@ -72,7 +121,7 @@ pub fn read_slice<'a>(input: &mut &'a [u8], length: u64) -> Result<&'a [u8], Dec
     usize::try_from(length).ok().and_then(|length| input.split_off(..length)).ok_or(DecodeError::Truncated)
 }
 
-#[inline]
+#[inline(always)]
 pub fn read_bytes<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], DecodeError> {
     let length = read_varint(input)?;
     read_slice(input, length)
@@ -92,4 +141,27 @@ pub fn read_list<'a>(
     mut read_item: impl FnMut(&mut &'a [u8]) -> Result<(), DecodeError>,
 ) -> Result<(), DecodeError> {
     (0..read_varint(input)?).try_for_each(|_| read_item(input))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5_000))]
+
+        #[test]
+        fn varints_match_their_bytewise_form(bits: u64, shift in 0..64u32, suffix: Vec<u8>) {
+            let (value, mut output) = (bits >> shift, Vec::new());
+            write_varint(&mut output, value);
+            assert_eq!(output, Vec::from_iter(iter_varint_bytes(value)));
+            for suffix in [&suffix[..], &[]] {
+                let encoding = [&output, suffix].concat();
+                let mut input = encoding.as_slice();
+                assert_eq!((read_varint(&mut input), input), (Ok(value), suffix));
+            }
+        }
+    }
 }

@@ -60,6 +60,12 @@ pub fn append_encoding(value: &impl Split, output: &mut Vec<u8>) {
 }
 
 impl PieceWriter<'_> {
+    /// Returns whether the cursor is at the start of a value, and `size` more bytes fit in the piece.
+    #[inline(always)]
+    pub fn can_write_whole(&self, size: usize) -> bool {
+        self.cursor.is_empty() && self.output.len() + size <= self.end_offset
+    }
+
     /// Writes a list of the items that `iter_from` yields from the cursor on, until the piece is full. It writes at
     /// least one item, so that every piece makes progress. `write_item` returns whether it wrote the whole item; if
     /// not, the next piece resumes inside that item. Returns whether the list is complete.

@@ -13,6 +13,7 @@ const PIECE_SIZE: usize = 8 << 10;
 pub struct Digester {
     value: Value,
     state: DigestState,
+    buffer: Vec<u8>,
 }
 
 /// The digest is the sum of the hashes of the canonical pieces.
@@ -20,22 +21,22 @@ pub struct Digester {
 struct DigestState {
     omissions: Omissions,
     cursor: Cursor,
-    piece: Vec<u8>,
     sum: u128,
     is_finished: bool,
 }
 
 impl DigestState {
+    #[inline]
     fn new(as_frozen: bool) -> DigestState {
         DigestState { omissions: Omissions { event_hashes: as_frozen, slot_timestamps: true }, ..Default::default() }
     }
 
-    fn hash_next_piece(&mut self, value: &Value) -> Option<u128> {
+    #[inline]
+    fn hash_next_piece(&mut self, value: &Value, piece: &mut Vec<u8>) -> Option<u128> {
         if !self.is_finished {
-            self.piece.clear();
-            self.piece.reserve(128);
-            self.is_finished = append_piece(value, &mut self.piece, &mut self.cursor, PIECE_SIZE, self.omissions);
-            self.sum = self.sum.wrapping_add(xxh3_128(&self.piece));
+            piece.clear();
+            self.is_finished = append_piece(value, piece, &mut self.cursor, PIECE_SIZE, self.omissions);
+            self.sum = self.sum.wrapping_add(xxh3_128(piece));
         }
         self.is_finished.then_some(self.sum)
     }
@@ -43,7 +44,7 @@ impl DigestState {
 
 impl Digester {
     pub fn new(value: Value, as_frozen: bool) -> Digester {
-        Digester { value, state: DigestState::new(as_frozen) }
+        Digester { value, state: DigestState::new(as_frozen), buffer: Vec::new() }
     }
 
     pub fn into_value(self) -> Value {
@@ -52,7 +53,7 @@ impl Digester {
 
     /// Hashes about 8 KiB of the value. Returns the digest once all of it is hashed.
     pub fn poll(&mut self) -> Option<u128> {
-        self.state.hash_next_piece(&self.value)
+        self.state.hash_next_piece(&self.value, &mut self.buffer)
     }
 }
 
@@ -60,9 +61,15 @@ impl Value {
     /// Returns a non-cryptographic hash of everything but slot timestamps. With `as_frozen`, it is the digest that the
     /// value has after [`freeze`](Value::freeze), so replicas agree on it whether or not they have frozen it yet.
     pub fn compute_digest(&self, as_frozen: bool) -> u128 {
+        self.compute_digest_in(as_frozen, &mut Vec::new())
+    }
+
+    /// Does what [`compute_digest`](Value::compute_digest) does, with `buffer` as scratch space.
+    #[inline]
+    pub fn compute_digest_in(&self, as_frozen: bool, buffer: &mut Vec<u8>) -> u128 {
         let mut state = DigestState::new(as_frozen);
         loop {
-            if let Some(digest) = state.hash_next_piece(self) {
+            if let Some(digest) = state.hash_next_piece(self, buffer) {
                 return digest;
             }
         }

@@ -24,7 +24,7 @@ impl Value {
     }
 
     /// Does what [`decode`](Value::decode) followed by [`join_columns`](Value::join_columns) does, but builds no second
-    /// tally or map. After an error, `self` is valid and may contain a part of the input.
+    /// tally, slot array or map. After an error, `self` is valid and may contain a part of the input.
     #[inline(always)]
     pub fn join_encoded(
         &mut self,
@@ -56,7 +56,9 @@ impl Value {
             LatticeType::Counter => Counter::decode(input)?.into(),
             LatticeType::Tally { .. } => unreachable!("join_encoded handles tallies"),
             LatticeType::Set => Set::decode(input)?.into(),
-            LatticeType::Slots { slot_count } => Slots::decode(input, *slot_count)?.into(),
+            LatticeType::Slots { slot_count } => {
+                return self.raise_fallibly(|slots: &mut Slots| slots.join_encoded(input, *slot_count));
+            }
             LatticeType::Top { capacity } => TopK::decode(input, *capacity)?.into(),
             LatticeType::Map(element) => {
                 return self.raise_fallibly(|map| join_encoded_map(map, element, input, column_mask));

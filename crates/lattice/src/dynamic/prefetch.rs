@@ -2,19 +2,18 @@
 
 use std::ops::Range;
 
+use crate::Value;
 use crate::trie::Descent;
 use crate::types::map::MapEntry;
 use crate::types::set::Presence;
-use crate::{Slots, Tally, Value};
 
 /// Lists the memory of an access without reading it. A caller with many accesses advances each in turn and prefetches
 /// what it reports, so that the cache misses of one level overlap.
 pub struct AccessPlan<'a>(Stage<'a>);
 
 enum Stage<'a> {
-    Tally(&'a Tally),
-    SlotsHeader(&'a Slots),
-    SlotsContent(&'a Slots),
+    /// The one allocation of a small tally or slot array.
+    Flat(Range<*const u8>),
     Map(Descent<'a, MapEntry<Value>>),
     Set(Descent<'a, MapEntry<Presence>>),
 }
@@ -24,9 +23,10 @@ impl Value {
     /// nothing outside `self` that can be predicted.
     #[inline]
     pub fn plan_access(&self, member: Option<&[u8]>) -> Option<AccessPlan<'_>> {
+        let plan_flat_access = |range: Range<*const u8>| (!range.is_empty()).then_some(Stage::Flat(range));
         Some(AccessPlan(match self {
-            Value::Tally(tally) if !tally.get_search_range().is_empty() => Stage::Tally(tally),
-            Value::Slots(slots) => Stage::SlotsHeader(slots),
+            Value::Tally(tally) => plan_flat_access(tally.get_search_range())?,
+            Value::Slots(slots) => plan_flat_access(slots.get_search_range())?,
             Value::Map(map) => Stage::Map(map.begin_descent(member?)),
             Value::Set(set) => Stage::Set(set.begin_descent(member?)),
             _ => return None,
@@ -40,13 +40,7 @@ impl AccessPlan<'_> {
     #[inline]
     pub fn advance_level(&mut self, mut visit_range: impl FnMut(Range<*const u8>)) -> bool {
         match &mut self.0 {
-            Stage::Tally(tally) => visit_range(tally.get_search_range()),
-            Stage::SlotsHeader(slots) => {
-                visit_range(slots.get_header_range());
-                self.0 = Stage::SlotsContent(slots);
-                return true;
-            }
-            Stage::SlotsContent(slots) => slots.get_content_ranges().into_iter().for_each(visit_range),
+            Stage::Flat(range) => visit_range(range.clone()),
             Stage::Map(descent) => return descent.advance_level(visit_range),
             Stage::Set(descent) => return descent.advance_level(visit_range),
         }

@@ -1,5 +1,9 @@
 //! The events of a small tally.
 
+use arrayvec::ArrayVec;
+
+use crate::codec::{DecodeError, read_u64, read_varint};
+
 const INLINE_CAPACITY: usize = 2;
 /// The heap capacity grows in steps of this many words, so most insertions do not reach the allocator.
 const CAPACITY_STEP: usize = 4;
@@ -58,22 +62,37 @@ fn insert_word(words: &mut Box<[u64]>, used_count: usize, position: usize, word:
     words[position] = word;
 }
 
+/// Reads one event of an encoded tally, as `(hash, amount)`.
+#[inline(always)]
+pub fn read_event(input: &mut &[u8], has_amounts: bool) -> Result<(u64, u64), DecodeError> {
+    Ok((read_u64(input)?, if has_amounts { read_varint(input)? } else { 1 }))
+}
+
 impl EventList {
     pub const MAX_LENGTH: usize = 128;
     pub const MAX_TOTAL: u64 = u32::MAX as u64;
 
-    /// `hashes` is ascending and has at most `MAX_LENGTH` elements. Each event has amount 1.
-    pub fn from_unit_events(hashes: impl ExactSizeIterator<Item = u64>) -> EventList {
-        let length = hashes.len();
-        if length <= INLINE_CAPACITY {
-            let mut list = EventList::default();
-            hashes.enumerate().for_each(|(index, hash)| list.insert_event(index, hash, 1));
-            return list;
+    /// `events` are `(hash, amount)` in ascending order of hash, with positive amounts whose sum is `total`. They are
+    /// within `MAX_LENGTH` and `MAX_TOTAL`.
+    #[inline]
+    fn from_events(events: &[(u64, u64)], total: u64) -> EventList {
+        let length = events.len() as u8;
+        if events.len() <= INLINE_CAPACITY && events.iter().all(|event| event.1 <= u16::MAX.into()) {
+            let events: [_; INLINE_CAPACITY] =
+                std::array::from_fn(|index| events.get(index).copied().unwrap_or((0, 0)));
+            let (amounts, hashes) = (events.map(|event| event.1 as u16), events.map(|event| event.0));
+            return EventList::Inline { length, amounts, hashes };
         }
-        let mut words = Vec::with_capacity(length.next_multiple_of(CAPACITY_STEP));
-        words.extend(hashes);
-        words.resize(length.next_multiple_of(CAPACITY_STEP), 0);
-        EventList::Heap { length: length as u8, weighted_count: 0, total: length as u32, words: words.into() }
+        let weighted_count = events.iter().filter(|event| event.1 > 1).count();
+        let mut words = vec![0; (weighted_count + events.len()).next_multiple_of(CAPACITY_STEP)];
+        // Writing every amount word needs no branch. The hashes overwrite the one that is left over.
+        let mut position = 0;
+        for (index, &(_, amount)) in events.iter().enumerate() {
+            words[position] = amount << INDEX_BITS | index as u64;
+            position += usize::from(amount > 1);
+        }
+        words[weighted_count..].iter_mut().zip(events).for_each(|(word, event)| *word = event.0);
+        EventList::Heap { length, weighted_count: weighted_count as u8, total: total as u32, words: words.into() }
     }
 
     #[inline]
@@ -115,8 +134,56 @@ impl EventList {
     /// Yields the events from index `start` on, as `(hash, amount)`.
     #[inline(always)]
     pub fn iter_events_from(&self, start: usize) -> impl Iterator<Item = (u64, u64)> {
-        let hashes = self.get_hashes();
-        (start..hashes.len()).map(move |index| (hashes[index], self.get_amount(index)))
+        let (inline_amounts, amount_words) = match self {
+            EventList::Inline { amounts, .. } => (amounts.as_slice(), [].as_slice()),
+            EventList::Heap { weighted_count, words, .. } => ([].as_slice(), &words[..usize::from(*weighted_count)]),
+        };
+        let mut position =
+            if start == 0 { 0 } else { amount_words.partition_point(|&word| get_event_index(word) < start) };
+        (start..).zip(&self.get_hashes()[start..]).map(move |(index, &hash)| {
+            let word = amount_words.get(position).filter(|&&word| get_event_index(word) == index);
+            position += usize::from(word.is_some());
+            let heap_amount = word.map_or(1, |word| word >> INDEX_BITS);
+            (hash, inline_amounts.get(index).map_or(heap_amount, |&amount| amount.into()))
+        })
+    }
+
+    /// Joins the encoded list of events at the start of `input` with at most one allocation, advances `input` past it, and
+    /// returns whether `self` changed. Returns `None`, and changes neither, if the input is not canonical, or if the
+    /// result would reach `cap` or exceed `MAX_LENGTH` or `MAX_TOTAL`.
+    #[inline]
+    pub fn join_encoded(&mut self, input: &mut &[u8], has_amounts: bool, cap: u64) -> Option<bool> {
+        let (mut remainder, mut total) = (*input, self.get_total());
+        let mut joined = ArrayVec::<(u64, u64), { Self::MAX_LENGTH }>::new();
+        let mut own_events = self.iter_events_from(0);
+        let mut next_own = own_events.next();
+        for _ in 0..read_varint(&mut remainder).ok()? {
+            let (hash, amount) = read_event(&mut remainder, has_amounts).ok()?;
+            if !(1..=Self::MAX_TOTAL).contains(&amount) || joined.last().is_some_and(|last| last.0 >= hash) {
+                return None;
+            }
+            let mut old_amount = 0;
+            while let Some(own) = next_own.filter(|own| own.0 <= hash) {
+                if own.0 == hash {
+                    old_amount = own.1;
+                } else {
+                    joined.try_push(own).ok()?;
+                }
+                next_own = own_events.next();
+            }
+            joined.try_push((hash, amount.max(old_amount))).ok()?;
+            total += amount.saturating_sub(old_amount);
+        }
+        next_own.into_iter().chain(own_events).try_for_each(|own| joined.try_push(own)).ok()?;
+        if total >= cap || total > Self::MAX_TOTAL {
+            return None;
+        }
+        let is_changed = total > self.get_total();
+        if is_changed {
+            *self = EventList::from_events(&joined, total);
+        }
+        *input = remainder;
+        Some(is_changed)
     }
 
     /// `index` keeps the hashes ascending, `amount` is positive, and the result is within `MAX_LENGTH` and `MAX_TOTAL`.

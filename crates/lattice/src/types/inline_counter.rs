@@ -16,10 +16,7 @@ use std::hint::select_unpredictable;
 
 use super::counter::{Counter, add_amount};
 use crate::MAX_TOTAL;
-use crate::codec::{get_varint_size, iter_varint_bytes, read_varint, write_varint};
-
-/// The continuation bits of 8 varint bytes.
-const HIGH_BITS: u64 = 0x8080_8080_8080_8080;
+use crate::codec::{HIGH_BITS, get_varint_size, iter_varint_bytes, read_varint, write_varint};
 
 #[inline]
 fn iter_columns(mut buffer: &[u8]) -> impl Iterator<Item = u64> {

@@ -4,8 +4,8 @@ use std::ops::Range;
 use triomphe::Arc;
 
 use super::counter::add_amount;
-use super::event_list::EventList;
-use crate::codec::{DecodeError, read_bounded, read_list, read_slice, read_u64, read_varint, write_varint};
+use super::event_list::{EventList, read_event};
+use crate::codec::{DecodeError, read_bounded, read_list, write_varint};
 use crate::lattice::{get_address_range, get_arc_size};
 use crate::pieces::{PieceWriter, Position, Split};
 use crate::trie::{Entry, Trie};
@@ -213,26 +213,23 @@ impl Tally {
     /// Joins the encoded tally at the start of `input`, and advances `input` past it. Returns whether `self` changed.
     #[inline]
     pub(crate) fn join_encoded(&mut self, input: &mut &[u8], cap: u64) -> Result<bool, DecodeError> {
-        let mut is_changed = false;
-        match read_bounded(input, "tally tag", u64::from(FROZEN_TAG) + 1)? as u8 {
-            UNIT_EVENTS_TAG => {
-                let event_count = read_varint(input)?;
-                let (chunks, _) = read_slice(input, event_count.saturating_mul(8))?.as_chunks();
-                let hashes = chunks.iter().copied().map(u64::from_le_bytes);
-                let is_small = chunks.len() <= EventList::MAX_LENGTH && event_count < cap;
-                if self.is_bottom() && is_small && hashes.clone().is_sorted_by(|left, right| left < right) {
-                    self.0 = State::Small(EventList::from_unit_events(hashes));
-                    return Ok(event_count > 0);
-                }
-                hashes.for_each(|hash| is_changed |= self.add(hash, 1, cap));
-            }
-            WEIGHTED_EVENTS_TAG => read_list(input, |input| {
-                is_changed |= self.add(read_u64(input)?, read_varint(input)?, cap);
-                Ok(())
-            })?,
-            CAPPED_TAG => is_changed = self.join_with(&Tally(State::Capped(cap)), &cap),
-            _ => is_changed = self.join_with(&Tally(State::Frozen(read_bounded(input, "frozen total", cap)?)), &cap),
+        let has_amounts = match read_bounded(input, "tally tag", u64::from(FROZEN_TAG) + 1)? as u8 {
+            UNIT_EVENTS_TAG => false,
+            WEIGHTED_EVENTS_TAG => true,
+            CAPPED_TAG => return Ok(self.join_with(&Tally(State::Capped(cap)), &cap)),
+            _ => return Ok(self.join_with(&Tally(State::Frozen(read_bounded(input, "frozen total", cap)?)), &cap)),
+        };
+        if let State::Small(list) = &mut self.0
+            && let Some(is_changed) = list.join_encoded(input, has_amounts, cap)
+        {
+            return Ok(is_changed);
         }
+        let mut is_changed = false;
+        read_list(input, |input| {
+            let (hash, amount) = read_event(input, has_amounts)?;
+            is_changed |= self.add(hash, amount, cap);
+            Ok(())
+        })?;
         Ok(is_changed)
     }
 }

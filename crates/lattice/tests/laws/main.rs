@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt::Debug;
 
 use latchdb_lattice::{
-    Counter, Digester, DotSet, Lattice, LatticeType, MAX_TOTAL, Splitter, Tally, Update, Value, inline_counter,
+    Counter, Digester, DotSet, Lattice, LatticeType, MAX_TOTAL, Slots, Splitter, Tally, Update, Value, inline_counter,
 };
 use proptest::prelude::*;
 use strategies::{Seed, build_value, generate_composed_type, generate_history};
@@ -156,7 +156,9 @@ fn check_damaged_input(lattice_type: &LatticeType, value: &Value, edits: &[(usiz
         encoding[offset % length] = byte;
         if let Ok(decoded) = Value::decode(lattice_type, &mut encoding.as_slice()) {
             assert_eq!(decode_value(lattice_type, &encode_value(&decoded)), decoded);
-            compute_join(value, &decoded, lattice_type);
+            let mut rejoined = value.clone();
+            rejoined.join_encoded(lattice_type, &mut encoding.as_slice(), u32::MAX).unwrap();
+            assert_eq!(encode_value(&rejoined), encode_value(&compute_join(value, &decoded, lattice_type)));
         }
     }
 }
@@ -240,6 +242,49 @@ proptest! {
             expected.add(event_hash, amount, MAX_TOTAL);
         }
         assert_eq!(tally, expected);
+    }
+
+    /// The sizes cross the limits of the packed form: a conflict, 128 filled slots, and 4 KiB.
+    #[test]
+    fn slots_keep_every_value_and_the_earliest_timestamps_in_every_representation(
+        slot_count in prop_oneof![1..6u32, 120..200u32],
+        value_length in prop_oneof![0..40usize, 100..1500usize],
+        fills in prop::collection::vec((any::<u32>(), prop::bool::weighted(0.003), any::<u64>(), 0..64u32), 0..500),
+        part_length in 1..200usize,
+    ) {
+        let lattice_type = LatticeType::Slots { slot_count };
+        let (mut filled, mut joined, mut model) = (Slots::default(), Value::Bottom, BTreeMap::new());
+        for part_fills in fills.chunks(part_length) {
+            let mut part = Slots::default();
+            for &(bits, is_rival, timestamp, shift) in part_fills {
+                let (index, timestamp) = (bits % slot_count, timestamp >> shift);
+                let mut value = vec![index as u8; value_length];
+                value.extend(is_rival.then_some(0));
+                let (values, earliest) = model.entry(index).or_insert((BTreeSet::new(), u64::MAX));
+                assert_eq!(filled.contains(index, &value), values.contains(&value));
+                assert_eq!(filled.is_filled(index), !values.is_empty());
+                part.fill(index, &value, timestamp);
+                let is_changed = filled.fill(index, &value, timestamp);
+                assert_eq!(is_changed, values.insert(value) | (timestamp < *earliest));
+                *earliest = timestamp.min(*earliest);
+            }
+            joined.join_encoded(&lattice_type, &mut encode_value(&part.into()).as_slice(), u32::MAX).unwrap();
+        }
+        let expected = model.iter().map(|(&index, slot)| (index, Vec::from_iter(slot.0.iter().map(Vec::as_slice))));
+        assert_eq!(filled.list_candidates(), Vec::from_iter(expected));
+        assert_eq!(filled.has_conflict(), model.values().any(|slot| slot.0.len() > 1));
+        let latest_timestamp = model.values().map(|slot| slot.1).max();
+        let close_timestamp = latest_timestamp.filter(|_| model.len() == slot_count as usize);
+        assert_eq!(filled.get_close_timestamp(slot_count), close_timestamp);
+        let mut filled = Value::from(filled);
+        assert_eq!(encode_value(&joined), encode_value(&filled));
+        if value_length < 500 {
+            check_pieces(&lattice_type, &filled, 300);
+        }
+        filled.freeze(&lattice_type);
+        assert_eq!(joined.compute_digest(false), filled.compute_digest(false));
+        joined.join_encoded(&lattice_type, &mut encode_value(&filled).as_slice(), u32::MAX).unwrap();
+        assert_eq!(encode_value(&joined), encode_value(&filled));
     }
 
     #[test]

@@ -25,6 +25,7 @@ pub struct DigestSink {
     /// Copy-on-write clones that are being hashed, with the seeds of their keys.
     large_values: Vec<(u64, Digester)>,
     releaser: Releaser,
+    buffer: Vec<u8>,
 }
 
 impl DigestSink {
@@ -39,6 +40,7 @@ impl DigestSink {
             group_seeds: group_seeds.collect(),
             large_values: Vec::new(),
             releaser: Releaser::default(),
+            buffer: Vec::new(),
         }
     }
 
@@ -77,7 +79,8 @@ impl Sink for DigestSink {
             self.large_values.push((seed, Digester::new(cell.value.clone(), is_closed)));
             return CELL_COST + LARGE_VALUE_BYTES;
         }
-        self.add_hash(seed, &cell.value.compute_digest(is_closed).to_le_bytes());
+        let digest = cell.value.compute_digest_in(is_closed, &mut self.buffer);
+        self.add_hash(seed, &digest.to_le_bytes());
         CELL_COST + (name.len() + heap_bytes) / 4
     }
 
