@@ -168,7 +168,7 @@ impl Closer {
     /// Returns the value if this vote decides it.
     pub fn handle_accepted(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         source: ReplicaId,
         stream: StreamId,
         ballot: Ballot,
@@ -254,7 +254,9 @@ impl Candidate {
             .iter()
             .filter(|holder| context.get_live_status(holder.replica).is_some_and(|status| status.can_vote));
         let votes = voters.map(|&holder| (holder.replica, context.is_running(holder))).collect();
-        if Quorum::Holders.is_reached(context, &self.descriptor, &votes) {
+        // One of three holders may vote without a working log.
+        let are_all_live = holders.iter().all(|holder| context.is_live(holder.replica));
+        if Quorum::Holders.is_reached(context, &self.descriptor, &votes) || (are_all_live && votes.len() == 2) {
             return Some(Quorum::Holders);
         }
         let is_member = |replica| context.membership.is_member(replica);
@@ -265,8 +267,7 @@ impl Candidate {
 
     fn attempt_close(&mut self, context: &mut Context, held: &HeldStreams, origin: &mut Origin) {
         let Some(quorum) = self.find_reachable_quorum(context) else { return };
-        let may_vote =
-            held.may_vote(context, &self.descriptor) || (quorum == Quorum::AllMembers && context.status.can_vote);
+        let may_vote = context.status.can_vote && held.is_acceptor(&self.descriptor, quorum == Quorum::AllMembers);
         // A leaving replica has no stream to offer as the successor.
         if !may_vote || context.status.is_leaving {
             return;

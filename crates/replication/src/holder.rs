@@ -1,6 +1,7 @@
 //! The streams that this replica holds: their batches, and its votes on their `Close`.
 //!
-//! Memory mirrors the log. A reply that vouches for a record is sent only after the record is synced.
+//! Memory mirrors the log. A reply that vouches for a record is sent only after the record is synced. The one
+//! exception is the last of three votes; see `Quorum::Holders`.
 
 use std::collections::BTreeMap;
 
@@ -123,8 +124,8 @@ impl HeldStreams {
             .sum()
     }
 
-    pub fn may_vote(&self, context: &Context, descriptor: &Descriptor) -> bool {
-        context.status.can_vote && (self.may_vote_on_genesis || !descriptor.is_genesis())
+    pub fn is_acceptor(&self, descriptor: &Descriptor, is_forced: bool) -> bool {
+        is_forced || self.may_vote_on_genesis || !descriptor.is_genesis()
     }
 
     pub fn is_frozen(&self, stream: StreamId) -> bool {
@@ -184,6 +185,11 @@ impl HeldStreams {
         self.apply_record(record);
     }
 
+    /// Logs the vote `record`. While the log has failed, only memory gets it.
+    fn record_vote(&mut self, context: &mut Context, record: Record) {
+        if context.status.can_vote { self.write_record(context, record) } else { self.apply_record(record) }
+    }
+
     pub fn find_close(&self, context: &Context, stream: StreamId) -> Option<Close> {
         context.table.get_close(stream).or_else(|| self.streams.get(&stream)?.close)
     }
@@ -229,6 +235,7 @@ impl HeldStreams {
         descriptor: &Descriptor,
         ballot: Ballot,
         is_forced: bool,
+        is_last_vote: bool,
     ) -> bool {
         let (stream, proposer) = (descriptor.stream, ballot.proposer.replica);
         if let Some(close) = self.find_close(context, stream) {
@@ -236,7 +243,7 @@ impl HeldStreams {
             context.outbox.send_message(proposer, Message::Frame { entries, commit: None });
             return false;
         }
-        if !(self.may_vote(context, descriptor) || (is_forced && context.status.can_vote)) {
+        if !(self.is_acceptor(descriptor, is_forced) && (context.status.can_vote || (is_last_vote && !is_forced))) {
             return false;
         }
         let held = self.streams.entry(stream).or_default();
@@ -248,12 +255,19 @@ impl HeldStreams {
         true
     }
 
-    pub fn handle_prepare(&mut self, context: &mut Context, descriptor: Descriptor, ballot: Ballot, is_forced: bool) {
-        if !self.check_ballot(context, &descriptor, ballot, is_forced) {
+    pub fn handle_prepare(
+        &mut self,
+        context: &mut Context,
+        descriptor: Descriptor,
+        ballot: Ballot,
+        is_forced: bool,
+        is_last_vote: bool,
+    ) {
+        if !self.check_ballot(context, &descriptor, ballot, is_forced, is_last_vote) {
             return;
         }
         let stream = descriptor.stream;
-        self.write_record(context, Record::Promise { descriptor, ballot, is_forced });
+        self.record_vote(context, Record::Promise { descriptor, ballot, is_forced });
         let applied = context.table.get_sequence(stream);
         self.raise_committed(stream, applied);
         let held = &self.streams[&stream];
@@ -276,17 +290,16 @@ impl HeldStreams {
             tail,
             accepted: held.accepted.clone(),
         };
-        context.outbox.send_after_sync(ballot.proposer.replica, Message::Promise(Box::new(promise)));
+        send_vote(context, ballot, Message::Promise(Box::new(promise)));
     }
 
-    pub fn handle_accept(&mut self, context: &mut Context, ballot: Ballot, value: Box<CloseValue>) {
+    pub fn handle_accept(&mut self, context: &mut Context, ballot: Ballot, value: Box<CloseValue>, is_last_vote: bool) {
         let descriptor = value.close.descriptor;
         let is_forced = self.is_frozen(descriptor.stream);
-        if self.check_ballot(context, &descriptor, ballot, is_forced) {
-            self.write_record(context, Record::Accept { ballot, value });
+        if self.check_ballot(context, &descriptor, ballot, is_forced, is_last_vote) {
+            self.record_vote(context, Record::Accept { ballot, value });
             let is_certain = descriptor.holders.contains(&context.get_identity());
-            let accepted = Message::Accepted { stream: descriptor.stream, ballot, is_certain };
-            context.outbox.send_after_sync(ballot.proposer.replica, accepted);
+            send_vote(context, ballot, Message::Accepted { stream: descriptor.stream, ballot, is_certain });
         }
     }
 
@@ -308,5 +321,14 @@ impl HeldStreams {
             held.batches.first_key_value().is_some_and(|(&first, _)| first <= position)
                 || context.table.get_close(stream).is_some_and(|close| close.length < position)
         })
+    }
+}
+
+/// Call after `record_vote`.
+fn send_vote(context: &mut Context, ballot: Ballot, vote: Message) {
+    if context.status.can_vote {
+        context.outbox.send_after_sync(ballot.proposer.replica, vote);
+    } else {
+        context.outbox.send_message(ballot.proposer.replica, vote);
     }
 }

@@ -148,16 +148,19 @@ pub enum Message {
         rank: u8,
     },
 
-    /// With a non-empty `removed`, every member of the cluster is an acceptor.
+    /// With a non-empty `removed`, every member of the cluster is an acceptor. `is_last_vote` says that the two other
+    /// holders have logged their votes, so that a holder whose log has failed may vote from memory.
     Prepare {
         descriptor: Descriptor,
         ballot: Ballot,
         removed: Vec<ReplicaId>,
+        is_last_vote: bool,
     },
     Promise(Box<Promise>),
     Accept {
         ballot: Ballot,
         value: Box<CloseValue>,
+        is_last_vote: bool,
     },
     Accepted {
         stream: StreamId,

@@ -13,6 +13,9 @@ use crate::message::{Ballot, CloseValue, Message, Promise};
 pub(crate) enum Quorum {
     /// Two holders that have not restarted since the stream opened, or all three. A restarted holder may have an old
     /// disk, so it cannot stand for a holder that is absent.
+    ///
+    /// The third vote of three need not be logged, if it is cast after the other two are. Of two such quorums, one
+    /// then has both logged votes before the other has its third, and only one disk may lose a vote.
     Holders,
     /// Every member of the cluster, when removed holders make a quorum of holders impossible. Any member may have
     /// applied a batch that only the removed holders stored.
@@ -65,20 +68,29 @@ impl Proposal {
         let (descriptor, ballot) = (self.value.close.descriptor, self.ballot);
         let mut destinations = self.quorum.list_acceptors(context, &descriptor);
         destinations.retain(|acceptor| !self.votes.contains_key(acceptor));
+        let is_last_vote = self.needs_last_vote();
         let request = if self.is_in_accept_phase {
-            Message::Accept { ballot, value: Box::new(self.value.clone()) }
+            Message::Accept { ballot, value: Box::new(self.value.clone()), is_last_vote }
         } else {
             let removed =
                 if self.quorum == Quorum::AllMembers { context.membership.list_removed() } else { Vec::new() };
-            Message::Prepare { descriptor, ballot, removed }
+            Message::Prepare { descriptor, ballot, removed, is_last_vote }
         };
         context.outbox.multicast_message(destinations, request);
     }
 
+    fn needs_last_vote(&self) -> bool {
+        self.quorum == Quorum::Holders && self.votes.len() == 2
+    }
+
     /// Returns whether the vote completes the current phase.
-    fn add_vote(&mut self, context: &Context, source: ReplicaId, is_certain: bool) -> bool {
-        self.votes.insert(source, is_certain);
-        self.quorum.is_reached(context, &self.value.close.descriptor, &self.votes)
+    fn add_vote(&mut self, context: &mut Context, source: ReplicaId, is_certain: bool) -> bool {
+        let is_new = self.votes.insert(source, is_certain).is_none();
+        let is_reached = self.quorum.is_reached(context, &self.value.close.descriptor, &self.votes);
+        if is_new && !is_reached && self.needs_last_vote() {
+            self.send_requests(context);
+        }
+        is_reached
     }
 
     pub fn handle_promise(&mut self, context: &mut Context, source: ReplicaId, promise: Promise) {
@@ -116,7 +128,7 @@ impl Proposal {
     /// Returns the value if this vote decides it.
     pub fn handle_accepted(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         source: ReplicaId,
         ballot: Ballot,
         is_certain: bool,

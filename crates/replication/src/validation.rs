@@ -95,7 +95,7 @@ impl Membership {
                     && self.is_valid_tail(promise.stream, &promise.tail)
                     && promise.accepted.as_ref().is_none_or(|(ballot, value)| self.is_valid_vote(ballot, Some(value)))
             }
-            Message::Accept { ballot, value } => self.is_valid_vote(ballot, Some(value)),
+            Message::Accept { ballot, value, .. } => self.is_valid_vote(ballot, Some(value)),
             Message::Rejected { promised, .. } => self.is_valid_vote(promised, None),
             Message::RequestAdmission { descriptor, .. } => self.is_valid_descriptor(descriptor),
             Message::Gossip(gossip) => {

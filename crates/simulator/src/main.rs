@@ -26,6 +26,9 @@ struct Arguments {
     /// The number of schedules.
     #[arg(long, default_value_t = 10_000)]
     count: u64,
+    /// Skips the schedules that do not time a seal after a failure, which are about 19 in 20.
+    #[arg(long)]
+    timed_only: bool,
     /// The number of threads [default: one per core].
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -52,6 +55,7 @@ fn main() -> ExitCode {
     let (first_seed, count) = arguments.seed.map_or((arguments.first_seed, arguments.count), |seed| (seed, 1));
     let options = CampaignOptions {
         seeds: first_seed..first_seed.saturating_add(count),
+        is_timed_only: arguments.timed_only,
         thread_count: arguments.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get),
         max_failure_count: arguments.max_failures.get(),
         time_limit: arguments.time_limit_s.map(Duration::from_secs),
@@ -60,7 +64,7 @@ fn main() -> ExitCode {
     let progress = ProgressBar::new(count).with_style(style.expect("the template is valid"));
     let started_at = Instant::now();
     let summary = run_campaign(&options, |seed, outcome| {
-        progress.inc(1);
+        progress.update(|state| state.set_pos(state.pos().max(seed - first_seed + 1)));
         if let Some(violation) = &outcome.violation {
             progress.suspend(|| println!("seed {seed}: {violation}"));
         }

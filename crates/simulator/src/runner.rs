@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use crate::coverage::Coverage;
-use crate::scenario::Scenario;
+use crate::scenario::{Round, Scenario};
 use crate::simulation::Simulation;
 use crate::time::Micros;
 use crate::violation::{Violation, violation};
@@ -40,6 +40,8 @@ pub fn run_schedule(seed: u64, is_tracing: bool) -> Outcome {
 #[derive(Clone, Debug)]
 pub struct CampaignOptions {
     pub seeds: Range<u64>,
+    /// Whether to skip the schedules that do not time a seal after a failure.
+    pub is_timed_only: bool,
     pub thread_count: usize,
     /// No further schedule starts after this many failures.
     pub max_failure_count: usize,
@@ -68,6 +70,9 @@ pub fn run_campaign(options: &CampaignOptions, report_outcome: impl Fn(u64, &Out
             let seed = next_seed.fetch_add(1, Ordering::Relaxed);
             if !options.seeds.contains(&seed) {
                 return;
+            }
+            if options.is_timed_only && !Scenario::generate(seed).rounds.iter().any(Round::is_timed) {
+                continue;
             }
             let outcome = run_schedule(seed, false);
             report_outcome(seed, &outcome);

@@ -36,6 +36,13 @@ pub enum Round {
     Idle,
 }
 
+impl Round {
+    /// Whether seals must resume within a time limit.
+    pub fn is_timed(&self) -> bool {
+        matches!(self, Round::Outage { .. } | Round::Isolations)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OutageExtent {
     Replica,
@@ -178,7 +185,7 @@ fn generate_rounds(random: &mut Random, has_several_regions: bool) -> Vec<Round>
 /// Shrinks the limits so that a few updates reach them, and usually lengthens the ticks so that a run is cheap.
 fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round], has_large_values: bool) -> Settings {
     // The time in which seals resume is promised for the default timeouts and limits. Heartbeats alone reach tiny ones.
-    let is_timed = rounds.iter().any(|round| matches!(round, Round::Outage { .. } | Round::Isolations));
+    let is_timed = rounds.iter().any(Round::is_timed);
     let mut settings = Settings { log_segment_bytes: random.draw_logarithmic(512..=8_192), ..Settings::default() };
     if random.draw_percent(85) || rounds.iter().any(|round| matches!(round, Round::Destruction(_))) {
         settings.checkpoint_interval_ms = random.draw_logarithmic(200..=4_000);
@@ -189,7 +196,7 @@ fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round],
     }
 
     let replication = &mut settings.replication;
-    if random.draw_index(3) == 0 && !is_timed {
+    if random.draw_index(3) == 0 {
         replication.wide_area_copies = 1;
     }
     if member_count > 4 || !random.draw_percent(1) {

@@ -55,8 +55,8 @@ impl Replicator {
     pub fn handle_sync_failure(&mut self) {
         self.context.outbox.handle_sync_failure();
         self.origin.abandon_stream(&mut self.context);
-        // An incarnation that could never vote has promised nothing. Keeping it spares the origins a new stream for each
-        // failed retry.
+        // An incarnation that could never vote has vouched for no record. Keeping it spares the origins a new stream for
+        // each failed retry.
         if std::mem::replace(&mut self.context.status.can_vote, false) {
             self.context.status.incarnation = self.context.random.random_range(1..=u64::MAX);
         }

@@ -101,9 +101,9 @@ impl Replicator {
                     self.receive_broadcast(source, entry);
                 }
             }
-            Message::Prepare { descriptor, ballot, removed } => {
+            Message::Prepare { descriptor, ballot, removed, is_last_vote } => {
                 self.remove_members(&removed);
-                self.held.handle_prepare(&mut self.context, descriptor, ballot, !removed.is_empty());
+                self.held.handle_prepare(&mut self.context, descriptor, ballot, !removed.is_empty(), is_last_vote);
                 // A promise may freeze the stream until its `Close` is logged, and a queued one will not arrive again.
                 if let Some(close) = self.inbox.find_close(descriptor.stream) {
                     self.held.record_close(&mut self.context, close);
@@ -114,7 +114,9 @@ impl Replicator {
                 }
             }
             Message::Promise(promise) => self.closer.handle_promise(context, source, *promise),
-            Message::Accept { ballot, value } => self.held.handle_accept(context, ballot, value),
+            Message::Accept { ballot, value, is_last_vote } => {
+                self.held.handle_accept(context, ballot, value, is_last_vote)
+            }
             Message::Accepted { stream, ballot, is_certain } => {
                 if let Some(value) = self.closer.handle_accepted(context, source, stream, ballot, is_certain) {
                     tracing::info!(origin = stream.get_origin().0, length = value.close.length, "closed a stream");

@@ -3,6 +3,7 @@
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{ErrorCode, ResponseBody};
 use latchdb_replica::Settings;
+use latchdb_replication::Refusal;
 
 use super::script::run_scripts;
 use crate::time::{MILLISECOND, SECOND};
@@ -37,10 +38,30 @@ fn seals_resume_when_a_replica_is_lost_while_the_log_of_another_recovers() {
         script.destroy_node(0);
 
         script.run_for(SECOND);
-        let update = script.submit_round(1);
-        script.wait_for_acknowledgement(update);
-        script.wait_until(|script| script.get_status(1).closed_key_count == 0);
+        script.time_seal(1);
     });
+}
+
+#[test]
+fn seals_resume_when_a_replica_restarts_while_the_disk_of_another_is_full() {
+    for has_restarted_on_full_disk in [false, true] {
+        run_scripts(&[3, 3], &Settings::default(), |script| {
+            script.cluster.get_node(1).disk.set_full(true);
+            if has_restarted_on_full_disk {
+                script.restart_node(1);
+                script.run_for(SECOND);
+            }
+            script.wait_until(|script| {
+                script.submit_scores(1, 100);
+                script.cluster.get_replica(1).unwrap().get_replicator().find_refusal() == Some(Refusal::LogFailed)
+            });
+            script.run_for(3 * SECOND);
+
+            script.restart_node(2);
+            let duration = script.time_seal(3);
+            assert!(duration < 3 * SECOND, "the seal took {duration} us");
+        });
+    }
 }
 
 #[test]

@@ -135,6 +135,15 @@ impl Script {
         self.submit_updates(node, "rounds", 1, Operation::Fill { index: 0, value: b"result" })
     }
 
+    /// Closes one key at `node`, and returns the time until it is final there.
+    pub fn time_seal(&mut self, node: NodeIndex) -> Micros {
+        let started_at = self.cluster.get_time();
+        let update = self.submit_round(node);
+        self.wait_for_acknowledgement(update);
+        self.wait_until(|script| script.get_status(node).closed_key_count == 0);
+        self.cluster.get_time() - started_at
+    }
+
     pub fn submit_query(&mut self, node: NodeIndex, token: Arc<SessionToken>) -> RequestId {
         let mut packer = QueryPacker::default();
         packer.push(&Query::Progress { key: b"best:0", path: Path::ROOT }).unwrap();
