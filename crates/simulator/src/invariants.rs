@@ -8,7 +8,7 @@ use latchdb_command::{Frontier, SessionToken, StreamId};
 use latchdb_replica::{DiskEvent, LogCommand, Replica, Settings};
 use latchdb_replication::{Batch, BatchOutcome, Close, Marks, Record, Scope, StreamState, StreamTable};
 
-use crate::cluster::{MAX_NODE_COUNT, Node, NodeIndex};
+use crate::cluster::{Node, NodeIndex};
 use crate::coverage::Coverage;
 use crate::time::Micros;
 use crate::violation::{Violation, ensure, violation};
@@ -38,11 +38,8 @@ impl ProcessView {
 
 struct StoredBatch {
     batch: Batch,
-    /// One bit for each node that has synced the batch.
-    synced_nodes: u64,
+    synced_nodes: Vec<NodeIndex>,
 }
-
-const _: () = assert!(MAX_NODE_COUNT <= u64::BITS as usize);
 
 /// Everything that any replica has logged or applied of one stream.
 #[derive(Default)]
@@ -101,7 +98,8 @@ impl Invariants {
             };
             for batch in batches {
                 let entry = self.streams.entry(batch.stream).or_default().batches.entry(batch.sequence);
-                let first = &entry.or_insert_with(|| StoredBatch { batch: batch.clone(), synced_nodes: 0 }).batch;
+                let first =
+                    &entry.or_insert_with(|| StoredBatch { batch: batch.clone(), synced_nodes: Vec::new() }).batch;
                 ensure!(first == batch, "forked_stream", "n{node} logs {batch:?}, but another log has {first:?}");
                 positions.push((batch.stream, batch.sequence));
                 self.max_entry_bytes = self.max_entry_bytes.max(batch.get_size());
@@ -114,7 +112,7 @@ impl Invariants {
     pub fn record_log_result(&mut self, node: NodeIndex, positions: &[(StreamId, u64)], event: &DiskEvent) {
         for (stream, sequence) in positions.iter().filter(|_| event.is_success()) {
             if let Some(stored) = self.streams.get_mut(stream).and_then(|history| history.batches.get_mut(sequence)) {
-                stored.synced_nodes |= 1 << node;
+                stored.synced_nodes.push(node);
             }
         }
     }
@@ -158,9 +156,9 @@ impl Invariants {
         let history = self.streams.entry(stream).or_default();
         let batch_count = state.get_batch_count();
         for sequence in history.applied_count + 1..=batch_count {
-            let synced_nodes = history.batches.get(&sequence).map_or(0, |stored| stored.synced_nodes);
-            let holders = || (0..nodes.len()).filter(|holder| synced_nodes >> holder & 1 == 1);
-            let mut domains = holders().map(|holder| (nodes[holder].region, &nodes[holder].definition.failure_group));
+            let holders = history.batches.get(&sequence).map_or(&[][..], |stored| &stored.synced_nodes);
+            let mut domains =
+                holders.iter().map(|&holder| (nodes[holder].region, &nodes[holder].definition.failure_group));
             let first_domain = domains.next();
             let lost_holder_count = state
                 .descriptor
@@ -170,7 +168,6 @@ impl Invariants {
                 .count();
             // An operator who declares two holders destroyed accepts the remaining copy.
             if !domains.any(|domain| Some(domain) != first_domain) && lost_holder_count < 2 {
-                let holders = Vec::from_iter(holders());
                 return Err(violation!("single_copy", "n{node} applied {stream:?}:{sequence}, synced by {holders:?}"));
             }
         }

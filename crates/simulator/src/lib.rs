@@ -13,12 +13,14 @@
 //! | `operator` | Changes the schema and the membership |
 //! | `invariants` | Checks the replicas' internal state after every turn |
 //! | `runner` | Runs many schedules in parallel |
+//! | `load` | Measures latency, traffic and processor time in a large cluster under steady load |
 //! | `scripted` | Tests fault sequences that schedules reach too rarely |
 
 mod cluster;
 mod coverage;
 mod faults;
 mod invariants;
+mod load;
 mod operator;
 mod random;
 mod runner;
@@ -32,5 +34,6 @@ mod workload;
 
 pub use coverage::Coverage;
 pub use faults::{FAULT_KINDS, FaultKind};
+pub use load::{LoadOptions, LoadReport, run_load};
 pub use runner::{CampaignOptions, Outcome, Summary, run_campaign, run_schedule};
 pub use violation::Violation;

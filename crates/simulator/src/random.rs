@@ -46,6 +46,10 @@ impl Random {
         percent > 0 && self.0.random_range(0..100) < percent
     }
 
+    pub fn draw_bool(&mut self, probability: f64) -> bool {
+        self.0.random_bool(probability)
+    }
+
     pub fn choose_item<T: Copy>(&mut self, items: &[T]) -> T {
         items[self.draw_index(items.len())]
     }

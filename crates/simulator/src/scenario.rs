@@ -65,6 +65,13 @@ pub struct Scenario {
     pub rounds: Vec<Round>,
 }
 
+/// Returns the members of regions of `region_sizes`, each with three failure groups.
+pub fn define_members(region_sizes: &[usize]) -> Vec<MemberDefinition> {
+    let placements =
+        region_sizes.iter().enumerate().flat_map(|(region, &size)| (0..size).map(move |index| (region, index % 3)));
+    placements.enumerate().map(|(node, (region, group))| define_member(node, &format!("r{region}"), group)).collect()
+}
+
 pub fn define_member(index: usize, region: &str, group_index: usize) -> MemberDefinition {
     MemberDefinition {
         name: format!("n{index}"),

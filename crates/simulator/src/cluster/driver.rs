@@ -6,8 +6,9 @@ use bytes::Bytes;
 use latchdb_command::ReplicaId;
 use latchdb_replica::{Input, Lane, Output, RequestId, describe_message};
 
+use super::network::Transmission;
 use super::node::Process;
-use super::{Cluster, Event, NodeIndex, Notice, ProcessEvent, Reply};
+use super::{Cluster, Event, MAX_NODE_COUNT, NodeIndex, Notice, ProcessEvent, Reply};
 use crate::invariants::check_token;
 use crate::time::Micros;
 use crate::violation::{Violation, ensure};
@@ -17,7 +18,7 @@ const TURN_DURATION: Micros = 20;
 /// More turns without an input or a pause mean that the replica spins.
 const MAX_BUSY_TURN_COUNT: u32 = 5_000;
 /// More pending events mean that messages multiply, which would exhaust memory before any timeout.
-const MAX_EVENT_COUNT: usize = 200_000;
+const MAX_EVENT_COUNT_PER_NODE: usize = 3_000;
 const REPLAYED_MESSAGE_COUNT: usize = 16;
 
 impl Cluster {
@@ -32,22 +33,24 @@ impl Cluster {
 
     /// Ensures that the process runs a turn within `delay`.
     pub(super) fn schedule_turn(&mut self, node: NodeIndex, delay: Micros) {
-        let time = self.now + delay;
+        let now = self.now;
         let process = self.get_process(node);
+        let time = (now + delay).max(process.usage.busy_until);
         if time < process.wake_time {
             process.wake_time = time;
-            self.schedule_event(node, delay, ProcessEvent::Turn);
+            self.schedule_event(node, time - now, ProcessEvent::Turn);
         }
     }
 
     pub(super) fn deliver_input(&mut self, node: NodeIndex, input: Input) {
-        let now = self.now;
+        let (now, model) = (self.now, self.processor_model);
         let process = self.get_process(node);
         if let Some(inputs) = &mut process.paused_inputs {
             return inputs.push(input);
         }
         process.busy_turn_count = 0;
-        process.replica.handle_input(process.clock.get_reading(now), input);
+        process.usage.message_count += u64::from(matches!(input, Input::Message { .. }));
+        process.usage.measure_work(model, || process.replica.handle_input(process.clock.get_reading(now), input));
         let delay = if self.max_turn_delay == 0 { 0 } else { self.random.draw_range(0..=self.max_turn_delay) };
         self.schedule_turn(node, delay);
     }
@@ -132,21 +135,30 @@ impl Cluster {
 
     fn run_turn(&mut self, node: NodeIndex) -> Result<(), Violation> {
         self.turn_count += 1;
-        let now = self.now;
+        let (now, model) = (self.now, self.processor_model);
         let process = self.get_process(node);
         let reading = process.clock.get_reading(now);
-        process.replica.send_due_messages();
-        process.replica.run_turn(reading);
+        let deadline = process.usage.measure_work(model, || {
+            process.replica.send_due_messages();
+            process.replica.run_turn(reading);
+            process.replica.get_next_deadline()
+        });
         while let Some(output) = self.get_process(node).replica.poll_output() {
             self.handle_output(node, output)?;
         }
         self.start_disk_work(node);
         let event_count = self.queue.get_event_count();
-        ensure!(event_count < MAX_EVENT_COUNT, "message_storm", "{event_count} events are pending");
-        self.invariants.check_turn(&mut self.nodes, node)?;
+        ensure!(
+            event_count < MAX_EVENT_COUNT_PER_NODE * self.nodes.len().max(MAX_NODE_COUNT),
+            "message_storm",
+            "{event_count} events are pending"
+        );
+        match model {
+            Some(model) => self.get_process(node).usage.charge_work(model, now),
+            None => self.invariants.check_turn(&mut self.nodes, node)?,
+        }
 
         let process = self.get_process(node);
-        let deadline = process.replica.get_next_deadline();
         process.busy_turn_count = if deadline <= reading { process.busy_turn_count + 1 } else { 0 };
         ensure!(process.busy_turn_count < MAX_BUSY_TURN_COUNT, "busy_loop", "n{node} never waits");
         let delay = process.clock.find_time(deadline).saturating_sub(now).max(TURN_DURATION);
@@ -186,6 +198,7 @@ impl Cluster {
     fn send_message(&mut self, source: NodeIndex, destinations: &[ReplicaId], lane: Lane, message: &Bytes) {
         self.fingerprint.write_u64(self.now);
         self.fingerprint.write(message);
+        self.get_process(source).usage.message_count += destinations.len() as u64;
         self.repair_message_count += u64::from(lane == Lane::Repair);
         if let Some(watch) = self.send_watch.as_mut().filter(|watch| watch.lane == lane) {
             watch.remaining_count -= 1;
@@ -199,8 +212,9 @@ impl Cluster {
             if receiver.process.is_none() && receiver.is_host_up && self.random.draw_percent(30) {
                 self.send_reset(destination, source);
             }
-            let delay = self.network.get_delay(self.get_region(source), self.get_region(destination));
-            for time in self.network.route_message(self.now, (source, destination), lane, delay).into_iter().flatten() {
+            let regions = (self.get_region(source), self.get_region(destination));
+            let transmission = Transmission { link: (source, destination), regions, lane, byte_count: message.len() };
+            for time in self.network.route_message(self.now, &transmission).into_iter().flatten() {
                 let input = Input::Message { source: ReplicaId(source as u16), message: message.clone() };
                 self.queue.push_event(time, Event::Arrival { source, destination, input });
             }

@@ -4,6 +4,8 @@ mod driver;
 mod lifecycle;
 mod network;
 mod node;
+mod processor;
+mod tcp;
 
 use std::collections::VecDeque;
 use std::hash::Hasher;
@@ -16,6 +18,8 @@ use xxhash_rust::xxh3::Xxh3;
 pub use lifecycle::StopKind;
 pub use network::{Conditions, Link, MAX_NODE_COUNT, Network, NodeIndex, list_links, list_two_way_links};
 pub use node::Node;
+pub use processor::{ProcessorModel, ProcessorUsage};
+pub use tcp::TcpLoss;
 
 use crate::coverage::Coverage;
 use crate::faults::FaultTimer;
@@ -104,7 +108,9 @@ pub struct Cluster {
     next_request_id: RequestId,
     send_watch: Option<SendWatch>,
     /// The longest time between an input and the turn that it causes. Inputs within it share a turn.
-    max_turn_delay: Micros,
+    pub max_turn_delay: Micros,
+    /// With a model, the processor time of each replica is measured, and the checks of every turn are skipped.
+    pub processor_model: Option<ProcessorModel>,
     /// Hashes every message with its time, to detect nondeterminism.
     fingerprint: Xxh3,
     is_tracing: bool,
@@ -124,8 +130,9 @@ impl Cluster {
             now: 0,
             queue: EventQueue::new(),
             notices: VecDeque::new(),
-            network: Network::new(random.fork()),
+            network: Network::new(random.fork(), members.len()),
             max_turn_delay: random.choose_item(&[0, 0, 200, 2 * MILLISECOND]),
+            processor_model: None,
             random,
             invariants: Invariants::new(&settings),
             genesis,

@@ -2,6 +2,7 @@
 
 use latchdb_replica::Lane;
 
+use super::tcp::{TcpConnection, TcpLoss};
 use crate::random::Random;
 use crate::time::{MILLISECOND, Micros};
 
@@ -16,6 +17,15 @@ pub type NodeIndex = usize;
 
 /// A source and a destination.
 pub type Link = (NodeIndex, NodeIndex);
+
+/// One message to one destination.
+pub struct Transmission {
+    pub link: Link,
+    /// The regions of the source and the destination.
+    pub regions: (usize, usize),
+    pub lane: Lane,
+    pub byte_count: usize,
+}
 
 /// What happens to messages on links that are not cut.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,31 +43,36 @@ struct LinkState {
     cut_count: u32,
     /// Until then messages are buffered, as by a TCP connection that outlives a short outage.
     stall_end: Micros,
-    /// The last arrival time on each lane, which keeps a connection in order.
-    last_arrivals: [Micros; 3],
+    /// By lane.
+    connections: [TcpConnection; 3],
 }
 
 pub struct Network {
     random: Random,
+    /// The maximum number of nodes.
+    capacity: usize,
     links: Vec<LinkState>,
     /// One-way delays, indexed by the regions of the source and the destination.
-    region_delays: Vec<Vec<Micros>>,
+    pub region_delays: Vec<Vec<Micros>>,
     pub conditions: Conditions,
+    /// The loss that TCP hides on the links between regions.
+    pub wide_area_loss: Option<TcpLoss>,
 }
 
 impl Network {
-    pub fn new(mut random: Random) -> Network {
+    pub fn new(mut random: Random, initial_node_count: usize) -> Network {
         let local_delay = random.draw_logarithmic(50..=2 * MILLISECOND);
         let mut draw_delay =
             |is_local| if is_local { local_delay } else { random.draw_range(10 * MILLISECOND..=130 * MILLISECOND) };
         let region_delays =
             (0..MAX_REGION_COUNT).map(|a| (0..MAX_REGION_COUNT).map(|b| draw_delay(a == b)).collect()).collect();
-        let links = vec![LinkState::default(); MAX_NODE_COUNT * MAX_NODE_COUNT];
-        Network { random, links, region_delays, conditions: Conditions::default() }
+        let capacity = initial_node_count.max(MAX_NODE_COUNT);
+        let links = vec![LinkState::default(); capacity * capacity];
+        Network { random, capacity, links, region_delays, conditions: Conditions::default(), wide_area_loss: None }
     }
 
     fn get_link(&mut self, (source, destination): Link) -> &mut LinkState {
-        &mut self.links[source * MAX_NODE_COUNT + destination]
+        &mut self.links[source * self.capacity + destination]
     }
 
     pub fn cut_links(&mut self, links: &[Link]) {
@@ -77,28 +92,33 @@ impl Network {
     }
 
     pub fn is_cut(&self, (source, destination): Link) -> bool {
-        self.links[source * MAX_NODE_COUNT + destination].cut_count > 0
+        self.links[source * self.capacity + destination].cut_count > 0
     }
 
     pub fn get_delay(&self, source_region: usize, destination_region: usize) -> Micros {
         self.region_delays[source_region][destination_region]
     }
 
-    /// Returns the arrival time of each copy of a message that is sent at `now` on a link with a base `delay`.
-    pub fn route_message(&mut self, now: Micros, link: Link, lane: Lane, delay: Micros) -> [Option<Micros>; 2] {
-        let conditions = self.conditions;
+    /// Returns the arrival time of each copy of `message`, which is sent at `now`.
+    pub fn route_message(&mut self, now: Micros, message: &Transmission) -> [Option<Micros>; 2] {
+        let Transmission { link, regions, lane, byte_count } = *message;
+        let (conditions, delay) = (self.conditions, self.get_delay(regions.0, regions.1));
         if self.is_cut(link) || self.random.draw_percent(conditions.loss_percent) {
             return [None; 2];
         }
         let jitter = self.random.draw_range(0..=delay.min(4 * MILLISECOND));
         let is_reordered = self.random.draw_percent(conditions.reorder_percent);
-        let state = self.get_link(link);
+        let round_trip = delay + self.get_delay(regions.1, regions.0);
+        let state = &mut self.links[link.0 * self.capacity + link.1];
+        let connection = &mut state.connections[lane as usize];
         let mut arrival = now.max(state.stall_end) + delay + jitter;
+        if let Some(loss) = self.wide_area_loss.filter(|_| regions.0 != regions.1) {
+            arrival += connection.draw_retransmission_delay(&mut self.random, loss, now, byte_count, round_trip);
+        }
         if is_reordered {
             arrival += self.random.draw_logarithmic(1..=conditions.max_reorder_delay);
         } else {
-            arrival = arrival.max(state.last_arrivals[lane as usize]);
-            state.last_arrivals[lane as usize] = arrival;
+            arrival = connection.order_arrival(arrival);
         }
         let is_duplicated = self.random.draw_percent(conditions.duplicate_percent);
         [Some(arrival), is_duplicated.then(|| arrival + self.random.draw_logarithmic(1..=2_000 * MILLISECOND))]

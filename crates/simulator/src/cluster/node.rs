@@ -8,7 +8,7 @@ use latchdb_command::admin::MemberDefinition;
 use latchdb_replica::{CheckpointCommand, CheckpointWorker, Input, LogCommand, LogWorker, Replica, RequestId};
 use latchdb_storage::MemoryFileSystem;
 
-use super::NodeIndex;
+use super::{NodeIndex, ProcessorUsage};
 use crate::invariants::ProcessView;
 use crate::time::{Clock, Micros};
 
@@ -55,6 +55,7 @@ pub struct Process {
     /// The unanswered requests, each with the reading of `clock` by which it must be answered.
     pub request_deadlines: BTreeMap<RequestId, Micros>,
     pub view: ProcessView,
+    pub usage: ProcessorUsage,
 }
 
 impl Process {
@@ -76,6 +77,7 @@ impl Process {
             checkpoint_queue: VecDeque::new(),
             is_checkpoint_busy: false,
             request_deadlines: BTreeMap::new(),
+            usage: ProcessorUsage::default(),
         }
     }
 

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::{Cluster, NodeIndex, Notice, Reply, StopKind, list_two_way_links};
 use crate::random::Random;
-use crate::scenario::define_member;
+use crate::scenario::define_members;
 use crate::time::{MILLISECOND, Micros, SECOND};
 
 const SCHEMA: &str = "[keyspaces.best]\ntype = \"max\"\n[keyspaces.rounds]\ntype = \"slots(1)\"\n";
@@ -28,12 +28,7 @@ pub struct Script {
 
 /// Runs `test` on several clusters that differ in their delays. Each has started and become idle.
 pub fn run_scripts(region_sizes: &[usize], settings: &Settings, test: impl Fn(&mut Script)) {
-    let placements =
-        region_sizes.iter().enumerate().flat_map(|(region, &size)| (0..size).map(move |index| (region, index % 3)));
-    let members: Vec<_> = placements
-        .enumerate()
-        .map(|(node, (region, group))| define_member(node, &format!("r{region}"), group))
-        .collect();
+    let members = define_members(region_sizes);
     for seed in 0..4 {
         println!("seed {seed}");
         let genesis =

@@ -1,0 +1,40 @@
+//! The parameters of a run under load.
+
+use clap::{Parser, value_parser};
+
+/// Measures latency, traffic and processor time in a simulated cluster under steady load.
+#[derive(Clone, Debug, Parser)]
+pub struct LoadOptions {
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// The round trips between regions are 65 to 260 ms.
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u8).range(1..=5))]
+    pub region_count: u8,
+    #[arg(long, default_value_t = 40, value_parser = value_parser!(u16).range(3..=800))]
+    pub region_size: u16,
+    /// The measured virtual time, which follows the start of the cluster and one second of load.
+    #[arg(long, default_value_t = 10)]
+    pub duration_s: u64,
+    /// Updates per second, over all replicas.
+    #[arg(long, default_value_t = 50_000, value_parser = value_parser!(u64).range(1..))]
+    pub rate: u64,
+    /// Threshold and seal probes per second. Each is observed at 10 replicas of every region.
+    #[arg(long, default_value_t = 50, value_parser = value_parser!(u64).range(1..=10_000))]
+    pub probe_rate: u64,
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
+    pub wide_area_copies: u8,
+    /// The packets per thousand that are lost between regions.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(..=500))]
+    pub loss_per_mille: u16,
+    #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u32).range(1..))]
+    pub packet_bytes: u32,
+    /// A replica is busy for this percentage of the real time that it computes for. Above 0, runs differ.
+    #[arg(long, default_value_t = 0)]
+    pub slowdown_percent: u32,
+    /// A replica is busy for this long for each message that it sends or receives.
+    #[arg(long, default_value_t = 0)]
+    pub message_cost_us: u16,
+    /// Cuts the power of this many replicas of one failure group when the measurement begins.
+    #[arg(long, default_value_t = 0)]
+    pub failure_count: usize,
+}
