@@ -4,17 +4,17 @@ use std::collections::VecDeque;
 
 use latchdb_command::{ReplicaId, StreamId};
 
-use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::clock::{MILLISECOND, Micros};
 use crate::context::Context;
+use crate::detector::NEIGHBOR_PERIOD;
 use crate::entry::{Entry, Holder};
-use crate::fitness::{Fitness, select_best};
+use crate::fitness::select_best;
 use crate::frame_queue::FrameQueue;
 use crate::message::{Message, RelayDuty};
 use crate::stream_map::StreamMap;
 
 /// Candidates that are probed in each remote region, beyond those in use.
 const SPARE_RELAY_COUNT: usize = 2;
-const DUTY_PERIOD: Micros = 10 * SECOND;
 /// Covers the difference between the paths to two relays.
 const RELAY_SKEW: Micros = 5 * MILLISECOND;
 
@@ -56,7 +56,7 @@ impl Broadcaster {
     pub fn update_membership(&mut self, context: &Context) {
         let remote_regions = context.membership.list_regions().filter(|&region| region != context.region);
         self.relay_candidates = remote_regions.map(|region| context.rank_relays(context.replica, region)).collect();
-        let probed_count = context.settings.wide_area_copies.max(1) + SPARE_RELAY_COUNT;
+        let probed_count = context.get_copy_count() + SPARE_RELAY_COUNT;
         self.relay_candidates.iter_mut().for_each(|candidates| candidates.truncate(probed_count));
     }
 
@@ -70,7 +70,7 @@ impl Broadcaster {
         let copy_count = match context.get_grid().has_rows() {
             true if context.now < self.duty_until => usize::MAX,
             true => 0,
-            false => context.settings.wide_area_copies,
+            false => context.get_copy_count(),
         };
         let relays = self.relay_candidates.iter().flat_map(|candidates| candidates.iter().take(copy_count).copied());
         relays.chain(forwarders).collect()
@@ -144,11 +144,9 @@ impl Broadcaster {
     /// Sends a hub's `entries` to one relay in each other region, if `duty` names this replica.
     pub fn perform_relay_duty(&mut self, context: &mut Context, entries: &[Entry], duty: &RelayDuty) {
         let Some(rank) = duty.senders.iter().position(|&sender| sender == context.replica) else { return };
-        self.duty_until = context.now + DUTY_PERIOD;
+        self.duty_until = context.now + NEIGHBOR_PERIOD;
         let select_relay = |candidates: &Vec<ReplicaId>| {
-            let relays = select_best(candidates.clone(), duty.senders.len(), |&relay| {
-                context.rate_peer(relay).max(Fitness::Normal)
-            });
+            let relays = select_relays(context, candidates, duty.senders.len());
             relays.get(usize::from(duty.relay_index).checked_rem(relays.len())?).copied()
         };
         let relays = self.relay_candidates.iter().filter_map(select_relay).collect();
@@ -156,19 +154,20 @@ impl Broadcaster {
     }
 
     fn send_to_relays(&self, context: &mut Context, entries: Vec<Entry>) {
-        let mut relays_by_rank = vec![Vec::new(); context.settings.wide_area_copies.max(1)];
-        for candidates in &self.relay_candidates {
-            let (live, unreachable): (Vec<ReplicaId>, Vec<_>) =
-                candidates.iter().partition(|&&relay| context.is_live(relay));
-            relays_by_rank
-                .iter_mut()
-                .zip(live.into_iter().chain(unreachable))
-                .for_each(|(relays, relay)| relays.push(relay));
-        }
-        for (rank, relays) in relays_by_rank.into_iter().enumerate() {
+        let copy_count = context.get_copy_count();
+        let relays_by_region = Vec::from_iter(
+            self.relay_candidates.iter().map(|candidates| select_relays(context, candidates, copy_count)),
+        );
+        for rank in 0..copy_count {
+            let relays = relays_by_region.iter().filter_map(|relays| relays.get(rank).copied()).collect();
             context.outbox.multicast_message(relays, Message::Relay { entries: entries.clone(), rank: rank as u8 });
         }
     }
+}
+
+/// Returns at least `minimum_count` of one region's `candidates`, best first.
+fn select_relays(context: &Context, candidates: &[ReplicaId], minimum_count: usize) -> Vec<ReplicaId> {
+    select_best(candidates.to_vec(), minimum_count, |&relay| context.rate_carrier(relay))
 }
 
 /// Returns the forwarders of the other columns, in this replica's row if they can be.

@@ -100,12 +100,24 @@ impl Context {
         self.grids[usize::from(region.0)].rank_relays(origin_index)
     }
 
+    /// Returns the number of relays in each other region that receive a frame.
+    pub fn get_copy_count(&self) -> usize {
+        self.settings.wide_area_copies.max(1)
+    }
+
     pub fn rate_peer(&self, replica: ReplicaId) -> Fitness {
         match self.get_live_status(replica) {
             None => Fitness::Unreachable,
             Some(status) if status.is_leaving => Fitness::Congested,
             Some(status) => status.fitness,
         }
+    }
+
+    /// Rates `replica` as the sender or the receiver of frames between regions. What a failed one loses takes seconds to
+    /// repair, so one overdue probe is enough to pass it over.
+    pub fn rate_carrier(&self, replica: ReplicaId) -> Fitness {
+        let best = if self.detector.is_overdue(replica, self.now) { Fitness::Congested } else { Fitness::Normal };
+        self.rate_peer(replica).max(best)
     }
 
     /// Notes whether a third of the region is short of CPU. Fewer are relieved by passing frames on in their stead.
@@ -132,7 +144,7 @@ impl Context {
         let interval = if self.get_grid().has_rows() {
             GRID_FRAME_INTERVAL * self.get_grid().get_degree() as u64
         } else {
-            FRAME_INTERVAL * ((self.grids.len() - 1) * self.settings.wide_area_copies) as u64
+            FRAME_INTERVAL * ((self.grids.len() - 1) * self.get_copy_count()) as u64
         };
         self.settings.wide_area_tick_us.or(self.settings.broadcast_tick_us).unwrap_or(self.scale_interval(interval))
     }

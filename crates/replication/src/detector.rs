@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use latchdb_command::ReplicaId;
 use rand::RngExt;
 
-use crate::clock::{MILLISECOND, Micros};
+use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::context::Context;
 use crate::message::{Message, PeerStatus};
 
@@ -13,6 +13,10 @@ use crate::message::{Message, PeerStatus};
 const PROBE_INTERVAL_PER_PEER: Micros = 50 * MILLISECOND;
 /// The time for a peer whose connection was reset to answer over a new one.
 const RECONNECT_TIMEOUT: Micros = 300 * MILLISECOND;
+/// How long after its last frame to a peer a replica keeps probing that peer as a neighbor.
+pub(crate) const NEIGHBOR_PERIOD: Micros = 10 * SECOND;
+/// A probe is overdue after two round trips and this margin.
+const OVERDUE_MARGIN: Micros = 50 * MILLISECOND;
 
 #[derive(Default)]
 struct Peer {
@@ -21,6 +25,9 @@ struct Peer {
     confirmed_at: Micros,
     round_trip: Micros,
     live_until: Micros,
+    probed_at: Micros,
+    /// When the oldest probe was sent that is known to have no reply.
+    unanswered_since: Option<Micros>,
     next_probe_at: Micros,
     /// The current probe interval plus the failure timeout.
     lease: Micros,
@@ -39,6 +46,13 @@ impl FailureDetector {
     /// Returns the duration of the last probe of `replica`, if it is live.
     pub fn get_round_trip(&self, replica: ReplicaId, now: Micros) -> Option<Micros> {
         self.peers.get(&replica).filter(|peer| now < peer.live_until).map(|peer| peer.round_trip)
+    }
+
+    /// Whether a probe of `replica` is late. That is known well before its failure timeout, and may be a lost packet.
+    pub fn is_overdue(&self, replica: ReplicaId, now: Micros) -> bool {
+        self.peers.get(&replica).is_some_and(|peer| {
+            peer.unanswered_since.is_some_and(|since| now > since + 2 * peer.round_trip + OVERDUE_MARGIN)
+        })
     }
 
     /// Returns the incarnation of `replica` that answered last, or 0.
@@ -61,6 +75,7 @@ impl FailureDetector {
             peer.confirmed_at = sent_at;
             peer.round_trip = now.saturating_sub(sent_at);
             peer.live_until = sent_at + peer.lease;
+            peer.unanswered_since = (peer.probed_at > sent_at).then_some(peer.probed_at);
         }
     }
 
@@ -70,6 +85,13 @@ impl FailureDetector {
             && peer.status.incarnation != incarnation
         {
             peer.next_probe_at = peer.next_probe_at.min(now);
+        }
+    }
+
+    /// Probes `replica` at the next timer run, unless a probe is on its way.
+    pub fn request_probe(&mut self, replica: ReplicaId, now: Micros) {
+        if let Some(peer) = self.peers.get_mut(&replica).filter(|peer| peer.unanswered_since.is_none()) {
+            peer.next_probe_at = now;
         }
     }
 
@@ -123,6 +145,8 @@ pub(crate) fn send_probes(
         if now >= peer.next_probe_at || peer.next_probe_at > now + interval {
             peer.next_probe_at = now + interval - context.random.random_range(0..=interval / 4);
             peer.lease = timeout + interval - base_interval;
+            peer.probed_at = now;
+            peer.unanswered_since.get_or_insert(now);
             destinations.push(target);
         }
     }

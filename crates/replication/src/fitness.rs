@@ -64,16 +64,15 @@ fn find_quantile(mut delays: Vec<Micros>, percent: usize) -> Micros {
     delays.get(delays.len() * percent / 100).copied().unwrap_or(0)
 }
 
-/// Returns, in their order, the `minimum_count` of `peers` that have the lowest ratings, and all that tie with them.
+/// Returns the `minimum_count` of `peers` that have the lowest ratings, and all that tie with them. Ties keep their order.
 pub(crate) fn select_best<R: Ord>(
     mut peers: Vec<ReplicaId>,
     minimum_count: usize,
     rate_peer: impl Fn(&ReplicaId) -> R,
 ) -> Vec<ReplicaId> {
-    let mut ratings: Vec<R> = peers.iter().map(&rate_peer).collect();
-    ratings.sort();
-    if let Some(worst) = ratings.get(minimum_count.saturating_sub(1)) {
-        peers.retain(|peer| rate_peer(peer) <= *worst);
+    peers.sort_by_key(&rate_peer);
+    if let Some(worst) = peers.get(minimum_count.saturating_sub(1)).map(&rate_peer) {
+        peers.retain(|peer| rate_peer(peer) <= worst);
     }
     peers
 }

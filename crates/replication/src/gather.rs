@@ -12,8 +12,9 @@ use latchdb_command::ReplicaId;
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::context::Context;
+use crate::detector::NEIGHBOR_PERIOD;
 use crate::entry::Entry;
-use crate::fitness::{Fitness, select_best};
+use crate::fitness::select_best;
 use crate::frame_queue::FrameQueue;
 use crate::message::{GatherStage, Message, RelayDuty};
 
@@ -33,8 +34,6 @@ const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 4;
 /// A region uses one more route for each such size of its batches in a tick, which bounds the traffic of a hub.
 const ROUTE_BYTES_PER_TICK: u64 = 80 << 10;
 const RATE_INTERVAL: Micros = SECOND;
-/// How long after its last frame a collector or a hub keeps probing the next hop often.
-const ROLE_PERIOD: Micros = 10 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Gatherer {
@@ -93,12 +92,16 @@ impl Gatherer {
         }
     }
 
+    /// Returns the number of routes that this origin avoids.
+    fn get_failover_count(&self, context: &Context) -> u32 {
+        if context.now < self.failover_until { self.failover_count } else { 0 }
+    }
+
     /// Returns the route that is `offset` after the one in use.
     fn select_route(&self, context: &Context, offset: usize) -> u8 {
         let grid = context.get_grid();
         let preferred = grid.find_row(context.replica) % (1 + self.extra_route_count);
-        let failover_count = if context.now < self.failover_until { self.failover_count } else { 0 };
-        ((preferred + failover_count as usize + offset) % grid.get_route_count()) as u8
+        ((preferred + self.get_failover_count(context) as usize + offset) % grid.get_route_count()) as u8
     }
 
     /// Returns the peers to which this replica sends, as an origin, a collector or a hub.
@@ -114,14 +117,13 @@ impl Gatherer {
     }
 
     fn list_recent_routes(&self, context: &Context, stage: GatherStage) -> impl Iterator<Item = u8> {
-        let is_recent = move |queue: &FrameQueue| context.now < queue.get_flush_time() + ROLE_PERIOD;
+        let is_recent = move |queue: &FrameQueue| context.now < queue.get_flush_time() + NEIGHBOR_PERIOD;
         self.queues.iter().filter(move |(key, queue)| key.0 == stage && is_recent(queue)).map(|(key, _)| key.1)
     }
 
     fn get_echo_timeout(&self, context: &Context) -> Micros {
         let timeout = ECHO_TIMEOUT + 2 * context.get_broadcast_tick() + context.get_wide_area_tick();
-        let doubling_count = if context.now < self.failover_until { self.failover_count } else { 0 };
-        timeout << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT)
+        timeout << self.get_failover_count(context).min(MAX_TIMEOUT_DOUBLING_COUNT)
     }
 
     fn get_echo_deadline(&self, context: &Context) -> Option<Micros> {
@@ -144,7 +146,7 @@ impl Gatherer {
             let spare_route = self.select_route(context, 1);
             // One timeout is usually a short pause of some machine, and a second route costs every replica more frames.
             if context.now < self.suspected_until {
-                self.failover_count = if context.now < self.failover_until { self.failover_count + 1 } else { 1 };
+                self.failover_count = self.get_failover_count(context) + 1;
                 self.failover_until = context.now + FAILOVER_PERIOD;
                 self.suspected_until = 0;
             } else {
@@ -208,10 +210,10 @@ fn select_hub(context: &Context, route: u8) -> ReplicaId {
 /// The frames rotate over the forwarders and over their relays. Each connection then carries so few that a lost packet
 /// delays hardly any other, and its congestion window does not limit the region.
 fn assign_relay_duty(context: &Context, route: u8, forwarders: &[ReplicaId], frame_number: usize) -> RelayDuty {
-    let (grid, copy_count) = (context.get_grid(), context.settings.wide_area_copies.max(1));
+    let (grid, copy_count) = (context.get_grid(), context.get_copy_count());
     // A replica's relays are in the row that it has itself, and copies are merged only within one row.
     let row = grid.get_route_row(context.region, route);
-    let rate_sender = |&peer: &ReplicaId| (context.rate_peer(peer).max(Fitness::Normal), grid.find_row(peer) != row);
+    let rate_sender = |&peer: &ReplicaId| (context.rate_carrier(peer), grid.find_row(peer) != row);
     let mut senders = select_best(forwarders.to_vec(), copy_count, rate_sender);
     let sender_count = senders.len();
     senders.rotate_left(frame_number % sender_count);

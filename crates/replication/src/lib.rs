@@ -6,7 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `replicator` | Connects the other modules, and routes inputs to them |
-//! | `origin` | Appends batches to this replica's stream and commits them |
+//! | `origin`, `mirrors` | Appends batches to this replica's stream, and commits them on the mirrors that it has chosen |
 //! | `holder` | Stores the batches of own and mirrored streams, and votes on their `Close` |
 //! | `closer` | Decides when a stream must end, and proposes its `Close` |
 //! | `broadcast`, `grid` | Sends committed entries to the region, and through relays to other regions |
@@ -39,6 +39,7 @@ mod inbox;
 mod lag;
 mod membership;
 mod message;
+mod mirrors;
 mod origin;
 mod outbox;
 mod proposal;

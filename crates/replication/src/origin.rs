@@ -1,4 +1,4 @@
-//! This replica's own stream: choosing mirrors, appending batches, and committing them.
+//! This replica's own stream: opening it, appending batches, and committing them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::entry::{Batch, Control, Descriptor, Holder};
 use crate::holder::HeldStreams;
 use crate::message::Message;
+use crate::mirrors::{can_mirror, rate_mirrors, select_mirrors};
 use crate::watermark::Scope;
 
 /// The number of uncommitted batches. Beyond it, updates accumulate into a larger batch.
@@ -108,6 +109,8 @@ pub(crate) struct Origin {
     pub is_behind: bool,
     appended_at: Micros,
     next_admission_request_at: Micros,
+    /// Since when better mirrors than those of the current stream have seemed to be available.
+    improvable_since: Option<Micros>,
 }
 
 impl Origin {
@@ -120,6 +123,7 @@ impl Origin {
             is_behind: false,
             appended_at: 0,
             next_admission_request_at: 0,
+            improvable_since: None,
         }
     }
 
@@ -154,6 +158,7 @@ impl Origin {
         tracing::debug!(?descriptor, "opened a stream");
         context.status.active_generation = generation;
         self.control.descriptor = Some(descriptor);
+        self.improvable_since = None;
         self.next_admission_request_at = context.now + ADMISSION_RETRY_INTERVAL;
         self.current = Some(OwnStream {
             descriptor,
@@ -189,21 +194,27 @@ impl Origin {
             }
             return;
         }
-        let rate_mirrors = |mirrors: &[Holder]| {
-            let working_count = mirrors.iter().filter(|&&mirror| can_mirror(context, mirror)).count();
-            let member_count = mirrors.iter().filter(|mirror| context.membership.is_member(mirror.replica)).count();
-            // A mirror whose log has failed is a new incarnation, and only a stream that names it gets a certain vote.
-            let is_certain = |mirror: &&Holder| {
-                mirror.incarnation != 0 && mirror.incarnation == context.detector.get_last_incarnation(mirror.replica)
-            };
-            (working_count, member_count, mirrors.iter().filter(is_certain).count())
+        let current = self.get_descriptor().map(|own| [own.holders[1], own.holders[2]]);
+        let rating = current.map(|mirrors| rate_mirrors(context, mirrors)).unwrap_or_default();
+        let replacements = (rating.working_count < 2).then(|| select_mirrors(context)).filter(|&mirrors| {
+            let achievable = rate_mirrors(context, mirrors);
+            achievable.working_count > 0 && achievable > rating
+        });
+        let Some(replacements) = replacements else {
+            self.improvable_since = None;
+            return;
         };
-        let current = self.get_descriptor().map_or((0, 0, 0), |descriptor| rate_mirrors(&descriptor.holders[1..]));
-        if current.0 < 2 {
-            let achievable = rate_mirrors(&select_mirrors(context));
-            if achievable.0 > 0 && achievable > current {
-                self.open_stream(context, 0);
-            }
+        // The fault that took a mirror may have taken its replacement too, which is probed less often. While the other
+        // mirror works, waiting for a new probe costs less than a `Close` for each wrong choice.
+        let since = *self.improvable_since.get_or_insert(context.now);
+        let unconfirmed = replacements.into_iter().find(|&mirror| {
+            current.is_some_and(|mirrors| !mirrors.contains(&mirror))
+                && can_mirror(context, mirror)
+                && !context.detector.is_confirmed_since(mirror.replica, since)
+        });
+        match unconfirmed.filter(|_| rating.working_count > 0) {
+            Some(mirror) => context.detector.request_probe(mirror.replica, context.now),
+            None => drop(self.open_stream(context, 0)),
         }
     }
 
@@ -427,39 +438,4 @@ impl Origin {
             self.control.retired = closed.map(|state| state.descriptor.stream).collect();
         }
     }
-}
-
-fn can_mirror(context: &Context, holder: Holder) -> bool {
-    context.is_running(holder) && context.get_live_status(holder.replica).is_some_and(|status| status.can_mirror)
-}
-
-/// Selects two mirrors in two other failure groups, working ones if possible.
-///
-/// The replicas that have the same index in three groups prefer each other. With such triples, few pairs of failures
-/// hit two holders of one stream.
-fn select_mirrors(context: &Context) -> [Holder; 2] {
-    let mut groups = context.membership.list_failure_groups(context.region);
-    let own_group = groups.iter().position(|group| group.contains(&context.replica)).unwrap_or(0);
-    groups.rotate_left(own_group);
-    let own_index =
-        groups.first().and_then(|group| group.iter().position(|&member| member == context.replica)).unwrap_or(0);
-    let select_from_group = |group: &Vec<ReplicaId>| {
-        let candidates = group.iter().cycle().skip(own_index % group.len()).take(group.len());
-        let processes = candidates.filter_map(|&replica| {
-            let status = context.get_live_status(replica).filter(|status| status.can_vote && !status.is_leaving)?;
-            Some(Holder { replica, incarnation: status.incarnation })
-        });
-        // A replica that is only cut off returns as the same process, whose vote on the `Close` is then certain.
-        let replica = group[own_index % group.len()];
-        let unreachable = Holder { replica, incarnation: context.detector.get_last_incarnation(replica) };
-        // A process whose log is full is still a certain vote on the `Close`, and mirrors again once it has truncated.
-        processes.min_by_key(|&process| !can_mirror(context, process)).unwrap_or(unreachable)
-    };
-    let mut mirrors: Vec<Holder> = groups.iter().skip(1).map(select_from_group).collect();
-    mirrors.sort_by_key(|&mirror| (!can_mirror(context, mirror), !context.is_running(mirror)));
-    // While a destroyed failure group has no replacement, a removed member stands in for it.
-    let founders = context.membership.get_founders(context.region).iter();
-    let removed = founders.filter(|&&founder| !context.membership.is_member(founder));
-    mirrors.extend(removed.map(|&replica| Holder { replica, incarnation: 0 }));
-    [mirrors[0], mirrors[1]]
 }

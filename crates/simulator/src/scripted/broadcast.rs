@@ -1,5 +1,6 @@
 //! Broadcast in regions that are large enough for a grid and a hub.
 
+use latchdb_command::ReplicaId;
 use latchdb_command::admin::AdminRequest;
 use latchdb_replica::Settings;
 
@@ -45,6 +46,21 @@ fn frames_bypass_a_lost_hub_before_its_failure_is_detected() {
             assert!(duration < 300 * MILLISECOND, "without replica {lost_node}, the keys took {duration} us");
         });
     }
+}
+
+#[test]
+fn frames_bypass_the_only_relay_before_its_failure_is_detected() {
+    let mut settings = Settings::default();
+    settings.replication.wide_area_copies = 1;
+    run_scripts(&[3, 3], &settings, |script| {
+        // Replica 3 is the relay of replica 0.
+        script.destroy_node(3);
+        script.run_for(1_200 * MILLISECOND);
+        assert_eq!(script.cluster.get_replica(0).unwrap().get_replicator().is_reachable(ReplicaId(3)), Some(true));
+        script.submit_scores(0, 1);
+        let duration = script.wait_for_keys();
+        assert!(duration < 700 * MILLISECOND, "the key took {duration} us");
+    });
 }
 
 #[test]

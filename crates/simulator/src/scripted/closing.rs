@@ -65,6 +65,19 @@ fn seals_resume_when_a_replica_restarts_while_the_disk_of_another_is_full() {
 }
 
 #[test]
+fn lost_failure_group_supplies_no_replacement_mirror() {
+    const REGION_SIZE: usize = 30;
+    run_scripts(&[REGION_SIZE], &Settings::default(), |script| {
+        let closed_count = script.get_status(1).counters.closed_streams;
+        (0..REGION_SIZE).step_by(3).for_each(|node| script.destroy_node(node));
+        script.run_for(5 * SECOND);
+        // The replica that closes a lost stream may have to replace its own, for a successor of a greater generation.
+        let close_count = script.get_status(1).counters.closed_streams - closed_count;
+        assert!(close_count <= 2 * REGION_SIZE as u64 / 3, "{close_count} streams were closed");
+    });
+}
+
+#[test]
 fn log_that_keeps_failing_causes_no_further_closes() {
     run_scripts(&[3], &Settings::default(), |script| {
         script.cluster.get_node(2).disk.set_sync_failing(true);
