@@ -2,10 +2,13 @@
 //!
 //! The heap uses small pages (the feature `no_thp`), because on a virtual machine the first write to a huge page can
 //! take 8 milliseconds. Returning small pages to the system takes about 250 milliseconds a gigabyte, so a background
-//! thread does that.
+//! thread does that. Where a host reclaims its guests' free memory, faulting it in again takes 4 seconds a gigabyte, which
+//! would be half of a repair. During a partition, that thread therefore prepares the memory for the repair instead.
 
 use std::ffi::c_long;
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set, mi_thread_init};
 
@@ -15,22 +18,43 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PURGE_INTERVAL: Duration = Duration::from_secs(10);
 /// After this delay any thread that frees memory purges it. The background thread always comes first.
 const PURGE_DELAY_MS: c_long = 3_600_000;
+/// How long after a partition free memory is kept for its repair.
+const REPAIR_PERIOD: Duration = Duration::from_secs(60);
+const PREFAULT_BLOCK_BYTES: usize = 1 << 20;
+const PAGE_BYTES: usize = 4 << 10;
 
 /// Call it before a replica starts, and before any other thread exists.
-pub fn configure_for_replica() -> std::io::Result<()> {
+pub fn configure_for_replica(expected_repair_bytes: Arc<AtomicU64>) -> std::io::Result<()> {
     // The allocator has disabled huge pages for the whole process. The store needs them, and faults them in ahead.
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(false);
     // SAFETY: no other thread reads the allocator's options yet.
     unsafe { mi_option_set(mi_option_purge_delay, PURGE_DELAY_MS) };
-    std::thread::Builder::new().name("purge".to_owned()).spawn(|| {
-        // SAFETY: any thread may call it at any time.
-        unsafe { mi_thread_init() };
-        loop {
-            std::thread::sleep(PURGE_INTERVAL);
-            // SAFETY: any thread may call it at any time. It releases only free memory.
-            unsafe { mi_collect(true) };
-        }
-    })?;
+    std::thread::Builder::new().name("purge".to_owned()).spawn(move || manage_free_memory(&expected_repair_bytes))?;
     Ok(())
+}
+
+fn manage_free_memory(expected_repair_bytes: &AtomicU64) {
+    // SAFETY: any thread may call it at any time.
+    unsafe { mi_thread_init() };
+    let mut retained_until = Instant::now();
+    loop {
+        std::thread::sleep(PURGE_INTERVAL);
+        if let byte_count @ 1.. = expected_repair_bytes.load(Ordering::Relaxed) {
+            prefault_heap(byte_count as usize);
+            retained_until = Instant::now() + REPAIR_PERIOD;
+        }
+        // SAFETY: any thread may call it at any time. It releases only free memory, and to the system only if forced.
+        unsafe { mi_collect(Instant::now() >= retained_until) };
+    }
+}
+
+/// Leaves at least `byte_count` of free memory in the heap that is resident.
+fn prefault_heap(byte_count: usize) {
+    let allocate_block = |_| {
+        let mut block = Box::<[u8]>::new_uninit_slice(PREFAULT_BLOCK_BYTES);
+        block.iter_mut().step_by(PAGE_BYTES).for_each(|byte| _ = byte.write(1));
+        std::hint::black_box(block)
+    };
+    drop(Vec::from_iter((0..byte_count / PREFAULT_BLOCK_BYTES).map(allocate_block)));
 }

@@ -28,10 +28,11 @@ enum LogFormat {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    crate::allocator::configure_for_replica()?;
+    let options = ServeOptions { allow_insecure: arguments.allow_insecure, ..ServeOptions::default() };
+    crate::allocator::configure_for_replica(options.expected_repair_bytes.clone())?;
     install_logger(arguments.log_format);
     install_panic_hook();
-    run_server(&Config::load(&arguments.config)?, ServeOptions { allow_insecure: arguments.allow_insecure })?;
+    run_server(&Config::load(&arguments.config)?, options)?;
     Ok(ExitCode::SUCCESS)
 }
 

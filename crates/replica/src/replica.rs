@@ -126,6 +126,11 @@ impl Replica {
         self.node.ahead.is_empty() && !self.node.is_installing
     }
 
+    /// Returns about how much memory the repair of the current partition will allocate, or 0 if there is none.
+    pub fn get_expected_repair_bytes(&self) -> u64 {
+        self.deltas.get_expected_repair_bytes()
+    }
+
     /// Scans the whole state in one call.
     pub fn compute_digest(&mut self) -> u128 {
         let scan = self.node.store.begin_digest();

@@ -76,6 +76,11 @@ impl Context {
         self.get_live_status(replica).is_some()
     }
 
+    pub fn has_unreachable_region(&self) -> bool {
+        let mut regions = self.membership.list_regions().map(|region| self.membership.get_region_members(region));
+        regions.any(|members| !members.is_empty() && !members.iter().any(|&member| self.is_live(member)))
+    }
+
     /// Whether the process `holder` is reachable and has a working log.
     pub fn is_running(&self, holder: Holder) -> bool {
         self.get_live_status(holder.replica)

@@ -64,7 +64,7 @@ impl Truncator {
         if context.now < self.round_ends_at {
             return;
         }
-        if has_unreachable_region(context) {
+        if context.has_unreachable_region() {
             self.retained_until = context.now + RETENTION_PERIOD;
         }
         let is_retained = context.now < self.retained_until
@@ -114,11 +114,6 @@ fn get_regional_checkpoint(context: &Context) -> Frontier {
     let mut frontier = context.checkpoint.clone();
     frontier.retain(|stream, _| context.is_local(stream.get_origin()));
     frontier
-}
-
-fn has_unreachable_region(context: &Context) -> bool {
-    let mut regions = context.membership.list_regions().map(|region| context.membership.get_region_members(region));
-    regions.any(|members| !members.is_empty() && !members.iter().any(|&member| context.is_live(member)))
 }
 
 /// An origin refuses updates when its own batches fill a third of the log limit, so truncation hurries before that.

@@ -1,6 +1,7 @@
 //! Start-up, signals and shutdown of a replica process.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant, SystemTime};
 
 use latchdb_protocol::ReplicaIdentity;
@@ -27,10 +28,12 @@ const PEER_DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// Descriptors for files, listeners and members that are added later.
 const RESERVED_DESCRIPTOR_COUNT: usize = 256 + 2 * MAX_CONCURRENT_REJECTIONS;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct ServeOptions {
     /// Permits a listener beyond loopback without TLS or tokens.
     pub allow_insecure: bool,
+    /// Receives the memory that the repair of the current partition will allocate, or 0, for the caller's allocator.
+    pub expected_repair_bytes: Arc<AtomicU64>,
 }
 
 /// Runs a replica until SIGTERM or SIGINT. The caller must then exit the process, which ends the replica's threads and
@@ -46,7 +49,7 @@ pub fn run_server(config: &Config, options: ServeOptions) -> Result<(), ServerEr
     // Tasks run in order of arrival, so on a shared runtime each peer message would wait for every runnable client.
     let peer_runtime = start_runtime("peer", thread_count.div_ceil(2))?;
     let result = client_runtime.block_on(async {
-        Server::start(config, peer_runtime.handle())?.run_until_signal(config).await;
+        Server::start(config, peer_runtime.handle(), options.expected_repair_bytes)?.run_until_signal(config).await;
         Ok(())
     });
     // The engine thread may still spawn tasks, and a name lookup may block, so the runtimes must not be waited for.
@@ -92,7 +95,11 @@ fn register_signal(kind: SignalKind) -> Result<Signal, ServerError> {
 
 impl Server {
     /// Blocks while the replica loads. Until then SIGTERM has its default action, which is safe at any time.
-    fn start(config: &Config, peer_runtime: &Handle) -> Result<Server, ServerError> {
+    fn start(
+        config: &Config,
+        peer_runtime: &Handle,
+        expected_repair_bytes: Arc<AtomicU64>,
+    ) -> Result<Server, ServerError> {
         let hangup = register_signal(SignalKind::hangup())?;
         // SIGXFSZ terminates by default. With a handler, which outlives its `Signal`, the write fails as on a full disk.
         drop(register_signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
@@ -129,7 +136,13 @@ impl Server {
             peer_socket.start_listening()?
         };
         let (resp_listener, http_listener) = (resp_socket.start_listening()?, http_socket.start_listening()?);
-        start_engine(parts, engine.clone(), PeerSender::new(transport.clone(), peer_runtime.clone()), metrics.clone())?;
+        start_engine(
+            parts,
+            engine.clone(),
+            PeerSender::new(transport.clone(), peer_runtime.clone()),
+            metrics.clone(),
+            expected_repair_bytes,
+        )?;
         let (region, failure_group) =
             transport.get_member(local_id).map(|member| (member.region, member.failure_group)).unwrap_or_default();
         let identity =

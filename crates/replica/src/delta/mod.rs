@@ -11,6 +11,7 @@
 
 mod compression;
 mod download;
+mod forecast;
 mod history;
 mod receiver;
 mod selection;
@@ -22,6 +23,7 @@ use latchdb_replication::{Membership, Micros, SECOND};
 use serde::{Deserialize, Serialize};
 
 use self::compression::EncodedChunk;
+use self::forecast::RepairForecast;
 use self::receiver::DeltaReceiver;
 use self::source::DeltaSource;
 use self::stripe::StripeCache;
@@ -85,6 +87,9 @@ pub(crate) enum DeltaMessage {
     Offer {
         addressee: ReplicaId,
         offer: Box<DeltaOffer>,
+        /// An offer is sent on two lanes. The bulk copy opens the connection for the chunks, but may wait behind those of
+        /// a stripe. The other may be lost with a connection attempt from before the heal.
+        is_bulk: bool,
     },
     Decline {
         addressee: ReplicaId,
@@ -102,9 +107,8 @@ pub(crate) enum DeltaMessage {
 }
 
 impl DeltaMessage {
-    /// An offer uses the lane of the chunks, so that their connection is open when they are requested.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, DeltaMessage::Offer { .. } | DeltaMessage::Chunk { .. })
+        matches!(self, DeltaMessage::Offer { is_bulk: true, .. } | DeltaMessage::Chunk { .. })
     }
 
     fn is_valid(&self, membership: &Membership) -> bool {
@@ -135,6 +139,7 @@ pub(crate) struct DeltaExchange {
     receiver: DeltaReceiver,
     source: DeltaSource,
     stripes: StripeCache,
+    forecast: RepairForecast,
 }
 
 impl DeltaExchange {
@@ -143,6 +148,7 @@ impl DeltaExchange {
             receiver: DeltaReceiver::new(now),
             source: DeltaSource::default(),
             stripes: StripeCache::default(),
+            forecast: RepairForecast::default(),
         }
     }
 
@@ -159,6 +165,10 @@ impl DeltaExchange {
         self.source.has_urgent_scan(now)
     }
 
+    pub fn get_expected_repair_bytes(&self) -> u64 {
+        self.forecast.expected_bytes
+    }
+
     /// Joins the whole state of `peer`, which is at the same frontier and has another digest.
     pub fn request_full_state(&mut self, node: &mut Node, peer: ReplicaId) {
         self.receiver.request_full_state(node, peer);
@@ -173,7 +183,7 @@ impl DeltaExchange {
             DeltaMessage::Delegate { requester, request } => {
                 self.source.accept_request(node, requester, sender, request)
             }
-            DeltaMessage::Offer { addressee, offer } if offer.id.source == sender => {
+            DeltaMessage::Offer { addressee, offer, .. } if offer.id.source == sender => {
                 self.receiver.handle_offer(node, addressee, *offer)
             }
             DeltaMessage::Offer { .. } => {}
@@ -205,6 +215,7 @@ impl DeltaExchange {
         self.receiver.run_timers(node);
         self.source.run_timers(node);
         self.stripes.expire_chunks(node);
+        self.forecast.run_timers(node);
     }
 
     pub fn run_turn(&mut self, node: &mut Node) {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use latchdb_command::{Frontier, RegionId, ReplicaId};
+use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{ScanId, SnapshotStep};
 use rand::RngExt;
@@ -40,6 +40,8 @@ const EVICTION_TIMEOUT: Micros = 500 * MILLISECOND;
 
 struct Snapshot {
     offer: DeltaOffer,
+    /// The regions in which a further requester gets the offer alone.
+    offered_regions: RegionSet,
     /// The position of every stream, retired ones included.
     applied: Frontier,
     /// `None` once every chunk is produced.
@@ -56,6 +58,22 @@ struct Snapshot {
 impl Snapshot {
     fn is_urgent(&self, now: Micros) -> bool {
         self.scan.is_some() && now < self.urgent_until
+    }
+
+    /// The first requester of another region starts the download for all its members.
+    fn send_offer(&mut self, node: &mut Node, requester: ReplicaId, addressee: ReplicaId) {
+        let membership = node.replicator.get_membership();
+        let (region, mut destinations) = (membership.get_region(requester), vec![requester]);
+        if !self.offered_regions.contains(region) {
+            self.offered_regions = self.offered_regions.union(RegionSet::from_iter([region]));
+            self.urgent_until = self.created_at + PRIORITY_PERIOD;
+            destinations = membership.get_region_members(region).to_vec();
+        }
+        self.used_at = node.now;
+        for is_bulk in [false, true] {
+            DeltaMessage::Offer { addressee, offer: Box::new(self.offer.clone()), is_bulk }
+                .multicast_to(node, destinations.clone());
+        }
     }
 
     fn advance_scan(&mut self, node: &mut Node) {
@@ -132,8 +150,8 @@ impl DeltaSource {
     fn answer_requests(&mut self, node: &mut Node) {
         for (requester, waiting) in std::mem::take(&mut self.requests) {
             let addressee = waiting.addressee;
-            if let Some((offer, destinations)) = self.find_offer(node, requester, &waiting.request) {
-                DeltaMessage::Offer { addressee, offer: Box::new(offer) }.multicast_to(node, destinations);
+            if let Some(snapshot) = self.find_snapshot(node, requester, &waiting.request) {
+                snapshot.send_offer(node, requester, addressee);
             } else if node.now >= waiting.received_at + REQUEST_TIMEOUT {
                 DeltaMessage::Decline { addressee }.send_to(node, requester);
             } else {
@@ -142,13 +160,13 @@ impl DeltaSource {
         }
     }
 
-    /// Returns an offer and its destinations.
-    fn find_offer(
+    /// Returns a snapshot that can answer `request`, and takes one if necessary.
+    fn find_snapshot(
         &mut self,
         node: &mut Node,
         requester: ReplicaId,
         request: &DeltaRequest,
-    ) -> Option<(DeltaOffer, Vec<ReplicaId>)> {
+    ) -> Option<&mut Snapshot> {
         let table = node.replicator.get_table();
         let mut required = request.frontier.clone();
         required.retain(|stream, _| node.replicator.get_membership().get_stream_region(stream) == request.region);
@@ -160,7 +178,7 @@ impl DeltaSource {
         } else {
             (REMOTE_SHARING_PERIOD, REMOTE_BASE_MARGIN)
         };
-        let is_shareable = |snapshot: &&mut Snapshot| {
+        let is_shareable = |snapshot: &Snapshot| {
             let is_newer = |state: &latchdb_replication::StreamState| {
                 state.region == request.region
                     && state.sequence > request.frontier.get_sequence(state.descriptor.stream)
@@ -170,9 +188,9 @@ impl DeltaSource {
                 && snapshot.applied.dominates(&required)
                 && snapshot.offer.position.streams.iter().any(is_newer)
         };
-        if let Some(snapshot) = self.snapshots.iter_mut().find(is_shareable).filter(|_| !request.is_full) {
-            snapshot.used_at = node.now;
-            return Some((snapshot.offer.clone(), vec![requester]));
+        if let Some(index) = self.snapshots.iter().position(is_shareable).filter(|_| !request.is_full) {
+            self.snapshots[index].offer.regions = request.regions;
+            return Some(&mut self.snapshots[index]);
         }
         if self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
             self.release_snapshots(node, EVICTION_TIMEOUT);
@@ -188,22 +206,18 @@ impl DeltaSource {
         let id = DeltaId { source: node.id, number: node.random.random() };
         let offer = DeltaOffer { id, base, position: node.get_snapshot_position(), regions: request.regions };
         tracing::info!(epoch, "taking a snapshot for a state delta");
-        let is_private = request.is_full || node.is_local(requester);
-        self.snapshots.push(Snapshot {
+        Some(self.snapshots.push_mut(Snapshot {
             applied: offer.position.streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect(),
-            offer: offer.clone(),
+            offer,
+            offered_regions: if request.is_full { RegionSet::ALL } else { RegionSet::from_iter([node.region]) },
             scan: Some(node.store.begin_snapshot(epoch)),
             encoder: ChunkEncoder::default(),
             chunks: Vec::new(),
             waiting: BTreeSet::new(),
             created_at: node.now,
-            urgent_until: if is_private { 0 } else { node.now + PRIORITY_PERIOD },
+            urgent_until: 0,
             used_at: node.now,
-        });
-        let membership = node.replicator.get_membership();
-        let destinations =
-            if is_private { &[requester] } else { membership.get_region_members(membership.get_region(requester)) };
-        Some((offer, destinations.to_vec()))
+        }))
     }
 
     pub fn handle_chunk_request(&mut self, node: &mut Node, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {

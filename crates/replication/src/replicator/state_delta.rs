@@ -30,6 +30,10 @@ impl Replicator {
         self.build_lag_rule(cost).find_adoptable_regions(&snapshot_bytes)
     }
 
+    pub fn has_unreachable_region(&self) -> bool {
+        self.context.has_unreachable_region()
+    }
+
     /// Returns the peers that gossiped recently.
     pub fn list_peer_progress(&self) -> impl Iterator<Item = &PeerProgress> {
         self.gossiper.list_peer_progress()

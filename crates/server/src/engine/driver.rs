@@ -1,5 +1,6 @@
 //! Runs the turns of the replica: on the engine thread, or for a small query on the thread that submits it.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -25,6 +26,7 @@ pub(super) struct Driver {
     epoch: Instant,
     handle: Arc<EngineHandle>,
     metrics: Arc<Metrics>,
+    expected_repair_bytes: Arc<AtomicU64>,
     peers: PeerSender,
     log: Sender<Vec<LogCommand>>,
     checkpoint: Sender<CheckpointCommand>,
@@ -43,6 +45,7 @@ pub(crate) fn start_engine(
     handle: Arc<EngineHandle>,
     peers: PeerSender,
     metrics: Arc<Metrics>,
+    expected_repair_bytes: Arc<AtomicU64>,
 ) -> Result<(), ServerError> {
     let mut driver = Driver {
         log: disk::start_log_thread(log_worker, handle.clone(), metrics.clone())?,
@@ -51,6 +54,7 @@ pub(crate) fn start_engine(
         epoch: Instant::now(),
         handle: handle.clone(),
         metrics,
+        expected_repair_bytes,
         peers,
         routes: HashMap::new(),
         completions: Vec::new(),
@@ -69,6 +73,7 @@ fn run_engine_turns(handle: &EngineHandle) {
         let mut driver = handle.driver.wait().lock().unwrap();
         let turn_end = driver.run_turn(events.drain(..));
         driver.wake_time = driver.replica.get_next_deadline();
+        driver.expected_repair_bytes.store(driver.replica.get_expected_repair_bytes(), Ordering::Relaxed);
         let timeout = driver.wake_time.saturating_sub(driver.convert_instant(turn_end));
         drop(driver);
         handle.mailbox.take_all(&mut events, Duration::from_micros(timeout));
