@@ -84,11 +84,10 @@ impl Closer {
     fn select_expected_marks(&self, context: &Context) -> [Marks; 2] {
         let recent = self.find_expectation(context.now, get_lag_timeout(context)).marks;
         let expected = recent[Scope::Global.get_index()];
-        let counted = context.table.list_counted_streams(Scope::Global);
-        let lagging_count =
-            counted.filter(|(state, marks)| state.region == context.region && marks.meet(expected) != expected).count();
+        let counted = context.table.list_counted_streams(context.region, Scope::Global);
+        let lagging_count = counted.filter(|(_, marks)| marks.meet(expected) != expected).count();
         let member_count = context.membership.get_region_members(context.region).len();
-        let closed_count = context.table.list_active_streams().filter(|state| state.close.is_some()).count();
+        let closed_count = context.table.get_unretired_count();
         if context.is_congested || lagging_count > member_count.div_ceil(16) || closed_count > MAX_RECENT_CLOSE_COUNT {
             self.find_expectation(context.now, LONG_LAG_TIMEOUT.max(get_lag_timeout(context))).marks
         } else {
@@ -103,8 +102,8 @@ impl Closer {
         let timestamp = context.table.get_sealable_timestamp();
         let mut peer_watermarks = Scope::BOTH.map(|scope| context.get_watermark(scope));
         let marks = peer_watermarks.map(|watermark| Marks { timestamp, watermark: watermark.min(timestamp) });
-        for (state, _) in context.table.list_counted_streams(Scope::Regional) {
-            if state.region == context.region && context.is_running(state.descriptor.holders[0]) {
+        for (state, _) in context.table.list_counted_streams(context.region, Scope::Regional) {
+            if context.is_running(state.descriptor.holders[0]) {
                 peer_watermarks =
                     Scope::BOTH.map(|scope| state.get_watermark(scope).max(peer_watermarks[scope.get_index()]));
             }
@@ -118,7 +117,10 @@ impl Closer {
     }
 
     fn update_candidates(&mut self, context: &Context, held: &HeldStreams) {
-        let known = context.table.list_active_streams().map(|state| state.descriptor);
+        // The streams of another region are this replica's concern only once that region has no member.
+        let regions = (context.membership.list_regions())
+            .filter(|&region| region == context.region || context.membership.get_region_members(region).is_empty());
+        let known = regions.flat_map(|region| context.table.list_open_streams(region)).map(|state| state.descriptor);
         for descriptor in known.chain(held.list_streams().filter_map(|(_, stream)| stream.descriptor)) {
             let is_relevant = descriptor.find_holder(context.replica).is_some()
                 || descriptor.holders.iter().any(|holder| !context.membership.is_member(holder.replica));
@@ -239,9 +241,10 @@ impl Candidate {
             return Some(stagger);
         }
         let is_lagging = |(scope, expected): (Scope, Marks)| {
-            let mut counted = context.table.list_counted_streams(scope);
-            counted
-                .any(|(state, marks)| state.descriptor.stream == descriptor.stream && marks.meet(expected) != expected)
+            context
+                .table
+                .get_counted_marks(descriptor.stream, scope)
+                .is_some_and(|marks| marks.meet(expected) != expected)
         };
         // A stream that has just become counted needs a moment to show its marks.
         (may_judge && Scope::BOTH.into_iter().zip(expected).any(is_lagging)).then_some(stagger + COMPETITOR_TIMEOUT)

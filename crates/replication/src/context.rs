@@ -113,6 +113,7 @@ impl Context {
     pub fn rate_peer(&self, replica: ReplicaId) -> Fitness {
         match self.get_live_status(replica) {
             None => Fitness::Unreachable,
+            Some(_) if self.detector.is_silent(replica, self.now) => Fitness::Unreachable,
             Some(status) if status.is_leaving => Fitness::Congested,
             Some(status) => status.fitness,
         }
@@ -128,7 +129,9 @@ impl Context {
     /// Notes whether a third of the region is short of CPU. Fewer are relieved by passing frames on in their stead.
     pub fn update_congestion(&mut self) {
         let members = self.membership.get_region_members(self.region);
-        let is_congested = |&&member: &&ReplicaId| self.rate_peer(member) == Fitness::Congested;
+        let is_congested = |&&member: &&ReplicaId| {
+            self.get_live_status(member).is_some_and(|status| status.is_leaving || status.fitness == Fitness::Congested)
+        };
         self.is_congested = 3 * members.iter().filter(is_congested).count() >= members.len();
     }
 

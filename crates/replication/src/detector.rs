@@ -1,7 +1,5 @@
 //! Failure detection by probes. A peer is live only if a recent probe made the round trip.
 
-use std::collections::BTreeMap;
-
 use latchdb_command::ReplicaId;
 use rand::RngExt;
 
@@ -9,14 +7,15 @@ use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::context::Context;
 use crate::message::{Message, PeerStatus};
 
+/// How long after its last frame to a peer a replica keeps probing that peer as a neighbor.
+pub(crate) const NEIGHBOR_PERIOD: Micros = 10 * SECOND;
 /// Bounds the probes per second to the peers that share no stream with this replica.
 const PROBE_INTERVAL_PER_PEER: Micros = 50 * MILLISECOND;
 /// The time for a peer whose connection was reset to answer over a new one.
 const RECONNECT_TIMEOUT: Micros = 300 * MILLISECOND;
-/// How long after its last frame to a peer a replica keeps probing that peer as a neighbor.
-pub(crate) const NEIGHBOR_PERIOD: Micros = 10 * SECOND;
-/// A probe is overdue after two round trips and this margin.
+/// A peer is overdue, and then silent, when a probe has had no reply for two round trips and these margins.
 const OVERDUE_MARGIN: Micros = 50 * MILLISECOND;
+const SILENCE_MARGIN: Micros = 200 * MILLISECOND;
 
 #[derive(Default)]
 struct Peer {
@@ -35,42 +34,67 @@ struct Peer {
 
 #[derive(Default)]
 pub(crate) struct FailureDetector {
-    peers: BTreeMap<ReplicaId, Peer>,
+    /// Indexed by `ReplicaId`, with `None` for a replica that has never been probed.
+    peers: Vec<Option<Peer>>,
+    /// When a whole failure group may be probed again.
+    next_group_probe_at: Micros,
 }
 
 impl FailureDetector {
+    fn get_peer(&self, replica: ReplicaId) -> Option<&Peer> {
+        self.peers.get(usize::from(replica.0))?.as_ref()
+    }
+
+    fn get_peer_mut(&mut self, replica: ReplicaId) -> Option<&mut Peer> {
+        self.peers.get_mut(usize::from(replica.0))?.as_mut()
+    }
+
+    fn get_or_insert_peer(&mut self, replica: ReplicaId) -> &mut Peer {
+        let index = usize::from(replica.0);
+        self.peers.resize_with(self.peers.len().max(index + 1), || None);
+        self.peers[index].get_or_insert_default()
+    }
+
     pub fn get_live_status(&self, replica: ReplicaId, now: Micros) -> Option<PeerStatus> {
-        self.peers.get(&replica).filter(|peer| now < peer.live_until).map(|peer| peer.status)
+        self.get_peer(replica).filter(|peer| now < peer.live_until).map(|peer| peer.status)
     }
 
     /// Returns the duration of the last probe of `replica`, if it is live.
     pub fn get_round_trip(&self, replica: ReplicaId, now: Micros) -> Option<Micros> {
-        self.peers.get(&replica).filter(|peer| now < peer.live_until).map(|peer| peer.round_trip)
+        self.get_peer(replica).filter(|peer| now < peer.live_until).map(|peer| peer.round_trip)
     }
 
     /// Whether a probe of `replica` is late. That is known well before its failure timeout, and may be a lost packet.
     pub fn is_overdue(&self, replica: ReplicaId, now: Micros) -> bool {
-        self.peers.get(&replica).is_some_and(|peer| {
-            peer.unanswered_since.is_some_and(|since| now > since + 2 * peer.round_trip + OVERDUE_MARGIN)
-        })
+        self.is_probe_late(replica, now, OVERDUE_MARGIN)
+    }
+
+    /// Whether a probe of `replica` is so late that it should pass no frames on, even if it is still live.
+    pub fn is_silent(&self, replica: ReplicaId, now: Micros) -> bool {
+        self.is_probe_late(replica, now, SILENCE_MARGIN)
+    }
+
+    fn is_probe_late(&self, replica: ReplicaId, now: Micros, margin: Micros) -> bool {
+        self.get_peer(replica)
+            .is_some_and(|peer| peer.unanswered_since.is_some_and(|since| now > since + 2 * peer.round_trip + margin))
     }
 
     /// Returns the incarnation of `replica` that answered last, or 0.
     pub fn get_last_incarnation(&self, replica: ReplicaId) -> u64 {
-        self.peers.get(&replica).map_or(0, |peer| peer.status.incarnation)
+        self.get_peer(replica).map_or(0, |peer| peer.status.incarnation)
     }
 
     /// Whether the status of `replica` is known to be newer than `time`.
     pub fn is_confirmed_since(&self, replica: ReplicaId, time: Micros) -> bool {
-        self.peers.get(&replica).is_some_and(|peer| peer.confirmed_at > time)
+        self.get_peer(replica).is_some_and(|peer| peer.confirmed_at > time)
     }
 
     pub fn is_probed(&self, replica: ReplicaId) -> bool {
-        self.peers.contains_key(&replica)
+        self.get_peer(replica).is_some()
     }
 
     pub fn handle_reply(&mut self, source: ReplicaId, sent_at: Micros, status: PeerStatus, now: Micros) {
-        if let Some(peer) = self.peers.get_mut(&source).filter(|peer| sent_at >= peer.confirmed_at) {
+        if let Some(peer) = self.get_peer_mut(source).filter(|peer| sent_at >= peer.confirmed_at) {
             peer.status = status;
             peer.confirmed_at = sent_at;
             peer.round_trip = now.saturating_sub(sent_at);
@@ -81,22 +105,20 @@ impl FailureDetector {
 
     /// A probe from a process that is not known to be live is answered by one in return.
     pub fn handle_probe(&mut self, source: ReplicaId, incarnation: u64, now: Micros) {
-        if let Some(peer) = self.peers.get_mut(&source)
-            && peer.status.incarnation != incarnation
-        {
+        if let Some(peer) = self.get_peer_mut(source).filter(|peer| peer.status.incarnation != incarnation) {
             peer.next_probe_at = peer.next_probe_at.min(now);
         }
     }
 
     /// Probes `replica` at the next timer run, unless a probe is on its way.
     pub fn request_probe(&mut self, replica: ReplicaId, now: Micros) {
-        if let Some(peer) = self.peers.get_mut(&replica).filter(|peer| peer.unanswered_since.is_none()) {
+        if let Some(peer) = self.get_peer_mut(replica).filter(|peer| peer.unanswered_since.is_none()) {
             peer.next_probe_at = now;
         }
     }
 
     pub fn handle_disconnect(&mut self, replica: ReplicaId, now: Micros) {
-        if let Some(peer) = self.peers.get_mut(&replica).filter(|peer| peer.live_until > now + RECONNECT_TIMEOUT) {
+        if let Some(peer) = self.get_peer_mut(replica).filter(|peer| peer.live_until > now + RECONNECT_TIMEOUT) {
             peer.live_until = now + RECONNECT_TIMEOUT;
             peer.next_probe_at = now;
         }
@@ -104,22 +126,23 @@ impl FailureDetector {
 
     /// Discards the status of `replica`, which describes a process that has ended, and probes for the new one.
     pub fn handle_restart(&mut self, replica: ReplicaId, now: Micros) {
-        if let Some(peer) = self.peers.get_mut(&replica) {
+        if let Some(peer) = self.get_peer_mut(replica) {
             *peer = Peer { confirmed_at: now, lease: peer.lease, ..Peer::default() };
         }
     }
 
     /// Excuses the peers for `duration`, in which this process did not run.
     pub fn handle_local_stall(&mut self, duration: Micros, now: Micros) {
-        for peer in self.peers.values_mut().filter(|peer| peer.live_until + duration > now) {
+        for peer in self.peers.iter_mut().flatten().filter(|peer| peer.live_until + duration > now) {
             peer.live_until = peer.live_until.max(now + RECONNECT_TIMEOUT);
+            peer.unanswered_since = None;
             peer.next_probe_at = now;
         }
     }
 }
 
 /// Probes the peers that are due: the `partners` that share a stream most often, then the `neighbors` that pass frames
-/// on, then the rest of the region and of `relays`. A peer that is not live is probed like a neighbor.
+/// on, then the rest of the region and of `relays`. A peer that is silent or not live is probed like a neighbor.
 pub(crate) fn send_probes(
     context: &mut Context,
     partners: &[ReplicaId],
@@ -131,17 +154,23 @@ pub(crate) fn send_probes(
     let targets: Vec<ReplicaId> = context.list_local_peers().chain(relays.iter().copied()).collect();
     let slow_interval = base_interval.max(PROBE_INTERVAL_PER_PEER * targets.len() as u64);
     let now = context.now;
+    if slow_interval > 3 * base_interval
+        && now >= context.detector.next_group_probe_at
+        && request_group_probes(context, partners)
+    {
+        context.detector.next_group_probe_at = now + slow_interval;
+    }
     let mut destinations = Vec::new();
     for target in targets {
         let interval = if partners.contains(&target) {
             base_interval
-        } else if neighbors.contains(&target) || !context.is_live(target) {
+        } else if neighbors.contains(&target) || !context.is_live(target) || context.detector.is_silent(target, now) {
             slow_interval.min(3 * base_interval)
         } else {
             slow_interval
         };
         let timeout = if context.is_local(target) { timeout } else { 2 * timeout };
-        let peer = context.detector.peers.entry(target).or_default();
+        let peer = context.detector.get_or_insert_peer(target);
         if now >= peer.next_probe_at || peer.next_probe_at > now + interval {
             peer.next_probe_at = now + interval - context.random.random_range(0..=interval / 4);
             peer.lease = timeout + interval - base_interval;
@@ -152,4 +181,20 @@ pub(crate) fn send_probes(
     }
     let probe = Message::Probe { incarnation: context.status.incarnation, sent_at: context.now };
     context.outbox.multicast_message(destinations, probe);
+}
+
+/// Probes the failure group of a partner that has fallen silent, because the rest of that group may have failed with
+/// it, and is otherwise probed seldom. Returns whether there is such a partner.
+fn request_group_probes(context: &mut Context, partners: &[ReplicaId]) -> bool {
+    let has_fallen_silent = |&&partner: &&ReplicaId| {
+        context.is_local(partner) && context.is_live(partner) && context.detector.is_silent(partner, context.now)
+    };
+    let Some(&partner) = partners.iter().find(has_fallen_silent) else { return false };
+    let Context { membership, detector, .. } = context;
+    for &member in membership.get_region_members(context.region) {
+        if membership.get_failure_group(member) == membership.get_failure_group(partner) {
+            detector.request_probe(member, context.now);
+        }
+    }
+    true
 }

@@ -12,7 +12,7 @@
 //! | `broadcast`, `grid` | Sends committed entries to the region, and through relays to other regions |
 //! | `gather`, `fitness` | Joins the batches of a large region at a hub, and rates replicas for such roles |
 //! | `inbox` | Orders received entries and applies them to the `table` |
-//! | `table`, `watermark` | The applied position of each stream, and the watermarks that follow from it |
+//! | `table`, `counted`, `watermark` | The applied position of each stream, and the watermarks that follow from it |
 //! | `gossip`, `repair`, `grace`, `cache` | Finds gaps and fetches the missing entries |
 //! | `lag` | Decides when a state delta is cheaper than fetching |
 //! | `catch_up` | Decides when a restarted replica may answer and vote |
@@ -25,6 +25,7 @@ mod catch_up;
 mod clock;
 mod closer;
 mod context;
+mod counted;
 mod detector;
 mod entry;
 mod entry_list;

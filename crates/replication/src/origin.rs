@@ -391,14 +391,18 @@ impl Origin {
         let Some(own) = self.get_descriptor().filter(|_| context.now >= self.next_admission_request_at) else { return };
         let is_counted = |scope| context.table.get_inherited_marks(own.stream, scope).is_some();
         let list_sponsors = |scope| {
-            let origins = context.table.list_counted_streams(scope).map(|(state, _)| state.descriptor.holders[0]);
+            let regions =
+                context.table.list_regions().filter(|&region| scope == Scope::Global || region == context.region);
+            let counted = regions.flat_map(|region| context.table.list_counted_streams(region, scope));
+            let origins = Vec::from_iter(counted.map(|(state, _)| state.descriptor.holders[0]));
             origins
+                .into_iter()
                 .filter(|&origin| origin.replica != context.replica && context.is_running(origin))
                 .map(|origin| origin.replica)
         };
         let is_region_destroyed = context.get_watermark(Scope::Regional) == Timestamp::MAX;
         let (descriptor, sponsors): (_, Vec<_>) = if !is_counted(Scope::Regional) && !is_region_destroyed {
-            (own, list_sponsors(Scope::Regional).filter(|&sponsor| context.is_local(sponsor)).collect())
+            (own, list_sponsors(Scope::Regional).collect())
         } else if is_counted(Scope::Global) {
             return;
         } else if is_region_destroyed {

@@ -37,7 +37,8 @@ impl StreamTable {
     ) -> Vec<BlockingStream> {
         let scope = if home_region.is_some() { Scope::Regional } else { Scope::Global };
         let counted = || {
-            self.list_counted_streams(scope).filter(|(state, _)| home_region.is_none_or(|home| home == state.region))
+            let regions = self.list_regions().filter(|&region| home_region.is_none_or(|home| home == region));
+            regions.flat_map(|region| self.list_counted_streams(region, scope))
         };
         let is_timestamp_behind = counted().any(|(_, marks)| marks.timestamp < close_timestamp);
         let mut blocking: Vec<BlockingStream> = counted()

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use latchdb_command::{Frontier, RegionId, RegionSet, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::counted::CountedStreams;
 use crate::entry::{Batch, Close, Descriptor, Entry};
 use crate::membership::Membership;
 use crate::stream_map::StreamMap;
 use crate::validation::are_in_range;
-use crate::watermark::{Marks, Scope, compute_inherited_marks};
+use crate::watermark::{Marks, Scope};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamState {
@@ -59,6 +60,12 @@ impl StreamState {
         }
     }
 
+    /// Returns the admitted streams and the successor, each with this stream's marks at the entry that names it.
+    fn list_edges(&self) -> impl Iterator<Item = (StreamId, [Marks; 2])> {
+        let successor = self.close.and_then(|close| close.successor).map(|next| (next.stream, self.marks));
+        self.admissions.iter().copied().chain(successor)
+    }
+
     fn compute_history_id(&self) -> HistoryId {
         let successor = self.close.and_then(|close| close.successor);
         successor.map_or(UNKNOWN_HISTORY, |first| (first.stream.0 as u32).max(1).to_le_bytes())
@@ -96,7 +103,6 @@ pub fn are_valid_streams(streams: &[StreamState], membership: &Membership) -> bo
     ids.len() == streams.len()
         && are_in_range([byte_count])
         && streams.iter().all(|state| {
-            let successor = state.close.and_then(|close| close.successor).map(|successor| successor.stream);
             membership.is_valid_descriptor(&state.descriptor)
                 && membership.get_stream_region(state.descriptor.stream) == state.region
                 && are_in_range([
@@ -106,12 +112,7 @@ pub fn are_valid_streams(streams: &[StreamState], membership: &Membership) -> bo
                     state.sealable_timestamp,
                 ])
                 && state.close.is_none_or(|close| membership.is_valid_close(&close))
-                && state
-                    .admissions
-                    .iter()
-                    .map(|admission| admission.0)
-                    .chain(successor)
-                    .all(|stream| ids.contains(&stream))
+                && state.list_edges().all(|(target, _)| ids.contains(&target))
         })
 }
 
@@ -138,9 +139,7 @@ pub struct StreamTable {
     initial_region_count: usize,
     /// By region, identifies the `Close` of its genesis stream.
     history_ids: Vec<HistoryId>,
-    /// By scope, the indexes of the counted streams in order, and the marks that they inherit.
-    counted: [Vec<(usize, Marks)>; 2],
-    is_topology_stale: bool,
+    counted: CountedStreams,
     global_marks: Marks,
     regional_marks: Vec<Marks>,
     region_bytes: Vec<u64>,
@@ -165,15 +164,14 @@ impl StreamTable {
             self.genesis_indexes.push(index);
             self.region_bytes.push(0);
         }
-        self.is_topology_stale = true;
-        self.version += 1;
-        self.refresh_watermarks();
+        self.recount_streams();
     }
 
     fn insert_stream(&mut self, descriptor: Descriptor, region: RegionId) -> usize {
         *self.indexes.entry(descriptor.stream).or_insert_with(|| {
             self.active.insert(descriptor.stream, self.streams.len());
             self.streams.push(StreamState::new(descriptor, region));
+            self.counted.add_stream(region);
             self.streams.len() - 1
         })
     }
@@ -251,10 +249,13 @@ impl StreamTable {
             Entry::Close(close) => {
                 let index = self.insert_stream(close.descriptor, region);
                 self.streams[index].close = Some(**close);
+                self.counted.close_stream(index);
                 if let Some(successor) = close.successor {
-                    self.insert_stream(successor, region);
+                    self.add_edge(index, successor, region, self.streams[index].marks);
                 }
-                self.is_topology_stale = true;
+                if close.descriptor.is_genesis() {
+                    self.update_history_ids();
+                }
                 index
             }
         };
@@ -274,9 +275,8 @@ impl StreamTable {
         let marks = Scope::BOTH.map(|scope| batch.get_marks(scope));
         if let Some(control) = &batch.control {
             for admitted in &control.admitted {
-                self.insert_stream(*admitted, membership.get_stream_region(admitted.stream));
+                self.add_edge(index, *admitted, membership.get_stream_region(admitted.stream), marks);
                 self.streams[index].admissions.push((admitted.stream, marks));
-                self.is_topology_stale = true;
             }
             for retired in &control.retired {
                 self.streams[index].retirements.push((batch.sequence, *retired));
@@ -286,6 +286,7 @@ impl StreamTable {
         let state = &mut self.streams[index];
         assert!(state.close.is_none(), "batch {} follows the close of {:?}", batch.sequence, state.descriptor);
         state.marks = marks;
+        self.counted.raise_marks(index, region, marks);
         if !batch.payload.is_empty() {
             state.update_timestamp = batch.timestamp;
         }
@@ -294,6 +295,12 @@ impl StreamTable {
         }
         self.observe_timestamps(index);
         index
+    }
+
+    /// Records that the stream at index `source` names `target`, a stream of `region`, when it has `marks`.
+    fn add_edge(&mut self, source: usize, target: Descriptor, region: RegionId, marks: [Marks; 2]) {
+        let target = self.insert_stream(target, region);
+        self.counted.add_edge(source, target, marks, |index| self.streams[index].marks);
     }
 
     fn observe_timestamps(&mut self, index: usize) {
@@ -326,70 +333,94 @@ impl StreamTable {
         let indexes: BTreeMap<StreamId, &StreamState> =
             streams.iter().map(|state| (state.descriptor.stream, state)).collect();
         for state in adopted() {
-            for admitted in state.admissions.iter().map(|admission| indexes[&admission.0]) {
-                self.insert_stream(admitted.descriptor, admitted.region);
+            for (target, _) in state.list_edges() {
+                self.insert_stream(indexes[&target].descriptor, indexes[&target].region);
             }
             for (_, retired) in &state.retirements {
                 self.active.remove(retired);
             }
         }
-        self.is_topology_stale = true;
+        self.recount_streams();
+    }
+
+    /// Derives the counted streams anew, after a change other than by `apply_entry`.
+    fn recount_streams(&mut self) {
+        let mut counted = CountedStreams::default();
+        let get_marks = |index: usize| self.streams[index].marks;
+        self.streams.iter().for_each(|state| counted.add_stream(state.region));
+        for (index, state) in self.streams.iter().enumerate() {
+            if state.close.is_some() {
+                counted.close_stream(index);
+            }
+            for (target, marks) in state.list_edges() {
+                counted.add_edge(index, self.indexes[&target], marks, get_marks);
+            }
+        }
+        for (region_index, &root) in self.genesis_indexes.iter().enumerate() {
+            counted.add_root(root, Scope::Regional, get_marks);
+            if region_index < self.initial_region_count {
+                counted.add_root(root, Scope::Global, get_marks);
+            }
+        }
+        self.counted = counted;
+        self.update_history_ids();
         self.version += 1;
         self.refresh_watermarks();
+    }
+
+    fn update_history_ids(&mut self) {
+        self.history_ids = self.genesis_indexes.iter().map(|&index| self.streams[index].compute_history_id()).collect();
     }
 
     pub(crate) fn refresh_watermarks(&mut self) {
         if std::mem::replace(&mut self.refreshed_version, self.version) == self.version {
             return;
         }
-        if std::mem::take(&mut self.is_topology_stale) {
-            self.counted = Scope::BOTH.map(|scope| self.compute_counted_streams(scope));
-            self.history_ids =
-                self.genesis_indexes.iter().map(|&index| self.streams[index].compute_history_id()).collect();
+        let mut global_marks = Marks::MAX;
+        self.regional_marks.clear();
+        for [global, regional] in self.counted.compute_lowest_marks() {
+            global_marks = global_marks.meet(global);
+            // A region without counted streams is destroyed, and nothing can change its keys any more.
+            self.regional_marks.push(regional);
         }
-        self.global_marks =
-            self.list_counted_streams(Scope::Global).map(|(_, marks)| marks).reduce(Marks::meet).unwrap_or_default();
-        // A region without counted streams is destroyed, and nothing can change its keys any more.
-        let mut regional =
-            vec![Marks { timestamp: Timestamp::MAX, watermark: Timestamp::MAX }; self.genesis_indexes.len()];
-        for (state, marks) in self.list_counted_streams(Scope::Regional) {
-            let lowest = &mut regional[usize::from(state.region.0)];
-            *lowest = lowest.meet(marks);
-        }
-        self.regional_marks = regional;
+        // Without any counted stream, a later one could start from any marks.
+        self.global_marks = if global_marks == Marks::MAX { Marks::default() } else { global_marks };
     }
 
-    fn compute_counted_streams(&self, scope: Scope) -> Vec<(usize, Marks)> {
-        let root_count = if scope == Scope::Global { self.initial_region_count } else { self.genesis_indexes.len() };
-        let list_edges = |index: usize| {
-            let state = &self.streams[index];
-            let successor = state.close.and_then(|close| close.successor).map(|next| (next.stream, state.marks));
-            let edges = state.admissions.iter().copied().chain(successor);
-            edges
-                .map(|(target, marks)| (self.indexes[&target], marks[scope.get_index()]))
-                .filter(|&(target, _)| scope == Scope::Global || self.streams[target].region == state.region)
-                .collect()
-        };
-        let roots = self.genesis_indexes[..root_count].iter().copied();
-        let inherited = compute_inherited_marks(self.streams.len(), roots, list_edges).into_iter().enumerate();
-        inherited
-            .filter_map(|(index, marks)| Some((index, marks?)))
-            .filter(|&(index, _)| self.streams[index].close.is_none())
-            .collect()
+    /// Returns the streams of `region` that have no applied `Close`.
+    pub(crate) fn list_open_streams(&self, region: RegionId) -> impl Iterator<Item = &StreamState> {
+        self.counted.get_open_streams(region).iter().map(|&index| &self.streams[index])
     }
 
-    /// Returns the counted streams of `scope`, each with its own marks or the inherited ones, whichever are greater.
-    pub fn list_counted_streams(&self, scope: Scope) -> impl Iterator<Item = (&StreamState, Marks)> {
-        self.counted[scope.get_index()].iter().map(move |&(index, inherited)| {
-            let state = &self.streams[index];
-            (state, inherited.join(state.marks[scope.get_index()]))
-        })
+    /// Returns the counted streams of `region`, each with its own marks or the inherited ones, whichever are greater.
+    pub(crate) fn list_counted_streams(
+        &self,
+        region: RegionId,
+        scope: Scope,
+    ) -> impl Iterator<Item = (&StreamState, Marks)> {
+        self.counted.list_counted_streams(region, scope).map(|(index, marks)| (&self.streams[index], marks))
+    }
+
+    /// Returns the regions of which this table has streams.
+    pub(crate) fn list_regions(&self) -> impl Iterator<Item = RegionId> + use<> {
+        (0..self.genesis_indexes.len() as u8).map(RegionId)
     }
 
     /// Returns what `stream` inherits, or `None` if it is not counted.
-    pub fn get_inherited_marks(&self, stream: StreamId, scope: Scope) -> Option<Marks> {
-        let counted = &self.counted[scope.get_index()];
-        Some(counted[counted.binary_search_by_key(self.indexes.get(&stream)?, |entry| entry.0).ok()?].1)
+    pub(crate) fn get_inherited_marks(&self, stream: StreamId, scope: Scope) -> Option<Marks> {
+        self.counted.get_inherited_marks(*self.indexes.get(&stream)?, scope)
+    }
+
+    /// Returns the marks of `stream` or the inherited ones, whichever are greater, or `None` if it is not counted.
+    pub(crate) fn get_counted_marks(&self, stream: StreamId, scope: Scope) -> Option<Marks> {
+        Some(self.get_inherited_marks(stream, scope)?.join(self.get_stream(stream)?.marks[scope.get_index()]))
+    }
+
+    /// Returns the number of closed streams that are not retired.
+    pub(crate) fn get_unretired_count(&self) -> usize {
+        self.active
+            .len()
+            .saturating_sub(self.list_regions().map(|region| self.counted.get_open_streams(region).len()).sum())
     }
 
     /// Returns the watermark (`timestamp`) and the finality watermark (`watermark`) of `scope`, seen from `region`.
@@ -440,7 +471,11 @@ impl StreamTable {
 
 #[cfg(test)]
 mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
+    use crate::entry::Control;
 
     fn build_membership() -> Membership {
         let mut membership = Membership::default();
@@ -448,6 +483,88 @@ mod tests {
             membership.add_member(RegionId(0), failure_group);
         }
         membership
+    }
+
+    /// Returns a random entry that may follow in `table`. Admissions name any stream, so paths join and form cycles.
+    fn draw_entry(table: &StreamTable, random: &mut ChaCha8Rng, timestamp: Timestamp) -> Entry {
+        let open = Vec::from_iter(table.get_streams().iter().filter(|state| state.close.is_none()));
+        let state = open[random.random_range(0..open.len())];
+        let new_stream = StreamId::new(state.descriptor.stream.get_origin(), timestamp);
+        let new = Descriptor { stream: new_stream, generation: timestamp, ..state.descriptor };
+        let known = table.get_streams()[random.random_range(0..table.get_streams().len())].descriptor;
+        let admitted = match random.random_range(0..8) {
+            0 | 1 => {
+                return Entry::Close(Box::new(Close {
+                    descriptor: state.descriptor,
+                    length: state.sequence,
+                    successor: Some(new),
+                }));
+            }
+            2 => vec![new],
+            3 => vec![known],
+            _ => Vec::new(),
+        };
+        Entry::Batch(Batch {
+            stream: state.descriptor.stream,
+            sequence: state.sequence + 1,
+            timestamp,
+            watermark_lags: state.marks.map(|marks| random.random_range(0..=timestamp - marks.watermark)),
+            has_sealable_update: false,
+            control: Some(Control { admitted, ..Control::default() }.into()),
+            payload: Default::default(),
+        })
+    }
+
+    /// Applies the definition: relaxes every edge until nothing changes.
+    fn compute_counted_marks(table: &StreamTable, scope: Scope) -> BTreeMap<StreamId, Marks> {
+        let root_count = if scope == Scope::Global { table.initial_region_count } else { table.genesis_indexes.len() };
+        let roots = table.genesis_indexes[..root_count].iter().map(|&index| table.streams[index].descriptor.stream);
+        let mut inherited = BTreeMap::from_iter(roots.map(|root| (root, Marks::default())));
+        let get_state = |stream| table.get_stream(stream).unwrap();
+        let mut previous = BTreeMap::new();
+        while previous != inherited {
+            previous = inherited.clone();
+            for (state, known) in previous.iter().map(|(&stream, &known)| (get_state(stream), known)) {
+                for (target, marks) in state.list_edges() {
+                    if scope == Scope::Global || get_state(target).region == state.region {
+                        let offered = known.join(marks[scope.get_index()]);
+                        inherited.entry(target).and_modify(|lowest| *lowest = lowest.meet(offered)).or_insert(offered);
+                    }
+                }
+            }
+        }
+        let open = inherited.into_iter().filter(|&(stream, _)| get_state(stream).close.is_none());
+        open.map(|(stream, marks)| (stream, marks.join(get_state(stream).marks[scope.get_index()]))).collect()
+    }
+
+    #[test]
+    fn counted_streams_match_their_definition_after_every_entry_and_after_adoption() {
+        let mut membership = build_membership();
+        for (region, failure_group) in [1, 2].into_iter().flat_map(|region| ["a", "b", "c"].map(|name| (region, name)))
+        {
+            membership.add_member(RegionId(region), failure_group);
+        }
+        for seed in 0..30 {
+            let (mut table, mut random) = (StreamTable::new(&membership, 2), ChaCha8Rng::seed_from_u64(seed));
+            for timestamp in 1..100 {
+                table.apply_entry(&draw_entry(&table, &mut random, timestamp), &membership);
+                table.refresh_watermarks();
+                let mut adopter = StreamTable::new(&membership, 2);
+                adopter.adopt_streams(table.get_streams(), RegionSet::ALL);
+                for (table, scope) in
+                    [&table, &adopter].into_iter().flat_map(|table| Scope::BOTH.map(|scope| (table, scope)))
+                {
+                    let expected = compute_counted_marks(table, scope);
+                    let counted = table.list_regions().flat_map(|region| table.list_counted_streams(region, scope));
+                    assert_eq!(
+                        BTreeMap::from_iter(counted.map(|(state, marks)| (state.descriptor.stream, marks))),
+                        expected
+                    );
+                    let lowest = table.list_regions().map(|region| table.get_lowest_marks(scope, region));
+                    assert_eq!(lowest.reduce(Marks::meet), expected.into_values().reduce(Marks::meet), "seed {seed}");
+                }
+            }
+        }
     }
 
     #[test]

@@ -1,0 +1,144 @@
+//! Which streams count, and the lowest marks over them.
+//!
+//! The counted streams of a scope are the open streams that are reachable from its genesis streams through applied
+//! `Close` records and admissions. Each inherits the marks of its predecessors: the maximum along a path, and the
+//! minimum over paths. Both watermarks are therefore monotone functions of the frontier.
+//!
+//! Edges are only ever added, so an entry changes what the streams after it inherit, and nothing else. Streams are
+//! identified by their index in the stream table.
+
+use std::collections::VecDeque;
+
+use latchdb_command::RegionId;
+
+use crate::watermark::{Marks, Scope};
+
+#[derive(Debug)]
+struct Node {
+    region: RegionId,
+    /// The admitted streams and the successor, each with this stream's marks at that entry.
+    edges: Vec<(usize, [Marks; 2])>,
+    /// By scope, and `None` while the stream is unreachable.
+    inherited: [Option<Marks>; 2],
+}
+
+/// The open streams of one region. Every turn reads their marks, so those are contiguous.
+#[derive(Debug, Default)]
+struct OpenStreams {
+    indexes: Vec<usize>,
+    /// By scope, parallel to `indexes`. Inherited marks are included, and a stream that does not count has `Marks::MAX`.
+    marks: Vec<[Marks; 2]>,
+    /// The minimum of `marks`, or `None` if they have changed since.
+    lowest: Option<[Marks; 2]>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct CountedStreams {
+    nodes: Vec<Node>,
+    /// The position of each open stream in its region's `OpenStreams`.
+    slots: Vec<Option<u32>>,
+    regions: Vec<OpenStreams>,
+}
+
+impl CountedStreams {
+    /// Adds the next stream of the table, as open and unreachable.
+    pub fn add_stream(&mut self, region: RegionId) {
+        let region_index = usize::from(region.0);
+        self.regions.resize_with(self.regions.len().max(region_index + 1), OpenStreams::default);
+        let open = &mut self.regions[region_index];
+        self.slots.push(Some(open.indexes.len() as u32));
+        open.indexes.push(self.nodes.len());
+        open.marks.push([Marks::MAX; 2]);
+        self.nodes.push(Node { region, edges: Vec::new(), inherited: [None; 2] });
+    }
+
+    pub fn close_stream(&mut self, index: usize) {
+        let Some(slot) = self.slots[index].take() else { return };
+        let open = &mut self.regions[usize::from(self.nodes[index].region.0)];
+        open.indexes.swap_remove(slot as usize);
+        open.marks.swap_remove(slot as usize);
+        open.lowest = None;
+        if let Some(&moved) = open.indexes.get(slot as usize) {
+            self.slots[moved] = Some(slot);
+        }
+    }
+
+    /// Records the `marks` of the next batch of the stream `index`, which are at least those of its previous batch.
+    pub fn raise_marks(&mut self, index: usize, region: RegionId, marks: [Marks; 2]) {
+        let Some(slot) = self.slots[index] else { return };
+        let open = &mut self.regions[usize::from(region.0)];
+        open.marks[slot as usize].iter_mut().zip(marks).for_each(|(known, shown)| *known = known.join(shown));
+        open.lowest = None;
+    }
+
+    /// Makes the stream `index` a root of `scope`. `get_marks` returns the marks of a stream's last applied batch.
+    pub fn add_root(&mut self, index: usize, scope: Scope, get_marks: impl Fn(usize) -> [Marks; 2]) {
+        self.offer_marks(index, scope, Marks::default(), get_marks);
+    }
+
+    /// Records that the stream `source` named `target` when it had `marks`.
+    pub fn add_edge(
+        &mut self,
+        source: usize,
+        target: usize,
+        marks: [Marks; 2],
+        get_marks: impl Fn(usize) -> [Marks; 2],
+    ) {
+        self.nodes[source].edges.push((target, marks));
+        for scope in Scope::BOTH {
+            if let Some(offered) = self.follow_edge(source, (target, marks), scope) {
+                self.offer_marks(target, scope, offered, &get_marks);
+            }
+        }
+    }
+
+    /// Returns what the target of an edge inherits through it, if the edge is reachable in `scope`.
+    fn follow_edge(&self, source: usize, (target, marks): (usize, [Marks; 2]), scope: Scope) -> Option<Marks> {
+        let source = &self.nodes[source];
+        let is_in_scope = scope == Scope::Global || self.nodes[target].region == source.region;
+        Some(source.inherited[scope.get_index()].filter(|_| is_in_scope)?.join(marks[scope.get_index()]))
+    }
+
+    /// Lowers what the stream `index` inherits to at most `offered`, and likewise for the streams after it.
+    fn offer_marks(&mut self, index: usize, scope: Scope, offered: Marks, get_marks: impl Fn(usize) -> [Marks; 2]) {
+        let mut worklist = VecDeque::from([(index, offered)]);
+        while let Some((index, offered)) = worklist.pop_front() {
+            let node = &mut self.nodes[index];
+            let lowest = node.inherited[scope.get_index()].map_or(offered, |known| known.meet(offered));
+            if node.inherited[scope.get_index()].replace(lowest) == Some(lowest) {
+                continue;
+            }
+            if let Some(slot) = self.slots[index] {
+                let open = &mut self.regions[usize::from(node.region.0)];
+                open.marks[slot as usize][scope.get_index()] = lowest.join(get_marks(index)[scope.get_index()]);
+                open.lowest = None;
+            }
+            let edges = self.nodes[index].edges.iter();
+            worklist.extend(edges.filter_map(|&edge| Some((edge.0, self.follow_edge(index, edge, scope)?))));
+        }
+    }
+
+    /// Returns the lowest marks of each region by scope, which are `Marks::MAX` if none of its streams counts.
+    pub fn compute_lowest_marks(&mut self) -> impl Iterator<Item = [Marks; 2]> {
+        let meet_scopes = |left: [Marks; 2], right: &[Marks; 2]| [left[0].meet(right[0]), left[1].meet(right[1])];
+        self.regions.iter_mut().map(move |OpenStreams { marks, lowest, .. }| {
+            *lowest.get_or_insert_with(|| marks.iter().fold([Marks::MAX; 2], meet_scopes))
+        })
+    }
+
+    pub fn get_open_streams(&self, region: RegionId) -> &[usize] {
+        &self.regions[usize::from(region.0)].indexes
+    }
+
+    /// Returns the counted streams of `region`, each with its own marks or the inherited ones, whichever are greater.
+    pub fn list_counted_streams(&self, region: RegionId, scope: Scope) -> impl Iterator<Item = (usize, Marks)> {
+        let open = &self.regions[usize::from(region.0)];
+        let marks = open.marks.iter().map(move |marks| marks[scope.get_index()]);
+        open.indexes.iter().copied().zip(marks).filter(|&(_, marks)| marks != Marks::MAX)
+    }
+
+    /// Returns what the stream `index` inherits, or `None` if it is not counted.
+    pub fn get_inherited_marks(&self, index: usize, scope: Scope) -> Option<Marks> {
+        self.slots[index].and(self.nodes[index].inherited[scope.get_index()])
+    }
+}
