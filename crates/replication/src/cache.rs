@@ -1,4 +1,6 @@
 //! Recently applied batches, kept for peers that missed them.
+//!
+//! Every applied batch passes through here and few are read, so insertion and eviction touch only consecutive memory.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -7,39 +9,150 @@ use latchdb_command::{RegionId, StreamId};
 use crate::entry::Batch;
 use crate::stream_map::StreamMap;
 
+/// The queue of a region grows by chunks of this many batches, so that it is never copied whole.
+const CHUNK_LENGTH: u64 = 256;
+/// A lookup follows at most this many links.
+const ANCHOR_INTERVAL: u64 = 16;
+
+/// The number of batches that a region had cached before some batch.
+type Position = u64;
+
+struct CachedBatch {
+    batch: Batch,
+    /// The position of the previous batch of its stream, which may be evicted.
+    previous: Option<Position>,
+}
+
 #[derive(Default)]
-struct RegionBudget {
-    /// The stream of each cached batch, oldest first.
-    order: VecDeque<StreamId>,
+struct RegionQueue {
+    /// Oldest first. Each chunk but the first starts at a multiple of `CHUNK_LENGTH`.
+    chunks: VecDeque<VecDeque<CachedBatch>>,
+    start: Position,
+    end: Position,
     byte_count: usize,
+}
+
+impl RegionQueue {
+    fn push_batch(&mut self, cached: CachedBatch) -> Position {
+        if self.end.is_multiple_of(CHUNK_LENGTH) {
+            self.chunks.push_back(VecDeque::with_capacity(CHUNK_LENGTH as usize));
+        }
+        self.byte_count += cached.batch.get_size();
+        self.chunks.back_mut().expect("a chunk is removed only after its last position").push_back(cached);
+        self.end += 1;
+        self.end - 1
+    }
+
+    fn pop_batch(&mut self) -> Option<(Position, Batch)> {
+        let CachedBatch { batch, .. } = self.chunks.front_mut()?.pop_front()?;
+        self.byte_count -= batch.get_size();
+        self.start += 1;
+        if self.start.is_multiple_of(CHUNK_LENGTH) {
+            self.chunks.pop_front();
+        }
+        Some((self.start - 1, batch))
+    }
+
+    fn get_batch(&self, position: Position) -> Option<&CachedBatch> {
+        let offset = position.checked_sub(self.start)?.min(position % CHUNK_LENGTH);
+        self.chunks.get((position / CHUNK_LENGTH - self.start / CHUNK_LENGTH) as usize)?.get(offset as usize)
+    }
+}
+
+struct StreamIndex {
+    region: RegionId,
+    newest: Option<Position>,
+    inserted_count: u64,
+    /// The sequence and the position of every `ANCHOR_INTERVAL`th batch. The first ones may be evicted.
+    anchors: VecDeque<(u64, Position)>,
 }
 
 /// Each region has its own budget, so that the last batches of a region that is cut off stay available.
 #[derive(Default)]
 pub(crate) struct BatchCache {
-    streams: StreamMap<VecDeque<Batch>>,
-    budgets: BTreeMap<RegionId, RegionBudget>,
+    /// The streams that have a cached batch.
+    streams: StreamMap<StreamIndex>,
+    queues: BTreeMap<RegionId, RegionQueue>,
 }
 
 impl BatchCache {
     /// `batch` follows every cached batch of its stream.
     pub fn insert_batch(&mut self, region: RegionId, batch: Batch, limit_bytes: usize) {
-        let budget = self.budgets.entry(region).or_default();
-        budget.byte_count += batch.get_size();
-        budget.order.push_back(batch.stream);
-        self.streams.entry(batch.stream).or_default().push_back(batch);
-        while budget.byte_count > limit_bytes {
-            let stream = budget.order.pop_front().expect("byte_count is the size of the ordered batches");
-            let batches = self.streams.get_mut(&stream).expect("every ordered stream has a batch");
-            budget.byte_count -= batches.pop_front().map_or(0, |evicted| evicted.get_size());
-            if batches.is_empty() {
-                self.streams.remove(&stream);
+        let queue = self.queues.entry(region).or_default();
+        let create_index = || StreamIndex { region, newest: None, inserted_count: 0, anchors: VecDeque::new() };
+        let (index, sequence) = (self.streams.entry(batch.stream).or_insert_with(create_index), batch.sequence);
+        let position = queue.push_batch(CachedBatch { batch, previous: index.newest });
+        index.newest = Some(position);
+        index.inserted_count += 1;
+        if index.inserted_count.is_multiple_of(ANCHOR_INTERVAL) {
+            while index.anchors.pop_front_if(|anchor| anchor.1 < queue.start).is_some() {}
+            index.anchors.push_back((sequence, position));
+        }
+        while queue.byte_count > limit_bytes
+            && let Some((position, evicted)) = queue.pop_batch()
+        {
+            if self.streams[&evicted.stream].newest == Some(position) {
+                self.streams.remove(&evicted.stream);
             }
         }
     }
 
     pub fn get_batch(&self, stream: StreamId, sequence: u64) -> Option<&Batch> {
-        let batches = self.streams.get(&stream)?;
-        batches.get(batches.binary_search_by_key(&sequence, |batch| batch.sequence).ok()?)
+        let index = self.streams.get(&stream)?;
+        let queue = &self.queues[&index.region];
+        let anchor = index.anchors.get(index.anchors.partition_point(|anchor| anchor.0 < sequence));
+        let mut cached = queue.get_batch(anchor.map(|anchor| anchor.1).or(index.newest)?)?;
+        while cached.batch.sequence > sequence {
+            cached = queue.get_batch(cached.previous?)?;
+        }
+        (cached.batch.sequence == sequence).then_some(&cached.batch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_command::ReplicaId;
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    fn build_batch(stream: StreamId, sequence: u64) -> Batch {
+        let payload = Default::default();
+        Batch {
+            stream,
+            sequence,
+            timestamp: 0,
+            watermark_lags: [0; 2],
+            has_sealable_update: false,
+            control: None,
+            payload,
+        }
+    }
+
+    #[test]
+    fn finds_exactly_the_newest_batches_that_fit() {
+        let streams = [0, 1, 2].map(|origin| StreamId::new(ReplicaId(origin), 1));
+        for capacity in [0, 1, 40, CHUNK_LENGTH as usize, 600] {
+            let (mut cache, mut random) = (BatchCache::default(), ChaCha8Rng::seed_from_u64(0));
+            let (mut inserted, mut sequences) = (Vec::new(), [0; 3]);
+            for step in 0..1_500 {
+                // The last stream is rare, and a state delta skips sequences.
+                let index = if random.random_ratio(1, 100) { 2 } else { random.random_range(0..2) };
+                sequences[index] += if random.random_ratio(1, 20) { 3 } else { 1 };
+                let batch = build_batch(streams[index], sequences[index]);
+                cache.insert_batch(RegionId(0), batch.clone(), capacity * batch.get_size());
+                inserted.push(batch);
+                if step % 37 == 0 {
+                    let list_cached = |(stream, last): (StreamId, u64)| {
+                        Vec::from_iter((0..last + 2).filter_map(|sequence| cache.get_batch(stream, sequence).cloned()))
+                    };
+                    let mut expected = inserted[inserted.len().saturating_sub(capacity)..].to_vec();
+                    expected.sort_by_key(|batch| batch.stream);
+                    assert_eq!(Vec::from_iter(streams.into_iter().zip(sequences).flat_map(list_cached)), expected);
+                    assert!(cache.streams.len() <= capacity);
+                }
+            }
+        }
     }
 }
