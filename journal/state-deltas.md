@@ -130,8 +130,47 @@ machines, with joins up to four times slower, these are the likely causes of its
 | 77 s with uniform keys, 377 MB | Not measured | 13.4 s |
 | 10 minutes, 814 MB, updates continue | Not measured | Never, in 9 minutes |
 
-The last row is open. At peak a source had so little CPU to spare that its scan took 30 s, and a receiver needed as long again. The
-backlog that built up meanwhile was above the switch of 42 MB a region, so each installation ended in another request. Receivers
-also fetched over 100,000 batches in 5 s while they downloaded. Nothing slowed the writers: shedding needs a third of the *writer's*
-region to be behind, and the other regions kept up. Three changes follow from that, none of them built: replay a backlog that is
-already in the inbox instead of taking another delta, divide the scan among several sources, and shed in every region while one repairs.
+## One delta after another
+
+The logs of the last row showed five causes. My first reading, that the region was simply short of CPU, was wrong: its
+replicas had 10 to 20% idle time, and replay runs at four times the peak.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The switch counted batches that were already in the inbox, and for each region alone | The other 160 replicas had installed their delta, and had every later batch queued. They made 500 requests in 30 s. Each loaded a source, which then lagged and made its own. | Only missing batches count toward a region's share. A queued backlog is replayed up to twice the whole switch. |
+| The second delta was as large as the first, 10,836 chunks against 12,372 | Its source had meanwhile installed the requester's own keys, which stamped them as changed. | For a minute, the size of the last delta is the estimate for the next. |
+| An offer to a region paused every member that was 1.4 s behind | By reading | Queued batches do not count there either. |
+| A full inbox dropped each fetched batch, and the fetch was repeated | 30,000 batches a second, for a minute | A paused region is not fetched without room. It may use the room for batches in order, 900 MB instead of 512. |
+| The source scanned in the time that its joins left | 30 to 40 s | A scan for another region gets about three quarters of the engine. |
+
+Not built:
+
+- **Shedding in every region** while one repairs. It would refuse updates that healthy regions can take, and was not needed.
+- **A scan divided among sources.** Counters and dots must come from one snapshot, and tokens must cover all of them.
+- **A stamp for installed keys**, to leave them out of the next delta. It needs the key's earlier stamp as well.
+- **Epochs in the checkpoint.** After a power loss of every replica, a region is behind the others' checkpoints by up to the
+  checkpoint interval, so two sections, before and after a partition, would not help. It would take a stamp for each key.
+
+On 15 two-core machines in five regions, with 30 million keys and 2 million updates/s, a region was cut off for 550 s and
+the load continued. Every replica took one delta, of 658 MB in that region: scanned in 15 s, installed in 23 to 25 s, and
+replayed in 10 s. Latencies were normal after 53 s, and 7 million updates were shed meanwhile. The changes were not measured
+one by one.
+
+## Page faults
+
+The profile of that heal had the kernel's page allocation on top: 40% of the source's CPU, and a third of a receiver's. These
+guests report free memory to their host, and the first write to it then runs at 220 MB/s, or 330 MB/s with huge pages. I first
+measured 2,000 MB/s for huge pages, and nearly moved the heap to them, but that test had reused the memory of the one before it.
+
+A partition announces its repair, so the heap is now faulted in while it lasts (`delta/forecast.rs`, and the purge thread). On
+local processes, a receiver's threads then faulted in under 2 MB during its download and installation of 94 MB.
+
+## Lost chunks and offers
+
+The heal of 19 s on 27 replicas ([verification](../docs/verification.md)) abandoned two deltas in turn. The logs show a broken
+connection and no reason. The times fit a source that released its snapshot 3 s after the last request, while a receiver waited
+for its other stripes. Snapshots and stripes are now kept for 10 s, and the reason is logged.
+
+On the 15 machines, four replicas timed out on their offer, most likely because it was queued behind their stripe. Moving it
+to the control connection was worse: half of six local replicas lost it with a connection attempt from before the heal, and
+the heal took 3.8 s instead of 1.7. It is now sent on both.

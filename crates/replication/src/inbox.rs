@@ -9,6 +9,9 @@ use crate::entry::{Close, Entry};
 use crate::holder::HeldStreams;
 use crate::stream_map::StreamMap;
 
+/// An empty queue releases the rest of the capacity that a backlog needed.
+const IDLE_QUEUE_CAPACITY: usize = 16;
+
 #[derive(Default)]
 struct StreamQueue {
     /// Sorted by sequence. An entry usually goes to the back, and leaves from the front.
@@ -243,6 +246,9 @@ impl Inbox {
             return None;
         }
         let queued = queue.entries.pop_front_if(|first| first.get_sequence() == sequence);
+        if queue.entries.is_empty() {
+            queue.entries.shrink_to(IDLE_QUEUE_CAPACITY);
+        }
         logged.or(queued.inspect(|entry| self.queued_bytes.remove_entry(region, entry)))
     }
 }
