@@ -61,6 +61,9 @@ struct Arguments {
     /// Disables transparent huge pages, to imitate a host on which address translation is slow.
     #[arg(long)]
     small_pages: bool,
+    /// Measures CPU time instead of wall time, so that two builds can be compared at once on one core.
+    #[arg(long)]
+    cpu_time: bool,
     /// Stops after the joins and the queries.
     #[arg(long)]
     skip_scans: bool,
@@ -236,6 +239,9 @@ fn main() {
     let mut workload = Workload::new(Arguments::parse());
     #[cfg(target_os = "linux")]
     rustix::thread::disable_transparent_huge_pages(workload.arguments.small_pages).unwrap();
+    if workload.arguments.cpu_time {
+        timer::CLOCK.set(rustix::time::ClockId::ThreadCPUTime).unwrap();
+    }
     let mut store = create_store();
     update_all_keys(&mut store, &mut workload, "insert");
     if let Some(partition_s) = workload.arguments.partition_s {

@@ -1,7 +1,17 @@
 //! Timing of calls.
 
 use std::hint::black_box;
-use std::time::{Duration, Instant};
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+
+/// The clock of every timer. The default is wall time.
+pub static CLOCK: OnceLock<ClockId> = OnceLock::new();
+
+fn read_clock() -> Duration {
+    clock_gettime(*CLOCK.get_or_init(|| ClockId::Monotonic)).try_into().expect("the time is positive")
+}
 
 /// The durations of the calls of one phase.
 #[derive(Default)]
@@ -9,9 +19,9 @@ pub struct Timer(Vec<Duration>);
 
 impl Timer {
     pub fn time_call<T>(&mut self, call: impl FnOnce() -> T) -> T {
-        let start = Instant::now();
+        let start = read_clock();
         let result = black_box(call());
-        self.0.push(start.elapsed());
+        self.0.push(read_clock() - start);
         result
     }
 
