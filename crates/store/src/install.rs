@@ -73,7 +73,8 @@ impl Store {
             }
         }
         queue.issue_prefetches();
-        self.keyspaces.prefetch_targets(&mut targets, |_| Access::Content);
+        self.keyspaces.find_ordered_candidates(&mut targets);
+        self.keyspaces.prefetch_cells(&targets, |_| Access::Content);
         let mut remaining_payloads = payloads.as_slice();
         for run in targets.chunk_by(|left, right| left.keyspace_index == right.keyspace_index) {
             let payloads = remaining_payloads.split_off(..run.len()).expect("each target has a payload");

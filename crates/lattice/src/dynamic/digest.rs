@@ -16,7 +16,7 @@ pub struct Digester {
     buffer: Vec<u8>,
 }
 
-/// The digest is the sum of the hashes of the canonical pieces.
+/// The digest is the sum of the hashes of the canonical pieces, or of the events of a small tally.
 #[derive(Clone, Debug, Default)]
 struct DigestState {
     omissions: Omissions,
@@ -33,6 +33,12 @@ impl DigestState {
 
     #[inline]
     fn hash_next_piece(&mut self, value: &Value, piece: &mut Vec<u8>) -> Option<u128> {
+        if let Value::Tally(tally) = value
+            && !self.omissions.event_hashes
+            && let Some(digest) = tally.hash_small_events()
+        {
+            return Some(digest);
+        }
         if !self.is_finished {
             piece.clear();
             self.is_finished = append_piece(value, piece, &mut self.cursor, PIECE_SIZE, self.omissions);

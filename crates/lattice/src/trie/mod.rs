@@ -15,6 +15,7 @@ use crate::pieces::{PieceWriter, Position};
 
 const BRANCH_BITS: u32 = 4;
 const BRANCH_WIDTH: usize = 1 << BRANCH_BITS;
+const LARGE_ENTRY_COUNT: usize = 1 << 16;
 
 pub trait Entry: Clone + Default {
     /// A leaf with more entries is split. It bounds the cost of an insertion and of a copy on write.
@@ -218,10 +219,15 @@ impl<E: Entry> Trie<E> {
         get_leaf_search_range(entries, depth_bits, hash)
     }
 
-    /// Starts a search for `hash` without reading the trie.
+    /// Starts a search for `hash`. It passes the top two levels of a large trie, which are probably in the cache.
     #[inline]
     pub fn begin_descent(&self, hash: u64) -> Descent<'_, E> {
-        Descent { node: &self.root, depth_bits: 0, hash }
+        let mut descent = Descent { node: &self.root, depth_bits: 0, hash };
+        if self.entry_count >= LARGE_ENTRY_COUNT {
+            descent.advance_level(|_| {});
+            descent.advance_level(|_| {});
+        }
+        descent
     }
 
     /// Frees one node and returns its entries, or `None` if only clones hold more. The trie may only be dropped after.

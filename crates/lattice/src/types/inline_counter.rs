@@ -18,6 +18,8 @@ use super::counter::{Counter, add_amount};
 use crate::MAX_TOTAL;
 use crate::codec::{HIGH_BITS, get_varint_size, iter_varint_bytes, read_varint, write_varint};
 
+const ONES: u64 = HIGH_BITS >> 7;
+
 #[inline]
 fn iter_columns(mut buffer: &[u8]) -> impl Iterator<Item = u64> {
     std::iter::from_fn(move || read_varint(&mut buffer).ok())
@@ -28,14 +30,17 @@ fn store_varint(buffer: &mut [u8], value: u64) {
     buffer.iter_mut().zip(iter_varint_bytes(value)).for_each(|(target, byte)| *target = byte);
 }
 
+/// Returns a word in which each byte holds the number of varints of `word` that end before that byte.
+#[inline(always)]
+fn get_column_indexes(word: u64) -> u64 {
+    ((!word & HIGH_BITS) >> 7).wrapping_mul(ONES << 8)
+}
+
 /// Adds `amount` to `column`, given the first 8 bytes of a buffer as a little-endian word, without a branch on them.
 /// Returns `None` unless `amount` is below 128 and the sum fits in the column's present bytes within the word.
 #[inline(always)]
 pub fn add_to_word(word: u64, column: u8, amount: u64) -> Option<u64> {
-    const ONES: u64 = HIGH_BITS >> 7;
-    // Each byte holds the number of varints that end before it.
-    let column_indexes = ((!word & HIGH_BITS) >> 7).wrapping_mul(ONES << 8);
-    let reached_bytes = (column_indexes + ONES * (0x80 - u64::from(column & 0x7f))) & HIGH_BITS;
+    let reached_bytes = (get_column_indexes(word) + ONES * (0x80 - u64::from(column & 0x7f))) & HIGH_BITS;
     let unit = (reached_bytes & reached_bytes.wrapping_neg()) >> 7;
     // A carry passes through a continuation bit and clears it. Setting one means that the varint has grown.
     let sum = word.checked_add(unit.wrapping_mul(amount))?;
@@ -46,13 +51,24 @@ pub fn add_to_word(word: u64, column: u8, amount: u64) -> Option<u64> {
 /// Does what [`Counter::add`] does. Returns `None`, and leaves `buffer` unchanged, if the result does not fit.
 #[inline]
 pub fn add(buffer: &mut [u8], column: u8, amount: u64) -> Option<bool> {
-    if let Some(bytes) = buffer.first_chunk_mut()
-        && let Some(word) = add_to_word(u64::from_le_bytes(*bytes), column, amount)
-    {
-        *bytes = word.to_le_bytes();
-        return Some(amount > 0);
+    match add_in_place(buffer, column, amount) {
+        Some(()) => Some(amount > 0),
+        None => add_to_any_column(buffer, column, amount),
     }
-    add_to_any_column(buffer, column, amount)
+}
+
+/// Calls `add_to_word` for one of two words, which together cover the first 16 bytes of `buffer`.
+#[inline(always)]
+fn add_in_place(buffer: &mut [u8], column: u8, amount: u64) -> Option<()> {
+    let second_offset = buffer.len().checked_sub(8)?.min(8);
+    let top_bits = !u64::from_le_bytes(*buffer.first_chunk()?) & HIGH_BITS;
+    // The second word may start inside a varint, so it serves only the columns after that one.
+    let skipped_count = top_bits.unbounded_shl(64 - 8 * second_offset as u32).count_ones() as u8;
+    let (offset, column) =
+        select_unpredictable(column > skipped_count, (second_offset, column.wrapping_sub(skipped_count)), (0, column));
+    let bytes = buffer[offset..].first_chunk_mut()?;
+    *bytes = add_to_word(u64::from_le_bytes(*bytes), column, amount)?.to_le_bytes();
+    Some(())
 }
 
 fn add_to_any_column(buffer: &mut [u8], column: u8, amount: u64) -> Option<bool> {
@@ -187,6 +203,31 @@ fn join_short_counters(mut word: u64, mut other_word: u64, mut column_mask: u32)
     Some(joined)
 }
 
+/// Does what [`join_columns`] does, given the first 8 bytes of a buffer as a little-endian word, for all columns at once.
+/// Returns `None` unless `other` fits in a word, and each of its columns has the same size as in `word`.
+#[inline(always)]
+pub fn join_into_word(word: u64, other: &[u8], column_mask: u32) -> Option<u64> {
+    let other_word = load_short_counter(other)?;
+    if (word ^ other_word) & HIGH_BITS != 0 || word >> 63 == 1 {
+        return None;
+    }
+    // The top bit of each varint is 0. Once set, it survives the subtraction exactly if the other varint is not smaller.
+    let top_bits = !word & HIGH_BITS;
+    let mut selected = ((other_word | top_bits) - word) & top_bits;
+    let mut excluded_columns = !column_mask as u8;
+    while excluded_columns != 0 {
+        selected &= (get_column_indexes(word) ^ (ONES * u64::from(excluded_columns.trailing_zeros()))) + !HIGH_BITS;
+        excluded_columns &= excluded_columns - 1;
+    }
+    // Each step doubles the distance over which a selection has spread to the lower bytes of its varint.
+    let mut continued = word & HIGH_BITS;
+    for shift in [8, 16, 32] {
+        selected |= selected >> shift & continued;
+        continued &= continued >> shift;
+    }
+    Some(word ^ (word ^ other_word) & ((selected >> 7) * 0xff))
+}
+
 /// Does what [`Counter::join_columns`] does, but writes the result to `joined`, with padding up to at most 8 bytes.
 /// Returns whether it differs from `buffer`.
 ///
@@ -235,16 +276,39 @@ mod tests {
             columns in prop::collection::vec((0..64u32, 0..130u64), 0..9),
             column in prop_oneof![9 => 0..9u8, 1 => any::<u8>()],
             amount in 0..140u64,
+            padding_length in 0..12usize,
         ) {
             // Values just below a power of 2 make carries frequent.
             let mut expected = Vec::new();
             for (bit_count, distance) in columns {
                 write_varint(&mut expected, ((1u64 << bit_count) - 1).saturating_sub(distance));
             }
-            expected.resize(expected.len() + 12, 0);
+            expected.resize(expected.len() + padding_length, 0);
             let mut actual = expected.clone();
             assert_eq!(add(&mut actual, column, amount), add_to_any_column(&mut expected, column, amount));
             assert_eq!(actual, expected);
+        }
+
+        #[test]
+        fn joining_into_a_word_matches_joining_decoded_columns(
+            columns in prop::collection::vec((prop_oneof![4 => 1..3u32, 1 => 1..9u32], any::<[u64; 2]>()), 0..10),
+            other_length in 0..12usize,
+            column_mask in prop_oneof![any::<u32>(), Just(u32::MAX)],
+        ) {
+            let (mut buffer, mut other, mut expected) = (Vec::new(), Vec::new(), Vec::new());
+            for (size, bits) in columns {
+                write_varint(&mut buffer, bits[0] >> (64 - 7 * size));
+                write_varint(&mut other, bits[1] >> (64 - 7 * size));
+            }
+            buffer.resize(buffer.len() + 8, 0);
+            other.truncate(other_length);
+            join_long_counters(&buffer, &other, column_mask, &mut expected);
+            let bytes = buffer.first_chunk_mut().unwrap();
+            assert!(bytes[7] >= 0x80 || join_into_word(u64::from_le_bytes(*bytes), bytes, column_mask).is_some());
+            if let Some(word) = join_into_word(u64::from_le_bytes(*bytes), &other, column_mask) {
+                *bytes = word.to_le_bytes();
+                assert_eq!(trim_padding(&buffer), expected);
+            }
         }
 
         #[test]

@@ -1,7 +1,9 @@
 //! A sum that counts each event once.
 
 use std::ops::Range;
+
 use triomphe::Arc;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::counter::add_amount;
 use super::event_list::{EventList, read_event};
@@ -191,6 +193,14 @@ impl Tally {
             self.0 = State::Frozen(self.get_total());
         }
         has_events
+    }
+
+    /// Returns a hash of the events of a small tally that has any.
+    #[inline]
+    pub(crate) fn hash_small_events(&self) -> Option<u128> {
+        let State::Small(list) = &self.0 else { return None };
+        let hash_event = |(hash, amount)| xxh3_128(&(u128::from(hash) << 64 | u128::from(amount)).to_le_bytes());
+        list.iter_events_from(0).map(hash_event).reduce(u128::wrapping_add)
     }
 
     /// Returns the memory of the events of a small tally.

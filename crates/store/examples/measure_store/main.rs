@@ -113,7 +113,7 @@ fn update_all_keys(store: &mut Store, workload: &mut Workload, phase: &str) {
         for batch_index in 0..key_count.div_ceil(5000) as usize * REGIONS.len() {
             let first = (batch_index / REGIONS.len() * 5000 + batch_index % REGIONS.len()) as u64;
             for player in (first..key_count).step_by(REGIONS.len()).take(1000) {
-                let weight = if keyspace == "wins" { 1 + player % 50 } else { 1 };
+                let weight = 1 + player % if keyspace == "wins" { 50 } else { 400 };
                 workload.push_update(keyspace, player, batch_index % WRITER_COUNT, weight);
             }
             let region = REGIONS[batch_index % REGIONS.len()];

@@ -123,7 +123,7 @@ impl Workload {
                 self.sequences[writer_index] += 1;
                 let writer_id = WriterId::new(ReplicaId((writer_index % REGIONS.len()) as u16), writer_index as u64);
                 let dot = Dot { writer_id, sequence: self.sequences[writer_index] };
-                Operation::Increment { amount: self.random.random_range(1..20) * weight, dot }
+                Operation::Increment { amount: self.random.random_range(1..=4) * weight, dot }
             }
             "board" => {
                 path = Path::pack([&key["board:".len()..]], &mut path_buffer);

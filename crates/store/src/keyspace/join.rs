@@ -85,7 +85,7 @@ impl Keyspace {
         operands: impl Iterator<Item = (&'t Target<'n>, T)>,
         observers: &mut Observers,
         raise_word: impl Fn(u64, T) -> Option<u64>,
-        join_operand: impl Fn(&mut Keyspace, &Target<'_>, T, &mut Observers),
+        mut join_operand: impl FnMut(&mut Keyspace, &Target<'_>, T, &mut Observers),
     ) {
         let is_observed = self.is_observed(observers);
         for (target, operand) in operands {
@@ -149,11 +149,14 @@ impl Keyspace {
     ) -> Option<()> {
         let mut is_valid = true;
         match self.layout {
-            Layout::Counter => {
-                for (target, payload) in targets.iter().zip(payloads) {
-                    self.join_counter(target, payload, adopted, buffer, observers);
-                }
-            }
+            Layout::Counter => self.modify_words(
+                targets.iter().zip(payloads),
+                observers,
+                |word, payload| inline_counter::join_into_word(word, payload, adopted.0),
+                |keyspace, target, payload, observers| {
+                    keyspace.join_counter(target, payload, adopted, buffer, observers)
+                },
+            ),
             Layout::Max | Layout::Min => {
                 let numbers = payloads.iter().map(|payload| Reader::new(payload).read_signed());
                 self.join_extrema(
@@ -203,7 +206,7 @@ impl Keyspace {
         self.report_change(&target.key, id, observers);
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn join_counter(
         &mut self,
         target: &Target<'_>,

@@ -7,7 +7,7 @@ use latchdb_lattice::AccessPlan;
 use super::{Keyspaces, Layout, get_cell_index};
 use crate::GROUP_LENGTH;
 use crate::cell::Cell;
-use crate::table::{PrefetchQueue, Target, find_candidates};
+use crate::table::{PrefetchQueue, Target, find_candidates, find_ordered_candidates};
 
 /// The part of a cell that an operation reads.
 #[derive(Clone, Copy)]
@@ -35,11 +35,23 @@ impl Keyspaces {
         find_candidates(targets, |index| &self[index as usize].table);
     }
 
-    /// Calls `find_candidates`, and also loads the cells of the targets and what their accesses read in them.
-    /// `get_access` takes the index of a target.
+    /// Does what `find_candidates` does, faster if the targets are in the order of a scan.
+    #[inline(never)]
+    pub fn find_ordered_candidates(&self, targets: &mut [Target<'_>]) {
+        find_ordered_candidates(targets, |index| &self[index as usize].table);
+    }
+
+    /// Calls `find_candidates` and `prefetch_cells`.
     #[inline(always)]
     pub fn prefetch_targets<'a>(&self, targets: &mut [Target<'_>], get_access: impl Fn(usize) -> Access<'a>) {
         self.find_candidates(targets);
+        self.prefetch_cells(targets, get_access);
+    }
+
+    /// Loads the cells of the candidates of `targets`, and what their accesses read in them. `get_access` takes the
+    /// index of a target.
+    #[inline(always)]
+    pub fn prefetch_cells<'a>(&self, targets: &[Target<'_>], get_access: impl Fn(usize) -> Access<'a>) {
         let mut queue = PrefetchQueue::default();
         let mut cells = ArrayVec::<(&Cell, usize), GROUP_LENGTH>::new();
         for (index, target) in targets.iter().enumerate() {

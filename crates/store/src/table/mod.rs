@@ -16,7 +16,7 @@ use std::ops::Range;
 pub use arena::Entry;
 use arena::{Arena, FREE_EPOCH, OpenWord};
 use index::{Index, Tag};
-pub use lookup::{Candidate, Target, find_candidates};
+pub use lookup::{Candidate, Target, find_candidates, find_ordered_candidates};
 pub use prefetch::PrefetchQueue;
 use prefetch::prefetch_address;
 pub use slab::Slab;

@@ -1,6 +1,7 @@
 //! Snapshots and digests that span many steps while writes continue.
 
 use latchdb_command::{Operation, RegionId, RegionSet};
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -180,4 +181,33 @@ fn scan_is_exact_when_every_key_changes_while_it_is_paused() {
     raise_all_keys(&mut replica, 2);
     replica.finish_snapshot(snapshot, &mut chunks);
     assert_eq!([replica.finish_digest(digest), Replica::from_snapshot(1, &chunks).compute_digest()], [expected; 2]);
+}
+
+#[test]
+fn snapshot_installs_whatever_the_order_in_which_the_receiver_created_its_keys() {
+    // Every keyspace has the same names, and a large amount relocates a counter.
+    let write_keys = |replica: &mut Replica, region: u8, names: &[u64]| {
+        let create_updates = |&name: &u64| {
+            [
+                create_update(format!("shots:{name}"), create_increment(region, name + 1, 1 << (name % 60))),
+                create_update(format!("best:{name}"), Operation::Max((name % (2 + u64::from(region))) as i64)),
+                create_update(format!("wins:{name}"), create_tally(["e1", "e2", "e3"][usize::from(region)])),
+            ]
+        };
+        replica.commit_updates(&Vec::from_iter(names.iter().flat_map(create_updates)), 1)
+    };
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for (run_length, source_percent, receiver_percent) in
+        [(3000, 100, 100), (3000, 30, 100), (3000, 100, 90), (3000, 3, 100), (40, 100, 100), (1, 80, 80)]
+    {
+        let mut select_names = |percent| Vec::from_iter((0..3000).filter(|_| random.random_ratio(percent, 100)));
+        let (source_names, receiver_names) = (select_names(source_percent), select_names(receiver_percent));
+        let mut runs = Vec::from_iter(receiver_names.chunks(run_length));
+        runs.shuffle(&mut random);
+        let (mut source, mut receiver, mut expected) = (Replica::new(1), Replica::new(2), Replica::new(0));
+        let batches = [write_keys(&mut source, 1, &source_names), write_keys(&mut receiver, 2, &runs.concat())];
+        expected.apply_batches(&batches);
+        receiver.install_snapshot(&source.take_snapshot(0), RegionSet::ALL);
+        assert_eq!(receiver.compute_digest(), expected.compute_digest(), "runs of {run_length} keys");
+    }
 }
