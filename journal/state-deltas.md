@@ -137,7 +137,7 @@ replicas had 10 to 20% idle time, and replay runs at four times the peak.
 
 | Cause | Evidence | Change |
 |---|---|---|
-| The switch counted batches that were already in the inbox, and for each region alone | The other 160 replicas had installed their delta, and had every later batch queued. They made 500 requests in 30 s. Each loaded a source, which then lagged and made its own. | Only missing batches count toward a region's share. A queued backlog is replayed up to twice the whole switch. |
+| The switch counted batches that were already in the inbox, and for each region alone | The other 160 replicas had installed their delta, and had every later batch queued. The cluster made 500 requests in 30 s. Each loaded a source, which then lagged and made its own. | Only missing batches count toward a region's share. A queued backlog is replayed up to twice the whole switch. |
 | The second delta was as large as the first, 10,836 chunks against 12,372 | Its source had meanwhile installed the requester's own keys, which stamped them as changed. | For a minute, the size of the last delta is the estimate for the next. |
 | An offer to a region paused every member that was 1.4 s behind | By reading | Queued batches do not count there either. |
 | A full inbox dropped each fetched batch, and the fetch was repeated | 30,000 batches a second, for a minute | A paused region is not fetched without room. It may use the room for batches in order, 900 MB instead of 512. |
@@ -158,7 +158,7 @@ one by one.
 
 ## Page faults
 
-The profile of that heal had the kernel's page allocation on top: 40% of the source's CPU, and a third of a receiver's. These
+The profile of that heal had the kernel's page allocation on top: a third of the source's busy time, and a quarter of a receiver's. These
 guests report free memory to their host, and the first write to it then runs at 220 MB/s, or 330 MB/s with huge pages. I first
 measured 2,000 MB/s for huge pages, and nearly moved the heap to them, but that test had reused the memory of the one before it.
 
@@ -173,4 +173,4 @@ for its other stripes. Snapshots and stripes are now kept for 10 s, and the reas
 
 On the 15 machines, four replicas timed out on their offer, most likely because it was queued behind their stripe. Moving it
 to the control connection was worse: half of six local replicas lost it with a connection attempt from before the heal, and
-the heal took 3.8 s instead of 1.7. It is now sent on both.
+they took 3.8 s instead of 1.7. It is now sent on both.
