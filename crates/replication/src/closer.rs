@@ -21,12 +21,22 @@ const RETRANSMIT_TIMEOUT: Micros = 200 * MILLISECOND;
 /// How long a stream may hold back seals that this replica is ready for, in addition to a few ticks. Every seal waits for
 /// the slowest origin, so this is what one failing machine can add to all of them.
 const LAG_TIMEOUT: Micros = 300 * MILLISECOND;
-/// A `Close` costs every replica time in proportion to the number of streams, so a very large cluster waits longer.
-const LAG_TIMEOUT_PER_MEMBER: Micros = 1500;
-/// More closed streams than this, not yet retired, mean that closing has not helped.
-const MAX_RECENT_CLOSE_COUNT: usize = 8;
 /// The lag timeout when many streams lag, so that closing them would only add load, and for a region that another one admits.
 const LONG_LAG_TIMEOUT: Micros = 2 * SECOND;
+
+/// Why a stream must end.
+#[derive(Clone, Copy, Debug)]
+enum CloseReason {
+    /// It has no batches, and its `Close` starts its region.
+    Genesis,
+    /// Its origin has restarted, or has stopped appending to it.
+    Abandoned,
+    OriginRemoved,
+    OriginUnreachable,
+    /// Another holder has begun to close it.
+    Fenced,
+    Lagging,
+}
 
 /// An open stream that this replica may have to close.
 struct Candidate {
@@ -71,7 +81,7 @@ impl Closer {
     pub fn is_admissible(&self, context: &Context, descriptor: Descriptor, watermarks: [Timestamp; 2]) -> bool {
         // Half of the timeout keeps an origin near the limit from being closed and admitted in turn.
         let age = if context.is_local(descriptor.stream.get_origin()) {
-            get_lag_timeout(context) / 2
+            get_lag_timeout(context, LAG_TIMEOUT) / 2
         } else {
             LONG_LAG_TIMEOUT
         };
@@ -82,14 +92,13 @@ impl Closer {
 
     /// Returns the marks below which a stream is closed. The short timeout is for a few slow machines, not for overload.
     fn select_expected_marks(&self, context: &Context) -> [Marks; 2] {
-        let recent = self.find_expectation(context.now, get_lag_timeout(context)).marks;
+        let recent = self.find_expectation(context.now, get_lag_timeout(context, LAG_TIMEOUT)).marks;
         let expected = recent[Scope::Global.get_index()];
         let counted = context.table.list_counted_streams(context.region, Scope::Global);
         let lagging_count = counted.filter(|(_, marks)| marks.meet(expected) != expected).count();
         let member_count = context.membership.get_region_members(context.region).len();
-        let closed_count = context.table.get_unretired_count();
-        if context.is_congested || lagging_count > member_count.div_ceil(16) || closed_count > MAX_RECENT_CLOSE_COUNT {
-            self.find_expectation(context.now, LONG_LAG_TIMEOUT.max(get_lag_timeout(context))).marks
+        if context.overload.is_overloaded() || lagging_count > member_count.div_ceil(16) {
+            self.find_expectation(context.now, get_lag_timeout(context, LONG_LAG_TIMEOUT)).marks
         } else {
             recent
         }
@@ -110,7 +119,7 @@ impl Closer {
         }
         let peer_watermarks = peer_watermarks.map(|watermark| watermark.min(timestamp));
         self.expectations.push_back(Expectation { taken_at: context.now, marks, peer_watermarks });
-        let max_age = LONG_LAG_TIMEOUT.max(get_lag_timeout(context));
+        let max_age = get_lag_timeout(context, LONG_LAG_TIMEOUT);
         while self.expectations.get(1).is_some_and(|next| next.taken_at + max_age <= context.now) {
             self.expectations.pop_front();
         }
@@ -145,14 +154,14 @@ impl Closer {
         self.update_candidates(context, held);
         let expected_marks = self.select_expected_marks(context);
         for candidate in self.candidates.values_mut() {
-            let Some(delay) = candidate.find_close_delay(context, held, origin, expected_marks) else {
+            let Some((reason, delay)) = candidate.find_close_reason(context, held, origin, expected_marks) else {
                 candidate.suspected_at = None;
                 continue;
             };
-            let delay = delay + if is_current { 0 } else { COMPETITOR_TIMEOUT };
+            let delay = context.overload.scale_timeout(delay + if is_current { 0 } else { COMPETITOR_TIMEOUT });
             let suspected_at = *candidate.suspected_at.get_or_insert(context.now);
             if context.now >= (suspected_at + delay).max(candidate.next_attempt_at) {
-                candidate.attempt_close(context, held, origin);
+                candidate.attempt_close(context, held, origin, reason);
             }
         }
     }
@@ -185,26 +194,25 @@ impl Closer {
         let Some(candidate) = self.candidates.get_mut(&stream) else { return };
         candidate.highest_round = candidate.highest_round.max(promised.round);
         if candidate.proposal.take_if(|proposal| proposal.ballot < promised).is_some() {
-            candidate.next_attempt_at = context.draw_deadline(COMPETITOR_TIMEOUT);
+            candidate.next_attempt_at = context.draw_deadline(context.overload.scale_timeout(COMPETITOR_TIMEOUT));
         }
     }
 }
 
-fn get_lag_timeout(context: &Context) -> Micros {
-    let member_count = context.membership.get_member_regions().len() as u64;
-    LAG_TIMEOUT.max(LAG_TIMEOUT_PER_MEMBER * member_count)
-        + 4 * (context.get_broadcast_tick() + context.get_batch_interval())
+/// Returns `base_timeout` plus the time that the hops of a heartbeat take at the current load.
+fn get_lag_timeout(context: &Context, base_timeout: Micros) -> Micros {
+    context.overload.scale_timeout(base_timeout) + 4 * (context.get_broadcast_tick() + context.get_batch_interval())
 }
 
 impl Candidate {
-    /// Returns how long to wait before proposing, or `None` if the stream may stay open.
-    fn find_close_delay(
+    /// Returns why the stream must end and how long to wait before proposing, or `None` if it may stay open.
+    fn find_close_reason(
         &self,
         context: &Context,
         held: &HeldStreams,
         origin: &Origin,
         expected: [Marks; 2],
-    ) -> Option<Micros> {
+    ) -> Option<(CloseReason, Micros)> {
         let descriptor = &self.descriptor;
         let stream_origin = descriptor.holders[0];
         if origin.get_descriptor().as_ref() == Some(descriptor) {
@@ -216,29 +224,41 @@ impl Candidate {
                 context.membership.get_region_members(context.membership.get_stream_region(descriptor.stream));
             // The successor must be in the stream's region, for as long as that region has a member.
             let is_eligible = members.is_empty() || members.contains(&context.replica);
-            return (is_orphaned && is_eligible).then(|| SECOND + PROPOSER_STAGGER * u64::from(context.replica.0 % 16));
+            let delay = SECOND + PROPOSER_STAGGER * u64::from(context.replica.0 % 16);
+            return (is_orphaned && is_eligible).then_some((CloseReason::OriginRemoved, delay));
         };
         let stagger = PROPOSER_STAGGER * rank.saturating_sub(1) as u64;
         if descriptor.is_genesis() || rank == 0 {
-            return Some(PROPOSER_STAGGER * rank as u64);
+            let reason = if descriptor.is_genesis() { CloseReason::Genesis } else { CloseReason::Abandoned };
+            return Some((reason, PROPOSER_STAGGER * rank as u64));
         }
         if !context.membership.is_member(stream_origin.replica) {
-            return Some(stagger);
+            return Some((CloseReason::OriginRemoved, stagger));
         }
         // The second mirror may have been unreachable when the stream opened, so it judges the origin's silence only once
         // it has heard from it. Otherwise a replica that is cut off from the origin alone would close each of its streams.
         let is_confirmed = context.detector.is_confirmed_since(stream_origin.replica, self.first_seen_at);
         let may_judge = descriptor.holders.contains(&context.get_identity()) && (rank == 1 || is_confirmed);
         match context.get_live_status(stream_origin.replica) {
-            None if may_judge => return Some(stagger + if is_confirmed { 0 } else { COMPETITOR_TIMEOUT }),
-            Some(status) if is_confirmed && status.incarnation != stream_origin.incarnation => return Some(stagger),
+            None if may_judge => {
+                return Some((
+                    CloseReason::OriginUnreachable,
+                    stagger + if is_confirmed { 0 } else { COMPETITOR_TIMEOUT },
+                ));
+            }
+            Some(status) if is_confirmed && status.incarnation != stream_origin.incarnation => {
+                return Some((CloseReason::Abandoned, stagger));
+            }
             Some(status) if is_confirmed && status.active_generation > descriptor.generation => {
-                return Some(stagger + if status.is_leaving { 0 } else { COMPETITOR_TIMEOUT });
+                return Some((
+                    CloseReason::Abandoned,
+                    stagger + if status.is_leaving { 0 } else { COMPETITOR_TIMEOUT },
+                ));
             }
             _ => {}
         }
         if held.get_stream(descriptor.stream).is_some_and(|stream| stream.is_fenced()) {
-            return Some(stagger);
+            return Some((CloseReason::Fenced, stagger));
         }
         let is_lagging = |(scope, expected): (Scope, Marks)| {
             context
@@ -247,7 +267,8 @@ impl Candidate {
                 .is_some_and(|marks| marks.meet(expected) != expected)
         };
         // A stream that has just become counted needs a moment to show its marks.
-        (may_judge && Scope::BOTH.into_iter().zip(expected).any(is_lagging)).then_some(stagger + COMPETITOR_TIMEOUT)
+        (may_judge && Scope::BOTH.into_iter().zip(expected).any(is_lagging))
+            .then_some((CloseReason::Lagging, stagger + COMPETITOR_TIMEOUT))
     }
 
     /// Returns the quorum that the reachable acceptors can form.
@@ -268,7 +289,7 @@ impl Candidate {
         are_survivors_live.then_some(Quorum::AllMembers)
     }
 
-    fn attempt_close(&mut self, context: &mut Context, held: &HeldStreams, origin: &mut Origin) {
+    fn attempt_close(&mut self, context: &mut Context, held: &HeldStreams, origin: &mut Origin, reason: CloseReason) {
         let Some(quorum) = self.find_reachable_quorum(context) else { return };
         let may_vote = context.status.can_vote && held.is_acceptor(&self.descriptor, quorum == Quorum::AllMembers);
         // A leaving replica has no stream to offer as the successor.
@@ -276,6 +297,8 @@ impl Candidate {
             return;
         }
         let slowdown = if quorum == Quorum::AllMembers { 5 } else { 1 };
+        let [competitor_timeout, retransmit_timeout] =
+            [COMPETITOR_TIMEOUT, RETRANSMIT_TIMEOUT].map(|timeout| context.overload.scale_timeout(slowdown * timeout));
         if self
             .proposal
             .as_ref()
@@ -284,21 +307,19 @@ impl Candidate {
             let promise = held.get_stream(self.descriptor.stream).map(|stream| (stream.promised, stream.promised_at));
             let (promised, promised_at) = promise.unwrap_or_default();
             let is_contested = promised.round > 0 && promised.proposer.replica != context.replica;
-            if is_contested
-                && context.now < promised_at + slowdown * 2 * COMPETITOR_TIMEOUT
-                && self.next_attempt_at < promised_at
+            if is_contested && context.now < promised_at + 2 * competitor_timeout && self.next_attempt_at < promised_at
             {
-                self.next_attempt_at = context.draw_deadline(slowdown * COMPETITOR_TIMEOUT);
+                self.next_attempt_at = context.draw_deadline(competitor_timeout);
                 return;
             }
             self.highest_round = self.highest_round.max(promised.round) + 1;
             let ballot = Ballot { round: self.highest_round, proposer: context.get_identity() };
             let successor =
                 context.is_local(self.descriptor.stream.get_origin()).then(|| self.select_successor(context, origin));
-            tracing::debug!(stream = ?self.descriptor.stream, ?ballot, ?quorum, "proposing to close a stream");
+            tracing::debug!(stream = ?self.descriptor.stream, ?reason, ?ballot, ?quorum, "proposing to close a stream");
             self.proposal = Some(Proposal::new(ballot, quorum, self.descriptor, successor));
         }
-        self.next_attempt_at = context.now + slowdown * RETRANSMIT_TIMEOUT;
+        self.next_attempt_at = context.now + retransmit_timeout;
         self.proposal.iter().for_each(|proposal| proposal.send_requests(context));
     }
 

@@ -13,6 +13,7 @@ use crate::grid::Grid;
 use crate::membership::Membership;
 use crate::message::PeerStatus;
 use crate::outbox::Outbox;
+use crate::overload::OverloadEstimate;
 use crate::settings::ReplicationSettings;
 use crate::table::StreamTable;
 use crate::watermark::Scope;
@@ -40,7 +41,7 @@ pub(crate) struct Context {
     pub detector: FailureDetector,
     pub grace: GraceEstimator,
     pub outbox: Outbox,
-    pub is_congested: bool,
+    pub overload: OverloadEstimate,
     pub random: ChaCha8Rng,
 }
 
@@ -126,25 +127,13 @@ impl Context {
         self.rate_peer(replica).max(best)
     }
 
-    /// Notes whether a third of the region is short of CPU. Fewer are relieved by passing frames on in their stead.
-    pub fn update_congestion(&mut self) {
-        let members = self.membership.get_region_members(self.region);
-        let is_congested = |&&member: &&ReplicaId| {
-            self.get_live_status(member).is_some_and(|status| status.is_leaving || status.fitness == Fitness::Congested)
-        };
-        self.is_congested = 3 * members.iter().filter(is_congested).count() >= members.len();
-    }
-
-    /// In a congested region, fewer and larger messages leave more CPU for joins. See `journal/broadcast.md`.
-    fn scale_interval(&self, interval: Micros) -> Micros {
-        if self.is_congested { interval * 7 / 4 } else { interval }
-    }
-
     /// Returns the minimum interval between two frames to a peer in this region. In a grid it is half of the hub's
     /// interval, so that a forwarder seldom delays the hub's frames.
     pub fn get_broadcast_tick(&self) -> Micros {
         let interval = if self.get_grid().has_rows() { GRID_FRAME_INTERVAL / 2 } else { FRAME_INTERVAL };
-        self.settings.broadcast_tick_us.unwrap_or(self.scale_interval(interval * self.get_grid().get_degree() as u64))
+        self.settings
+            .broadcast_tick_us
+            .unwrap_or(self.overload.scale_interval(interval * self.get_grid().get_degree() as u64))
     }
 
     /// Returns the minimum interval between two frames to the other regions, which in a grid is that of a hub.
@@ -154,7 +143,10 @@ impl Context {
         } else {
             FRAME_INTERVAL * ((self.grids.len() - 1) * self.get_copy_count()) as u64
         };
-        self.settings.wide_area_tick_us.or(self.settings.broadcast_tick_us).unwrap_or(self.scale_interval(interval))
+        self.settings
+            .wide_area_tick_us
+            .or(self.settings.broadcast_tick_us)
+            .unwrap_or(self.overload.scale_interval(interval))
     }
 
     /// Returns the interval at which a batch reaches the peers in this region, so that more heartbeats gain little.
@@ -169,7 +161,9 @@ impl Context {
     pub fn get_batch_interval(&self) -> Micros {
         let cluster_size = self.membership.get_member_regions().len() as u64;
         let minimum = if self.grids.len() > 1 { 1500 } else { 200 };
-        self.settings.batch_interval_us.unwrap_or(self.scale_interval((20 * cluster_size).clamp(minimum, 20_000)))
+        self.settings
+            .batch_interval_us
+            .unwrap_or(self.overload.scale_interval((20 * cluster_size).clamp(minimum, 20_000)))
     }
 
     pub fn request_checkpoint(&mut self) {

@@ -59,9 +59,9 @@ impl FailureDetector {
         self.get_peer(replica).filter(|peer| now < peer.live_until).map(|peer| peer.status)
     }
 
-    /// Returns the duration of the last probe of `replica`, if it is live.
-    pub fn get_round_trip(&self, replica: ReplicaId, now: Micros) -> Option<Micros> {
-        self.get_peer(replica).filter(|peer| now < peer.live_until).map(|peer| peer.round_trip)
+    /// Returns the duration of the last probe that `replica` answered.
+    pub fn get_last_round_trip(&self, replica: ReplicaId) -> Option<Micros> {
+        self.get_peer(replica).filter(|peer| peer.status.incarnation != 0).map(|peer| peer.round_trip)
     }
 
     /// Whether a probe of `replica` is late. That is known well before its failure timeout, and may be a lost packet.
@@ -150,7 +150,7 @@ pub(crate) fn send_probes(
     relays: &[ReplicaId],
 ) {
     let base_interval = context.settings.probe_interval_ms * MILLISECOND;
-    let timeout = context.settings.failure_timeout_ms * MILLISECOND;
+    let timeout = context.overload.scale_timeout(context.settings.failure_timeout_ms * MILLISECOND);
     let targets: Vec<ReplicaId> = context.list_local_peers().chain(relays.iter().copied()).collect();
     let slow_interval = base_interval.max(PROBE_INTERVAL_PER_PEER * targets.len() as u64);
     let now = context.now;

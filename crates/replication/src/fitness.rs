@@ -39,8 +39,10 @@ pub(crate) struct FitnessMeter {
 impl FitnessMeter {
     /// Round trips include every wait for a core, in this process and in the network stack below it.
     pub fn update_rating(&mut self, context: &mut Context, is_serving: bool) {
-        let round_trips =
-            context.list_local_peers().filter_map(|peer| context.detector.get_round_trip(peer, context.now));
+        let round_trips = context
+            .list_local_peers()
+            .filter(|&peer| context.is_live(peer))
+            .filter_map(|peer| context.detector.get_last_round_trip(peer));
         self.delay_sum -= self.delay_sum / SAMPLE_COUNT;
         self.delay_sum += find_quantile(round_trips.collect(), 75).min(MAX_DELAY);
         let own_delay = self.delay_sum / SAMPLE_COUNT;
@@ -59,7 +61,7 @@ impl FitnessMeter {
     }
 }
 
-fn find_quantile(mut delays: Vec<Micros>, percent: usize) -> Micros {
+pub(crate) fn find_quantile(mut delays: Vec<Micros>, percent: usize) -> Micros {
     delays.sort_unstable();
     delays.get(delays.len() * percent / 100).copied().unwrap_or(0)
 }

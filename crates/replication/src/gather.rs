@@ -122,14 +122,16 @@ impl Gatherer {
     }
 
     fn get_echo_timeout(&self, context: &Context) -> Micros {
-        let timeout = ECHO_TIMEOUT + 2 * context.get_broadcast_tick() + context.get_wide_area_tick();
+        let timeout = context.overload.scale_timeout(ECHO_TIMEOUT)
+            + 2 * context.get_broadcast_tick()
+            + context.get_wide_area_tick();
         timeout << self.get_failover_count(context).min(MAX_TIMEOUT_DOUBLING_COUNT)
     }
 
     fn get_echo_deadline(&self, context: &Context) -> Option<Micros> {
         let (sent_at, entry) = self.unconfirmed.front()?;
         let timeout = self.get_echo_timeout(context) + ECHO_TIMEOUT_PER_BYTE * entry.get_size() as u64;
-        Some((self.echoed_at.max(*sent_at) + timeout).min(sent_at + SLOW_ROUTE_TIMEOUT))
+        Some((self.echoed_at.max(*sent_at) + timeout).min(sent_at + context.overload.scale_timeout(SLOW_ROUTE_TIMEOUT)))
     }
 
     pub fn get_deadline(&self, context: &Context) -> Option<Micros> {

@@ -17,7 +17,7 @@
 //! | `lag` | Decides when a state delta is cheaper than fetching |
 //! | `catch_up` | Decides when a restarted replica may answer and vote |
 //! | `truncation` | Decides which log records no replica can need any more |
-//! | `detector` | Probes peers |
+//! | `detector`, `overload` | Probes peers, and lengthens intervals and timeouts when their replies are late |
 
 mod broadcast;
 mod cache;
@@ -43,6 +43,7 @@ mod message;
 mod mirrors;
 mod origin;
 mod outbox;
+mod overload;
 mod proposal;
 mod repair;
 mod replicator;

@@ -311,7 +311,7 @@ impl Origin {
         };
         own.send_batch(context, &batch, &[0, own.primary_index]);
         if own.uncommitted.is_empty() {
-            own.retransmit_at = context.now + RETRANSMIT_TIMEOUT;
+            own.retransmit_at = context.now + context.overload.scale_timeout(RETRANSMIT_TIMEOUT);
         }
         self.appended_at = context.now;
         let position = (batch.stream, batch.sequence);
@@ -348,7 +348,7 @@ impl Origin {
         if durable <= own.committed {
             return Vec::new();
         }
-        own.retransmit_at = context.now + RETRANSMIT_TIMEOUT;
+        own.retransmit_at = context.now + context.overload.scale_timeout(RETRANSMIT_TIMEOUT);
         let newly_committed = durable - std::mem::replace(&mut own.committed, durable);
         own.commit_latency = (7 * own.commit_latency + (context.now - own.uncommitted[0].0).min(MAX_HEDGE_DELAY)) / 8;
         own.uncommitted.drain(..newly_committed as usize).map(|(_, batch)| batch).collect()
@@ -381,7 +381,7 @@ impl Origin {
         if self.has_mirror(context)
             && let Some(own) = self.current.as_mut().filter(|own| context.now >= own.retransmit_at)
         {
-            own.retransmit_at = context.now + 2 * RETRANSMIT_TIMEOUT;
+            own.retransmit_at = context.now + context.overload.scale_timeout(2 * RETRANSMIT_TIMEOUT);
             own.uncommitted.iter().for_each(|(_, batch)| own.send_batch(context, batch, &[0, 1, 2]));
         }
     }
@@ -413,7 +413,7 @@ impl Origin {
         };
         if let Some(sponsor) = sponsors.into_iter().choose(&mut context.random) {
             let interval = if context.is_local(sponsor) { ADMISSION_RETRY_INTERVAL } else { SECOND / 2 };
-            self.next_admission_request_at = context.draw_deadline(interval);
+            self.next_admission_request_at = context.draw_deadline(context.overload.scale_timeout(interval));
             let watermarks = Scope::BOTH.map(|scope| context.get_watermark(scope));
             context.outbox.send_message(sponsor, Message::RequestAdmission { descriptor, watermarks });
         }

@@ -416,13 +416,6 @@ impl StreamTable {
         Some(self.get_inherited_marks(stream, scope)?.join(self.get_stream(stream)?.marks[scope.get_index()]))
     }
 
-    /// Returns the number of closed streams that are not retired.
-    pub(crate) fn get_unretired_count(&self) -> usize {
-        self.active
-            .len()
-            .saturating_sub(self.list_regions().map(|region| self.counted.get_open_streams(region).len()).sum())
-    }
-
     /// Returns the watermark (`timestamp`) and the finality watermark (`watermark`) of `scope`, seen from `region`.
     pub fn get_lowest_marks(&self, scope: Scope, region: RegionId) -> Marks {
         match scope {

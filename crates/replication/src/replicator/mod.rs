@@ -29,6 +29,7 @@ use crate::membership::Membership;
 use crate::message::PeerStatus;
 use crate::origin::Origin;
 use crate::outbox::{Outbox, Output, SyncTicket};
+use crate::overload::OverloadEstimate;
 use crate::repair::Repairer;
 use crate::report::ReplicationCounters;
 use crate::settings::ReplicationSettings;
@@ -107,7 +108,7 @@ impl Replicator {
             table: StreamTable::new(&options.membership, options.initial_region_count),
             membership: options.membership,
             grids: Vec::new(),
-            is_congested: false,
+            overload: OverloadEstimate::default(),
             checkpoint: Frontier::default(),
             checkpoint_urgent_until: 0,
             detector: FailureDetector::default(),

@@ -8,6 +8,7 @@ use crate::clock::{MILLISECOND, Micros};
 use crate::detector::send_probes;
 use crate::entry::Descriptor;
 use crate::holder::Record;
+use crate::overload::OverloadEstimate;
 
 /// A longer interval between two timer runs means that this process was paused.
 const STALL_THRESHOLD: Micros = 300 * MILLISECOND;
@@ -43,7 +44,7 @@ impl Replicator {
     fn run_periodic_work(&mut self) {
         self.context.status.is_backlogged = self.is_backlogged();
         self.fitness.update_rating(&mut self.context, self.catch_up.is_serving());
-        self.context.update_congestion();
+        self.context.overload = OverloadEstimate::sample(&self.context);
         let is_current =
             self.catch_up.is_caught_up() && self.inbox.get_paused_regions().is_empty() && !self.is_backlogged();
         let own_region_bytes = self.get_own_region_bytes();

@@ -78,6 +78,26 @@ fn lost_failure_group_supplies_no_replacement_mirror() {
 }
 
 #[test]
+fn region_with_round_trips_beyond_the_failure_timeout_keeps_its_streams() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        script.cluster.network.region_delays[0][0] = 600 * MILLISECOND;
+        script.run_for(20 * SECOND);
+        let closed_count = script.get_status(0).counters.closed_streams;
+        for node in 0..6 {
+            let update = script.submit_scores(node, 1);
+            script.wait_for_acknowledgement(update);
+        }
+        assert_eq!(script.get_status(0).counters.closed_streams, closed_count);
+
+        script.cluster.network.region_delays[0][0] = MILLISECOND;
+        script.run_for(5 * SECOND);
+        script.destroy_node(0);
+        let duration = script.time_seal(1);
+        assert!(duration < 3 * SECOND, "after the overload, a seal took {duration} us");
+    });
+}
+
+#[test]
 fn log_that_keeps_failing_causes_no_further_closes() {
     run_scripts(&[3], &Settings::default(), |script| {
         script.cluster.get_node(2).disk.set_sync_failing(true);

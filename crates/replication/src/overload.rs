@@ -1,0 +1,62 @@
+//! Estimates how overloaded this replica's region is. Intervals and timeouts grow with it, so that lateness causes fewer
+//! messages, and not more.
+
+use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::context::Context;
+use crate::fitness::{Fitness, find_quantile};
+
+/// A round trip within a region is shorter than this unless its messages wait in queues.
+const NORMAL_ROUND_TRIP: Micros = 20 * MILLISECOND;
+const MAX_QUEUEING_DELAY: Micros = 500 * MILLISECOND;
+/// The time constant of the moving average.
+const AVERAGING_PERIOD: Micros = SECOND;
+/// Each such queueing delay adds the default length of an interval to it, or that of a timeout.
+const DELAY_PER_INTERVAL: Micros = 20 * MILLISECOND;
+const DELAY_PER_TIMEOUT_MS: u64 = 50;
+const MAX_INTERVAL_PERCENT: u64 = 800;
+/// In a region that is short of CPU, fewer and larger messages leave more of it for joins. See `journal/broadcast.md`.
+const CONGESTED_INTERVAL_PERCENT: u64 = 175;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct OverloadEstimate {
+    /// A moving average of how far the median round trip exceeds `NORMAL_ROUND_TRIP`.
+    queueing_delay: Micros,
+    /// How much longer than their defaults the intervals are.
+    extra_interval_percent: u64,
+    sampled_at: Micros,
+}
+
+impl OverloadEstimate {
+    /// Returns the estimate that follows that of `context`. Up to a third of the region may be slow without effect,
+    /// since others pass frames on in their stead.
+    pub fn sample(context: &Context) -> OverloadEstimate {
+        let previous = context.overload;
+        let round_trips = context.list_local_peers().filter_map(|peer| context.detector.get_last_round_trip(peer));
+        let delay = find_quantile(round_trips.collect(), 49).saturating_sub(NORMAL_ROUND_TRIP).min(MAX_QUEUEING_DELAY);
+        // One long pause of this process must not replace the average.
+        let weight = (context.now - previous.sampled_at).min(AVERAGING_PERIOD / 4);
+        let queueing_delay =
+            (previous.queueing_delay * (AVERAGING_PERIOD - weight) + delay * weight) / AVERAGING_PERIOD;
+
+        let members = context.membership.get_region_members(context.region);
+        let statuses = members.iter().filter_map(|&member| context.get_live_status(member));
+        let congested_count =
+            statuses.filter(|status| status.is_leaving || status.fitness == Fitness::Congested).count();
+        let min_percent = if 3 * congested_count >= members.len() { CONGESTED_INTERVAL_PERCENT } else { 100 };
+        let percent = (100 + 100 * queueing_delay / DELAY_PER_INTERVAL).clamp(min_percent, MAX_INTERVAL_PERCENT);
+        OverloadEstimate { queueing_delay, extra_interval_percent: percent - 100, sampled_at: context.now }
+    }
+
+    /// Returns `timeout` unchanged unless messages wait in queues.
+    pub fn scale_timeout(&self, timeout: Micros) -> Micros {
+        timeout + timeout / DELAY_PER_TIMEOUT_MS * (self.queueing_delay / MILLISECOND)
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.extra_interval_percent + 100 >= CONGESTED_INTERVAL_PERCENT
+    }
+
+    pub fn scale_interval(&self, interval: Micros) -> Micros {
+        interval + interval * self.extra_interval_percent / 100
+    }
+}
