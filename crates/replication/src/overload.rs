@@ -10,8 +10,9 @@ const NORMAL_ROUND_TRIP: Micros = 20 * MILLISECOND;
 const MAX_QUEUEING_DELAY: Micros = 500 * MILLISECOND;
 /// The time constant of the moving average.
 const AVERAGING_PERIOD: Micros = SECOND;
-/// Each such queueing delay adds the default length of an interval to it, or that of a timeout.
+/// Each such queueing delay adds the default length of an interval to it.
 const DELAY_PER_INTERVAL: Micros = 20 * MILLISECOND;
+/// The same for a timeout. Only the delay beyond `DELAY_PER_INTERVAL` counts, since longer timeouts slow failover.
 const DELAY_PER_TIMEOUT_MS: u64 = 50;
 const MAX_INTERVAL_PERCENT: u64 = 800;
 /// In a region that is short of CPU, fewer and larger messages leave more of it for joins. See `journal/broadcast.md`.
@@ -49,7 +50,8 @@ impl OverloadEstimate {
 
     /// Returns `timeout` unchanged unless messages wait in queues.
     pub fn scale_timeout(&self, timeout: Micros) -> Micros {
-        timeout + timeout / DELAY_PER_TIMEOUT_MS * (self.queueing_delay / MILLISECOND)
+        timeout
+            + timeout / DELAY_PER_TIMEOUT_MS * (self.queueing_delay.saturating_sub(DELAY_PER_INTERVAL) / MILLISECOND)
     }
 
     pub fn is_overloaded(&self) -> bool {
