@@ -10,12 +10,15 @@ use latchdb_command::encoding::{Reader, put_varint};
 
 use super::DecodeError;
 use super::name::{NameDecoder, NameEncoder, NameSpan};
+use crate::table::prefetch_address;
 use crate::table_id::TableId;
 
 const CHUNK_VERSION: u8 = 1;
 
 /// A chunk is complete at this size. Installing one takes well under a millisecond for typical keys.
 const CHUNK_BYTES: usize = 64 << 10;
+/// How far a reader prefetches ahead.
+const PREFETCH_BYTES: usize = 2 << 10;
 
 /// Cuts a sequence of records into chunks.
 #[derive(Default)]
@@ -117,6 +120,9 @@ impl<'a> ChunkReader<'a> {
     /// Returns `None` if the record is corrupt.
     #[inline(always)]
     pub fn read_record(&mut self, names: &mut NameDecoder) -> Option<ChunkRecord<'a>> {
+        // A chunk is rarely in the cache, and each record's address depends on the previous record's header.
+        let ahead = self.reader.get_remainder().as_ptr().wrapping_add(PREFETCH_BYTES);
+        [ahead, ahead.wrapping_add(64)].into_iter().for_each(prefetch_address);
         let header = self.reader.read_u32()? as usize;
         if header % 2 == 1 {
             self.table = Some(TableId::from_ordinal(self.reader.read_u32()?));
