@@ -39,6 +39,9 @@ coding; in random order a name costs about 3 bytes more.
   It would also break runs of dots, and each break costs about 10 bytes.
 - **Coalescing updates to one key within a batch.** Increments keep separate dots, and the hot leaderboard's updates go to
   different members. That leaves maxima, of which the origin already drops those that add nothing.
+- **A second chunk version.** The state delta of a 10-minute partition has 671 MB. By arithmetic, relative slot timestamps
+  would save 48 MB, implicit slot indexes and lengths 19 MB, and omitting the tally amounts of 1 about 20 MB: 13% in all. Event
+  hashes and slot values are random. That does not pay for a second reader of checkpoints and backups.
 - **Key IDs instead of names.** They need a dictionary that all replicas agree on.
 
 ## A costly case

@@ -26,7 +26,7 @@ without stopping writes. The simulator also needs a store that costs nothing whe
 | `tally` of up to 2 events, or at its cap | 3: and the cell | 3 |
 | `tally` of 3 to 128 events | 4: and the event list | 4, and one more per 8 events |
 | Member of a million-member map | 2 or 3: the last branches, the leaf | About 10 |
-| `slots(64)` | 3, recently used: header, candidates, timestamps | Up to 50 |
+| `slots(64)` | 3, recently used: bucket, entry and cell; and the packed array | Up to 25 |
 
 ## How it was measured
 
@@ -158,6 +158,58 @@ the cells that a scan reports. They were not measured separately.
 |---|---|
 | `counter`, `max` | 46 |
 | `tally` with one event | 79 |
+
+## Repair after a long partition
+
+`measure_store --partition-s 600 --distribution zipf --popular-first` separates one of five regions for 10 minutes of
+`peak`, and then exchanges the two state deltas. The larger has 671 MB, against 814 MB on 200 machines, whose workload also has
+probes, disputes and feed acknowledgements. Figures are CPU seconds (`--cpu-time`) of one run. Two builds share one core, so
+their phases meet similar noise. Different cores differed by up to 1.5x, so only figures within a row compare.
+
+| The larger delta | MB | Scan | Install | Digest of the store |
+|---|---|---|---|---|
+| `rounds` | 212 | 0.72 -> 0.12 | 4.08 -> 0.37 | 0.35 -> 0.15 |
+| `wins` | 258 | 0.57 -> 0.58 | 1.44 -> 1.09 | 0.82 -> 0.49 to 0.62 |
+| `shots` | 131 | 0.21 -> 0.22 | 0.98 -> 0.53 | 0.18 -> 0.18 |
+| `best` | 48 | 0.13 -> 0.14 | 0.26 -> 0.22 | 0.06 -> 0.06 |
+| `board` | 19 | 0.10 -> 0.10 | 0.12 -> 0.12 | 0.05 -> 0.06 |
+| All, in one store | 671 | 1.66 -> 1.05 | 6.02 -> 1.96 | 1.2 to 1.5 -> 0.8 |
+| The same, small pages | 671 | 2.15 -> 1.09 | 5.85 -> 2.42 | 1.2 -> 0.8 |
+
+The smaller delta has 238 MB, and installs in 1.3 s instead of 2.5. The heap grows by 400 MB during the larger
+installation, instead of 650. Finality afterwards is deferred work, and became slower: 0.14 -> 0.39 s.
+
+| Step | Before -> after, seconds | Notes |
+|---|---|---|
+| Packed slot arrays | The `rounds` row | See `large-values.md`. |
+| Small tallies merged in one pass, with one allocation | `wins` install: 1.75 -> 1.52 | The smaller delta did not gain: 0.56 -> 0.59. |
+| Keys matched in creation order | Install, small pages: `shots` 1.01 -> 0.70, `best` 0.28 -> 0.23, `wins` 1.28 -> 1.14. Huge pages: `shots` 1.11 -> 0.93 | If no keys are in order: 1.02 -> 1.14 |
+| Counter columns of equal sizes joined in one word | `shots` install, small pages: 1.03 -> 0.67 | |
+| Chunks prefetched 2 KiB ahead of their reader | `wins` install: 1.35 -> 1.29, small pages 1.33 -> 1.27 | Made after the table above. No gain elsewhere. |
+| Small tallies hashed without encoding | `wins` digest: 0.61 to 0.67 -> 0.52 | Reusing the encoding's buffer gained nothing visible. |
+
+**Creation order.** The index lookup is the only random access of an installation. A scan reports keys in the order of their
+creation, and replicas that loaded keys in large batches, or from a snapshot, share that order over long runs. So every 17th
+key is looked up, and the keys between two of those are sought among the entries between them. The benchmark's receiver was
+installed from a snapshot, which is the best case. Keys created a few at a time in many regions are the worst.
+
+A second join thread for installations was not built. The keyspaces are independent, but feeds, watches and scans are
+shared, and a two-core replica has no idle core while updates continue. Decoding chunks on another thread would move only a
+fifth of the work.
+
+## The steady join on a grown store
+
+With small pages, 37 to 49% of a join waits for prefetches, and most of that for the bucket and the entry.
+
+| Step | ns an update, before -> after | Notes |
+|---|---|---|
+| Increments to the columns in a counter's second word | `shots` after the partition: 81 -> 76, 76 -> 69; small pages 109 -> 103, 82 -> 78 | Hot counters outgrow 8 bytes. |
+| All changes of this and the previous section | Whole mix, not grown: 93 -> 90, 86 -> 84; small pages 166 -> 161, 138 -> 136 | On the grown store the runs were too noisy to compare. |
+| A cache of hot index slots, 128 KiB to 2 MiB a table | 69 -> 76 to 79; small pages 102 -> 103, and 139 -> 140 to 142 with scattered hot keys | Not kept: `experiments/key-table/hot-index-cache.patch` |
+
+The guess behind the cache was that a hot key's bucket costs a page walk like any other. The share of time in bucket
+prefetches did not fall, so the cold keys probably cause nearly all of it. Its hit rate was not measured. Only entries inside
+the hash table would spare those keys a page.
 
 ## Still missed
 

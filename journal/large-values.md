@@ -83,6 +83,31 @@ That machine's memory was already mapped. The gain where the host must map it is
 Unpinned runs beside other benchmarks did not confirm the gain: 434 to 497 ns before, and 463 to 850 after. The two versions
 met different loads there, and the small map varied as much.
 
+Passing the top two levels of a map of 65,536 members or more without a prefetch took a million members from 253 to 235 ns,
+with Zipf keys. The same two builds took 170 and 159 ns for 100 members, where the first version of the change also
+applied. So the ratio is 1.4 to 1.5 with Zipf keys, and this change did little for it.
+
+## Packed slot arrays
+
+A 10-minute partition leaves 187,500 incomplete rounds on each side. As tries with a vector of timestamps they took 48 bytes
+a slot. An installation decoded each into a second trie and joined it slot by slot, which was two thirds of its time.
+
+An array without conflicts, of up to 127 values and 4 KiB, is now stored as its own canonical encoding. A scan copies it, an
+installation merges two sorted lists, and a fill searches linearly. Other arrays use the trie. With 12-byte values:
+
+| | Trie | Packed |
+|---|---|---|
+| Memory of the full rounds, before they are final | 608 MB | 278 MB |
+| Scan | 0.72 s | 0.12 s |
+| Install 51 slots into 13 | 4.08 s | 0.37 s |
+| Install 13 slots into 51 | 1.65 s | 0.27 s |
+| Digest | 0.26 to 0.35 s | 0.15 s, and 0.07 s once frozen |
+| Becoming final, with a feed | 0.19 s | 0.36 s |
+| One fill | 345 to 353 ns | 241 to 259 ns |
+
+Freezing is slower, because it rewrites the array without its timestamps instead of freeing a vector. The first version
+decoded and encoded every candidate, and its digest was no faster than the trie's; candidates are now copied as bytes.
+
 ## Semantics that the laws decided
 
 - A frozen tally is above a capped one. With the cap as the top, `(a ⊔ b) ⊔ frozen` is capped when `a ⊔ b` reaches the

@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 use latchdb_command::{
-    CommandError, Dot, ErrorCode, Operation, PackedUpdates, Path, RegionId, Timestamp, Update, WriterId, quote_bytes,
+    CommandError, Dot, ErrorCode, Operation, PackedUpdates, Path, RegionId, Timestamp, Update, WriterId,
 };
 use latchdb_lattice::{self as lattice, Lattice, LatticeType};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -11,7 +11,7 @@ use crate::cell::Cell;
 use crate::codec::delta::{Change, DeltaBuilder};
 use crate::feed::EventState;
 use crate::keyspace::{Access, Keyspace, Layout, Target, get_inline_number};
-use crate::store::convert_type_error;
+use crate::store::{build_key_error, convert_type_error};
 use crate::{GROUP_LENGTH, Store};
 
 /// What the origin knows when it validates updates.
@@ -49,7 +49,7 @@ impl From<CommandError> for Exception {
 
 #[cold]
 fn reject_update(code: ErrorCode, key: &[u8], problem: &str) -> Exception {
-    CommandError::new(code, format!("key {} {problem}", quote_bytes(key))).into()
+    build_key_error(code, key, problem).into()
 }
 
 #[cold]

@@ -1,6 +1,6 @@
 //! The store, its schema and its statistics. The modules for updates, queries and scans add its other methods.
 
-use latchdb_command::{ClusterId, CommandError, ErrorCode, RegionId, Timestamp};
+use latchdb_command::{ClusterId, CommandError, ErrorCode, RegionId, Timestamp, quote_bytes};
 use latchdb_lattice::{DotSet, Lattice, TypeError};
 use latchdb_schema::{Group, Schema, SchemaChange, SchemaError};
 
@@ -54,6 +54,12 @@ pub struct Store {
 pub fn convert_type_error(error: TypeError) -> CommandError {
     let code = if error.is_out_of_range() { ErrorCode::Malformed } else { ErrorCode::WrongType };
     CommandError::new(code, error.to_string())
+}
+
+/// `problem` continues a sentence whose subject is the key.
+#[cold]
+pub fn build_key_error(code: ErrorCode, key: &[u8], problem: &str) -> CommandError {
+    CommandError::new(code, format!("key {} {problem}", quote_bytes(key)))
 }
 
 /// Returns the dots of `region`, which need not have been added: its batches may precede its catalog entry.

@@ -94,12 +94,9 @@ fn search_leaf<E: Entry>(entries: &[E], depth_bits: u32, hash: u64, key: &[u8]) 
     Err(index)
 }
 
-/// Returns the memory that `search_leaf` probably reads.
+/// Returns the memory that `search_leaf` probably reads, if hashes are uniform.
 #[inline]
 fn get_leaf_search_range<E: Entry>(entries: &[E], depth_bits: u32, hash: u64) -> Range<*const u8> {
-    if !E::IS_HASH_UNIFORM {
-        return get_address_range(entries);
-    }
     get_address_range(&entries[get_search_window(entries.len(), depth_bits, hash)])
 }
 

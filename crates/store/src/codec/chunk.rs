@@ -10,7 +10,7 @@ use latchdb_command::encoding::{Reader, put_varint};
 
 use super::DecodeError;
 use super::name::{NameDecoder, NameEncoder, NameSpan};
-use crate::table::prefetch_address;
+use crate::table::{CACHE_LINE_BYTES, prefetch_address};
 use crate::table_id::TableId;
 
 const CHUNK_VERSION: u8 = 1;
@@ -122,7 +122,7 @@ impl<'a> ChunkReader<'a> {
     pub fn read_record(&mut self, names: &mut NameDecoder) -> Option<ChunkRecord<'a>> {
         // A chunk is rarely in the cache, and each record's address depends on the previous record's header.
         let ahead = self.reader.get_remainder().as_ptr().wrapping_add(PREFETCH_BYTES);
-        [ahead, ahead.wrapping_add(64)].into_iter().for_each(prefetch_address);
+        [ahead, ahead.wrapping_add(CACHE_LINE_BYTES)].into_iter().for_each(prefetch_address);
         let header = self.reader.read_u32()? as usize;
         if header % 2 == 1 {
             self.table = Some(TableId::from_ordinal(self.reader.read_u32()?));

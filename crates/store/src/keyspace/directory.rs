@@ -3,11 +3,12 @@
 use std::ops::{Deref, DerefMut};
 
 use hashbrown::HashTable;
-use latchdb_command::{CommandError, quote_bytes};
+use latchdb_command::{CommandError, ErrorCode};
 use latchdb_lattice::LatticeType;
 use latchdb_schema::Keyspace as Definition;
 
 use super::{Keyspace, Target};
+use crate::store::build_key_error;
 use crate::table::{Candidate, HashedName};
 
 /// A built-in `slots(1)` keyspace whose values may be 1 MiB. Only privileged requests can name it.
@@ -124,7 +125,7 @@ impl Keyspaces {
             None if key.contains(&b':') => "is not in a keyspace of the schema",
             None => "has no keyspace: expected keyspace:name",
         };
-        CommandError::new_malformed(format!("key {} {problem}", quote_bytes(key)))
+        build_key_error(ErrorCode::Malformed, key, problem)
     }
 }
 

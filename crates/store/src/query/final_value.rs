@@ -6,10 +6,10 @@ use latchdb_command::{Answer, CommandError, ErrorCode, FinalValue, Path, quote_b
 use latchdb_lattice::{LatticeType, Ranking, RankingBuilder, Slots, Value};
 
 use super::rankings::count_members;
-use super::{ELEMENT_BYTES, Evaluation, MAX_REPLY_BYTES, get_watch, reject_query};
+use super::{ELEMENT_BYTES, Evaluation, MAX_REPLY_BYTES, get_watch};
 use crate::cell::Cell;
 use crate::keyspace::{Keyspace, Target, get_cell_index};
-use crate::store::convert_type_error;
+use crate::store::{build_key_error, convert_type_error};
 
 /// The page length without `COUNT`. A slot array is limited only by `MAX_PAGE_BYTES`.
 const DEFAULT_PAGE_LENGTH: usize = 1000;
@@ -79,7 +79,7 @@ impl PageBudget {
     }
 }
 
-fn get_slots(cell: &Cell) -> Option<&Slots> {
+pub(super) fn get_slots(cell: &Cell) -> Option<&Slots> {
     if let Value::Slots(slots) = &cell.value { Some(slots) } else { None }
 }
 
@@ -91,7 +91,7 @@ impl<'a> Evaluation<'a> {
         }
         let problem =
             format!("has type {}, but {command} requires slots(n): {}", keyspace.get_type(), suggest_query(keyspace));
-        Err(reject_query(ErrorCode::WrongType, key, &problem))
+        Err(build_key_error(ErrorCode::WrongType, key, &problem))
     }
 
     /// Returns the cell of a final key, or adds the key's watch.
@@ -99,7 +99,7 @@ impl<'a> Evaluation<'a> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         if !keyspace.definition.is_sealable {
             let problem = format!("is not in a sealable keyspace, so it is never final: {}", suggest_query(keyspace));
-            return Err(reject_query(ErrorCode::WrongType, key, &problem));
+            return Err(build_key_error(ErrorCode::WrongType, key, &problem));
         }
         let cell = keyspace.find_entry(&target).map(|(_, entry)| &keyspace.cells[get_cell_index(entry)]);
         let final_cell = cell.filter(|cell| cell.is_final(keyspace.watermark));
@@ -119,7 +119,7 @@ impl<'a> Evaluation<'a> {
     ) -> Result<Arc<Ranking>, CommandError> {
         self.rankings.request_ranking(target, path, value, lattice_type).ok_or_else(|| {
             self.add_watch(get_watch(target));
-            reject_query(ErrorCode::Lagging, key, "is final, but this replica is still sorting its members")
+            build_key_error(ErrorCode::Lagging, key, "is final, but this replica is still sorting its members")
         })
     }
 
@@ -141,7 +141,7 @@ impl<'a> Evaluation<'a> {
         let size: usize = slots.iter().flat_map(|slot| &slot.1).map(|value| value.len() + ELEMENT_BYTES).sum();
         if size > MAX_REPLY_BYTES {
             let problem = format!("has {size} bytes of candidates: a reply holds at most {MAX_REPLY_BYTES}");
-            return Err(reject_query(ErrorCode::Malformed, key, &problem));
+            return Err(build_key_error(ErrorCode::Malformed, key, &problem));
         }
         self.reply_bytes += size;
         let copy_values = |candidates: Vec<&[u8]>| candidates.into_iter().map(<[u8]>::to_vec).collect();
@@ -162,7 +162,7 @@ impl<'a> Evaluation<'a> {
         let value = cell.value.get_path(root_type, path.iter());
         let ranking = self.require_ranking(key, target, path, (value, lattice_type))?;
         let index = ranking.find_index(member).ok_or_else(|| {
-            reject_query(ErrorCode::Never, key, &format!("is final, and has no member {}", quote_bytes(member)))
+            build_key_error(ErrorCode::Never, key, &format!("is final, and has no member {}", quote_bytes(member)))
         })?;
         Ok(Answer::Rank { rank: index as u64 + 1, score: ranking.get_entries()[index].score })
     }
@@ -187,7 +187,7 @@ impl<'a> Evaluation<'a> {
                 (value.get_number(lattice_type).map_or(FinalValue::Empty, FinalValue::Integer), 0)
             }
             Value::Slots(slots) if slots.has_conflict() => {
-                return Err(reject_query(ErrorCode::Conflict, key, "has a slot with two values: use CONFLICTS"));
+                return Err(build_key_error(ErrorCode::Conflict, key, "has a slot with two values: use CONFLICTS"));
             }
             Value::Slots(slots) => {
                 self.check_reply_size()?;
@@ -234,7 +234,7 @@ impl<'a> Evaluation<'a> {
                 let (name, next_cursor) = (quote_bytes(name), start + 1);
                 let problem =
                     format!("has an entry that exceeds a page: read it with AT {name}, then use CURSOR {next_cursor}");
-                return Err(reject_query(ErrorCode::Malformed, key, &problem));
+                return Err(build_key_error(ErrorCode::Malformed, key, &problem));
             }
             Some(_) => (start + entries.len()) as u64,
             None => 0,

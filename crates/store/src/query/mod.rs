@@ -7,7 +7,7 @@ mod rankings;
 mod report;
 
 use arrayvec::ArrayVec;
-use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries, Query, Threshold, quote_bytes};
+use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries, Query, Threshold};
 pub use rankings::Rankings;
 pub use report::{KeyReport, KeyState};
 
@@ -28,11 +28,6 @@ struct Evaluation<'a> {
     is_privileged: bool,
     watches: Option<&'a mut Vec<WatchId>>,
     reply_bytes: usize,
-}
-
-#[cold]
-fn reject_query(code: ErrorCode, key: &[u8], problem: &str) -> CommandError {
-    CommandError::new(code, format!("key {} {problem}", quote_bytes(key)))
 }
 
 /// Returns the key of a query that has exactly one.

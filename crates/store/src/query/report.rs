@@ -1,8 +1,9 @@
 //! The explanation of a key's sealing state, for operators.
 
 use latchdb_command::{CommandError, RegionId, Timestamp};
-use latchdb_lattice::{LatticeType, Value};
+use latchdb_lattice::{LatticeType, Slots};
 
+use super::final_value::get_slots;
 use crate::Store;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +28,8 @@ impl Store {
         let cell = keyspace.read_key(&target);
         let slot_count =
             if let LatticeType::Slots { slot_count } = *keyspace.get_type() { Some(slot_count) } else { None };
-        let is_missing = |&index: &u32| !matches!(&cell.value, Value::Slots(slots) if slots.is_filled(index));
+        let mut filled_indexes = get_slots(&cell).into_iter().flat_map(Slots::iter_filled_indexes).peekable();
+        let is_missing = |index: &u32| filled_indexes.next_if_eq(index).is_none();
         let state = match cell.get_close_timestamp() {
             _ if !keyspace.definition.is_sealable => KeyState::NotSealable,
             _ if cell.is_final(keyspace.watermark) => KeyState::Final,

@@ -17,7 +17,7 @@ pub use arena::Entry;
 use arena::{Arena, FREE_EPOCH, OpenWord};
 use index::{Index, Tag};
 pub use lookup::{Candidate, Target, find_candidates, find_ordered_candidates};
-pub use prefetch::{PrefetchQueue, prefetch_address};
+pub use prefetch::{CACHE_LINE_BYTES, PrefetchQueue, prefetch_address};
 pub use slab::Slab;
 
 use crate::Epoch;
