@@ -278,7 +278,14 @@ impl HeldStreams {
             if length < applied {
                 return context.request_checkpoint();
             }
-            (length, held.batches.range(applied + 1..).map(|(_, batch)| batch.clone()).collect())
+            // Committed batches are fetched from this log. After a restart they could exceed the size of a message.
+            (
+                length,
+                held.batches
+                    .range(applied.max(held.committed.min(length)) + 1..)
+                    .map(|(_, batch)| batch.clone())
+                    .collect(),
+            )
         } else {
             (held.get_length(), held.list_batches_after(held.committed).cloned().collect())
         };

@@ -41,8 +41,8 @@ pub struct Promise {
     /// Whether the acceptor has not restarted since the stream opened, so that it cannot have forgotten anything.
     pub is_certain: bool,
     pub length: u64,
-    /// The stored batches that the acceptor does not know to be committed. In a forced close, all that it has not
-    /// applied, even beyond a gap that another acceptor may fill.
+    /// The stored batches that the acceptor does not know to be committed. In a forced close, also those beyond a gap
+    /// that another acceptor may fill.
     pub tail: Vec<Batch>,
     pub accepted: Option<(Ballot, CloseValue)>,
 }

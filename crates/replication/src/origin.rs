@@ -390,26 +390,16 @@ impl Origin {
     pub fn request_admission(&mut self, context: &mut Context) {
         let Some(own) = self.get_descriptor().filter(|_| context.now >= self.next_admission_request_at) else { return };
         let is_counted = |scope| context.table.get_inherited_marks(own.stream, scope).is_some();
-        let list_sponsors = |scope| {
-            let regions =
-                context.table.list_regions().filter(|&region| scope == Scope::Global || region == context.region);
-            let counted = regions.flat_map(|region| context.table.list_counted_streams(region, scope));
-            let origins = Vec::from_iter(counted.map(|(state, _)| state.descriptor.holders[0]));
-            origins
-                .into_iter()
-                .filter(|&origin| origin.replica != context.replica && context.is_running(origin))
-                .map(|origin| origin.replica)
-        };
         let is_region_destroyed = context.get_watermark(Scope::Regional) == Timestamp::MAX;
-        let (descriptor, sponsors): (_, Vec<_>) = if !is_counted(Scope::Regional) && !is_region_destroyed {
-            (own, list_sponsors(Scope::Regional).collect())
+        let (descriptor, sponsors) = if !is_counted(Scope::Regional) && !is_region_destroyed {
+            (own, list_sponsors(context, Scope::Regional))
         } else if is_counted(Scope::Global) {
             return;
         } else if is_region_destroyed {
-            (own, list_sponsors(Scope::Global).collect())
+            (own, list_sponsors(context, Scope::Global))
         } else {
             // A region that was added later becomes counted as a whole, through its genesis stream.
-            (context.membership.get_genesis_descriptor(context.region), list_sponsors(Scope::Global).collect())
+            (context.membership.get_genesis_descriptor(context.region), list_sponsors(context, Scope::Global))
         };
         if let Some(sponsor) = sponsors.into_iter().choose(&mut context.random) {
             let interval = if context.is_local(sponsor) { ADMISSION_RETRY_INTERVAL } else { SECOND / 2 };
@@ -442,4 +432,15 @@ impl Origin {
             self.control.retired = closed.map(|state| state.descriptor.stream).collect();
         }
     }
+}
+
+/// Returns the other replicas that can admit a stream of this region in `scope`.
+fn list_sponsors(context: &Context, scope: Scope) -> Vec<ReplicaId> {
+    let regions = context.table.list_regions().filter(|&region| scope == Scope::Global || region == context.region);
+    let counted = regions.flat_map(|region| context.table.list_counted_streams(region, scope));
+    let origins = counted.map(|(state, _)| state.descriptor.holders[0]);
+    origins
+        .filter(|&origin| origin.replica != context.replica && context.is_running(origin))
+        .map(|origin| origin.replica)
+        .collect()
 }

@@ -244,37 +244,93 @@ mod tests {
     use latchdb_command::{RegionId, RegionSet};
 
     use super::*;
-    use crate::{Batch, Control, Membership, Output, Record, ReplicatorOptions};
+    use crate::message::{Ballot, Promise};
+    use crate::{Batch, Control, Descriptor, Membership, Output, Record, ReplicatorOptions};
 
-    #[test]
-    fn serves_a_logged_batch_whose_commit_only_the_checkpoint_records() {
+    const PEER: ReplicaId = ReplicaId(2);
+
+    /// Returns replica 1 of a region of three, and the descriptor of a stream of replica 0.
+    fn build_holder() -> (Replicator, Descriptor) {
         let mut membership = Membership::default();
-        let [_, holder, peer] = ["a", "b", "c"].map(|group| membership.add_member(RegionId(0), group));
-        let checkpointed = StreamState::new_restored(&membership, RegionId(0), 5);
-        let (descriptor, stream) = (checkpointed.descriptor, checkpointed.descriptor.stream);
+        let [_, holder, _] = ["a", "b", "c"].map(|group| membership.add_member(RegionId(0), group));
+        let descriptor = membership.get_genesis_descriptor(RegionId(0));
         let options = ReplicatorOptions {
             replica: holder,
             membership,
             initial_region_count: 1,
-            may_vote_on_genesis: false,
+            may_vote_on_genesis: true,
             settings: Default::default(),
             seed: [0; 32],
             wall_clock: 0,
         };
-        let batch = Batch {
-            stream,
-            sequence: 1,
+        (Replicator::new(options, 0), descriptor)
+    }
+
+    fn build_batch(descriptor: Descriptor, sequence: u64) -> Batch {
+        Batch {
+            stream: descriptor.stream,
+            sequence,
             timestamp: 5,
             watermark_lags: [5; 2],
             has_sealable_update: false,
-            control: Some(Control { descriptor: Some(descriptor), ..Control::default() }.into()),
+            control: (sequence == 1).then(|| Control { descriptor: Some(descriptor), ..Control::default() }.into()),
             payload: Default::default(),
-        };
-        let mut replicator = Replicator::new(options, 0);
+        }
+    }
+
+    /// Syncs every record that `replicator` writes, and returns the promises that it then sends.
+    fn collect_promises(replicator: &mut Replicator) -> Vec<Promise> {
+        let mut promises = Vec::new();
+        while let Some(output) = replicator.poll_output() {
+            match output {
+                Output::Write { ticket, .. } => replicator.handle_sync(ticket),
+                Output::Send { message: Message::Promise(promise), .. } => promises.push(*promise),
+                _ => {}
+            }
+        }
+        promises
+    }
+
+    fn build_prepare(descriptor: Descriptor, removed: Vec<ReplicaId>, is_last_vote: bool) -> Message {
+        let ballot = Ballot { round: 1, proposer: Holder { replica: PEER, incarnation: 1 } };
+        Message::Prepare { descriptor, ballot, removed, is_last_vote }
+    }
+
+    #[test]
+    fn holder_with_a_failed_log_casts_only_the_last_vote() {
+        let (mut replicator, descriptor) = build_holder();
+        replicator.handle_sync_failure();
+        for (is_last_vote, expected_count) in [(false, 0), (true, 1)] {
+            replicator.handle_message(PEER, build_prepare(descriptor, Vec::new(), is_last_vote));
+            assert_eq!(collect_promises(&mut replicator).len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn forced_promise_omits_the_committed_batches_that_it_has_not_applied() {
+        let (mut replicator, descriptor) = build_holder();
+        for sequence in [1, 2, 3, 5] {
+            let batch = build_batch(descriptor, sequence);
+            assert!(replicator.replay_record(Record::Batch {
+                batch,
+                committed: (sequence - 1).min(2),
+                descriptor: None
+            }));
+        }
+        replicator.handle_message(PEER, build_prepare(descriptor, vec![ReplicaId(0)], false));
+        let promise = collect_promises(&mut replicator).remove(0);
+        assert_eq!((promise.length, Vec::from_iter(promise.tail.iter().map(|batch| batch.sequence))), (3, vec![3, 5]));
+    }
+
+    #[test]
+    fn serves_a_logged_batch_whose_commit_only_the_checkpoint_records() {
+        let (mut replicator, descriptor) = build_holder();
+        let checkpointed = StreamState::new_restored(replicator.get_membership(), RegionId(0), 5);
+        let (batch, stream) = (build_batch(descriptor, 1), descriptor.stream);
         replicator.adopt_streams(&[checkpointed], RegionSet::ALL);
         assert!(replicator.replay_record(Record::Batch { batch: batch.clone(), committed: 0, descriptor: None }));
 
-        replicator.handle_message(peer, Message::Fetch { stream, first: 1, last: 1, committed: 0, max_bytes: 1024 });
+        replicator.handle_message(PEER, Message::Fetch { stream, first: 1, last: 1, committed: 0, max_bytes: 1024 });
         let Some(Output::Send { message: Message::Fetched { entries, .. }, .. }) = replicator.poll_output() else {
             panic!("the fetch was not answered");
         };
