@@ -110,9 +110,61 @@ By itself the hub gains 10 ms at the median, and nothing that these runs resolve
 ticks; its three extra hops cost 3 to 5 ms each under load. The tail is the machines' own: a plain threshold
 query has a p99 of 36 ms at a quarter of the peak, and 66 ms at peak.
 
-At 1% loss, two copies gave an excess p99 of 230 ms and a sealed p99 of 931 ms. One relay against two was not measured on
-real machines, nor was error correction built. The second copy rests on the arithmetic above and on the simulator, in which
-one relay can delay seals past 3 s when it dies.
+At 1% loss, two copies gave an excess p99 of 230 ms and a sealed p99 of 931 ms.
+
+## Copies, parity or retransmission
+
+**Every figure in this section is simulated.** The first table is from the production code: 200 replicas, 50,000 updates/s, 10 s,
+2,000 probes, and no processor time. The simulator [models TCP's recovery](../docs/simulation.md#load) from the loss of a packet.
+A frame is one packet, as with the 60,000-byte MTU of the real machines, or about 21, as at peak with 1,500 bytes.
+
+```sh
+cargo run --release -p latchdb-simulator --example load -- --probe-rate 200 --wide-area-copies 1 --loss-per-mille 10 --packet-bytes 140
+```
+
+| Packets a frame | Loss | Relays | Excess p50 / p99 / p99.9, ms | Sealed p50 / p99, ms | Messages/s at a replica |
+|---|---|---|---|---|---|
+| 1 | 0.1% | 1 | 16 / 183 / 346 | 311 / 648 | 2,750 |
+| | | 2 | 15 / 23 / 25 | 290 / 316 | 2,570 |
+| | 1% | 1 | 17 / 372 / 640 | 608 / 1,307 | 4,460 |
+| | | 2 | 15 / 36 / 237 | 298 / 553 | 2,660 |
+| 21 | 0.1% | 1 | 17 / 263 / 358 | 500 / 828 | 4,230 |
+| | | 2 | 15 / 45 / 235 | 302 / 520 | 2,670 |
+| | 1% | 1 | 110 / 366 / 476 | 740 / 1,082 | 7,150 |
+| | | 2 | 20 / 256 / 280 | 573 / 794 | 5,230 |
+
+Streams are applied in order, so one late frame delays the 25 or so that follow it, and one relay misses both latency targets at 0.1%.
+It saves 40% of the bytes between regions, and under 5% of a replica's. It saves no messages, because every gap starts fetches.
+In the third row, 0.15% of the seals had no answer in 5 s; their updates were probably refused.
+
+Parity is built as [a model](../experiments/broadcast/parity.py) of one hub's frames on the same TCP, without repair. It gives the
+delay that loss adds, as p99 / p99.9 in ms. With two copies it is within about 30 ms of the simulator's tails, less their
+floor of 23 ms. With one, it is up to 170 ms higher.
+
+| Design | Bytes | Messages | 1 packet, 0.1% | 1 packet, 1% | 21 packets, 0.1% | 21 packets, 1% |
+|---|---|---|---|---|---|---|
+| One copy | 1 | 1 | 233 / 406 | 408 / 599 | 260 / 406 | 425 / 623 |
+| **Two copies** | 2 | 2 | 0 / 0 | 0 / 210 | 44 / 180 | 244 / 260 |
+| A parity frame after every 2 | 1.5 | 1.5 | 0 / 8 | 21 / 252 | 65 / 197 | 252 / 284 |
+| A parity frame after every 4 | 1.25 | 1.25 | 0 / 16 | 110 / 317 | 94 / 208 | 260 / 326 |
+| Each frame as 4 shards and 1 of parity | 1.25 | 5 | 0 / 36 | 178 / 258 | 102 / 192 | 244 / 268 |
+| Each frame as 4 shards and 2 of parity | 1.5 | 6 | 0 / 0 | 38 / 161 | 0 / 70 | 210 / 252 |
+
+Parity is closer than I had assumed. One parity frame in three saves a quarter of the bytes between regions for about 20 ms
+at p99, and four shards with two of parity beat two copies on 1,500-byte packets. Two copies stay: messages and not bytes
+limit these machines, and each forwarder would have to keep the raw frames of four relays and decode them. Where traffic between
+regions is the main cost, a parity frame after every two is the design to build.
+
+## A failed relay or failure group
+
+With one relay, seals took over 3 s to resume in 8 of 29,645 timed schedules. Frames went to a dead relay, or through a dead
+sender, until its failure timeout of up to 2.4 s, and repair then took a round trip between regions for each hole. Both roles now
+pass over a peer as soon as one probe is overdue. The relays alone were not enough; with the senders, none of 23,080 failed.
+
+A paused failure group, 13 of 39 local processes, caused 117 closes. Each origin replaced its dead mirror with the next member of
+the same group, which it probed only every 2 s, and then with the next. A replacement must now answer a new probe first, a silent
+partner has its whole group probed, and silent peers lose their roles. That left 29 to 36 closes, and the slowest seal
+went from 1.95 s to between 1.5 and 1.9 s.
 
 ## Overload of the network
 
@@ -131,8 +183,41 @@ with 1,000 replicas, five to a machine, which had done better before the hub. Th
 The longer wait caused two slow seals in the simulator (seeds 6249894 and 6310313 at `a89a92b`): frames that went around a
 failure counted as late, and delayed the repair of lost ones. It is now at most 16 round trips within the region.
 
-Two things remain. A `Close` costs every replica time in proportion to the number of streams, so a storm of them feeds
-itself. And a replica that is 2 s behind on a small store asks for a state delta, which under general overload only adds work.
+**Timeouts that follow the round trips.** 78 local processes on 7 cores reproduce such a storm with 300,000 keys. I had blamed the lag
+timeout, but the closes had another reason: probes were late, so replicas judged their mirrors and origins dead.
+
+```sh
+scripts/measure_repair.py pause --directory D --regions 2 --replicas-per-region 39 --keys 300000 --rate 50000 \
+    --fault-s 8 --recovery-s 8 --send-interval-us 20000 --probe-rate 10    # the generator on two other cores
+```
+
+| Change, in order; one run each | Closes | Proposals | Result |
+|---|---|---|---|
+| None beyond the section above | 4,849 in a minute | 13,890 | The preload never converged. |
+| Intervals and the failure timeout grow with the median round trip in the region; the cheaper `Close` below | 244 | | 50,000 updates/s, no miss; acknowledgement p99 931 ms |
+| The short lag timeout ignores the size of the cluster and recent closes | 369, 2 proposed for lag | 1,413 | The same; 593 ms |
+| The timeouts of ballots and retransmissions grow too | 187 | 276 | The same; 560 ms |
+| Timeouts grow only beyond round trips of 40 ms, since they slow failover | 189 | 299 | The same; 683 ms |
+
+Most of the remaining closes occur in the first seconds of the preload, probably before a late reply has arrived. Counting unanswered probes
+would react sooner, but would mistake a partition for overload. None of this has run on real machines.
+
+**The cost of a stream.** Every `Close` and admission derived the counted streams anew from all that ever existed, and every turn
+and timer run read all of them. They are now updated along the new edge, and each region's marks are contiguous. The first three rows
+are from `cargo run --release -p latchdb-replication --example stream_count`, with three closed streams for each replica.
+
+| For each replica, before and after | 200 replicas | 1,000 replicas |
+|---|---|---|
+| A turn that applies one `Close` | 57 and 1.0 us | 281 and 1.6 us |
+| A turn that applies one batch | 1.2 and 0.8 us | 4.7 and 1.2 us |
+| A timer run | 12 and 6 us | 62 and 22 us |
+| All work of the engine in the simulator, at 50,000 updates/s | 0.11 and 0.10 core | 0.16 and 0.12 core |
+
+The last row is from a shared machine, and its replicas share one processor cache, so only the ratio matters. One queue of cached
+batches for each region, in place of one for each stream, is included in it; by itself it made no measurable difference at 200.
+
+What still grows: a turn reads the marks of each region that it changed, and a timer run probes and rates the region. Gossip and
+session tokens list every stream, and each replica keeps connections to its whole region.
 
 ## Next
 
