@@ -8,7 +8,7 @@ connections a replica is bound by its round trip, here 400 µs, and a request wo
 generator. A request of 16 queries still took 230 µs, so most of the time was not work on queries.
 
 **Choice.** If the engine thread is asleep, the socket thread locks the replica and runs the turn itself. It does so for
-at most 512 queries between two of its own sleeps. The turn is the ordinary one, so `Replica` and the simulator did not
+at most 1,024 queries (at first 512) between two of its own sleeps. The turn is the ordinary one, so `Replica` and the simulator did not
 change.
 
 ## Options
@@ -47,6 +47,34 @@ A pipeline of `FINAL .. WAIT` on final keys, which runs one command at a time, r
 single runs on different machines. Charging each request at least 32 queries was tried for a million single waiting
 queries. On a busy machine, posting and answering them took 14.7, 13.3 and 12.3 s, against 14.7, 13.9 and 13.8 s without.
 That is within the noise, so it was dropped.
+
+## A second attempt
+
+The profile of RESP 12 x 250 is flat: 20% parsing and packing, 25% evaluation, 35% kernel. Its four hottest instructions
+were loads of values that had just been stored in narrower pieces, at about 2% each.
+
+These runs are a third of the benchmark: one replica on two cores, its generator on two more, and 200,000 keys. Other work
+kept the machine at a load average of 15 to 60, and one binary varied by 50% between runs. So the variants took turns, 15
+times for 1 s each. Cells are medians in thousands of queries a second, from two such series.
+
+| Variant | RESP 4 x 250 | Client 4 x 250 | RESP 16 x 250 |
+|---|---|---|---|
+| Valkey, one I/O thread | 1,123; 1,283 | | |
+| Before | 2,999; 3,323 | 3,574; 4,083 | 5,004; 4,932 |
+| Short evaluation and inlined parsing | 3,156 | 4,596 | 4,603 |
+| And a budget of 1,024 | 3,279; 3,512 | 5,079; 5,680 | 4,988; 4,862 |
+| Or a budget of 4,096 | 3,421 | 5,426 | 4,123 |
+| **Short evaluation and a budget of 1,024**, second series | 3,450 | 5,544 | 4,812 |
+
+- **Short evaluation.** `ATLEAST` on a number in the key table builds no `Cell` and resolves no path, a counter's padding
+  is not decoded, and the result is built in place. The client gains 29%. Its slowest run of the final variant was 4,598,
+  against 2,899 before.
+- **The budget** of 1,024 fits four requests of 250, and adds 10% for the client. At 4,096, 16 connections lose 18%.
+- **Inlined parsing** (`experiments/query-turns/inline-parsing.patch`) removed two of those stalls, and gained nothing.
+  I had expected 10%. The samples moved to other instructions.
+
+RESP gains 4%, which is within the noise, so its gap is not closed. It was 2.6 times Valkey here even before, but Valkey's
+1.1 to 1.3 million were well below its 1.7 million a server on an idle machine, so that ratio does not meet the target.
 
 ## What remains
 

@@ -102,7 +102,7 @@ fn add_to_any_column(buffer: &mut [u8], column: u8, amount: u64) -> Option<bool>
 
 #[inline]
 pub fn get_total(buffer: &[u8]) -> u64 {
-    iter_columns(buffer).fold(0, add_amount)
+    iter_columns(trim_padding(buffer)).fold(0, add_amount)
 }
 
 pub fn decode(buffer: &[u8]) -> Counter {

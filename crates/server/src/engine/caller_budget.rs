@@ -5,8 +5,8 @@
 
 use std::cell::Cell;
 
-/// About as long to evaluate as the two wake-ups take. See `journal/query-latency.md`.
-const QUERIES_PER_WAKEUP: u32 = 512;
+/// More helps a few connections, and slows down many. See `journal/query-latency.md`.
+const QUERIES_PER_WAKEUP: u32 = 1024;
 
 thread_local!(static REMAINING_QUERY_COUNT: Cell<u32> = const { Cell::new(0) });
 

@@ -1,10 +1,10 @@
 //! Thresholds, their monotone combinations, and progress.
 
-use latchdb_command::{Answer, CommandError, Condition, ErrorCode, Path, Threshold};
-use latchdb_lattice as lattice;
+use latchdb_command::{Answer, CommandError, Condition, ErrorCode, Path, Query, Threshold};
+use latchdb_lattice::{self as lattice, inline_counter};
 
 use super::{Evaluation, get_watch};
-use crate::keyspace::Target;
+use crate::keyspace::{Layout, Target, get_inline_number};
 use crate::store::convert_type_error;
 
 /// Ordered so that all-of is the minimum and any-of is the maximum.
@@ -27,6 +27,27 @@ impl Verdict {
 }
 
 impl Evaluation<'_> {
+    /// Returns whether `query` holds, if it is an `ATLEAST` on a number in the key table. Such a key is never final.
+    #[inline(always)]
+    pub(super) fn evaluate_inline_threshold(&mut self, query: &Query<'_>, target: &Target<'_>) -> Option<bool> {
+        let &Query::Condition(Condition::Threshold { path, threshold: Threshold::AtLeast(bound), .. }) = query else {
+            return None;
+        };
+        let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
+        if !path.is_root() || !matches!(keyspace.layout, Layout::Counter | Layout::Max) {
+            return None;
+        }
+        let (_, entry) = keyspace.find_entry(target)?;
+        let number = match keyspace.layout {
+            Layout::Counter => inline_counter::get_total(entry.value) as i64,
+            _ => get_inline_number(entry.value),
+        };
+        if number < bound {
+            self.add_watch(get_watch(*target));
+        }
+        Some(number >= bound)
+    }
+
     #[inline(always)]
     pub(super) fn evaluate_threshold(
         &mut self,

@@ -93,8 +93,14 @@ impl Store {
             self.keyspaces.prefetch_targets(&mut targets, |index| accesses[index]);
             let mut targets = targets.iter();
             for (query, has_target) in &group {
-                results
-                    .push(evaluation.evaluate_query(query, if *has_target { targets.next().copied() } else { None }));
+                let target = if *has_target { targets.next() } else { None };
+                match target.and_then(|target| evaluation.evaluate_inline_threshold(query, target)) {
+                    // Unlike `push`, this builds the result in place. Copying one that was just written stalls the load.
+                    Some(is_met) => {
+                        results.extend(std::iter::once_with(|| Ok(if is_met { Answer::Yes } else { Answer::Pending })))
+                    }
+                    None => results.push(evaluation.evaluate_query(query, target.copied())),
+                }
             }
         }
         self.rankings = rankings;
