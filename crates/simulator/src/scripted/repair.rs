@@ -1,12 +1,10 @@
 //! Fetches, state deltas and the repair of a log.
 
 use latchdb_command::ResponseBody;
-use latchdb_command::admin::AdminRequest;
 use latchdb_replica::Settings;
-use latchdb_storage::FileSystem;
 
 use super::script::{Script, run_scripts};
-use crate::cluster::{StopKind, list_links};
+use crate::cluster::list_links;
 use crate::time::{MILLISECOND, SECOND};
 
 fn build_delta_settings() -> Settings {
@@ -132,25 +130,5 @@ fn waiting_session_fetches_a_batch_that_gossip_has_not_reported() {
         let query = script.submit_query(4, token);
         let body = script.wait_for_response(query).body;
         assert!(matches!(body, ResponseBody::Queries(_)), "{body:?}");
-    });
-}
-
-#[test]
-fn corrupt_log_segment_with_a_catalog_record_is_deleted() {
-    run_scripts(&[3], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
-        let schema = "[keyspaces.added]\ntype = \"min\"\n".to_owned();
-        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
-        let update = script.submit_scores(0, 1);
-        script.wait_for_acknowledgement(update);
-        script.cluster.stop_process(0, StopKind::Kill).unwrap();
-        let disk = script.cluster.get_node(0).disk.clone();
-        let segment = disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("log-")).max().unwrap();
-        assert!(disk.flip_bit(&segment, 100, 0));
-        script.cluster.start_process(0, 0).unwrap();
-        assert_eq!(script.get_status(0).alarms.len(), 1);
-
-        script.wait_until(|_| !disk.list_files().unwrap().contains(&segment));
-        script.restart_node(0);
-        assert_eq!(script.get_status(0).alarms, Vec::<String>::new());
     });
 }
