@@ -174,3 +174,18 @@ for its other stripes. Snapshots and stripes are now kept for 10 s, and the reas
 On the 15 machines, four replicas timed out on their offer, most likely because it was queued behind their stripe. Moving it
 to the control connection was worse: half of six local replicas lost it with a connection attempt from before the heal, and
 they took 3.8 s instead of 1.7. It is now sent on both.
+
+## Socket buffers
+
+With the faster installation, a region of three waited for its three connections: 71 MB took 7.4 s over 260 ms. `ss` showed
+new connections limited by the receive window for a second, after which BBR had settled on 6 MB/s. One connection, 24 MB, 260 ms
+and 0.1% loss, once each:
+
+| Variant | Default buffers | 4 MiB at both ends |
+|---|---|---|
+| BBR, delayed acknowledgements | 3.9 and 3.8 s | 2.0 s |
+| BBR, immediate acknowledgements | 4.1 and 3.8 s | 2.2 and 2.3 s |
+| CUBIC | 3.7 s | 1.9 s |
+
+With those buffers, 147 MB reached the same region in 4.3 s. A size that is set no longer grows, so it is set only where the
+system grants all of it.

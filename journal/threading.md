@@ -72,3 +72,10 @@ timeout, one lost probe would end a healthy connection. A timeout is not reporte
 
 The cost is that a peer that reads nothing for 2 s loses the queued messages, which repair then has to fetch. Tests cover
 a stalled handshake and a stalled reader. The time to recover from real packet loss is reasoned, not measured.
+
+## Pinning
+
+On two-core machines the engine is busy for 63% of the time and runs for 38%, while a quarter of the machine is idle. So I
+pinned it to one core, and the replica's other threads to the other, for every second 10 s of a run on 15 machines at 2 million
+updates/s. The acknowledgement p99 was 35 to 47 ms either way. The network tunnel, which takes a third of a core, cannot be pinned
+by the replica.

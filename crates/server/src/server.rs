@@ -16,7 +16,7 @@ use crate::engine::{EngineHandle, Event, refill_caller_budget, start_engine};
 use crate::gateway::Gateway;
 use crate::http::HttpProtocol;
 use crate::metrics::Metrics;
-use crate::peer::{LANES, PeerSender, Transport, serve_peers};
+use crate::peer::{LANES, PeerSender, Transport, enlarge_receive_buffer, serve_peers};
 use crate::resp::RespProtocol;
 use crate::security::Security;
 use crate::socket::BoundSocket;
@@ -111,6 +111,7 @@ impl Server {
         let resp_socket = BoundSocket::bind("resp", config.listen.resp)?;
         let http_socket = BoundSocket::bind("http", config.listen.http)?;
         let peer_socket = BoundSocket::bind("peer", config.listen.peer)?;
+        enlarge_receive_buffer(&peer_socket.get_options());
 
         let started_at = Instant::now();
         let options = StartOptions {

@@ -46,6 +46,10 @@ impl BoundSocket {
         bind().map_err(|reason| ServerError::Listen { listener, address, reason })
     }
 
+    pub fn get_options(&self) -> SockRef<'_> {
+        SockRef::from(&self.socket)
+    }
+
     #[cfg(test)]
     pub fn get_local_address(&self) -> SocketAddr {
         self.socket.local_addr().unwrap()

@@ -2,6 +2,7 @@
 //!
 //! Delivery is best effort. A message is dropped when its queue is full or its connection fails.
 
+mod buffers;
 mod frame;
 mod handshake;
 mod inbound;
@@ -19,6 +20,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub(crate) use buffers::enlarge_receive_buffer;
 pub use handshake::WIRE_VERSION;
 pub(crate) use inbound::serve_peers;
 pub(crate) use sender::PeerSender;

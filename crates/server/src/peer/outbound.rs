@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
+use super::buffers::enlarge_send_buffer;
 use super::frame::{Frame, MAX_FRAMES_PER_WRITE, write_frames};
 use super::handshake::{Preamble, WIRE_VERSION, initiate_handshake, read_verdict};
 use super::{Transport, get_queue_limit};
@@ -129,6 +130,9 @@ pub(super) async fn run_writer(link: Arc<Link>, transport: Arc<Transport>) {
 /// Returns `Ok` after closing a connection that is idle.
 async fn run_connection(link: &Link, transport: &Transport, was_accepted: &mut bool) -> io::Result<()> {
     let socket = timeout(CONNECT_TIMEOUT, connect_socket(&link.member.peer_address)).await??;
+    if link.lane == Lane::Repair {
+        enlarge_send_buffer(&socket2::SockRef::from(&socket));
+    }
     let preamble = Preamble {
         wire_version: WIRE_VERSION,
         source: transport.local_id,
