@@ -71,6 +71,11 @@ Each has a test that fails without its fix.
 | A corrupt segment raised `log_corrupt` at every start until truncation deleted it, which takes a checkpoint of every replica that answers. | Real machines | Recovery rewrites the segment with its intact records. |
 | 1,223 updates failed while three replicas of a region of 15 were gone. Each client of the load generator had exactly three addresses. The Rust client and the recorder use every address that they are given. | Real machines | The generator gives each client 16. |
 | When their demotions ended together, the Python client tried every dead address in one request, at 2 s each. Five lost machines could fail requests again and again. | Review, for the previous bug | A retry prefers an address whose last attempt worked. |
+| Seals waited while one holder's disk was full and another holder had restarted. | Real machines | The last of three votes needs no log. |
+| Frames went to a dead relay or sender for 2.4 s. With `wide_area_copies = 1`, seals then took over 3 s. | `seals_stalled`, 2 in 12,000 | An overdue probe moves the frames. |
+| After a failure group was lost, an origin replaced a dead mirror with one dead member of that group after another. | Local runs and the simulator | A replacement must have answered a recent probe. |
+| Under overload, late probes caused closes, whose load made probes late. | Runs under overload | The failure timeout grows with the round trips. |
+| After a restart, a forced promise could exceed the message limit. | Review | It omits the committed batches that are not applied. |
 
 ## Found and not fixed
 
@@ -78,13 +83,12 @@ Each has a test that fails without its fix.
   [took one state delta after another](state-deltas.md#on-200-machines) for as long as the peak lasted.
 - G2 took 19 s with a million keys, after all regions were cut apart and every replica lost power. A restarted source knows no
   earlier epoch, so it sends its whole store. One region then applied nothing for 5 s, for an unknown reason.
-- Overload of the network, as opposed to the joins, can end in [timeouts and a storm of closes](broadcast.md#overload-of-the-network).
+- Overload of the network, as opposed to the joins, can end in [timeouts and closes](broadcast.md#overload-of-the-network).
+  Local runs now have 189 closes instead of 4,849. That was not run on real machines.
 - A replica with an empty disk, whose configuration names no living peer, cannot rejoin: it rejects the replicas that
   replaced them. It needs a current join catalog, which the simulated operator supplies. To learn the catalog from a
   stranger, the handshake would have to accept any certificate of the cluster, a removed replica's included, and the stranger
   would have to push the catalog, since the replica has no address to ask. I judged that worse than copying one file.
-- With `wide_area_copies = 1`, seals took over 3 s to resume in 2 of about 12,000 timed schedules, after the only relay
-  failed. Timed schedules now keep the default of 2.
 - A session whose token covers batches that were lost with two destroyed disks gets `LAGGING` for good, because serving it
   would move its reads backward. A position beyond a stream's `Close` proves the loss, and the error now says so at once.
   An earlier version of this entry claimed that such a session is never served an older state. That is wrong if it saw only
@@ -114,7 +118,7 @@ around a limit of the product. Those limits are now in the guarantees or the man
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
 | Timed schedules keep the default limits | Yes. The 3 s concern the defaults. | Yes for the defaults. Small limits keep every safety check and the 10 s after a heal. |
-| Timed schedules keep two relays | **No.** `wide_area_copies = 1` is a valid setting, and seals really stalled for over 3 s. | **No.** The stall is not fixed, and nothing times that setting. |
+| Timed schedules keep two relays | **No.** `wide_area_copies = 1` is a valid setting, and seals really stalled for over 3 s. | It was not. The stall is now fixed, and timed schedules draw one relay again. |
 | Survivors checkpoint before two failure groups or a region are destroyed | Yes, the loss is outside the fault model. But the guarantees understated it: a batch that a survivor has applied, and answered from, is lost if the survivor crashes before its checkpoint. | Within the fault model. No schedule tests that survivors agree after a real loss. |
 | Fetches do not count during a partition | Yes. They fill no log. | Yes. They count again after the heal, and `message_storm` bounds them. |
 | The log bound starts at what was replayed | Yes. | Nearly. Growth of up to 64 entries for each restart would pass. `log_not_truncated` still requires an empty log when idle. |
