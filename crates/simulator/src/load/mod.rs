@@ -52,6 +52,8 @@ struct LoadRun<'a> {
     nodes: Vec<NodeIndex>,
     /// The measured requests without a reply, each with the time from which its latency counts.
     pending: HashMap<RequestId, (Measurement, Micros)>,
+    /// The key of each unanswered update that closes one. It is sent to another replica if it fails, as by a client.
+    pending_fills: HashMap<RequestId, String>,
     report: LoadReport,
 }
 
@@ -59,7 +61,15 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
     let mut random = Random::new(options.seed);
     let cluster = start_cluster(options, random.fork())?;
     let nodes = cluster.list_nodes().collect();
-    let mut run = LoadRun { options, cluster, random, nodes, pending: HashMap::new(), report: LoadReport::default() };
+    let mut run = LoadRun {
+        options,
+        cluster,
+        random,
+        nodes,
+        pending: HashMap::new(),
+        pending_fills: HashMap::new(),
+        report: LoadReport::default(),
+    };
     run.wait_until_ready()?;
     for _ in 0..SECOND / STEP {
         run.run_step(false)?;
@@ -145,15 +155,21 @@ impl LoadRun<'_> {
         self.cluster.submit_request(origin, Request::Updates(packer.finish()))
     }
 
+    fn submit_fill(&mut self, origin: NodeIndex, key: String) {
+        let id =
+            self.submit_updates(origin, std::slice::from_ref(&key), Operation::Fill { index: 0, value: b"result" });
+        self.pending_fills.insert(id, key);
+    }
+
     /// Raises one key past a threshold and closes another, and waits for both answers in every region.
     fn submit_probe(&mut self, name: &str, is_measured: bool) {
         let (now, origin) = (self.cluster.get_time(), self.random.choose_item(&self.nodes));
-        let (threshold_key, seal_key) = ([format!("best:{name}")], [format!("rounds:{name}")]);
+        let (threshold_key, seal_key) = ([format!("best:{name}")], format!("rounds:{name}"));
         self.submit_updates(origin, &threshold_key, Operation::Max(1));
-        self.submit_updates(origin, &seal_key, Operation::Fill { index: 0, value: b"result" });
+        self.submit_fill(origin, seal_key.clone());
         let (key, path) = (threshold_key[0].as_bytes(), Path::ROOT);
         let threshold = Query::Condition(Condition::Threshold { key, path, threshold: Threshold::AtLeast(1) });
-        let seal = Query::Final { key: seal_key[0].as_bytes(), path, cursor: None, count: None };
+        let seal = Query::Final { key: seal_key.as_bytes(), path, cursor: None, count: None };
         for _ in 0..usize::from(is_measured) * OBSERVER_COUNT_PER_REGION * self.cluster.get_region_count() {
             let observer = self.random.choose_item(&self.nodes);
             let delay =
@@ -173,9 +189,11 @@ impl LoadRun<'_> {
     fn run_for(&mut self, duration: Micros) -> Result<(), Violation> {
         let end = self.cluster.get_time() + duration;
         while let Some(notice) = self.cluster.advance_to_notice(end)? {
-            if let Notice::Reply { id, reply } = notice
-                && let Some((measurement, started_at)) = self.pending.remove(&id)
-            {
+            let Notice::Reply { id, reply } = notice else { continue };
+            if let Some(key) = self.pending_fills.remove(&id).filter(|_| !is_success(&reply)) {
+                let origin = self.random.choose_item(&self.nodes);
+                self.submit_fill(origin, key);
+            } else if let Some((measurement, started_at)) = self.pending.remove(&id) {
                 let latencies = match measurement {
                     Measurement::Acknowledgement => &mut self.report.acknowledgement_latencies,
                     Measurement::Threshold => &mut self.report.threshold_excesses,
