@@ -539,13 +539,24 @@ mod tests {
         }
         for seed in 0..30 {
             let (mut table, mut random) = (StreamTable::new(&membership, 2), ChaCha8Rng::seed_from_u64(seed));
+            // The follower skips the entries of its paused regions, and adopts those regions when it resumes them.
+            let (mut follower, mut paused_regions) = (StreamTable::new(&membership, 2), RegionSet::EMPTY);
             for timestamp in 1..100 {
-                table.apply_entry(&draw_entry(&table, &mut random, timestamp), &membership);
+                let entry = draw_entry(&table, &mut random, timestamp);
+                table.apply_entry(&entry, &membership);
                 table.refresh_watermarks();
+                if !paused_regions.contains(membership.get_stream_region(entry.get_stream())) {
+                    follower.apply_entry(&entry, &membership);
+                    follower.refresh_watermarks();
+                }
+                if random.random_ratio(1, 10) {
+                    let previous_regions = std::mem::replace(&mut paused_regions, RegionSet(random.random_range(0..8)));
+                    follower.adopt_streams(table.get_streams(), previous_regions.difference(paused_regions));
+                }
                 let mut adopter = StreamTable::new(&membership, 2);
                 adopter.adopt_streams(table.get_streams(), RegionSet::ALL);
                 for (table, scope) in
-                    [&table, &adopter].into_iter().flat_map(|table| Scope::BOTH.map(|scope| (table, scope)))
+                    [&table, &adopter, &follower].into_iter().flat_map(|table| Scope::BOTH.map(|scope| (table, scope)))
                 {
                     let expected = compute_counted_marks(table, scope);
                     let counted = table.list_regions().flat_map(|region| table.list_counted_streams(region, scope));

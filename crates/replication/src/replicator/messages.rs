@@ -245,6 +245,7 @@ mod tests {
 
     use super::*;
     use crate::message::{Ballot, Promise};
+    use crate::proposal::{Proposal, Quorum};
     use crate::{Batch, Control, Descriptor, Membership, Output, Record, ReplicatorOptions};
 
     const PEER: ReplicaId = ReplicaId(2);
@@ -304,6 +305,46 @@ mod tests {
             replicator.handle_message(PEER, build_prepare(descriptor, Vec::new(), is_last_vote));
             assert_eq!(collect_promises(&mut replicator).len(), expected_count);
         }
+    }
+
+    /// Returns the destinations and the `is_last_vote` flag of each pending `Prepare` and `Accept` to a peer.
+    fn collect_vote_requests(replicator: &mut Replicator) -> Vec<(Vec<ReplicaId>, bool)> {
+        let parse_request = |output| match output {
+            Output::Send {
+                destinations,
+                message: Message::Prepare { is_last_vote, .. } | Message::Accept { is_last_vote, .. },
+            } => Some((destinations, is_last_vote)),
+            _ => None,
+        };
+        std::iter::from_fn(|| replicator.poll_output()).filter_map(parse_request).collect()
+    }
+
+    #[test]
+    fn proposer_requests_the_last_vote_of_each_phase_only_after_two_holders_have_voted() {
+        let (mut replicator, descriptor) = build_holder();
+        let ballot = Ballot { round: 1, proposer: replicator.context.get_identity() };
+        let mut proposal = Proposal::new(ballot, Quorum::Holders, descriptor, None);
+        let promise =
+            Promise { stream: descriptor.stream, ballot, is_certain: false, length: 0, tail: vec![], accepted: None };
+        for is_accept_phase in [false, true] {
+            // The second vote is a duplicate of the first.
+            for (voter, is_last_vote) in [(0, false), (0, false), (1, true)] {
+                let (context, voter) = (&mut replicator.context, ReplicaId(voter));
+                if is_accept_phase {
+                    assert_eq!(proposal.handle_accepted(context, voter, ballot, false), None);
+                } else {
+                    proposal.handle_promise(context, voter, promise.clone());
+                }
+                proposal.send_requests(context);
+                let request_count = 1 + usize::from(is_last_vote);
+                assert_eq!(collect_vote_requests(&mut replicator), vec![(vec![PEER], is_last_vote); request_count]);
+            }
+            if !is_accept_phase {
+                proposal.handle_promise(&mut replicator.context, PEER, promise.clone());
+                assert_eq!(collect_vote_requests(&mut replicator), [(vec![ReplicaId(0), PEER], false)]);
+            }
+        }
+        assert!(proposal.handle_accepted(&mut replicator.context, PEER, ballot, false).is_some());
     }
 
     #[test]
