@@ -126,7 +126,7 @@ cargo run --release -p latchdb-simulator --example load -- --probe-rate 200 --wi
 |---|---|---|---|---|---|
 | 1 | 0.1% | 1 | 16 / 183 / 346 | 311 / 648 | 2,750 |
 | | | 2 | 15 / 23 / 25 | 290 / 316 | 2,570 |
-| | 1% | 1 | 17 / 372 / 640 | 608 / 1,307 | 4,460 |
+| | 1% | 1 | 17 / 351 / 517 | 595 / 1,141 | 4,430 |
 | | | 2 | 15 / 36 / 237 | 298 / 553 | 2,660 |
 | 21 | 0.1% | 1 | 17 / 263 / 358 | 500 / 828 | 4,230 |
 | | | 2 | 15 / 45 / 235 | 302 / 520 | 2,670 |
@@ -135,7 +135,6 @@ cargo run --release -p latchdb-simulator --example load -- --probe-rate 200 --wi
 
 Streams are applied in order, so one late frame delays the 25 or so that follow it, and one relay misses both latency targets at 0.1%.
 It saves 40% of the bytes between regions, and under 5% of a replica's. It saves no messages, because every gap starts fetches.
-In the third row, 0.15% of the seals had no answer in 5 s; their updates were probably refused.
 
 Parity is built as [a model](../experiments/broadcast/parity.py) of one hub's frames on the same TCP, without repair. It gives the
 delay that loss adds, as p99 / p99.9 in ms. With two copies it is within about 30 ms of the simulator's tails, less their
@@ -165,6 +164,16 @@ A paused failure group, 13 of 39 local processes, caused 117 closes. Each origin
 the same group, which it probed only every 2 s, and then with the next. A replacement must now answer a new probe first, a silent
 partner has its whole group probed, and silent peers lose their roles. That left 29 to 36 closes, and the slowest seal
 went from 1.95 s to between 1.5 and 1.9 s.
+
+With several regions, the streams of the lost group were closed after 1.1 s, but seals took twice that. The dead origins' last
+batches had been committed and not yet sent, and other regions wait up to a second before they fetch across regions. These figures
+are simulated, with `--region-count 3 --failure-count 14` and four seeds.
+
+| The last 16 batches are broadcast with the `Close` | Slowest seal, s |
+|---|---|
+| No | 2.35, 2.60, 2.44, 2.47 |
+| By its proposer, which lacks them unless it was the primary mirror | 2.06, 1.12, 1.11, 2.42 |
+| **By each mirror** | 1.11, 1.12, 1.12, 1.22 |
 
 ## Overload of the network
 

@@ -13,6 +13,10 @@ use crate::context::Context;
 use crate::entry::{Batch, Close, Descriptor, Entry};
 use crate::message::{Ballot, CloseValue, Message, Promise};
 
+/// These cover the batches that an origin has committed, and that may still be on their way out of its region.
+const MAX_LAST_BATCH_COUNT: u64 = 16;
+const MAX_LAST_BATCH_BYTES: usize = 64 << 10;
+
 /// A log record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
@@ -142,6 +146,21 @@ impl HeldStreams {
         }
     }
 
+    /// Returns the stored ones of the last batches before `close`, oldest first, within the two limits.
+    pub fn list_last_batches(&self, close: &Close) -> Vec<Batch> {
+        let Some(held) = self.streams.get(&close.descriptor.stream) else { return Vec::new() };
+        let newest_first =
+            held.batches.range(close.length.saturating_sub(MAX_LAST_BATCH_COUNT - 1)..=close.length).rev();
+        let mut byte_count = 0;
+        let is_within_limit = |batch: &&Batch| {
+            byte_count += batch.get_size();
+            byte_count <= MAX_LAST_BATCH_BYTES
+        };
+        let mut batches = Vec::from_iter(newest_first.map(|(_, batch)| batch).take_while(is_within_limit).cloned());
+        batches.reverse();
+        batches
+    }
+
     pub fn raise_committed(&mut self, stream: StreamId, committed: u64) {
         if let Some(held) = self.streams.get_mut(&stream) {
             held.raise_committed(committed);
@@ -194,11 +213,13 @@ impl HeldStreams {
         context.table.get_close(stream).or_else(|| self.streams.get(&stream)?.close)
     }
 
-    /// Logs a decided `close` of a stream that this replica holds.
-    pub fn record_close(&mut self, context: &mut Context, close: &Close) {
-        if self.streams.get(&close.descriptor.stream).is_some_and(|held| held.close.is_none()) {
+    /// Logs a decided `close` of a stream that this replica holds. Returns whether it is new.
+    pub fn record_close(&mut self, context: &mut Context, close: &Close) -> bool {
+        let is_new = self.streams.get(&close.descriptor.stream).is_some_and(|held| held.close.is_none());
+        if is_new {
             self.write_record(context, Record::Close(Box::new(*close)));
         }
+        is_new
     }
 
     pub fn handle_append(&mut self, context: &mut Context, descriptor: Descriptor, committed: u64, batch: Batch) {

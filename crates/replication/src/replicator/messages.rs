@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use latchdb_command::{Frontier, ReplicaId, StreamId};
 
 use super::Replicator;
-use crate::entry::{Entry, Holder};
+use crate::entry::{Close, Entry, Holder};
 use crate::gossip::build_gossip_reply;
 use crate::message::{Gossip, Message};
 use crate::repair::FetchReply;
@@ -163,12 +163,22 @@ impl Replicator {
     fn receive_entry(&mut self, source: ReplicaId, entry: Entry) {
         let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
         match &entry {
-            Entry::Close(close) => self.held.record_close(&mut self.context, close),
+            Entry::Close(close) => self.record_close(close),
             Entry::Batch(batch) if self.context.is_local(stream.get_origin()) => self.origin.observe_watermarks(batch),
             Entry::Batch(_) => {}
         }
         self.inbox.insert_entry(&self.context, entry);
         self.check_gap(source, stream, sequence);
+    }
+
+    /// The last batches of a failed origin may have been lost with it, and other regions would take a second to fetch
+    /// them. Its mirrors therefore broadcast them with the `Close`.
+    fn record_close(&mut self, close: &Close) {
+        if self.held.record_close(&mut self.context, close) && !self.context.is_running(close.descriptor.holders[0]) {
+            for batch in self.held.list_last_batches(close) {
+                self.broadcaster.publish_entry(&self.context, Entry::Batch(batch));
+            }
+        }
     }
 
     /// Notes a gap if entries of `stream` up to `sequence`, which `source` has seen, are missing here.

@@ -64,6 +64,21 @@ fn frames_bypass_the_only_relay_before_its_failure_is_detected() {
 }
 
 #[test]
+fn mirrors_broadcast_the_last_batches_of_a_lost_origin() {
+    let mut settings = Settings::default();
+    settings.replication.gossip_interval_ms = 3_600_000;
+    run_scripts(&[3, 3], &settings, |script| {
+        script.cut(&[0], &[3, 4, 5]);
+        let update = script.submit_scores(0, 1);
+        script.wait_for_acknowledgement(update);
+        script.destroy_node(0);
+        let fetched_count = script.get_status(3).counters.fetched_batches;
+        script.wait_for_keys();
+        assert_eq!(script.get_status(3).counters.fetched_batches, fetched_count);
+    });
+}
+
+#[test]
 fn region_that_shrinks_to_one_column_keeps_broadcasting() {
     run_scripts(&[REGION_SIZE, 3], &Settings::default(), |script| {
         broadcast_keys(script);
