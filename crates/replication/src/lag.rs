@@ -14,6 +14,12 @@ const ADOPTION_DIVISOR: u64 = 8;
 /// Batches that are already in the inbox need no fetch, and their replay loads no other replica. They may exceed the
 /// cost of a state delta by this factor.
 const QUEUED_REPLAY_FACTOR: u64 = 2;
+/// Many members of a large region fetch the same batches from another, while a delta crosses once. What a whole region
+/// lacks therefore has a lower limit: divided by its size in units of this many members, up to `MAX_SHARING_DIVISOR`.
+const MEMBERS_PER_SHARING_DIVISOR: usize = 10;
+const MAX_SHARING_DIVISOR: usize = 4;
+/// Fewer peers may all have been paused together with this replica.
+const MIN_LOCAL_REPORT_COUNT: usize = 3;
 
 /// What a replica knows about the size of its next state delta.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +40,10 @@ pub(crate) struct LagRule<'a> {
     replay_limit: u64,
     /// The largest backlog of one region that is replayed although a snapshot is available.
     adoption_limit: u64,
+    /// The largest backlog of one region that is fetched if no local peer has it either.
+    shared_limit: u64,
+    /// The applied bytes of the peers in this region.
+    local_reports: Vec<&'a [u64]>,
 }
 
 impl<'a> LagRule<'a> {
@@ -58,6 +68,26 @@ impl<'a> LagRule<'a> {
             fetch_limit,
             replay_limit: threshold.saturating_mul(QUEUED_REPLAY_FACTOR * region_count),
             adoption_limit: if is_serving { fetch_limit / ADOPTION_DIVISOR } else { 0 },
+            shared_limit: fetch_limit,
+            local_reports: Vec::new(),
+        }
+    }
+
+    /// Considers what the peers in this region, which has `member_count` members, have applied.
+    pub fn add_local_reports(&mut self, member_count: usize, reports: Vec<&'a [u64]>) {
+        if reports.len() >= MIN_LOCAL_REPORT_COUNT {
+            self.shared_limit /= (member_count / MEMBERS_PER_SHARING_DIVISOR).clamp(1, MAX_SHARING_DIVISOR) as u64;
+            self.local_reports = reports;
+        }
+    }
+
+    fn get_fetch_limit(&self, region: RegionId, peer_bytes: &[u64]) -> u64 {
+        let index = usize::from(region.0);
+        let local_bytes = self.local_reports.iter().filter_map(|bytes| bytes.get(index)).max().copied().unwrap_or(0);
+        if peer_bytes[index].saturating_sub(local_bytes) > self.shared_limit {
+            self.shared_limit
+        } else {
+            self.fetch_limit
         }
     }
 
@@ -80,7 +110,9 @@ impl<'a> LagRule<'a> {
         let is_replayable =
             list_backlogs().map(|(_, backlog)| backlog).fold(0, u64::saturating_add) <= self.replay_limit;
         let is_costly = |&(region, backlog): &(RegionId, u64)| {
-            backlog > self.fetch_limit + if is_replayable { self.get_queued_bytes(region) } else { 0 }
+            backlog
+                > self.get_fetch_limit(region, peer_bytes)
+                    + if is_replayable { self.get_queued_bytes(region) } else { 0 }
         };
         list_backlogs().filter(is_costly).map(|(region, _)| region).collect()
     }

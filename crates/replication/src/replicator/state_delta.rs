@@ -20,7 +20,11 @@ impl Replicator {
     pub fn find_lagging_regions(&self, cost: DeltaCost, excluded: RegionSet) -> RegionSet {
         let peers = self.list_peer_progress().map(|progress| &progress.region_bytes[..]);
         let evicted = self.repairer.find_evicted_regions(&self.context);
-        self.build_lag_rule(cost).find_lagging_regions(peers, evicted, excluded)
+        let mut rule = self.build_lag_rule(cost);
+        let local = self.list_peer_progress().filter(|progress| self.context.is_local(progress.peer));
+        let member_count = self.context.membership.get_region_members(self.context.region).len();
+        rule.add_local_reports(member_count, local.map(|progress| &progress.region_bytes[..]).collect());
+        rule.find_lagging_regions(peers, evicted, excluded)
     }
 
     /// Returns the regions in which the table `streams` of a snapshot is far enough ahead to be worth downloading.

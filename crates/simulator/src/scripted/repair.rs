@@ -43,6 +43,25 @@ fn region_that_was_cut_off_shares_one_delta_for_all_other_regions() {
 }
 
 #[test]
+fn large_region_shares_a_delta_for_a_backlog_that_one_replica_would_fetch() {
+    let mut settings = Settings::default();
+    settings.replication.state_delta_threshold_bytes = Some(600_000);
+    run_scripts(&[3, 30], &settings, |script| {
+        let count_deltas_after_cut = |script: &mut Script, first_isolated: usize| -> u64 {
+            let (connected, isolated) = (Vec::from_iter(0..first_isolated), Vec::from_iter(first_isolated..33));
+            script.cut(&connected, &isolated);
+            write_backlog(script, &[0]);
+            script.heal(&connected, &isolated);
+            script.wait_for_keys();
+            script.run_for(SECOND);
+            script.list_statuses().map(|status| status.counters.state_deltas).sum()
+        };
+        assert_eq!(count_deltas_after_cut(script, 32), 0);
+        assert_eq!(count_deltas_after_cut(script, 3), 30);
+    });
+}
+
+#[test]
 fn slow_replica_delegates_a_delta_to_another() {
     run_scripts(&[5, 3], &build_delta_settings(), |script| {
         let (connected, isolated) = (Vec::from_iter(0..5), Vec::from_iter(5..8));
