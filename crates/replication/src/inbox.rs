@@ -161,7 +161,7 @@ impl Inbox {
         let queue = self.queues.entry(stream).or_default();
         if self.queued_bytes.total < context.settings.inbox_bytes
             || (has_room_in_order && sequence == queue.contiguous.max(applied) + 1)
-            || sequence == applied + 1
+            || (sequence == applied + 1 && !self.pause.regions.contains(region))
         {
             self.queued_bytes.add_entry(region, &entry);
             queue.insert_entry(entry).inspect(|replaced| self.queued_bytes.remove_entry(region, replaced));
