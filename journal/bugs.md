@@ -76,15 +76,19 @@ Each has a test that fails without its fix.
 | After a failure group was lost, an origin replaced a dead mirror with one dead member of that group after another. | Local runs and the simulator | A replacement must have answered a recent probe. |
 | Under overload, late probes caused closes, whose load made probes late. | Runs under overload | The failure timeout grows with the round trips. |
 | After a restart, a forced promise could exceed the message limit. | Review | It omits the committed batches that are not applied. |
+| A region took one state delta after another under load, and abandoned some. | Real machines | See [state deltas](state-deltas.md#one-delta-after-another). |
+| A request whose replica had stalled waited 2 s if its hedges were briefly refused. | Reading, after a failure group was paused | The hedge is repeated. |
+| A full inbox admitted the next entry of every paused stream, once paused regions had more room. | `unbounded_inbox`, seed 206131 | Only a stream that can apply it does. |
 
 ## Found and not fixed
 
-- G2 is missed with 30 million keys on two-core machines. After a cut of 10 minutes at peak, the region
-  [took one state delta after another](state-deltas.md#on-200-machines) for as long as the peak lasted.
-- G2 took 19 s with a million keys, after all regions were cut apart and every replica lost power. A restarted source knows no
-  earlier epoch, so it sends its whole store. One region then applied nothing for 5 s, for an unknown reason.
+- G2 is [missed](../docs/performance.md#convergence) after long partitions with 30 million keys on two-core machines.
+- A restarted source knows no earlier epoch, so it sends its whole store to a requester that is behind its checkpoint.
+- Up to every member of a large region [fetches the same batches](state-deltas.md#short-partitions-of-a-large-region) from another.
+- If a start fails after it has rewritten a corrupt log segment, `log_corrupt` is never raised. From reading.
+- An import in which the rows of one disputed slot exceed a request, about 4 MiB, fails on every attempt. From reading.
 - Overload of the network, as opposed to the joins, can end in [timeouts and closes](broadcast.md#overload-of-the-network).
-  Local runs now have 189 closes instead of 4,849. That was not run on real machines.
+  Local runs now have 189 closes instead of 4,849. On real machines, 1,000 replicas now carry their load; the TLS load was not repeated.
 - A replica with an empty disk, whose configuration names no living peer, cannot rejoin: it rejects the replicas that
   replaced them. It needs a current join catalog, which the simulated operator supplies. To learn the catalog from a
   stranger, the handshake would have to accept any certificate of the cluster, a removed replica's included, and the stranger

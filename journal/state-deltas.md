@@ -156,6 +156,19 @@ the load continued. Every replica took one delta, of 658 MB in that region: scan
 replayed in 10 s. Latencies were normal after 53 s, and 7 million updates were shed meanwhile. The changes were not measured
 one by one.
 
+With those of the next sections and the faster store, the run on 200 machines was repeated: five snapshots, and exactly one delta
+at each replica. The large one was scanned in 9.5 s, and installed 20 to 38 s after the heal.
+
+## Short partitions of a large region
+
+On 200 machines, a cut of 6 s disturbed the cluster for 14 s, and 3 million updates were refused. Its backlog was just under the
+switch, so it was fetched. Every member of a relay row counts as a relay, and the others cross too after a second without progress.
+The traffic into each region amounts to about 70 copies of the backlog, and replicas of the cut-off region sent 80 to 100 MB/s.
+
+Making fetches cross once would lengthen the timeouts on which failover depends. Instead, a backlog that a whole large region
+lacks gets a delta at a quarter of the switch. In the simulator, with 40 replicas and a backlog of about 0.35 MB, 0.5 to 3.3 MB crossed by
+fetch in four runs, and 1.1 to 1.3 MB by delta, offers included. That was not run on machines, and cuts under 2 s are still fetched.
+
 ## Page faults
 
 The profile of that heal had the kernel's page allocation on top: a third of the source's busy time, and a quarter of a receiver's. These
