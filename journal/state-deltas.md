@@ -180,9 +180,10 @@ local processes, a receiver's threads then faulted in under 2 MB during its down
 
 ## Lost chunks and offers
 
-The heal of 19 s on 27 replicas ([verification](../docs/verification.md)) abandoned two deltas in turn. The logs show a broken
+The heal of 19 s on 27 replicas, after a power loss of all during a partition, abandoned two deltas in turn. The logs show a broken
 connection and no reason. The times fit a source that released its snapshot 3 s after the last request, while a receiver waited
-for its other stripes. Snapshots and stripes are now kept for 10 s, and the reason is logged.
+for its other stripes. Snapshots and stripes are now kept for 10 s, and the reason is logged. Three repetitions then took 7.7 to 12.1 s from the heal, and
+at most 8.3 s from the last update.
 
 On the 15 machines, four replicas timed out on their offer, most likely because it was queued behind their stripe. Moving it
 to the control connection was worse: half of six local replicas lost it with a connection attempt from before the heal, and

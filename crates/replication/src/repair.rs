@@ -18,6 +18,8 @@ const RELAY_TIMEOUT: Micros = SECOND;
 const FETCH_TIMEOUT: Micros = 400 * MILLISECOND;
 /// While a large reply may be crossing regions, only local peers are asked for the same entries.
 const REMOTE_FETCH_TIMEOUT: Micros = 1500 * MILLISECOND;
+/// A reply with up to this many entries is not large. Waiting for it would hold seals back if its supplier has failed.
+const SMALL_GAP_ENTRY_COUNT: u64 = 64;
 /// The size of the replies in flight, over all streams.
 const FETCH_WINDOW_BYTES: usize = 24 << 20;
 /// Bounds the fetches that clients can cause.
@@ -284,7 +286,8 @@ impl Gap {
         self.attempt_count += 1;
         self.fetch_at = context.now + FETCH_TIMEOUT;
         // A holder that has advertised nothing is only a guess, and may be the failed origin.
-        if !context.is_local(supplier) && self.suppliers.iter().any(|known| known.0 == supplier) {
+        let is_large = last.min(self.target) - received > SMALL_GAP_ENTRY_COUNT;
+        if is_large && !context.is_local(supplier) && self.suppliers.iter().any(|known| known.0 == supplier) {
             self.remote_fetch_at = context.now + REMOTE_FETCH_TIMEOUT;
         }
         true

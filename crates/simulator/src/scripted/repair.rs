@@ -134,6 +134,22 @@ fn small_backlog_is_replayed_although_its_region_restarted_during_the_partition(
 }
 
 #[test]
+fn small_gap_is_fetched_again_soon_after_its_remote_supplier_fails() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        // Only the gossip of replica 0 shows the gap, and no fetch reaches it.
+        script.cut(&[1, 2], &[3, 4, 5]);
+        script.cluster.network.cut_links(&list_links(&[3, 4, 5], &[0]));
+        let update = script.submit_scores(1, 1);
+        script.wait_for_acknowledgement(update);
+        script.run_for(500 * MILLISECOND);
+        script.destroy_node(0);
+        script.heal(&[1, 2], &[3, 4, 5]);
+        let duration = script.wait_for_keys();
+        assert!(duration < 1_300 * MILLISECOND, "the gap remained for {duration} us of virtual time");
+    });
+}
+
+#[test]
 fn waiting_session_fetches_a_batch_that_gossip_has_not_reported() {
     let mut settings = Settings::default();
     settings.replication.gossip_interval_ms = 60_000;
