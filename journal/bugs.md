@@ -79,7 +79,7 @@ Each has a test that fails without its fix.
 | A region took one state delta after another under load, and abandoned some. | Real machines | See [state deltas](state-deltas.md#one-delta-after-another). |
 | A request whose replica had stalled waited 2 s if its hedges were briefly refused. | Reading, after a failure group was paused | The hedge is repeated. |
 | A full inbox admitted the next entry of every paused stream, once paused regions had more room. | `unbounded_inbox`, seed 206131 | Only a stream that can apply it does. |
-| A fetch from a failed replica in another region blocked further ones for 1.5 s, however small the gap. | The likely cause of seals of 3.2 s in one region, after a failure group of another was killed | Only a large gap waits. In a scripted test, the slowest of 20 runs fell from 1.8 to 1.2 s. |
+| A fetch from a failed replica in another region blocked further ones for 1.5 s, however small the gap. | The likely, unconfirmed cause of seals of 3.2 s after a failure group was killed. The slowest were in one remote region. | Only a large gap waits. In a scripted test, the slowest of 20 runs fell from 1.8 to 1.2 s. |
 
 ## Found and not fixed
 
