@@ -6,7 +6,7 @@ use crate::settings::ReplicationSettings;
 
 /// A state delta scans every key, and takes as long as the replay of this much backlog for each.
 const DELTA_COST_BYTES_PER_KEY: u64 = 7;
-/// The fixed cost of a state delta, with its pause and the checkpoint that follows it, in bytes of replay.
+/// The fixed cost of a state delta, with its pause, in bytes of replay.
 const MIN_DELTA_COST_BYTES: u64 = 64 << 20;
 /// A snapshot has the changed keys of every region, so adopting one more region costs only its pause. That pays for a
 /// backlog this many times smaller than one that justifies a snapshot.
@@ -110,9 +110,8 @@ impl<'a> LagRule<'a> {
         let is_replayable =
             list_backlogs().map(|(_, backlog)| backlog).fold(0, u64::saturating_add) <= self.replay_limit;
         let is_costly = |&(region, backlog): &(RegionId, u64)| {
-            backlog
-                > self.get_fetch_limit(region, peer_bytes)
-                    + if is_replayable { self.get_queued_bytes(region) } else { 0 }
+            let exempt_bytes = if is_replayable { self.get_queued_bytes(region) } else { 0 };
+            backlog > self.get_fetch_limit(region, peer_bytes) + exempt_bytes
         };
         list_backlogs().filter(is_costly).map(|(region, _)| region).collect()
     }

@@ -18,14 +18,12 @@ pub(super) struct RepairForecast {
 impl RepairForecast {
     pub fn run_timers(&mut self, node: &Node) {
         let applied_bytes: u64 = node.replicator.get_table().get_region_bytes().iter().sum();
-        let connected_bytes = self.connected_bytes.filter(|_| node.replicator.has_unreachable_region());
-        let backlog_bytes =
-            applied_bytes.saturating_sub(*self.connected_bytes.insert(connected_bytes.unwrap_or(applied_bytes)));
-        self.expected_bytes = match backlog_bytes {
-            0 => 0,
-            _ => backlog_bytes
-                .saturating_mul(BYTES_PER_APPLIED_BYTE)
-                .min(node.store.get_statistics().memory_bytes / STORE_DIVISOR),
-        };
+        if !node.replicator.has_unreachable_region() {
+            *self = RepairForecast { connected_bytes: Some(applied_bytes), expected_bytes: 0 };
+            return;
+        }
+        let backlog_bytes = applied_bytes.saturating_sub(*self.connected_bytes.get_or_insert(applied_bytes));
+        let max_bytes = node.store.get_statistics().memory_bytes / STORE_DIVISOR;
+        self.expected_bytes = backlog_bytes.saturating_mul(BYTES_PER_APPLIED_BYTE).min(max_bytes);
     }
 }
