@@ -40,5 +40,5 @@ only after a violation, and at most three times per sweep.
 
 ## Evidence that it can fail
 
-Each check has planted violations in `crates/checker/tests`. On real processes, rolling back all three disks of a
+Each check has planted violations in `tools/checker/tests`. On real processes, rolling back all three disks of a
 region by 2 s tripped 7 checks, with 2,991 violations.

@@ -35,7 +35,7 @@ OTHER_BLOCKS = [
     ("docs/architecture.md", "", "diagrams"),
     ("docs/batch-format.md", "", "crates/protocol/tests/batch.rs"),
     ("docs/benchmarking.md", "compare_valkey.py", "not run: it needs Valkey and eight idle cores"),
-    ("docs/checking.md", "format_version", "crates/checker/tests/planted/files.rs"),
+    ("docs/checking.md", "format_version", "tools/checker/tests/planted/files.rs"),
     ("docs/checking.md", "cargo test", "the same test with fewer rounds, in scripts/test"),
     ("docs/fuzzing.md", "", "its first line, in scripts/test; the rest needs nightly Rust"),
     ("docs/monitoring.md", "useradd", "not run: it needs root and systemd. scripts/check-deploy checks the unit"),

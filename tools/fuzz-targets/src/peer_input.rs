@@ -1,7 +1,7 @@
 //! Targets for what peers send: frames, and the messages in them.
 
 /// The framing is private to the server. Including the file also keeps TLS and HTTP out of the instrumented build.
-#[path = "../../server/src/peer/frame.rs"]
+#[path = "../../../crates/server/src/peer/frame.rs"]
 #[allow(dead_code)]
 mod frame;
 
