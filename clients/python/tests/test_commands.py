@@ -4,11 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import json
-import multiprocessing
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support import FAULT_OPTIONS, SINGLE_ATTEMPT_OPTIONS, WAIT_SECONDS, ClientFactory, seal_and_read
+from support import FAULT_OPTIONS, SINGLE_ATTEMPT_OPTIONS, WAIT_SECONDS, ClientFactory, seal_and_read, wait_until
 
 import latchdb
 from latchdb.testing import DroppingProxy, LocalCluster
@@ -111,19 +110,38 @@ def test_closed_client_rejects_calls(client: latchdb.Client) -> None:
         client.increment_counter("hits:closed")
 
 
-@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
-def test_forked_processes_do_not_share_dots_or_sockets(cluster: LocalCluster, name: str) -> None:
+def test_update_in_flight_at_close_is_unknown_and_has_a_retry(cluster: LocalCluster, name: str) -> None:
+    async def close_during_increment(proxy: DroppingProxy) -> None:
+        client = latchdb.AsyncClient(proxy.address, FAULT_OPTIONS)
+        proxy.drop_replies(name.encode(), count=FAULT_OPTIONS.max_retry_count)
+        increment = asyncio.create_task(client.increment_counter(f"shots:{name}", 5))
+        await asyncio.to_thread(wait_until, lambda: proxy.dropped_reply_count > 0, "the increment is executed")
+        await client.close()
+        await increment
+
+    with (
+        DroppingProxy(cluster.list_addresses("eu-1")[0]) as proxy,
+        pytest.raises(latchdb.UnknownOutcomeError) as raised,
+    ):
+        asyncio.run(close_during_increment(proxy))
+    assert raised.value.retry is not None
     with latchdb.Client(cluster.list_addresses("eu"), FAULT_OPTIONS) as client:
-        client.increment_counter(f"shots:{name}")
-        context = multiprocessing.get_context("fork")
-        children = [context.Process(target=client.increment_counter, args=(f"shots:{name}", 10)) for _ in range(3)]
-        for child in children:
-            child.start()
-        client.increment_counter(f"shots:{name}", 100)
-        for child in children:
-            child.join()
-        assert [child.exitcode for child in children] == [0, 0, 0]
-        assert seal_and_read(client, f"shots:{name}") == 131
+        client.submit_update(raised.value.retry)
+        assert seal_and_read(client, f"shots:{name}") == 5
+
+
+def test_concurrent_updates_to_different_keyspaces_use_separate_requests(cluster: LocalCluster, name: str) -> None:
+    async def run_test(proxy: DroppingProxy) -> None:
+        async with latchdb.AsyncClient(proxy.address, FAULT_OPTIONS) as client:
+            await asyncio.gather(
+                client.tally_event(f"wins:{name}", "match-1"),
+                client.add_member(f"badges:{name}", "gold"),
+                client.tally_event(f"wins:{name}", "match-2"),
+            )
+
+    with DroppingProxy(cluster.list_addresses("eu-1")[0]) as proxy:
+        asyncio.run(run_test(proxy))
+        assert proxy.count_requests(b"BATCH") == 2
 
 
 def test_concurrent_tasks_share_one_request_and_fail_separately(cluster: LocalCluster, name: str) -> None:

@@ -10,6 +10,7 @@ from dataclasses import dataclass, replace
 
 from ..errors import InvalidRequestError, ProtocolError
 from .encoding import Reader, pack_fixed, pack_varint
+from .process_local import ProcessLocal
 
 _TEXT_VERSION = 1
 _MAX_TEXT_BYTES = 1 << 20
@@ -95,7 +96,7 @@ class Session:
 
     def __init__(self, token: SessionToken | None = None) -> None:
         self.token = token
-        self._lock = threading.Lock()
+        self._lock = ProcessLocal(threading.Lock)
 
     def export_text(self) -> str:
         token = self.token
@@ -108,12 +109,12 @@ class Session:
         return InvalidRequestError(f"the session token is from cluster {token.cluster_id:016x}, not {cluster_id:016x}")
 
     def join_token(self, other: SessionToken) -> None:
-        with self._lock:
+        with self._lock.get_value():
             self._join_locked(other, sent=None)
 
     def advance_token(self, sent: SessionToken | None, reply: SessionToken) -> None:
         """Records `reply`, which answered a query that was sent with the token `sent`."""
-        with self._lock:
+        with self._lock.get_value():
             self._join_locked(reply, sent)
 
     def _join_locked(self, other: SessionToken, sent: SessionToken | None) -> None:

@@ -16,6 +16,10 @@ CONNECTION_ERRORS = (OSError, ProtocolError, CommandError)
 """What a transport raises when a connection fails."""
 
 
+class UnusableTransportError(RuntimeError):
+    """The transport is closed, or belongs to another event loop."""
+
+
 class Address(NamedTuple):
     host: str
     port: int
@@ -48,6 +52,6 @@ class Transport(Protocol):
     async def sleep_for(self, seconds: float) -> None: ...
 
     async def acquire_connection(self, address: Address, deadline: float) -> Connection:
-        """Returns a connection whose handshake is complete. Raises `RuntimeError` once the transport is closed."""
+        """Returns a connection whose handshake is complete. It may also raise `UnusableTransportError`."""
 
     def close_connections(self) -> None: ...

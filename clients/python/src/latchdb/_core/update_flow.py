@@ -19,9 +19,10 @@ from ..errors import (
 )
 from ..updates import Dot, Increment, Retry, Update
 from .batch import UpdateRequest, pack_updates, split_into_chunks
-from .encoding import encode_text
+from .encoding import Reader
 from .routing import Route, Router
 from .session import Session
+from .transport import UnusableTransportError
 from .writers import CREATE_WRITER_REQUEST, DotAllocator, WriterRegistry, parse_writer
 
 _UNSENT_ERROR = WrongRegionError("no address is in the region of the increment's writer")
@@ -63,7 +64,11 @@ class UpdateItem:
             if update.dot is None and self.may_have_effect:
                 raise InvalidRequestError("the increment in a Retry has no dot, so it could count twice")
             if update.dot is None:
-                self.keyspace = encode_text("key", update.key).partition(b":")[0]
+                self.keyspace = self.get_keyspace()
+
+    def get_keyspace(self) -> bytes:
+        key = Reader(self.packed[1:]).read_bytes()
+        return key.partition(b":")[0]
 
     def is_sendable(self, region: str) -> bool:
         return not self.is_finished and (self.dot is None or self.dot.writer.region == region)
@@ -161,10 +166,24 @@ async def run_updates(
 ) -> None:
     """Sends `items`, in several requests if there are many. Calls `on_progress` after each attempt."""
     for chunk in split_into_chunks([len(item.packed) for item in items]):
-        await router.run_operation(_UpdateOperation(items[chunk], writers, on_progress))
+        try:
+            await router.run_operation(_UpdateOperation(items[chunk], writers, on_progress))
+        except UnusableTransportError as error:
+            # A caller takes this exception to mean that nothing was sent.
+            if not any(item.is_finished or item.may_have_effect for item in items):
+                raise
+            _abandon_items(items, str(error))
+            return
         if not any(item.is_finished for item in items[chunk]):
             # Each further chunk would add a request timeout.
-            error = RefusedError(f"not sent, because earlier updates of the batch failed: {items[chunk.start].error}")
-            for item in items[chunk.stop :]:
-                item.record_result(error)
+            reason = f"not sent, because earlier updates of the batch failed: {items[chunk.start].error}"
+            _abandon_items(items[chunk.stop :], reason)
             return
+
+
+def _abandon_items(items: Sequence[UpdateItem], reason: str) -> None:
+    """Records that the unfinished `items` get no further attempt."""
+    error = RefusedError(reason)
+    for item in items:
+        if not item.is_finished:
+            item.record_result(error)

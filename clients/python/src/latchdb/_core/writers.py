@@ -6,12 +6,12 @@ writer, each keyspace has its own writer (keyspaces may have different home regi
 
 from __future__ import annotations
 
-import os
 import threading
 
 from ..errors import CommandError, ProtocolError
 from ..updates import Dot, Writer
 from .batch import AdminRequest
+from .process_local import ProcessLocal
 
 CREATE_WRITER_REQUEST = AdminRequest({"request": "create_writer"})
 
@@ -50,12 +50,12 @@ class DotAllocator:
 
 class WriterRegistry:
     def __init__(self) -> None:
-        self._allocators: dict[tuple[int, str, bytes], DotAllocator] = {}
+        # After a fork, two processes that shared a writer would give one dot to different increments.
+        self._allocators: ProcessLocal[dict[tuple[str, bytes], DotAllocator]] = ProcessLocal(dict)
 
     def find_allocator(self, region: str, keyspace: bytes) -> DotAllocator | None:
-        # Keyed by process: after a fork, two processes would otherwise give one dot to different increments.
-        return self._allocators.get((os.getpid(), region, keyspace))
+        return self._allocators.get_value().get((region, keyspace))
 
     def add_writer(self, writer: Writer, keyspace: bytes) -> DotAllocator:
         """Returns the allocator for `keyspace`, which has another writer if a concurrent call added one first."""
-        return self._allocators.setdefault((os.getpid(), writer.region, keyspace), DotAllocator(writer))
+        return self._allocators.get_value().setdefault((writer.region, keyspace), DotAllocator(writer))

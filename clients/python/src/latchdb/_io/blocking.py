@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import os
 import socket
 import ssl
 import threading
@@ -12,7 +11,8 @@ from typing import Any, TypeVar, cast
 
 from .._core.batch import Reply, Request
 from .._core.connection import ConnectionState, ReplicaIdentity
-from .._core.transport import CONNECTION_ERRORS, Address
+from .._core.process_local import ProcessLocal, get_process_identity
+from .._core.transport import CONNECTION_ERRORS, Address, UnusableTransportError
 from ..options import ClientOptions
 
 _T = TypeVar("_T")
@@ -39,7 +39,7 @@ def _get_remaining_seconds(deadline: float) -> float:
 class BlockingConnection:
     def __init__(self, transport: BlockingTransport, address: Address, deadline: float) -> None:
         self.address = address
-        self.process_id = os.getpid()
+        self._process_identity = get_process_identity()
         self._transport = transport
         self._state = ConnectionState(transport.options)
         self._is_reusable = True
@@ -87,7 +87,7 @@ class BlockingConnection:
     def is_usable(self) -> bool:
         """Detects a connection that was closed while idle. An update sent on it would be needlessly unknown."""
         try:
-            while self.process_id == os.getpid():
+            while self._process_identity == get_process_identity():
                 self._receive_replies(timeout_seconds=0)
         except (BlockingIOError, ssl.SSLWantReadError):
             return True
@@ -119,7 +119,7 @@ class BlockingTransport:
         self.ssl_context = options.build_ssl_context()
         self._idle_connections: dict[Address, list[BlockingConnection]] = {}
         self._is_closed = False
-        self._lock = threading.Lock()
+        self._lock = ProcessLocal(threading.Lock)
 
     def get_time(self) -> float:
         return time.monotonic()
@@ -136,7 +136,7 @@ class BlockingTransport:
 
     def store_idle_connection(self, connection: BlockingConnection) -> bool:
         """Returns whether the pool took the connection."""
-        with self._lock:
+        with self._lock.get_value():
             connections = self._idle_connections.setdefault(connection.address, [])
             if self._is_closed or len(connections) >= _MAX_IDLE_CONNECTIONS_PER_ADDRESS:
                 return False
@@ -144,21 +144,21 @@ class BlockingTransport:
             return True
 
     def close_idle_connections(self, address: Address) -> None:
-        with self._lock:
+        with self._lock.get_value():
             connections = self._idle_connections.pop(address, [])
         for connection in connections:
             connection.close_socket()
 
     def close_connections(self) -> None:
-        with self._lock:
+        with self._lock.get_value():
             self._is_closed = True
             addresses = list(self._idle_connections)
         for address in addresses:
             self.close_idle_connections(address)
 
     def _take_idle_connection(self, address: Address) -> BlockingConnection | None:
-        with self._lock:
+        with self._lock.get_value():
             if self._is_closed:
-                raise RuntimeError("the client is closed")
+                raise UnusableTransportError("the client is closed")
             connections = self._idle_connections.get(address)
             return connections.pop() if connections else None

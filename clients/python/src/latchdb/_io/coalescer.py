@@ -1,4 +1,7 @@
-"""Merges the updates that asyncio tasks submit in one iteration of the event loop into one request."""
+"""Merges the updates that asyncio tasks submit in one iteration of the event loop into one request per keyspace.
+
+A request has one reply, so updates to a keyspace with a remote home region would delay all others that shared it.
+"""
 
 from __future__ import annotations
 
@@ -13,20 +16,22 @@ class UpdateCoalescer:
     def __init__(self, router: Router, writers: WriterRegistry) -> None:
         self._router = router
         self._writers = writers
-        self._queued: dict[UpdateItem, asyncio.Future[None]] = {}
+        self._queued_by_keyspace: dict[bytes, dict[UpdateItem, asyncio.Future[None]]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         """The event loop holds only weak references to tasks."""
 
     async def run_update(self, item: UpdateItem) -> None:
         """Returns once `item` has its outcome. Cancellation does not withdraw the update."""
         loop = asyncio.get_running_loop()
-        if not self._queued:
-            loop.call_soon(self._send_queued_updates)
-        future = self._queued[item] = loop.create_future()
+        keyspace = item.get_keyspace()
+        queued = self._queued_by_keyspace.setdefault(keyspace, {})
+        if not queued:
+            loop.call_soon(self._send_queued_updates, keyspace)
+        future = queued[item] = loop.create_future()
         await future
 
-    def _send_queued_updates(self) -> None:
-        futures, self._queued = self._queued, {}
+    def _send_queued_updates(self, keyspace: bytes) -> None:
+        futures = self._queued_by_keyspace.pop(keyspace)
 
         def resolve_finished_items() -> None:
             for item, future in futures.items():

@@ -8,7 +8,7 @@ from typing import Any, TypeVar, cast
 
 from .._core.batch import Reply, Request
 from .._core.connection import ConnectionState, ReplicaIdentity
-from .._core.transport import CONNECTION_ERRORS, Address
+from .._core.transport import CONNECTION_ERRORS, Address, UnusableTransportError
 from ..options import ClientOptions
 
 _T = TypeVar("_T")
@@ -149,12 +149,14 @@ class MultiplexedTransport:
 
     async def acquire_connection(self, address: Address, deadline: float) -> MultiplexedConnection:
         if self._is_closed:
-            raise RuntimeError("the client is closed")
+            raise UnusableTransportError("the client is closed")
         connection = self._connections.get(address)
         if connection is None or connection.error is not None:
             connection = self._connections[address] = MultiplexedConnection(self, address)
         elif connection.loop is not asyncio.get_running_loop():
-            raise RuntimeError("the client is connected in another event loop: create one AsyncClient per loop")
+            raise UnusableTransportError(
+                "the client is connected in another event loop: create one AsyncClient per loop"
+            )
         await connection.wait_for_handshake(deadline)
         return connection
 
