@@ -7,10 +7,14 @@ use latchdb_command::ReplicaId;
 use latchdb_replication::{Micros, SECOND};
 use latchdb_store::ScanId;
 use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::alarms::Alarms;
 use crate::interface::RequestId;
-use crate::node::Node;
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
+use crate::timing::draw_deadline;
 use crate::wire::{PeerMessage, encode_value};
 
 /// How long the frontier must be unchanged before a replica scans its state unasked.
@@ -23,7 +27,6 @@ struct DigestScan {
     requests: Vec<RequestId>,
 }
 
-#[derive(Default)]
 pub(crate) struct Auditor {
     running: Option<DigestScan>,
     /// Status requests that need a scan that starts after them.
@@ -33,25 +36,44 @@ pub(crate) struct Auditor {
     table_version: u64,
     changed_at: Micros,
     next_report_at: Micros,
+    mismatch_count: u64,
+    random: ChaCha8Rng,
 }
 
 impl Auditor {
-    pub fn get_current_digest(&self, node: &Node) -> Option<u128> {
-        self.digest.filter(|digest| digest.0 == node.store.get_version()).map(|digest| digest.1)
+    pub fn new(random: ChaCha8Rng) -> Auditor {
+        Auditor {
+            running: None,
+            queued_requests: Vec::new(),
+            digest: None,
+            table_version: 0,
+            changed_at: 0,
+            next_report_at: 0,
+            mismatch_count: 0,
+            random,
+        }
+    }
+
+    pub fn get_current_digest(&self, state: &ReplicatedState) -> Option<u128> {
+        self.digest.filter(|digest| digest.0 == state.get_store().get_version()).map(|digest| digest.1)
     }
 
     /// `run_turn` returns `id` together with a digest of the state as it is now, or later.
-    pub fn request_digest(&mut self, node: &Node, id: RequestId) {
+    pub fn request_digest(&mut self, state: &ReplicatedState, id: RequestId) {
         match &mut self.running {
-            Some(running) if running.store_version == node.store.get_version() => running.requests.push(id),
+            Some(running) if running.store_version == state.get_store().get_version() => running.requests.push(id),
             _ => self.queued_requests.push(id),
         }
     }
 
-    fn begin_scan(&mut self, node: &mut Node) {
+    fn begin_scan(&mut self, state: &mut ReplicatedState) {
         let requests = std::mem::take(&mut self.queued_requests);
         self.running =
-            Some(DigestScan { scan: node.store.begin_digest(), store_version: node.store.get_version(), requests });
+            Some(DigestScan { scan: state.begin_digest(), store_version: state.get_store().get_version(), requests });
+    }
+
+    pub fn get_mismatch_count(&self) -> u64 {
+        self.mismatch_count
     }
 
     pub fn has_work(&self) -> bool {
@@ -59,49 +81,57 @@ impl Auditor {
     }
 
     /// Returns a finished digest and the requests for it.
-    pub fn run_turn(&mut self, node: &mut Node) -> Option<(u128, Vec<RequestId>)> {
+    pub fn run_turn(&mut self, state: &mut ReplicatedState) -> Option<(u128, Vec<RequestId>)> {
         if self.running.is_none() && !self.queued_requests.is_empty() {
-            self.begin_scan(node);
+            self.begin_scan(state);
         }
-        let digest = node.store.poll_digest(self.running.as_ref()?.scan)?;
+        let digest = state.poll_digest(self.running.as_ref()?.scan)?;
         let finished = self.running.take()?;
         self.digest = Some((finished.store_version, digest));
         Some((digest, finished.requests))
     }
 
-    fn is_idle(&self, node: &Node) -> bool {
-        self.table_version == node.get_table_version()
-            && node.now >= self.changed_at + IDLE_PERIOD
-            && node.ahead.is_empty()
-            && !node.is_installing
+    fn is_idle(&self, state: &ReplicatedState) -> bool {
+        self.table_version == state.get_table().get_version()
+            && state.get_time() >= self.changed_at + IDLE_PERIOD
+            && state.is_at_frontier()
     }
 
     /// Without `may_scan`, no scan starts unasked.
-    pub fn run_timers(&mut self, node: &mut Node, may_scan: bool) {
-        if std::mem::replace(&mut self.table_version, node.get_table_version()) != self.table_version {
-            self.changed_at = node.now;
+    pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, may_scan: bool) {
+        if std::mem::replace(&mut self.table_version, state.get_table().get_version()) != self.table_version {
+            self.changed_at = state.get_time();
         }
-        if !may_scan || !self.is_idle(node) || self.running.is_some() || node.now < self.next_report_at {
+        if !may_scan || !self.is_idle(state) || self.running.is_some() || state.get_time() < self.next_report_at {
             return;
         }
-        let Some(digest) = self.get_current_digest(node) else { return self.begin_scan(node) };
-        self.next_report_at = node.draw_deadline(REPORT_INTERVAL);
-        let regions = node.replicator.get_membership().list_regions();
-        let peers: Vec<ReplicaId> =
-            regions.flat_map(|region| node.list_reachable_members(region)).filter(|&peer| peer != node.id).collect();
-        if let Some(&peer) = peers.choose(&mut node.random) {
-            node.send_message(peer, PeerMessage::ReportDigest { position_hash: hash_position(node), digest });
+        let Some(digest) = self.get_current_digest(state) else { return self.begin_scan(state) };
+        self.next_report_at = draw_deadline(&mut self.random, state.get_time(), REPORT_INTERVAL);
+        let regions = state.get_membership().list_regions();
+        let peers: Vec<ReplicaId> = regions
+            .flat_map(|region| state.list_reachable_members(region))
+            .filter(|&peer| peer != state.get_id())
+            .collect();
+        if let Some(&peer) = peers.choose(&mut self.random) {
+            outbox.send_message(state, peer, PeerMessage::ReportDigest { position_hash: hash_position(state), digest });
         }
     }
 
     /// Returns whether `peer` has another state at the same position.
-    pub fn check_report(&self, node: &mut Node, peer: ReplicaId, position_hash: u128, digest: u128) -> bool {
-        let own_digest = self.get_current_digest(node).filter(|_| self.is_idle(node));
-        let is_mismatch = own_digest.is_some_and(|own| own != digest) && position_hash == hash_position(node);
+    pub fn check_report(
+        &mut self,
+        state: &ReplicatedState,
+        alarms: &mut Alarms,
+        peer: ReplicaId,
+        position_hash: u128,
+        digest: u128,
+    ) -> bool {
+        let own_digest = self.get_current_digest(state).filter(|_| self.is_idle(state));
+        let is_mismatch = own_digest.is_some_and(|own| own != digest) && position_hash == hash_position(state);
         if is_mismatch {
-            node.counters.digest_mismatches += 1;
-            let name = &node.catalog.get_member(peer).name;
-            node.raise_alarm(
+            self.mismatch_count += 1;
+            let name = state.get_member_name(peer);
+            alarms.raise_alarm(
                 "digest_mismatch",
                 format!("the digest differed from that of {name} at the same frontier; a client may have reused a dot"),
             );
@@ -110,6 +140,6 @@ impl Auditor {
     }
 }
 
-fn hash_position(node: &Node) -> u128 {
-    xxh3_128(&encode_value(&(node.catalog.get_version(), node.replicator.get_table().get_frontier())))
+fn hash_position(state: &ReplicatedState) -> u128 {
+    xxh3_128(&encode_value(&(state.get_catalog().get_version(), state.get_table().get_frontier())))
 }

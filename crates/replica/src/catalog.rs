@@ -44,6 +44,11 @@ pub(crate) fn format_catalog_key(version: u32) -> Vec<u8> {
     format!("{CATALOG_KEYSPACE}:{version}").into_bytes()
 }
 
+/// Checks the members and the schema of `genesis`.
+pub fn validate_genesis(genesis: &Genesis) -> Result<(), StartError> {
+    Catalog::load_genesis(genesis).map(|_| ())
+}
+
 impl Catalog {
     /// Returns the catalog, the membership and the empty store of a new cluster.
     pub fn load_genesis(genesis: &Genesis) -> Result<(Catalog, Membership, Store), StartError> {

@@ -1,14 +1,19 @@
 //! Writes point-in-time checkpoints while updates continue.
 
 use latchdb_command::{Frontier, ReplicaId};
+use latchdb_repair::SnapshotPosition;
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{ScanId, SnapshotStep};
+use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::alarms::Alarms;
 use crate::catalog::CatalogChange;
-use crate::disk::{CATALOG_STREAM, CheckpointAction, CheckpointCommand, LogAction, LogCommand};
-use crate::interface::Output;
-use crate::node::{Node, SnapshotPosition};
+use crate::disk::CheckpointAction;
+use crate::outbox::Outbox;
+use crate::settings::Settings;
+use crate::state::ReplicatedState;
+use crate::timing::draw_deadline;
 use crate::wire::encode_value;
 
 /// Holds the scan to about a third of the engine thread.
@@ -41,69 +46,99 @@ struct RunningCheckpoint {
 }
 
 impl RunningCheckpoint {
-    fn issue_command(&mut self, node: &mut Node, action: CheckpointAction) {
+    fn issue_command(&mut self, outbox: &mut Outbox, action: CheckpointAction) {
         self.pending_command_count += 1;
-        node.outputs.push_back(Output::Checkpoint(CheckpointCommand(action)));
+        outbox.issue_checkpoint_command(action);
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Checkpointer {
     running: Option<RunningCheckpoint>,
     /// Set when the state first differs from the last checkpoint.
     due_at: Option<Micros>,
     retry_at: Micros,
     checkpointed_version: u64,
-    checkpointed_log_bytes: u64,
+    /// The size of the log records written since the last checkpoint began.
+    log_growth: u64,
+    checkpoint_count: u64,
+    checkpoint_interval_ms: u64,
+    checkpoint_log_bytes: u64,
+    random: ChaCha8Rng,
 }
 
 impl Checkpointer {
+    pub fn new(settings: &Settings, random: ChaCha8Rng) -> Checkpointer {
+        Checkpointer {
+            running: None,
+            due_at: None,
+            retry_at: 0,
+            checkpointed_version: 0,
+            log_growth: 0,
+            checkpoint_count: 0,
+            checkpoint_interval_ms: settings.checkpoint_interval_ms,
+            checkpoint_log_bytes: settings.checkpoint_log_bytes,
+            random,
+        }
+    }
+
+    pub fn get_checkpoint_count(&self) -> u64 {
+        self.checkpoint_count
+    }
+
+    pub fn record_log_write(&mut self, written_bytes: u64) {
+        self.log_growth += written_bytes;
+    }
+
     /// Schedules a checkpoint soon, because the state holds data that this replica's disk does not.
-    pub fn request_checkpoint(&mut self, node: &mut Node) {
-        let deadline = node.draw_deadline(URGENT_DELAY);
+    pub fn request_checkpoint(&mut self, now: Micros) {
+        let deadline = draw_deadline(&mut self.random, now, URGENT_DELAY);
         self.due_at = Some(self.due_at.map_or(deadline, |due_at| due_at.min(deadline)));
     }
 
-    pub fn run_timers(&mut self, node: &mut Node) {
+    pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         if self.running.is_some()
-            || node.is_installing
-            || node.now < self.retry_at
-            || self.checkpointed_version == node.get_table_version()
+            || state.is_installing()
+            || state.get_time() < self.retry_at
+            || self.checkpointed_version == state.get_table().get_version()
         {
             return;
         }
         if self.due_at.is_none() {
-            let interval_count = 1 + node.store.get_statistics().key_count / KEYS_PER_INTERVAL;
-            self.due_at = Some(node.draw_deadline(interval_count * node.settings.checkpoint_interval_ms * MILLISECOND));
+            let interval_count = 1 + state.get_store().get_statistics().key_count / KEYS_PER_INTERVAL;
+            self.due_at = Some(draw_deadline(
+                &mut self.random,
+                state.get_time(),
+                interval_count * self.checkpoint_interval_ms * MILLISECOND,
+            ));
         }
-        if node.replicator.is_checkpoint_urgent() {
-            self.request_checkpoint(node);
+        if state.get_replicator().is_checkpoint_urgent() {
+            self.request_checkpoint(state.get_time());
         }
-        let log_growth = node.counters.log_bytes_written - self.checkpointed_log_bytes;
-        if self.due_at <= Some(node.now) || log_growth >= node.settings.checkpoint_log_bytes {
-            self.begin_checkpoint(node);
+        if self.due_at <= Some(state.get_time()) || self.log_growth >= self.checkpoint_log_bytes {
+            self.begin_checkpoint(state, outbox);
         }
     }
 
-    fn begin_checkpoint(&mut self, node: &mut Node) {
+    fn begin_checkpoint(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.due_at = None;
-        self.checkpointed_log_bytes = node.counters.log_bytes_written;
+        self.log_growth = 0;
+        let (scan, position) = state.begin_snapshot(0);
         let header = CheckpointHeader {
-            catalog: node.catalog.get_changes().to_vec(),
-            removed: node.replicator.get_membership().list_removed(),
-            position: node.get_snapshot_position(),
+            catalog: state.get_catalog().get_changes().to_vec(),
+            removed: state.get_membership().list_removed(),
+            position,
         };
         let running = self.running.insert(RunningCheckpoint {
-            scan: Some(node.store.begin_snapshot(0)),
-            frontier: node.replicator.get_table().get_frontier(),
-            catalog_version: node.catalog.get_version(),
-            table_version: node.get_table_version(),
+            scan: Some(scan),
+            frontier: state.get_table().get_frontier(),
+            catalog_version: state.get_catalog().get_version(),
+            table_version: state.get_table().get_version(),
             pending_command_count: 0,
-            next_step_at: node.now,
+            next_step_at: state.get_time(),
             is_failed: false,
         });
-        running.issue_command(node, CheckpointAction::Begin);
-        running.issue_command(node, CheckpointAction::Write(encode_value(&header).into()));
+        running.issue_command(outbox, CheckpointAction::Begin);
+        running.issue_command(outbox, CheckpointAction::Write(encode_value(&header).into()));
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
@@ -112,32 +147,39 @@ impl Checkpointer {
             .then_some(running.next_step_at)
     }
 
-    pub fn run_turn(&mut self, node: &mut Node) {
-        if self.get_deadline().is_some_and(|deadline| deadline <= node.now)
+    pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        if self.get_deadline().is_some_and(|deadline| deadline <= state.get_time())
             && let Some(running) = &mut self.running
             && let Some(scan) = running.scan
-            && (!node.replicator.has_applicable_entries() || node.now >= running.next_step_at + BUSY_STEP_INTERVAL)
+            && (!state.get_replicator().has_applicable_entries()
+                || state.get_time() >= running.next_step_at + BUSY_STEP_INTERVAL)
         {
-            running.next_step_at = node.now + STEP_INTERVAL;
-            match node.store.poll_snapshot(scan) {
+            running.next_step_at = state.get_time() + STEP_INTERVAL;
+            match state.poll_snapshot(scan) {
                 SnapshotStep::InProgress => {}
-                SnapshotStep::Chunk(chunk) => running.issue_command(node, CheckpointAction::Write(chunk)),
+                SnapshotStep::Chunk(chunk) => running.issue_command(outbox, CheckpointAction::Write(chunk)),
                 SnapshotStep::Finished => {
                     running.scan = None;
-                    running.issue_command(node, CheckpointAction::Finish);
+                    running.issue_command(outbox, CheckpointAction::Finish);
                 }
             }
         }
     }
 
-    pub fn handle_completion(&mut self, node: &mut Node, result: Result<(), String>) {
+    pub fn handle_completion(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        alarms: &mut Alarms,
+        result: Result<(), String>,
+    ) {
         let Some(running) = &mut self.running else { return };
         running.pending_command_count -= 1;
         if let Err(error) = result
             && !std::mem::replace(&mut running.is_failed, true)
         {
-            running.scan.take().into_iter().for_each(|scan| node.store.cancel_scan(scan));
-            node.raise_alarm("checkpoint_failed", format!("cannot write a checkpoint: {error}"));
+            running.scan.take().into_iter().for_each(|scan| state.cancel_scan(scan));
+            alarms.raise_alarm("checkpoint_failed", format!("cannot write a checkpoint: {error}"));
         }
         let Some(finished) =
             self.running.take_if(|running| running.scan.is_none() && running.pending_command_count == 0)
@@ -145,18 +187,15 @@ impl Checkpointer {
             return;
         };
         if finished.is_failed {
-            self.retry_at = node.draw_deadline(2 * URGENT_DELAY);
+            self.retry_at = draw_deadline(&mut self.random, state.get_time(), 2 * URGENT_DELAY);
             self.due_at = Some(self.retry_at);
             return;
         }
         tracing::debug!("wrote a checkpoint");
-        node.alarms.remove("checkpoint_failed");
-        node.counters.checkpoints += 1;
+        alarms.clear_alarm("checkpoint_failed");
+        self.checkpoint_count += 1;
         self.checkpointed_version = finished.table_version;
-        node.replicator.handle_checkpoint(finished.frontier);
-        // The newest catalog record stays, so that the log can be replayed even if the checkpoint is corrupt.
-        let superseded = finished.catalog_version.min(node.logged_catalog_version).saturating_sub(1);
-        let obsolete = Frontier::from(vec![(CATALOG_STREAM, u64::from(superseded))]);
-        node.outputs.push_back(Output::Log(LogCommand(LogAction::Truncate(obsolete))));
+        state.handle_checkpoint(finished.frontier);
+        outbox.truncate_catalog_records(finished.catalog_version);
     }
 }

@@ -5,9 +5,12 @@ use std::collections::BTreeMap;
 
 use latchdb_command::{CommandError, ErrorCode, Frontier, RegionId};
 use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
 
-use crate::node::{Node, REQUEST_TIMEOUT};
 use crate::open_requests::{OpenRequests, Part};
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
+use crate::timing::REQUEST_TIMEOUT;
 use crate::wire::PeerMessage;
 
 pub(crate) const NOT_CONFIRMED: CommandError = CommandError {
@@ -23,28 +26,43 @@ struct AnsweredPart {
     frontier: Frontier,
 }
 
-#[derive(Default)]
 pub(crate) struct Forwarder {
     sent: BTreeMap<u64, Part>,
     answered: Vec<AnsweredPart>,
     last_id: u64,
     /// The highest request ID from each process.
     received: BTreeMap<u64, u64>,
+    random: ChaCha8Rng,
 }
 
 impl Forwarder {
-    pub fn forward_part(&mut self, node: &mut Node, open: &mut OpenRequests, part: Part, home: RegionId) {
-        let Some(&target) = node.list_reachable_members(home).choose(&mut node.random) else {
+    pub fn new(random: ChaCha8Rng) -> Forwarder {
+        Forwarder { sent: BTreeMap::new(), answered: Vec::new(), last_id: 0, received: BTreeMap::new(), random }
+    }
+
+    pub fn forward_part(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        open: &mut OpenRequests,
+        part: Part,
+        home: RegionId,
+    ) {
+        let Some(&target) = state.list_reachable_members(home).choose(&mut self.random) else {
             let message = format!(
                 "the keyspace's home region {:?} is unreachable",
-                node.catalog.get_regions()[usize::from(home.0)]
+                state.get_catalog().get_regions()[usize::from(home.0)]
             );
-            return open.fail_part(node, &part, &CommandError::new(ErrorCode::WrongRegion, message));
+            return open.fail_part(state, outbox, &part, &CommandError::new(ErrorCode::WrongRegion, message));
         };
         self.last_id += 1;
-        let incarnation = node.replicator.find_incarnation(target).unwrap_or(0);
+        let incarnation = state.get_replicator().find_incarnation(target).unwrap_or(0);
         let updates = part.updates.as_bytes().clone();
-        node.send_message(target, PeerMessage::Forward { incarnation, issuer: node.issuer, id: self.last_id, updates });
+        outbox.send_message(
+            state,
+            target,
+            PeerMessage::Forward { incarnation, issuer: state.get_issuer(), id: self.last_id, updates },
+        );
         self.sent.insert(self.last_id, part);
     }
 
@@ -66,20 +84,20 @@ impl Forwarder {
         }
     }
 
-    pub fn resolve_replies(&mut self, node: &mut Node, open: &mut OpenRequests) {
-        let table = node.replicator.get_table();
+    pub fn resolve_replies(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
+        let table = state.get_table();
         for answered in self.answered.extract_if(.., |answered| table.dominates(&answered.frontier)).collect::<Vec<_>>()
         {
-            open.resolve_part(node, &answered.part, answered.failures);
+            open.resolve_part(state, outbox, &answered.part, answered.failures);
         }
     }
 
-    pub fn expire_parts(&mut self, node: &mut Node, open: &mut OpenRequests) {
-        let now = node.now;
+    pub fn expire_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
+        let now = state.get_time();
         let is_expired = |part: &Part| now >= part.received_at + REQUEST_TIMEOUT;
         let unanswered = self.sent.extract_if(.., |_, part| is_expired(part)).map(|(_, part)| part);
         let unapplied =
             self.answered.extract_if(.., |answered| is_expired(&answered.part)).map(|answered| answered.part);
-        unanswered.chain(unapplied).for_each(|part| open.fail_part(node, &part, &NOT_CONFIRMED));
+        unanswered.chain(unapplied).for_each(|part| open.fail_part(state, outbox, &part, &NOT_CONFIRMED));
     }
 }

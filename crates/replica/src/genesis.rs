@@ -4,8 +4,6 @@ use latchdb_command::ClusterId;
 use latchdb_command::admin::MemberDefinition;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Catalog;
-
 /// Every replica starts from the same value. Later changes are replicated through the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
@@ -26,9 +24,4 @@ impl From<std::io::Error> for StartError {
     fn from(error: std::io::Error) -> StartError {
         StartError(error.to_string())
     }
-}
-
-/// Checks the members and the schema of `genesis`.
-pub fn validate_genesis(genesis: &Genesis) -> Result<(), StartError> {
-    Catalog::load_genesis(genesis).map(|_| ())
 }

@@ -3,33 +3,37 @@
 //! The driver (the server or the simulator) repeats: `handle_input` for every available input, `run_turn`,
 //! `poll_output` until `None`, then wait for an input or for `get_next_deadline`.
 
+mod alarms;
 mod audit;
 mod backup;
 mod catalog;
 mod checkpoint;
-mod delta;
 mod disk;
 mod forward;
 mod genesis;
 mod interface;
 mod memory;
-mod node;
 mod open_requests;
 mod operations;
+mod outbox;
+mod peer_reports;
 mod queries;
 mod removal;
+mod repair_host;
 mod replica;
 mod settings;
 mod shedding;
 mod startup;
+mod state;
 mod status;
-mod survey;
+mod timing;
 mod updates;
 mod wire;
 
 pub use backup::{BACKUP_VERSION, BackupHeader};
+pub use catalog::validate_genesis;
 pub use disk::{CheckpointCommand, CheckpointWorker, DiskEvent, LogCommand, LogWorker};
-pub use genesis::{Genesis, StartError, validate_genesis};
+pub use genesis::{Genesis, StartError};
 pub use interface::{Input, Output, RequestId};
 pub use latchdb_replication::{Lane, MILLISECOND, Micros, ReplicationSettings, SECOND};
 pub use replica::Replica;

@@ -10,7 +10,8 @@ use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId, Respons
 use latchdb_replication::Micros;
 
 use crate::interface::RequestId;
-use crate::node::Node;
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
 use crate::wire::PeerMessage;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,18 +69,35 @@ impl Part {
     }
 }
 
+/// The outcomes of the updates of clients.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct UpdateCounters {
+    pub acknowledged_updates: u64,
+    pub refused_updates: u64,
+    pub unknown_updates: u64,
+}
+
 /// The requests that have not been answered.
 #[derive(Default)]
 pub(crate) struct OpenRequests {
     requests: BTreeMap<u64, OpenRequest>,
     next_key: u64,
     /// The results of `Requester::Operation` requests.
-    pub operation_results: Vec<(RequestId, Result<(), CommandError>)>,
+    operation_results: Vec<(RequestId, Result<(), CommandError>)>,
+    counters: UpdateCounters,
 }
 
 impl OpenRequests {
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
+    }
+
+    pub fn get_counters(&self) -> UpdateCounters {
+        self.counters
+    }
+
+    pub fn take_operation_results(&mut self) -> Vec<(RequestId, Result<(), CommandError>)> {
+        std::mem::take(&mut self.operation_results)
     }
 
     /// Registers a request, and returns its only part.
@@ -129,7 +147,8 @@ impl OpenRequests {
     /// Resolves `part`. `failures` holds offsets into it; its other updates are acknowledged.
     pub fn resolve_part(
         &mut self,
-        node: &mut Node,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
         part: &Part,
         failures: impl IntoIterator<Item = (u32, CommandError)>,
     ) {
@@ -139,11 +158,11 @@ impl OpenRequests {
         if request.open_part_count == 0
             && let Some(request) = self.requests.remove(&part.request)
         {
-            self.send_response(node, request);
+            self.send_response(state, outbox, request);
         }
     }
 
-    pub fn fail_part(&mut self, node: &mut Node, part: &Part, error: &CommandError) {
+    pub fn fail_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, part: &Part, error: &CommandError) {
         // Refusing a whole request must cost much less than accepting it, so this case takes constant time.
         let update_count = part.updates.get_count();
         if let Requester::Client(id) = self.get_request(part).requester
@@ -153,21 +172,21 @@ impl OpenRequests {
             && error.code != ErrorCode::Unknown
         {
             self.requests.remove(&part.request);
-            node.counters.refused_updates += u64::from(update_count);
-            return node.send_response(id, ResponseBody::Failed(error.clone()));
+            self.counters.refused_updates += u64::from(update_count);
+            return outbox.send_response(state, id, ResponseBody::Failed(error.clone()));
         }
-        self.resolve_part(node, part, part.list_offsets().map(|offset| (offset, error.clone())));
+        self.resolve_part(state, outbox, part, part.list_offsets().map(|offset| (offset, error.clone())));
     }
 
-    fn send_response(&mut self, node: &mut Node, request: OpenRequest) {
+    fn send_response(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, request: OpenRequest) {
         let OpenRequest { requester, update_count, mut failures, .. } = request;
         failures.sort_by_key(|failure| failure.0);
         match requester {
             Requester::Client(id) => {
                 let unknown_count = failures.iter().filter(|failure| failure.1.code == ErrorCode::Unknown).count();
-                node.counters.acknowledged_updates += u64::from(update_count) - failures.len() as u64;
-                node.counters.unknown_updates += unknown_count as u64;
-                node.counters.refused_updates += (failures.len() - unknown_count) as u64;
+                self.counters.acknowledged_updates += u64::from(update_count) - failures.len() as u64;
+                self.counters.unknown_updates += unknown_count as u64;
+                self.counters.refused_updates += (failures.len() - unknown_count) as u64;
                 let is_uniform = failures.len() > 1
                     && failures.len() == update_count as usize
                     && failures.iter().all(|failure| failure.1 == failures[0].1);
@@ -176,15 +195,15 @@ impl OpenRequests {
                 } else {
                     ResponseBody::Updates { failures }
                 };
-                node.send_response(id, body);
+                outbox.send_response(state, id, body);
             }
             Requester::Peer { source, issuer, id } => {
                 // Only batches of the home region change its keyspaces.
-                let mut frontier = node.get_visible_frontier();
-                frontier.retain(|stream, _| node.is_local(stream.get_origin()));
-                node.send_message(source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
+                let mut frontier = state.get_visible_frontier();
+                frontier.retain(|stream, _| state.is_local(stream.get_origin()));
+                outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
             }
-            Requester::Baseline(id) => node.send_admin_response(id, Ok(AdminResponse::Imported { failures })),
+            Requester::Baseline(id) => outbox.send_admin_response(id, Ok(AdminResponse::Imported { failures })),
             Requester::Operation(id) => {
                 self.operation_results.push((id, failures.pop().map_or(Ok(()), |failure| Err(failure.1))))
             }

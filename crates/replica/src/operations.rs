@@ -8,14 +8,17 @@ use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, MemberDefiniti
 use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, ReplicaId, Update, UpdatePacker};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_schema::SchemaChange;
+use rand_chacha::ChaCha8Rng;
 
-use crate::catalog::{CatalogChange, format_catalog_key, read_final_change};
+use crate::catalog::{CatalogChange, format_catalog_key};
 use crate::interface::RequestId;
-use crate::node::Node;
 use crate::open_requests::Requester;
-use crate::survey::{PeerReport, Survey};
+use crate::outbox::Outbox;
+use crate::peer_reports::ReportCollector;
+use crate::state::ReplicatedState;
+use crate::timing::draw_deadline;
 use crate::updates::UpdatePipeline;
-use crate::wire::encode_value;
+use crate::wire::{PeerReport, encode_value};
 
 const OPERATION_TIMEOUT: Micros = 4 * SECOND;
 /// How long a final schema change waits for the other members to confirm it, within `OPERATION_TIMEOUT`.
@@ -47,19 +50,29 @@ struct CatalogOperation {
     /// The groups whose old events are all acknowledged. Another request can add an inactive group at any time.
     acknowledged_groups: BTreeSet<GroupName>,
     /// Starts once the schema is final here. A peer answers only when it has this replica's catalog version.
-    survey: Option<Survey>,
+    collector: Option<ReportCollector>,
     report: Vec<String>,
 }
 
-#[derive(Default)]
 pub(crate) struct Operations {
     running: Vec<CatalogOperation>,
+    random: ChaCha8Rng,
 }
 
 impl Operations {
-    pub fn submit_request(&mut self, node: &mut Node, id: RequestId, request: AdminRequest) {
+    pub fn new(random: ChaCha8Rng) -> Operations {
+        Operations { running: Vec::new(), random }
+    }
+
+    pub fn submit_request(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        id: RequestId,
+        request: AdminRequest,
+    ) {
         if self.running.len() >= MAX_OPERATION_COUNT {
-            return node.send_admin_response(
+            return outbox.send_admin_response(
                 id,
                 Err(CommandError::new(ErrorCode::Overloaded, "too many catalog changes are in progress")),
             );
@@ -67,43 +80,43 @@ impl Operations {
         self.running.push(CatalogOperation {
             id,
             request,
-            deadline: node.now + OPERATION_TIMEOUT,
-            next_step_at: node.now,
+            deadline: state.get_time() + OPERATION_TIMEOUT,
+            next_step_at: state.get_time(),
             proposal: None,
             in_flight: None,
             acknowledged_groups: BTreeSet::new(),
-            survey: None,
+            collector: None,
             report: Vec::new(),
         });
     }
 
-    pub fn handle_report(&mut self, source: ReplicaId, survey_id: u64, report: &PeerReport) {
-        for survey in self.running.iter_mut().filter_map(|operation| operation.survey.as_mut()) {
-            survey.handle_report(source, survey_id, report);
+    pub fn handle_report(&mut self, source: ReplicaId, collector_id: u64, report: &PeerReport) {
+        for collector in self.running.iter_mut().filter_map(|operation| operation.collector.as_mut()) {
+            collector.handle_report(source, collector_id, report);
         }
     }
 
-    pub fn run_timers(&mut self, node: &mut Node, updates: &mut UpdatePipeline) {
-        for (id, result) in std::mem::take(&mut updates.open.operation_results) {
+    pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, updates: &mut UpdatePipeline) {
+        for (id, result) in updates.open.take_operation_results() {
             if let Some(operation) = self.running.iter_mut().find(|operation| operation.id == id) {
                 operation
                     .acknowledged_groups
                     .extend(operation.in_flight.take().filter(|_| result.is_ok()).unwrap_or_default());
                 if result.is_err() || operation.proposal.is_some() {
-                    operation.next_step_at = node.draw_deadline(RETRY_DELAY);
+                    operation.next_step_at = draw_deadline(&mut self.random, state.get_time(), RETRY_DELAY);
                 }
             }
         }
         self.running.retain_mut(|operation| {
-            let response = match operation.advance(node, updates) {
+            let response = match operation.advance(state, outbox, updates, &mut self.random) {
                 Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.report))),
-                Ok(false) if node.now < operation.deadline => return true,
+                Ok(false) if state.get_time() < operation.deadline => return true,
                 Ok(false) => {
                     Err(CommandError::new(ErrorCode::Unknown, "the change is not final yet; repeat the request"))
                 }
                 Err(error) => Err(error),
             };
-            node.send_admin_response(operation.id, response);
+            outbox.send_admin_response(operation.id, response);
             false
         });
     }
@@ -111,38 +124,44 @@ impl Operations {
 
 impl CatalogOperation {
     /// Returns whether the operation is complete.
-    fn advance(&mut self, node: &mut Node, updates: &mut UpdatePipeline) -> Result<bool, CommandError> {
-        if self.survey.is_some() {
-            return Ok(self.poll_confirmations(node));
+    fn advance(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        random: &mut ChaCha8Rng,
+    ) -> Result<bool, CommandError> {
+        if self.collector.is_some() {
+            return Ok(self.poll_confirmations(state, outbox));
         }
         if let Some((version, change, description)) =
-            self.proposal.take_if(|proposal| proposal.0 <= node.catalog.get_version())
+            self.proposal.take_if(|proposal| proposal.0 <= state.get_catalog().get_version())
         {
-            if node.catalog.get_changes()[version as usize - 1] == change {
+            if state.get_catalog().get_changes()[version as usize - 1] == change {
                 self.report.extend(description);
-                self.next_step_at = node.now;
+                self.next_step_at = state.get_time();
             } else {
-                self.next_step_at = node.draw_deadline(RETRY_DELAY);
+                self.next_step_at = draw_deadline(random, state.get_time(), RETRY_DELAY);
             }
         }
-        if self.in_flight.is_some() || node.now < self.next_step_at || !node.replicator.is_serving() {
+        if self.in_flight.is_some() || state.get_time() < self.next_step_at || !state.get_replicator().is_serving() {
             return Ok(false);
         }
         if self.proposal.is_none() {
-            match self.plan_step(node)? {
+            match self.plan_step(state)? {
                 Step::Done if matches!(self.request, AdminRequest::ApplySchema { .. }) => {
-                    self.survey = Some(Survey::new(node, |_| true));
-                    self.deadline = self.deadline.min(node.now + CONFIRMATION_TIMEOUT);
-                    return Ok(self.poll_confirmations(node));
+                    self.collector = Some(ReportCollector::new(random, |_| true));
+                    self.deadline = self.deadline.min(state.get_time() + CONFIRMATION_TIMEOUT);
+                    return Ok(self.poll_confirmations(state, outbox));
                 }
                 Step::Done => return Ok(true),
                 Step::Wait => {}
                 Step::Propose(change, description) => {
-                    self.proposal = Some((node.catalog.get_version() + 1, change, description))
+                    self.proposal = Some((state.get_catalog().get_version() + 1, change, description))
                 }
                 Step::Acknowledge(acknowledgements, groups) => {
                     self.in_flight = Some(groups);
-                    updates.submit_request(node, Requester::Operation(self.id), acknowledgements);
+                    updates.submit_request(state, outbox, Requester::Operation(self.id), acknowledgements);
                 }
             }
         }
@@ -155,34 +174,35 @@ impl CatalogOperation {
                 operation: Operation::Fill { index: 0, value: &value },
             })?;
             self.in_flight = Some(Vec::new());
-            updates.submit_request(node, Requester::Operation(self.id), packer.finish());
+            updates.submit_request(state, outbox, Requester::Operation(self.id), packer.finish());
         }
         Ok(false)
     }
 
     /// Returns whether the wait has ended. The change is final, so a timeout only adds a line to the report.
-    fn poll_confirmations(&mut self, node: &mut Node) -> bool {
-        let Some(survey) = &mut self.survey else { return true };
-        let missing_peers = survey.list_missing_peers(node);
+    fn poll_confirmations(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> bool {
+        let Some(collector) = &mut self.collector else { return true };
+        let missing_peers = collector.list_missing_peers(state);
         if missing_peers.is_empty() {
             return true;
         }
-        if node.now < self.deadline {
-            survey.send_requests(node);
+        if state.get_time() < self.deadline {
+            collector.send_requests(state, outbox);
             return false;
         }
-        let names: Vec<_> = missing_peers.iter().map(|&peer| node.catalog.get_member(peer).name.as_str()).collect();
+        let names: Vec<_> =
+            missing_peers.iter().map(|&peer| state.get_catalog().get_member(peer).name.as_str()).collect();
         self.report.push(format!("the schema is final, but not yet confirmed by: {}", names.join(", ")));
         true
     }
 
-    fn plan_step(&self, node: &mut Node) -> Result<Step, CommandError> {
-        let schema = node.store.get_schema();
+    fn plan_step(&self, state: &mut ReplicatedState) -> Result<Step, CommandError> {
+        let schema = state.get_store().get_schema();
         let describe_error = |error: latchdb_schema::SchemaError| CommandError::new_malformed(error.to_string());
         let changes = match &self.request {
-            AdminRequest::AddReplicas { replicas } => return plan_additions(node, replicas),
+            AdminRequest::AddReplicas { replicas } => return plan_additions(state, replicas),
             AdminRequest::ApplySchema { schema: text, backfill } => {
-                schema.plan_changes(text, node.catalog.get_regions(), *backfill).map_err(describe_error)?
+                schema.plan_changes(text, state.get_catalog().get_regions(), *backfill).map_err(describe_error)?
             }
             AdminRequest::RetireKeyspace { keyspace } => {
                 Vec::from_iter(schema.plan_retirement(keyspace).map_err(describe_error)?)
@@ -194,22 +214,20 @@ impl CatalogOperation {
             return Ok(Step::Propose(CatalogChange::Schema(changes), description));
         }
         if matches!(self.request, AdminRequest::ApplySchema { .. }) {
-            self.plan_activation(node)
+            self.plan_activation(state)
         } else {
             Ok(Step::Done)
         }
     }
 
     /// Acknowledges the events that fired before a group without backfill was added, and then activates the group.
-    fn plan_activation(&self, node: &mut Node) -> Result<Step, CommandError> {
-        let groups = node.store.get_schema().list_inactive_groups();
+    fn plan_activation(&self, state: &mut ReplicatedState) -> Result<Step, CommandError> {
+        let groups = state.get_store().get_schema().list_inactive_groups();
         if groups.is_empty() {
             return Ok(Step::Done);
         }
         // Once the change is final here, every update that a counted stream acknowledged before it is applied here.
-        if node.catalog.has_deferred_activations()
-            || read_final_change(&mut node.store, node.catalog.get_version()).is_none()
-        {
+        if state.get_catalog().has_deferred_activations() || !state.is_last_change_final() {
             return Ok(Step::Wait);
         }
         if groups.iter().all(|group| self.acknowledged_groups.contains(group)) {
@@ -217,13 +235,14 @@ impl CatalogOperation {
                 groups.into_iter().map(|(trigger, group)| SchemaChange::ActivateGroup { trigger, group }).collect();
             let description = changes.iter().map(ToString::to_string).collect();
             return Ok(Step::Propose(
-                CatalogChange::Activate { changes, frontier: node.get_visible_frontier() },
+                CatalogChange::Activate { changes, frontier: state.get_visible_frontier() },
                 description,
             ));
         }
         let mut packer = UpdatePacker::default();
         for (trigger, group) in &groups {
-            let Some(keys) = node.store.list_unacknowledged_keys(trigger, group, ACKNOWLEDGEMENTS_PER_STEP) else {
+            let Some(keys) = state.get_store().list_unacknowledged_keys(trigger, group, ACKNOWLEDGEMENTS_PER_STEP)
+            else {
                 return Ok(Step::Wait);
             };
             for key in &keys {
@@ -237,33 +256,34 @@ impl CatalogOperation {
     }
 }
 
-fn plan_additions(node: &Node, replicas: &[MemberDefinition]) -> Result<Step, CommandError> {
-    let membership = node.replicator.get_membership();
+fn plan_additions(state: &ReplicatedState, replicas: &[MemberDefinition]) -> Result<Step, CommandError> {
+    let membership = state.get_membership();
     let is_present = |replica: &MemberDefinition| {
-        node.catalog
+        state
+            .get_catalog()
             .find_member(&replica.name)
-            .is_some_and(|id| membership.is_member(id) && node.catalog.get_member(id) == replica)
+            .is_some_and(|id| membership.is_member(id) && state.get_catalog().get_member(id) == replica)
     };
     let added: Vec<MemberDefinition> = replicas.iter().filter(|replica| !is_present(replica)).cloned().collect();
     if added.is_empty() {
         return Ok(Step::Done);
     }
-    node.catalog.validate_members(&added).map_err(CommandError::new_malformed)?;
+    state.get_catalog().validate_members(&added).map_err(CommandError::new_malformed)?;
     let description =
         added.iter().map(|replica| format!("added replica {} to region {}", replica.name, replica.region)).collect();
     Ok(Step::Propose(CatalogChange::AddReplicas(added), description))
 }
 
 /// Returns what the directory of a new replica needs.
-pub(crate) fn describe_join(node: &Node) -> Result<AdminResponse, CommandError> {
-    if !node.replicator.is_serving() {
+pub(crate) fn describe_join(state: &ReplicatedState) -> Result<AdminResponse, CommandError> {
+    if !state.get_replicator().is_serving() {
         return Err(CommandError::new(ErrorCode::Refused, "this replica is catching up"));
     }
-    let streams = node.replicator.get_table().list_active_streams();
-    let unstarted = streams.filter(|state| state.descriptor.is_genesis() && state.close.is_none());
-    let founders = unstarted.flat_map(|state| state.descriptor.holders);
+    let streams = state.get_table().list_active_streams();
+    let unstarted = streams.filter(|stream| stream.descriptor.is_genesis() && stream.close.is_none());
+    let founders = unstarted.flat_map(|stream| stream.descriptor.holders);
     Ok(AdminResponse::JoinCatalog {
-        catalog: Binary(encode_value(&node.catalog.get_changes())),
-        founders: founders.map(|founder| node.catalog.get_member(founder.replica).name.clone()).collect(),
+        catalog: Binary(encode_value(&state.get_catalog().get_changes())),
+        founders: founders.map(|founder| state.get_catalog().get_member(founder.replica).name.clone()).collect(),
     })
 }

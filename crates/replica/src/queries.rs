@@ -9,7 +9,8 @@ use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::WatchId;
 
 use crate::interface::RequestId;
-use crate::node::Node;
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
 
 /// How long a request waits for a replica that is behind its token, unless its `WAIT` is longer.
 const LAG_TIMEOUT: Micros = 2 * SECOND;
@@ -44,26 +45,28 @@ struct LaggingQuery {
 
 impl LaggingQuery {
     /// Returns the first position of the token that is not covered, once this replica has caught up after its start.
-    fn find_missing_position(&self, node: &Node) -> Option<(StreamId, u64)> {
-        let token = self.token.as_ref().filter(|_| node.replicator.is_serving())?;
+    fn find_missing_position(&self, state: &ReplicatedState) -> Option<(StreamId, u64)> {
+        let token = self.token.as_ref().filter(|_| state.get_replicator().is_serving())?;
         token.frontier.get_positions().get(self.position_index).copied()
     }
 
-    fn fetch_missing_entries(&self, node: &mut Node) {
-        if let Some((stream, sequence)) = self.find_missing_position(node).filter(|_| node.now >= self.fetch_at) {
-            node.replicator.request_entries(stream, sequence);
+    fn fetch_missing_entries(&self, state: &mut ReplicatedState) {
+        if let Some((stream, sequence)) =
+            self.find_missing_position(state).filter(|_| state.get_time() >= self.fetch_at)
+        {
+            state.request_entries(stream, sequence);
         }
     }
 
     /// Returns why the request is refused, unless it may keep waiting until `lag_until`.
-    fn find_refusal(&self, node: &Node, lag_until: Micros) -> Option<&'static str> {
+    fn find_refusal(&self, state: &ReplicatedState, lag_until: Micros) -> Option<&'static str> {
         // Only a forced close can end a stream before a batch that some replica has applied.
-        let is_lost = |(stream, _)| node.replicator.get_table().get_close(stream).is_some();
-        if self.find_missing_position(node).is_some_and(is_lost) {
+        let is_lost = |(stream, _)| state.get_table().get_close(stream).is_some();
+        if self.find_missing_position(state).is_some_and(is_lost) {
             Some("the session token covers updates that were lost with destroyed disks: start a new session")
-        } else if node.now < lag_until {
+        } else if state.get_time() < lag_until {
             None
-        } else if node.replicator.is_serving() && !self.has_feed_events {
+        } else if state.get_replicator().is_serving() && !self.has_feed_events {
             Some(
                 "this replica is behind the session token: retry, or try another replica. If updates were lost with \
                  destroyed disks, no replica will reach the token: start a new session",
@@ -73,21 +76,20 @@ impl LaggingQuery {
         }
     }
 
-    fn is_covered(&mut self, node: &Node) -> bool {
-        if !node.replicator.is_serving() || (self.has_feed_events && node.is_installing) {
+    fn is_covered(&mut self, state: &ReplicatedState) -> bool {
+        if !state.get_replicator().is_serving() || (self.has_feed_events && state.is_installing()) {
             return false;
         }
-        let Some(token) = self.token.as_ref().filter(|token| token.issuer != node.issuer) else { return true };
-        let table = node.replicator.get_table();
+        let Some(token) = self.token.as_ref().filter(|token| token.issuer != state.get_issuer()) else { return true };
+        let table = state.get_table();
         let remaining = &token.frontier.get_positions()[self.position_index..];
         self.position_index +=
             remaining.iter().take_while(|&&(stream, sequence)| table.get_sequence(stream) >= sequence).count();
         self.position_index == token.frontier.get_positions().len()
-            && token.catalog_version <= node.catalog.get_version()
+            && token.catalog_version <= state.get_catalog().get_version()
     }
 }
 
-#[derive(Default)]
 pub(crate) struct QueryPipeline {
     /// Never iterated, so its order cannot reach an output.
     open: HashMap<RequestId, OpenQuery>,
@@ -98,39 +100,67 @@ pub(crate) struct QueryPipeline {
     woken: VecDeque<RequestId>,
     watchers: BTreeSet<(WatchId, RequestId)>,
     deadlines: BTreeSet<(Micros, RequestId)>,
+    max_waiting_requests: usize,
+    query_count: u64,
 }
 
 impl QueryPipeline {
+    pub fn new(max_waiting_requests: usize) -> QueryPipeline {
+        QueryPipeline {
+            open: HashMap::new(),
+            lagging: Vec::new(),
+            checked_version: 0,
+            ready: VecDeque::new(),
+            woken: VecDeque::new(),
+            watchers: BTreeSet::new(),
+            deadlines: BTreeSet::new(),
+            max_waiting_requests,
+            query_count: 0,
+        }
+    }
+
+    /// Returns the number of queries evaluated so far.
+    pub fn get_query_count(&self) -> u64 {
+        self.query_count
+    }
+
     pub fn get_open_count(&self) -> usize {
         self.open.len()
     }
 
     pub fn submit_request(
         &mut self,
-        node: &mut Node,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
         id: RequestId,
         queries: PackedQueries,
         token: Option<Arc<SessionToken>>,
         wait_ms: u32,
     ) {
-        if token.as_ref().is_some_and(|token| token.cluster_id != node.cluster_id) {
-            return node.send_response(
+        if token.as_ref().is_some_and(|token| token.cluster_id != state.get_cluster_id()) {
+            return outbox.send_response(
+                state,
                 id,
                 ResponseBody::Failed(CommandError::new_malformed("the session token is from another cluster")),
             );
         }
-        let mut request =
-            LaggingQuery { id, token, position_index: 0, fetch_at: node.now + FETCH_DELAY, has_feed_events: false };
-        let is_covered = request.is_covered(node);
-        if self.open.len() >= node.settings.max_waiting_requests && (wait_ms > 0 || !is_covered) {
+        let mut request = LaggingQuery {
+            id,
+            token,
+            position_index: 0,
+            fetch_at: state.get_time() + FETCH_DELAY,
+            has_feed_events: false,
+        };
+        let is_covered = request.is_covered(state);
+        if self.open.len() >= self.max_waiting_requests && (wait_ms > 0 || !is_covered) {
             let error = CommandError::new(
                 ErrorCode::Overloaded,
                 "the number of waiting queries has reached max_waiting_requests",
             );
-            return node.send_response(id, ResponseBody::Failed(error));
+            return outbox.send_response(state, id, ResponseBody::Failed(error));
         }
-        let wait_until = node.now + u64::from(wait_ms) * MILLISECOND;
-        let lag_until = wait_until.max(node.now + LAG_TIMEOUT);
+        let wait_until = state.get_time() + u64::from(wait_ms) * MILLISECOND;
+        let lag_until = wait_until.max(state.get_time() + LAG_TIMEOUT);
         self.open.insert(id, OpenQuery { queries, wait_until, lag_until, deadline: None, watches: Vec::new() });
         if is_covered {
             self.ready.push_back(id);
@@ -139,8 +169,8 @@ impl QueryPipeline {
         }
     }
 
-    pub fn cancel_request(&mut self, node: &mut Node, id: RequestId) {
-        self.stop_waiting(node, id);
+    pub fn cancel_request(&mut self, state: &mut ReplicatedState, id: RequestId) {
+        self.stop_waiting(state, id);
         if self.open.remove(&id).is_some() {
             // The driver may reuse `id`, and a stale entry would skip that request's session check.
             self.lagging.retain(|request| request.id != id);
@@ -149,7 +179,7 @@ impl QueryPipeline {
         }
     }
 
-    fn stop_waiting(&mut self, node: &mut Node, id: RequestId) {
+    fn stop_waiting(&mut self, state: &mut ReplicatedState, id: RequestId) {
         let Some(request) = self.open.get_mut(&id) else { return };
         if let Some(deadline) = request.deadline.take() {
             self.deadlines.remove(&(deadline, id));
@@ -157,91 +187,98 @@ impl QueryPipeline {
         for watch in request.watches.drain(..) {
             self.watchers.remove(&(watch, id));
             if self.watchers.range((watch, 0)..=(watch, RequestId::MAX)).next().is_none() {
-                node.store.remove_watch(watch);
+                state.remove_watch(watch);
             }
         }
     }
 
-    fn wake_request(&mut self, node: &mut Node, id: RequestId) {
-        self.stop_waiting(node, id);
+    fn wake_request(&mut self, state: &mut ReplicatedState, id: RequestId) {
+        self.stop_waiting(state, id);
         self.woken.push_back(id);
     }
 
     /// Releases the lagging requests whose token is now covered, and refuses those that have waited too long.
-    pub fn check_lagging_requests(&mut self, node: &mut Node) {
-        self.checked_version = node.get_table_version();
+    pub fn check_lagging_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        self.checked_version = state.get_table().get_version();
         self.lagging.retain_mut(|request| {
-            if request.is_covered(node) {
+            if request.is_covered(state) {
                 self.ready.push_back(request.id);
-            } else if let Some(reason) = request.find_refusal(node, self.open[&request.id].lag_until) {
+            } else if let Some(reason) = request.find_refusal(state, self.open[&request.id].lag_until) {
                 self.open.remove(&request.id);
-                node.send_response(request.id, ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, reason)));
+                outbox.send_response(
+                    state,
+                    request.id,
+                    ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, reason)),
+                );
             } else {
-                request.fetch_missing_entries(node);
+                request.fetch_missing_entries(state);
                 return true;
             }
             false
         });
     }
 
-    pub fn run_turn(&mut self, node: &mut Node) {
-        if self.checked_version != node.get_table_version() {
-            self.check_lagging_requests(node);
+    pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        if self.checked_version != state.get_table().get_version() {
+            self.check_lagging_requests(state, outbox);
         }
-        for watch in node.store.take_triggered_watches() {
+        for watch in state.take_triggered_watches() {
             while let Some(&(_, id)) = self.watchers.range((watch, 0)..=(watch, RequestId::MAX)).next() {
-                self.wake_request(node, id);
+                self.wake_request(state, id);
             }
         }
-        let expired: Vec<_> =
-            self.deadlines.range(..=(node.now, RequestId::MAX)).take(QUERIES_PER_TURN as usize).copied().collect();
-        expired.into_iter().for_each(|(_, id)| self.wake_request(node, id));
+        let expired: Vec<_> = self
+            .deadlines
+            .range(..=(state.get_time(), RequestId::MAX))
+            .take(QUERIES_PER_TURN as usize)
+            .copied()
+            .collect();
+        expired.into_iter().for_each(|(_, id)| self.wake_request(state, id));
         for is_first_evaluation in [false, true] {
             let mut cost = 0;
             while cost < QUERIES_PER_TURN
                 && let Some(id) = if is_first_evaluation { self.ready.pop_front() } else { self.woken.pop_front() }
             {
                 let query_count = self.open[&id].queries.get_count();
-                node.counters.queries += if is_first_evaluation { u64::from(query_count) } else { 0 };
+                self.query_count += if is_first_evaluation { u64::from(query_count) } else { 0 };
                 cost += REQUEST_COST + query_count;
-                self.evaluate_request(node, id);
+                self.evaluate_request(state, outbox, id);
             }
         }
     }
 
-    fn evaluate_request(&mut self, node: &mut Node, id: RequestId) {
+    fn evaluate_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, id: RequestId) {
         let request = self.open.get_mut(&id).expect("a queued request is open");
-        let mut results = Vec::with_capacity(request.queries.get_count() as usize);
-        let is_waiting = node.now < request.wait_until;
-        node.store.evaluate_queries(&request.queries, false, &mut results, is_waiting.then_some(&mut request.watches));
+        let is_waiting = state.get_time() < request.wait_until;
+        let results = state.evaluate_queries(&request.queries, is_waiting.then_some(&mut request.watches));
         let has_events = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if !events.is_empty());
-        if node.is_installing && results.iter().any(has_events) {
+        if state.is_installing() && results.iter().any(has_events) {
             request.watches.clear();
             return self.lagging.push(LaggingQuery {
                 id,
                 token: None,
                 position_index: 0,
-                fetch_at: node.now + FETCH_DELAY,
+                fetch_at: state.get_time() + FETCH_DELAY,
                 has_feed_events: true,
             });
         }
         // The store answers `LAGGING` for a final value that it is still sorting.
-        let is_lagging = node.now < request.lag_until
+        let is_lagging = state.get_time() < request.lag_until
             && results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging));
         if is_lagging && !is_waiting {
-            node.store.evaluate_queries(&request.queries, false, &mut Vec::new(), Some(&mut request.watches));
+            state.evaluate_queries(&request.queries, Some(&mut request.watches));
         }
         if is_lagging || (is_waiting && results.iter().any(|result| result.as_ref().is_ok_and(Answer::is_undecided))) {
             let deadline = if is_lagging { request.lag_until } else { request.wait_until };
             request.deadline = Some(deadline);
             self.deadlines.insert((deadline, id));
             for &watch in &request.watches {
-                node.store.add_watch(watch);
+                state.add_watch(watch);
                 self.watchers.insert((watch, id));
             }
         } else {
             self.open.remove(&id);
-            node.send_response(id, ResponseBody::Queries(results));
+            outbox.send_response(state, id, ResponseBody::Queries(results));
         }
     }
 

@@ -4,30 +4,35 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition, Status};
+use latchdb_command::admin::{AdminRequest, AdminResponse, Counters, MemberDefinition, Status};
 use latchdb_command::{Frontier, PackedUpdates, ReplicaId, Request, WriterId};
+use latchdb_repair::DeltaExchange;
 use latchdb_replication::{MILLISECOND, Micros, Refusal, Replicator};
 use latchdb_schema::Schema;
 use latchdb_storage::FileSystem;
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
+use crate::alarms::Alarms;
 use crate::audit::Auditor;
 use crate::backup::BackupSource;
 use crate::checkpoint::Checkpointer;
-use crate::delta::DeltaExchange;
 use crate::disk::{CheckpointWorker, DiskEvent, DiskOutcome, LogWorker};
 use crate::forward::NOT_CONFIRMED;
 use crate::genesis::StartError;
 use crate::interface::{Input, Output, RequestId};
 use crate::memory::check_memory;
-use crate::node::Node;
 use crate::open_requests::Requester;
 use crate::operations::{Operations, describe_join};
+use crate::outbox::Outbox;
+use crate::peer_reports::send_report;
 use crate::queries::QueryPipeline;
 use crate::removal::Removals;
-use crate::startup::{StartOptions, load_node};
+use crate::repair_host::RepairHost;
+use crate::settings::Settings;
+use crate::startup::{StartOptions, load_state};
+use crate::state::ReplicatedState;
 use crate::status::{build_status, explain_key};
-use crate::survey::answer_survey;
 use crate::updates::UpdatePipeline;
 use crate::wire::{PeerMessage, encode_value};
 
@@ -44,7 +49,10 @@ struct PostponedMessages {
 }
 
 pub struct Replica {
-    node: Node,
+    settings: Settings,
+    state: ReplicatedState,
+    outbox: Outbox,
+    alarms: Alarms,
     updates: UpdatePipeline,
     queries: QueryPipeline,
     operations: Operations,
@@ -58,6 +66,9 @@ pub struct Replica {
     has_store_maintenance: bool,
     next_writer_number: u64,
     log_bytes: u64,
+    log_bytes_written: u64,
+    peer_bytes_received: u64,
+    cross_region_bytes_received: u64,
     was_serving: bool,
     is_shutting_down: bool,
 }
@@ -69,61 +80,71 @@ impl Replica {
         file_system: Arc<dyn FileSystem>,
         now: Micros,
     ) -> Result<(Replica, LogWorker, CheckpointWorker), StartError> {
-        let (mut node, log) = load_node(&options, file_system.clone(), now)?;
-        if !node.replicator.get_membership().is_member(node.id) {
+        let (mut alarms, mut outbox) = (Alarms::default(), Outbox::default());
+        let (state, log) = load_state(&options, file_system.clone(), &mut alarms, now)?;
+        if !state.get_membership().is_member(state.get_id()) {
             return Err(StartError(format!("replica {:?} has been removed from the cluster", options.name)));
         }
-        node.announce_members();
+        outbox.announce_added_members(&state);
+        let mut random = ChaCha8Rng::from_seed(options.seed);
+        // `load_state` draws from stream 0 of the same seed.
+        random.set_stream(1);
         let replica = Replica {
-            updates: UpdatePipeline::default(),
-            queries: QueryPipeline::default(),
-            operations: Operations::default(),
-            removals: Removals::default(),
-            backups: BackupSource::new(options.genesis),
-            checkpointer: Checkpointer::default(),
-            deltas: DeltaExchange::new(now),
-            auditor: Auditor::default(),
+            updates: UpdatePipeline::new(&options.settings, ChaCha8Rng::from_rng(&mut random)),
+            queries: QueryPipeline::new(options.settings.max_waiting_requests),
+            operations: Operations::new(ChaCha8Rng::from_rng(&mut random)),
+            removals: Removals::new(ChaCha8Rng::from_rng(&mut random)),
+            backups: BackupSource::new(options.genesis, ChaCha8Rng::from_rng(&mut random)),
+            checkpointer: Checkpointer::new(&options.settings, ChaCha8Rng::from_rng(&mut random)),
+            deltas: DeltaExchange::new(now, &mut random),
+            auditor: Auditor::new(ChaCha8Rng::from_rng(&mut random)),
             postponed: PostponedMessages::default(),
             next_timer_at: now,
             has_store_maintenance: true,
-            next_writer_number: node.random.random::<u64>() >> 1,
+            next_writer_number: random.random::<u64>() >> 1,
             log_bytes: log.get_size(),
+            log_bytes_written: 0,
+            peer_bytes_received: 0,
+            cross_region_bytes_received: 0,
             was_serving: false,
             is_shutting_down: false,
-            node,
+            settings: options.settings,
+            state,
+            outbox,
+            alarms,
         };
         Ok((replica, LogWorker::new(log), CheckpointWorker::new(file_system)))
     }
 
     pub fn get_id(&self) -> ReplicaId {
-        self.node.id
+        self.state.get_id()
     }
 
     pub fn get_catalog_version(&self) -> u32 {
-        self.node.catalog.get_version()
+        self.state.get_catalog().get_version()
     }
 
     pub fn get_schema(&self) -> &Schema {
-        self.node.store.get_schema()
+        self.state.get_store().get_schema()
     }
 
     /// Returns every member ever added, indexed by `ReplicaId`.
     pub fn get_members(&self) -> &[MemberDefinition] {
-        self.node.catalog.get_members()
+        self.state.get_catalog().get_members()
     }
 
     pub fn get_replicator(&self) -> &Replicator {
-        &self.node.replicator
+        self.state.get_replicator()
     }
 
     /// Returns the value of `StartOptions::join_catalog` for the members that this replica knows.
     pub fn encode_join_catalog(&self) -> Vec<u8> {
-        encode_value(&self.node.catalog.get_changes()).into()
+        encode_value(&self.state.get_catalog().get_changes()).into()
     }
 
     /// Whether the store holds nothing beyond the applied frontier, so that its digest is a function of that frontier.
     pub fn is_at_frontier(&self) -> bool {
-        self.node.ahead.is_empty() && !self.node.is_installing
+        self.state.is_at_frontier()
     }
 
     /// Returns about how much memory the repair of the current partition will allocate, or 0 if there is none.
@@ -133,9 +154,9 @@ impl Replica {
 
     /// Scans the whole state in one call.
     pub fn compute_digest(&mut self) -> u128 {
-        let scan = self.node.store.begin_digest();
+        let scan = self.state.begin_digest();
         loop {
-            if let Some(digest) = self.node.store.poll_digest(scan) {
+            if let Some(digest) = self.state.poll_digest(scan) {
                 return digest;
             }
         }
@@ -145,130 +166,160 @@ impl Replica {
         Status {
             log_bytes: self.log_bytes,
             waiting_request_count: self.queries.get_open_count() as u64,
-            is_repairing: self.deltas.is_receiving() || self.node.replicator.is_fetching(),
-            ..build_status(&self.node, digest)
+            is_repairing: self.deltas.is_receiving() || self.state.get_replicator().is_fetching(),
+            memory_limit_bytes: self.settings.memory_limit_bytes,
+            alarms: self.alarms.list_descriptions(),
+            counters: self.collect_counters(),
+            ..build_status(&self.state, digest)
         }
     }
 
-    fn set_time(&mut self, now: Micros) {
-        self.node.now = self.node.now.max(now);
-        self.node.replicator.set_time(now);
+    fn collect_counters(&self) -> Counters {
+        let (updates, deltas) = (self.updates.open.get_counters(), self.deltas.get_counters());
+        let replication = self.state.get_replicator().get_counters();
+        Counters {
+            acknowledged_updates: updates.acknowledged_updates,
+            refused_updates: updates.refused_updates,
+            unknown_updates: updates.unknown_updates,
+            applied_updates: self.state.get_store().get_statistics().applied_update_count,
+            queries: self.queries.get_query_count(),
+            closed_streams: replication.closed_streams,
+            fetched_batches: replication.fetched_batches,
+            state_deltas: deltas.installed_count,
+            state_delta_bytes: deltas.downloaded_bytes,
+            checkpoints: self.checkpointer.get_checkpoint_count(),
+            digest_mismatches: self.auditor.get_mismatch_count(),
+            log_bytes_written: self.log_bytes_written,
+            peer_bytes_sent: self.outbox.get_peer_bytes_sent(),
+            peer_bytes_received: self.peer_bytes_received,
+            cross_region_bytes_received: self.cross_region_bytes_received,
+        }
     }
 
     pub fn handle_input(&mut self, now: Micros, input: Input) {
-        self.set_time(now);
-        let node = &mut self.node;
+        self.state.set_time(now);
+        let Replica { state, outbox, .. } = self;
         match input {
             Input::Request { id, request: Request::Updates(updates) } => {
-                self.updates.submit_request(node, Requester::Client(id), updates)
+                self.updates.submit_request(state, outbox, Requester::Client(id), updates)
             }
             Input::Request { id, request: Request::Queries { queries, after, wait_ms } } => {
-                self.queries.submit_request(node, id, queries, after, wait_ms)
+                self.queries.submit_request(state, outbox, id, queries, after, wait_ms)
             }
-            Input::CancelRequest { id } => self.queries.cancel_request(node, id),
+            Input::CancelRequest { id } => self.queries.cancel_request(state, id),
             Input::Admin { id, request } => self.handle_admin_request(id, request),
-            Input::Message { source, message } if node.replicator.get_membership().is_member(source) => {
-                node.counters.peer_bytes_received += message.len() as u64;
-                node.counters.cross_region_bytes_received +=
-                    if node.is_local(source) { 0 } else { message.len() as u64 };
+            Input::Message { source, message } if state.get_membership().is_member(source) => {
+                self.peer_bytes_received += message.len() as u64;
+                self.cross_region_bytes_received += if state.is_local(source) { 0 } else { message.len() as u64 };
                 self.handle_message(source, message);
             }
             Input::Message { .. } => {}
-            Input::PeerDisconnected { peer } => node.replicator.handle_disconnect(peer),
+            Input::PeerDisconnected { peer } => state.handle_disconnect(peer),
             Input::Disk(event) => self.handle_disk_event(event),
             Input::BeginShutdown => {
                 self.is_shutting_down = true;
-                node.replicator.begin_shutdown();
+                state.begin_shutdown();
             }
         }
     }
 
     fn handle_admin_request(&mut self, id: RequestId, request: AdminRequest) {
-        let node = &mut self.node;
+        let Replica { state, outbox, .. } = self;
         let response = match request {
             AdminRequest::GetStatus { include_digest: false } => return self.send_status(id, None),
             AdminRequest::GetStatus { include_digest: true } => {
-                return match self.auditor.get_current_digest(node) {
+                return match self.auditor.get_current_digest(state) {
                     Some(digest) => self.send_status(id, Some(digest)),
-                    None => self.auditor.request_digest(node, id),
+                    None => self.auditor.request_digest(state, id),
                 };
             }
-            AdminRequest::Explain { key } => explain_key(node, key).map(AdminResponse::Explanation),
+            AdminRequest::Explain { key } => explain_key(state, key).map(AdminResponse::Explanation),
             AdminRequest::CreateWriter => {
                 self.next_writer_number += 1;
-                let writer_id = WriterId::new(node.id, self.next_writer_number).0.to_string();
-                Ok(AdminResponse::Writer { writer_id, region: node.catalog.get_member(node.id).region.clone() })
+                let writer_id = WriterId::new(state.get_id(), self.next_writer_number).0.to_string();
+                Ok(AdminResponse::Writer {
+                    writer_id,
+                    region: state.get_catalog().get_member(state.get_id()).region.clone(),
+                })
             }
-            AdminRequest::GetSchema => Ok(AdminResponse::Schema(node.store.get_schema().format_toml())),
-            AdminRequest::GetJoinCatalog => describe_join(node),
-            AdminRequest::RemoveReplica { name } => return self.removals.submit_request(node, id, vec![name], false),
-            AdminRequest::DeclareDestroyed { names } => return self.removals.submit_request(node, id, names, true),
-            AdminRequest::BeginBackup => return self.backups.begin_backup(node, id),
+            AdminRequest::GetSchema => Ok(AdminResponse::Schema(state.get_store().get_schema().format_toml())),
+            AdminRequest::GetJoinCatalog => describe_join(state),
+            AdminRequest::RemoveReplica { name } => {
+                return self.removals.submit_request(state, outbox, id, vec![name], false);
+            }
+            AdminRequest::DeclareDestroyed { names } => {
+                return self.removals.submit_request(state, outbox, id, names, true);
+            }
+            AdminRequest::BeginBackup => return self.backups.begin_backup(state.get_time(), outbox, id),
             AdminRequest::ReadBackup { backup_id, chunk_index } => {
-                return self.backups.read_backup(node, id, backup_id, chunk_index);
+                return self.backups.read_backup(state.get_time(), outbox, id, backup_id, chunk_index);
             }
             AdminRequest::ImportBaseline { updates } => match PackedUpdates::parse(updates.0) {
-                Ok(updates) => return self.updates.submit_request(node, Requester::Baseline(id), updates),
+                Ok(updates) => return self.updates.submit_request(state, outbox, Requester::Baseline(id), updates),
                 Err(error) => Err(error),
             },
             AdminRequest::ApplySchema { .. }
             | AdminRequest::RetireKeyspace { .. }
             | AdminRequest::AddReplicas { .. } => {
-                return self.operations.submit_request(node, id, request);
+                return self.operations.submit_request(state, outbox, id, request);
             }
         };
-        node.send_admin_response(id, response);
+        outbox.send_admin_response(id, response);
     }
 
     fn send_status(&mut self, id: RequestId, digest: Option<u128>) {
         let status = Box::new(self.get_status(digest));
-        self.node.send_admin_response(id, Ok(AdminResponse::Status(status)));
+        self.outbox.send_admin_response(id, Ok(AdminResponse::Status(status)));
     }
 
     fn handle_message(&mut self, source: ReplicaId, encoded: Bytes) {
-        let node = &mut self.node;
+        let Replica { state, outbox, alarms, .. } = self;
         let Ok((header, message)) = PeerMessage::decode(&encoded) else {
             return tracing::warn!(source = source.0, "dropped a malformed peer message");
         };
-        if !node.check_history(source, header.history_ids) {
+        if !check_history(state, alarms, source, header.history_ids) {
             return;
         }
         match message {
             PeerMessage::Catalog(changes) => {
-                node.extend_catalog(changes);
-                self.release_postponed_messages();
+                state.extend_catalog(changes);
+                self.handle_catalog_changes();
             }
-            _ if header.catalog_version > node.catalog.get_version() => self.postpone_message(source, encoded),
+            _ if header.catalog_version > state.get_catalog().get_version() => self.postpone_message(source, encoded),
             PeerMessage::RequestCatalog => {
-                node.send_message(source, PeerMessage::Catalog(node.catalog.get_changes().to_vec()))
+                outbox.send_message(state, source, PeerMessage::Catalog(state.get_catalog().get_changes().to_vec()))
             }
-            PeerMessage::Replication(message) => node.replicator.handle_message(source, message),
-            PeerMessage::Delta(message) => self.deltas.handle_message(node, source, message),
+            PeerMessage::Replication(message) => state.handle_message(source, message),
+            PeerMessage::Delta(message) => {
+                self.deltas.handle_message(&mut RepairHost { state, outbox }, source, message)
+            }
             PeerMessage::Forward { incarnation, issuer, id, updates } => {
                 let Ok(updates) = PackedUpdates::parse(updates) else { return };
-                if incarnation != node.replicator.get_incarnation() {
+                if incarnation != state.get_replicator().get_incarnation() {
                     // The earlier process may have accepted another copy of this message.
                     let failures = (0..updates.get_count()).map(|index| (index, NOT_CONFIRMED)).collect();
                     let frontier = Frontier::default();
-                    node.send_message(source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
+                    outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
                 } else if self.updates.forwarder.accept_request(issuer, id) {
-                    self.updates.submit_request(node, Requester::Peer { source, issuer, id }, updates);
+                    self.updates.submit_request(state, outbox, Requester::Peer { source, issuer, id }, updates);
                 }
             }
             PeerMessage::ForwardReply { issuer, id, failures, frontier } => {
-                if issuer == node.issuer {
+                if issuer == state.get_issuer() {
                     self.updates.forwarder.handle_reply(id, failures, frontier);
                 }
             }
-            PeerMessage::Survey { id, removed } => answer_survey(node, source, id, &removed),
-            PeerMessage::SurveyReply { id, report } => {
+            PeerMessage::RequestReport { id, removed } => send_report(state, outbox, source, id, &removed),
+            PeerMessage::Report { id, report } => {
                 self.operations.handle_report(source, id, &report);
                 self.removals.handle_report(source, id, &report);
-                self.backups.handle_report(node, source, id, &report);
+                self.backups.handle_report(state, source, id, &report);
             }
             PeerMessage::ReportDigest { position_hash, digest } => {
-                if !self.deltas.is_receiving() && self.auditor.check_report(node, source, position_hash, digest) {
-                    self.deltas.request_full_state(node, source);
+                if !self.deltas.is_receiving()
+                    && self.auditor.check_report(state, alarms, source, position_hash, digest)
+                {
+                    self.deltas.request_full_state(&mut RepairHost { state, outbox }, source);
                 }
             }
         }
@@ -280,15 +331,17 @@ impl Replica {
             postponed.byte_count += encoded.len();
             postponed.messages.push_back((source, encoded));
         }
-        if self.node.now >= postponed.next_request_at {
-            postponed.next_request_at = self.node.now + CATALOG_REQUEST_INTERVAL;
-            self.node.send_message(source, PeerMessage::RequestCatalog);
+        if self.state.get_time() >= postponed.next_request_at {
+            postponed.next_request_at = self.state.get_time() + CATALOG_REQUEST_INTERVAL;
+            self.outbox.send_message(&self.state, source, PeerMessage::RequestCatalog);
         }
     }
 
-    fn release_postponed_messages(&mut self) {
-        let catalog_version = self.node.catalog.get_version();
+    /// Announces added members, and handles the messages that waited for a newer catalog.
+    fn handle_catalog_changes(&mut self) {
+        let catalog_version = self.state.get_catalog().get_version();
         if std::mem::replace(&mut self.postponed.catalog_version, catalog_version) != catalog_version {
+            self.outbox.announce_added_members(&self.state);
             self.postponed.byte_count = 0;
             for (source, encoded) in std::mem::take(&mut self.postponed.messages) {
                 self.handle_message(source, encoded);
@@ -297,18 +350,19 @@ impl Replica {
     }
 
     fn handle_disk_event(&mut self, event: DiskEvent) {
-        let node = &mut self.node;
+        let Replica { state, outbox, alarms, .. } = self;
         match event.0 {
-            DiskOutcome::Checkpoint(result) => self.checkpointer.handle_completion(node, result),
+            DiskOutcome::Checkpoint(result) => self.checkpointer.handle_completion(state, outbox, alarms, result),
             DiskOutcome::Log { result, log_bytes, written_bytes } => {
                 self.log_bytes = log_bytes;
-                node.counters.log_bytes_written += written_bytes;
+                self.log_bytes_written += written_bytes;
+                self.checkpointer.record_log_write(written_bytes);
                 match result {
-                    Ok(ticket) => node.replicator.handle_sync(ticket),
+                    Ok(ticket) => state.handle_sync(ticket),
                     Err(error) => {
-                        node.raise_alarm("log_failed", format!("cannot write the log: {error}"));
-                        node.logged_catalog_version = 0;
-                        node.replicator.handle_sync_failure();
+                        alarms.raise_alarm("log_failed", format!("cannot write the log: {error}"));
+                        outbox.handle_log_failure();
+                        state.handle_sync_failure();
                     }
                 }
             }
@@ -317,74 +371,90 @@ impl Replica {
 
     /// Outputs what the inputs so far have caused, and the frames that are due. `run_turn` does so too, but later.
     pub fn send_due_messages(&mut self) {
-        self.node.replicator.flush_frames();
-        self.node.collect_outputs();
+        self.state.flush_frames();
+        self.outbox.collect_outputs(&mut self.state);
     }
 
     /// Runs timers and about a millisecond of queued work at most.
     pub fn run_turn(&mut self, now: Micros) {
-        self.set_time(now);
-        self.node.apply_entries(self.deltas.has_urgent_scan(self.node.now));
-        if self.node.now >= self.next_timer_at {
+        self.state.set_time(now);
+        self.state.apply_entries(self.deltas.has_urgent_scan(self.state.get_time()));
+        if self.state.get_time() >= self.next_timer_at {
             self.run_timers();
         }
-        let node = &mut self.node;
-        self.deltas.run_turn(node);
-        self.has_store_maintenance = node.store.run_maintenance();
-        self.updates.run_turn(node);
-        self.queries.run_turn(node);
-        node.replicator.run_timers();
-        self.checkpointer.run_turn(node);
-        self.backups.run_turn(node);
-        if let Some((digest, requests)) = self.auditor.run_turn(node) {
+        let Replica { state, outbox, .. } = self;
+        self.deltas.run_turn(&mut RepairHost { state, outbox });
+        self.has_store_maintenance = state.run_maintenance();
+        self.updates.run_turn(state, outbox);
+        self.queries.run_turn(state, outbox);
+        state.run_timers();
+        self.checkpointer.run_turn(state, outbox);
+        self.backups.run_turn(state, outbox);
+        if let Some((digest, requests)) = self.auditor.run_turn(state) {
             requests.into_iter().for_each(|id| self.send_status(id, Some(digest)));
         }
-        self.node.collect_outputs();
+        self.outbox.collect_outputs(&mut self.state);
     }
 
     fn run_timers(&mut self) {
-        self.node.learn_final_changes();
-        self.release_postponed_messages();
-        let node = &mut self.node;
-        self.next_timer_at = node.now + node.settings.replication.timer_interval_ms * MILLISECOND;
-        self.updates.expire_parts(node);
-        self.queries.check_lagging_requests(node);
-        self.operations.run_timers(node, &mut self.updates);
-        self.removals.run_timers(node);
-        self.backups.run_timers(node);
-        self.updates.is_memory_exhausted = check_memory(node);
-        self.deltas.run_timers(node);
-        self.auditor.run_timers(node, self.deltas.is_idle());
+        self.state.learn_final_changes();
+        self.handle_catalog_changes();
+        let Replica { state, outbox, alarms, .. } = self;
+        self.next_timer_at = state.get_time() + self.settings.replication.timer_interval_ms * MILLISECOND;
+        self.updates.expire_parts(state, outbox);
+        self.queries.check_lagging_requests(state, outbox);
+        self.operations.run_timers(state, outbox, &mut self.updates);
+        self.removals.run_timers(state, outbox);
+        self.backups.run_timers(state, outbox);
+        self.updates.is_memory_exhausted = check_memory(state, alarms, self.settings.memory_limit_bytes);
+        self.deltas.run_timers(&mut RepairHost { state, outbox });
+        self.auditor.run_timers(state, outbox, self.deltas.is_idle());
         // A replica that has caught up may be the second copy of batches that its disk had lost.
-        if node.replicator.is_serving() && !std::mem::replace(&mut self.was_serving, true) {
+        if state.get_replicator().is_serving() && !std::mem::replace(&mut self.was_serving, true) {
             tracing::info!("caught up");
-            self.checkpointer.request_checkpoint(node);
+            self.checkpointer.request_checkpoint(state.get_time());
         }
-        self.checkpointer.run_timers(node);
-        if node.replicator.find_refusal() != Some(Refusal::LogFailed) {
-            node.alarms.remove("log_failed");
+        self.checkpointer.run_timers(state, outbox);
+        if state.get_replicator().find_refusal() != Some(Refusal::LogFailed) {
+            alarms.clear_alarm("log_failed");
         }
-        if self.is_shutting_down && self.updates.is_idle() && !node.replicator.is_handover_pending() {
+        if self.is_shutting_down && self.updates.is_idle() && !state.get_replicator().is_handover_pending() {
             self.is_shutting_down = false;
-            node.outputs.push_back(Output::ShutdownReady);
+            outbox.announce_shutdown();
         }
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.node.outputs.pop_front()
+        self.outbox.poll_output()
     }
 
     /// Returns when `run_turn` is next due. It is not in the future while work remains.
     pub fn get_next_deadline(&self) -> Micros {
         let deadlines = [
-            Some(self.node.replicator.get_next_deadline()),
-            self.updates.get_deadline(&self.node),
+            Some(self.state.get_replicator().get_next_deadline()),
+            self.updates.get_deadline(&self.state),
             self.queries.get_deadline(),
             self.checkpointer.get_deadline(),
             self.backups.get_deadline(),
             self.deltas.get_deadline(),
             (self.has_store_maintenance || self.auditor.has_work()).then_some(0),
         ];
-        deadlines.into_iter().flatten().fold(self.next_timer_at, Micros::min).max(self.node.now)
+        deadlines.into_iter().flatten().fold(self.next_timer_at, Micros::min).max(self.state.get_time())
     }
+}
+
+/// Returns whether `peer`, which sent `history_ids`, can have this replica's history. Raises an alarm otherwise.
+fn check_history(state: &ReplicatedState, alarms: &mut Alarms, peer: ReplicaId, history_ids: &[u8]) -> bool {
+    const ALARM_KIND: &str = "history_mismatch";
+    let Some(region) = state.get_table().find_diverged_region(history_ids) else { return true };
+    if !alarms.is_raised(ALARM_KIND) {
+        let description = format!(
+            "replica {:?} has another history of region {:?}, and its messages are dropped: one of the two \
+             histories was started from copies of newly initialized data directories",
+            state.get_member_name(peer),
+            state.get_catalog().get_regions()[usize::from(region.0)]
+        );
+        alarms.raise_alarm(ALARM_KIND, description);
+    }
+    false
 }

@@ -18,12 +18,12 @@ impl OverloadDetector {
     /// Call after each batch, and whenever the queue is found empty.
     pub fn record_queue(&mut self, now: Micros, is_queue_empty: bool) {
         self.saturated_since = (!is_queue_empty).then(|| self.saturated_since.unwrap_or(now));
-        if self.saturated_since.is_some_and(|since| now >= since + BURST_DURATION || self.is_overloaded(now)) {
+        if self.saturated_since.is_some_and(|since| now >= since + BURST_DURATION || self.is_queue_saturated(now)) {
             self.overloaded_until = now + RECOVERY_DURATION;
         }
     }
 
-    pub fn is_overloaded(&self, now: Micros) -> bool {
+    pub fn is_queue_saturated(&self, now: Micros) -> bool {
         now < self.overloaded_until
     }
 }
@@ -42,7 +42,7 @@ mod tests {
         record_batches(&mut detector, 0..200, false);
         record_batches(&mut detector, 200..201, true);
         record_batches(&mut detector, 900..1100, false);
-        assert!(!detector.is_overloaded(1100 * MILLISECOND));
+        assert!(!detector.is_queue_saturated(1100 * MILLISECOND));
     }
 
     #[test]
@@ -52,7 +52,7 @@ mod tests {
         record_batches(&mut detector, 300..1000, true);
         record_batches(&mut detector, 1000..1001, false);
         record_batches(&mut detector, 1001..1900, true);
-        assert!(detector.is_overloaded(1900 * MILLISECOND));
-        assert!(!detector.is_overloaded(2000 * MILLISECOND));
+        assert!(detector.is_queue_saturated(1900 * MILLISECOND));
+        assert!(!detector.is_queue_saturated(2000 * MILLISECOND));
     }
 }

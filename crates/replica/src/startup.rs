@@ -1,11 +1,10 @@
 //! Loads a data directory.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::io::ErrorKind;
 use std::sync::Arc;
 
 use latchdb_command::{ClusterId, RegionSet, ReplicaId};
-use latchdb_replication::{Micros, Record, Replicator, ReplicatorOptions};
+use latchdb_replication::{Micros, Record, ReplicatorOptions};
 use latchdb_storage::{
     CheckpointError, CheckpointReader, FileSystem, Log, LogOptions, discard_checkpoint, read_small_file,
     write_small_file,
@@ -14,12 +13,13 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+use crate::alarms::Alarms;
 use crate::catalog::{Catalog, CatalogChange};
 use crate::checkpoint::CheckpointHeader;
 use crate::disk::LogPayload;
 use crate::genesis::{Genesis, StartError};
-use crate::node::Node;
 use crate::settings::Settings;
+use crate::state::ReplicatedState;
 use crate::wire::encode_value;
 
 const IDENTITY_FILE: &str = "identity";
@@ -86,7 +86,7 @@ struct Loader<'a> {
 }
 
 impl Loader<'_> {
-    fn create_node(&self, checkpoint_catalog: &[CatalogChange]) -> Result<Node, StartError> {
+    fn create_state(&self, checkpoint_catalog: &[CatalogChange]) -> Result<ReplicatedState, StartError> {
         let options = self.options;
         let (mut catalog, mut membership, mut store) = Catalog::load_genesis(&options.genesis)?;
         let initial_region_count = membership.get_region_count();
@@ -98,7 +98,6 @@ impl Loader<'_> {
         let id: ReplicaId = catalog
             .find_member(&options.name)
             .ok_or_else(|| StartError(format!("no member of the cluster is named {:?}", options.name)))?;
-        let region = membership.get_region(id);
         let mut random = ChaCha8Rng::from_seed(options.seed);
         let replicator_options = ReplicatorOptions {
             replica: id,
@@ -109,55 +108,37 @@ impl Loader<'_> {
             seed: random.random(),
             wall_clock: options.wall_clock,
         };
-        Ok(Node {
-            now: self.now,
-            id,
-            region,
-            cluster_id: options.genesis.cluster_id,
-            issuer: random.random_range(1..=u64::MAX),
-            settings: options.settings.clone(),
-            replicator: Replicator::new(replicator_options, self.now),
-            store,
-            catalog,
-            ahead: Default::default(),
-            is_installing: false,
-            logged_catalog_version: 0,
-            outputs: VecDeque::new(),
-            counters: Default::default(),
-            alarms: BTreeMap::new(),
-            random,
-            token: None,
-        })
+        let issuer = random.random_range(1..=u64::MAX);
+        Ok(ReplicatedState::new(replicator_options, catalog, store, options.genesis.cluster_id, issuer, self.now))
     }
 
-    /// Returns a node only if the whole checkpoint is intact, so that no part of a corrupt one is ever served.
-    fn load_checkpoint(&self, file_system: Arc<dyn FileSystem>) -> Result<Option<Node>, CheckpointError> {
+    /// Returns a state only if the whole checkpoint is intact, so that no part of a corrupt one is ever served.
+    fn load_checkpoint(&self, file_system: Arc<dyn FileSystem>) -> Result<Option<ReplicatedState>, CheckpointError> {
         let Some(mut reader) = CheckpointReader::open(file_system)? else { return Ok(None) };
         let header: CheckpointHeader = postcard::from_bytes(&reader.read_chunk()?.unwrap_or_default())
             .map_err(|error| CheckpointError::Corrupt(format!("the checkpoint header is malformed: {error}")))?;
-        let mut node = self.create_node(&header.catalog).map_err(std::io::Error::other)?;
-        if !header.position.is_valid(node.replicator.get_membership()) {
+        let mut state = self.create_state(&header.catalog).map_err(std::io::Error::other)?;
+        if !header.position.is_valid(state.get_membership()) {
             return Err(CheckpointError::Corrupt("the checkpoint names unknown replicas or streams".to_owned()));
         }
-        node.replicator.remove_members(&header.removed);
-        node.begin_install(&header.position);
+        state.remove_members(&header.removed);
+        state.begin_install(&header.position);
         while let Some(chunk) = reader.read_chunk()? {
-            node.store
-                .install_chunk(&chunk, RegionSet::ALL)
-                .map_err(|error| CheckpointError::Corrupt(error.to_string()))?;
+            state.install_chunk(&chunk, RegionSet::ALL).map_err(|error| CheckpointError::Corrupt(error.to_string()))?;
         }
-        node.finish_install(&header.position, RegionSet::ALL);
-        node.replicator.handle_checkpoint(node.replicator.get_table().get_frontier());
-        Ok(Some(node))
+        state.finish_install(&header.position, RegionSet::ALL);
+        state.handle_checkpoint(state.get_table().get_frontier());
+        Ok(Some(state))
     }
 }
 
 /// Whatever is corrupt is left out, with an alarm. The protocol treats every restarted replica as if its disk were old.
-pub(crate) fn load_node(
+pub(crate) fn load_state(
     options: &StartOptions,
     file_system: Arc<dyn FileSystem>,
+    alarms: &mut Alarms,
     now: Micros,
-) -> Result<(Node, Log), StartError> {
+) -> Result<(ReplicatedState, Log), StartError> {
     let may_vote_on_genesis = check_identity(&*file_system, options)?;
     let mut catalog: Vec<CatalogChange> = match options.join_catalog.as_slice() {
         [] => Vec::new(),
@@ -176,22 +157,21 @@ pub(crate) fn load_node(
         })?;
 
     let loader = Loader { options, may_vote_on_genesis, catalog, now };
-    let mut node = match loader.load_checkpoint(file_system.clone()) {
-        Ok(Some(node)) => node,
-        Ok(None) => loader.create_node(&[])?,
+    let mut state = match loader.load_checkpoint(file_system.clone()) {
+        Ok(Some(state)) => state,
+        Ok(None) => loader.create_state(&[])?,
         Err(CheckpointError::Io(error)) => return Err(error.into()),
         Err(CheckpointError::Corrupt(description)) => {
             discard_checkpoint(&*file_system)?;
-            let mut node = loader.create_node(&[])?;
-            node.raise_alarm(
+            alarms.raise_alarm(
                 "checkpoint_corrupt",
                 format!("discarded a corrupt checkpoint and repaired from peers: {description}"),
             );
-            node
+            loader.create_state(&[])?
         }
     };
     for (catalog_version, record) in records {
-        if catalog_version > node.catalog.get_version() || !node.replicator.replay_record(record) {
+        if catalog_version > state.get_catalog().get_version() || !state.replay_record(record) {
             malformed_count += 1;
         }
     }
@@ -199,10 +179,10 @@ pub(crate) fn load_node(
         corruptions.push(format!("{malformed_count} records cannot be decoded"));
     }
     if !corruptions.is_empty() {
-        node.raise_alarm(
+        alarms.raise_alarm(
             "log_corrupt",
             format!("skipped corrupt log records and repaired from peers: {}", corruptions.join("; ")),
         );
     }
-    Ok((node, log))
+    Ok((state, log))
 }

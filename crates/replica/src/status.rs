@@ -1,45 +1,50 @@
 //! Reports for operators.
 
-use latchdb_command::admin::{Counters, Explanation, MemberStatus, SealBlocker, Status};
+use latchdb_command::admin::{Explanation, MemberStatus, SealBlocker, Status};
 use latchdb_command::{CommandError, RegionId, ReplicaId, Timestamp};
 use latchdb_replication::{MILLISECOND, SECOND, Scope};
 use latchdb_store::KeyState;
 
-use crate::node::Node;
+use crate::state::ReplicatedState;
 
 /// A healthy stream lags by a network delay or two, and is not reported.
 const SEAL_BLOCKER_LAG: u64 = SECOND;
 const MAX_BLOCKER_COUNT: usize = 64;
 
-fn get_name(node: &Node, replica: ReplicaId) -> String {
-    node.catalog.get_member(replica).name.clone()
-}
-
-fn list_seal_blockers(node: &Node, close_timestamp: Timestamp, home_region: Option<RegionId>) -> Vec<SealBlocker> {
-    let blocking = node.replicator.get_table().list_blocking_streams(close_timestamp, home_region);
+fn list_seal_blockers(
+    state: &ReplicatedState,
+    close_timestamp: Timestamp,
+    home_region: Option<RegionId>,
+) -> Vec<SealBlocker> {
+    let blocking = state.get_table().list_blocking_streams(close_timestamp, home_region);
     let describe = |stream: &latchdb_replication::BlockingStream| SealBlocker {
-        replica: get_name(node, stream.get_origin()),
-        holders: stream.descriptor.holders.iter().map(|holder| get_name(node, holder.replica)).collect(),
+        replica: state.get_member_name(stream.get_origin()).to_owned(),
+        holders: stream
+            .descriptor
+            .holders
+            .iter()
+            .map(|holder| state.get_member_name(holder.replica).to_owned())
+            .collect(),
         lag_ms: stream.lag_us / MILLISECOND,
     };
     blocking.iter().take(MAX_BLOCKER_COUNT).map(describe).collect()
 }
 
-fn list_member_statuses(node: &Node) -> Vec<MemberStatus> {
-    let table = node.replicator.get_table();
-    let mut timestamps = vec![0; node.catalog.get_members().len()];
-    for state in table.get_streams() {
-        let timestamp = &mut timestamps[usize::from(state.descriptor.stream.get_origin().0)];
-        *timestamp = state.get_timestamp().max(*timestamp);
+fn list_member_statuses(state: &ReplicatedState) -> Vec<MemberStatus> {
+    let table = state.get_table();
+    let mut timestamps = vec![0; state.get_catalog().get_members().len()];
+    for stream in table.get_streams() {
+        let timestamp = &mut timestamps[usize::from(stream.descriptor.stream.get_origin().0)];
+        *timestamp = stream.get_timestamp().max(*timestamp);
     }
     let describe = |replica: ReplicaId| {
-        let member = node.catalog.get_member(replica);
+        let member = state.get_catalog().get_member(replica);
         let timestamp = timestamps[usize::from(replica.0)];
         MemberStatus {
             name: member.name.clone(),
             region: member.region.clone(),
             failure_group: member.failure_group.clone(),
-            is_reachable: node.replicator.is_reachable(replica),
+            is_reachable: state.get_replicator().is_reachable(replica),
             lag_ms: if timestamp == 0 {
                 0
             } else {
@@ -47,23 +52,23 @@ fn list_member_statuses(node: &Node) -> Vec<MemberStatus> {
             },
         }
     };
-    node.replicator.get_membership().list_members().map(describe).collect()
+    state.get_membership().list_members().map(describe).collect()
 }
 
-/// Returns the status without the fields that the request pipelines and the state delta provide.
-pub(crate) fn build_status(node: &Node, digest: Option<u128>) -> Status {
-    let (replicator, table) = (&node.replicator, node.replicator.get_table());
-    let member = node.catalog.get_member(node.id);
-    let statistics = node.store.get_statistics();
+/// Returns the status with only the fields that follow from `state`.
+pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Status {
+    let (replicator, table) = (&state.get_replicator(), state.get_table());
+    let member = state.get_catalog().get_member(state.get_id());
+    let statistics = state.get_store().get_statistics();
     let refusal = replicator.find_refusal();
-    let is_region_destroyed = table.get_lowest_marks(Scope::Regional, node.region).timestamp == Timestamp::MAX;
+    let is_region_destroyed = table.get_lowest_marks(Scope::Regional, state.get_region()).timestamp == Timestamp::MAX;
     let is_admitted =
         replicator.is_admitted(Scope::Global) && (replicator.is_admitted(Scope::Regional) || is_region_destroyed);
     let blocked_timestamp =
         table.get_sealable_timestamp().min(table.get_max_timestamp().saturating_sub(SEAL_BLOCKER_LAG));
     let restart_blocker = replicator.find_restart_blocker();
     Status {
-        cluster_id: format!("{:016x}", node.cluster_id.0),
+        cluster_id: format!("{:016x}", state.get_cluster_id().0),
         name: member.name.clone(),
         region: member.region.clone(),
         failure_group: member.failure_group.clone(),
@@ -71,38 +76,30 @@ pub(crate) fn build_status(node: &Node, digest: Option<u128>) -> Status {
         is_ready: refusal.is_none() && is_admitted && !replicator.is_backlogged(),
         refusal_reason: refusal.map(|refusal| refusal.to_string()),
         restart_blocker: restart_blocker.map(|holder| {
-            format!("a stream shared with {} could not be closed without this replica", get_name(node, holder))
+            format!("a stream shared with {} could not be closed without this replica", state.get_member_name(holder))
         }),
         digest: digest.map(|digest| format!("{digest:032x}")),
         key_count: statistics.key_count,
         memory_bytes: statistics.memory_bytes,
-        memory_limit_bytes: node.settings.memory_limit_bytes,
-        catalog_version: node.catalog.get_version(),
+        catalog_version: state.get_catalog().get_version(),
         closed_key_count: statistics.closed_key_count,
         writer_count: statistics.writer_count,
         frontier_stream_count: table.list_active_streams().count() as u64,
-        seal_blockers: list_seal_blockers(node, blocked_timestamp, None),
-        members: list_member_statuses(node),
-        alarms: node.alarms.values().cloned().collect(),
-        counters: Counters {
-            applied_updates: statistics.applied_update_count,
-            closed_streams: replicator.get_counters().closed_streams,
-            fetched_batches: replicator.get_counters().fetched_batches,
-            ..node.counters.clone()
-        },
+        seal_blockers: list_seal_blockers(state, blocked_timestamp, None),
+        members: list_member_statuses(state),
         ..Status::default()
     }
 }
 
-pub(crate) fn explain_key(node: &Node, key: String) -> Result<Explanation, CommandError> {
-    let report = node.store.describe_key(key.as_bytes())?;
-    let (state, missing_slots, waiting_for) = match report.state {
+pub(crate) fn explain_key(state: &ReplicatedState, key: String) -> Result<Explanation, CommandError> {
+    let report = state.get_store().describe_key(key.as_bytes())?;
+    let (key_state, missing_slots, waiting_for) = match report.state {
         KeyState::NotSealable => ("not_sealable", Vec::new(), Vec::new()),
         KeyState::Open { missing_slots } => ("open", missing_slots, Vec::new()),
         KeyState::Closed { close_timestamp, home_region } => {
-            ("closed", Vec::new(), list_seal_blockers(node, close_timestamp, home_region))
+            ("closed", Vec::new(), list_seal_blockers(state, close_timestamp, home_region))
         }
         KeyState::Final => ("final", Vec::new(), Vec::new()),
     };
-    Ok(Explanation { key, state: state.to_owned(), slot_count: report.slot_count, missing_slots, waiting_for })
+    Ok(Explanation { key, state: key_state.to_owned(), slot_count: report.slot_count, missing_slots, waiting_for })
 }

@@ -3,15 +3,18 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
 use latchdb_command::{CommandError, ErrorCode, PackedUpdates, RegionId, StreamId};
 use latchdb_replication::{BatchOutcome, MILLISECOND, Micros, Refusal, SECOND, Scope};
-use latchdb_store::{DeltaBuilder, Exception, OriginContext};
+use latchdb_store::Exception;
+use rand_chacha::ChaCha8Rng;
 
 use crate::forward::Forwarder;
-use crate::node::{Node, REQUEST_TIMEOUT};
 use crate::open_requests::{OpenRequests, Part, Requester};
+use crate::outbox::Outbox;
+use crate::settings::Settings;
 use crate::shedding::OverloadDetector;
+use crate::state::{ReplicatedState, UpdatePermissions};
+use crate::timing::REQUEST_TIMEOUT;
 
 /// About a millisecond of validation.
 const MAX_BATCH_UPDATE_COUNT: u32 = 16_384;
@@ -19,8 +22,8 @@ const MAX_BATCH_UPDATE_COUNT: u32 = 16_384;
 /// waits in the queue, where it can still be refused, and not in every replica's log.
 const MAX_UNAPPLIED_UPDATE_COUNT: u32 = MAX_BATCH_UPDATE_COUNT;
 const MAX_BATCH_BYTES: usize = 1 << 20;
-/// How long sealable updates wait for a replica that is behind the watermark that it has promised.
-const PROMISE_WAIT_TIMEOUT: Micros = 200 * MILLISECOND;
+/// How long sealable updates wait for a replica that is behind the watermark that it has advertised.
+const WATERMARK_WAIT_TIMEOUT: Micros = 200 * MILLISECOND;
 const DEFERRAL_RETRY_INTERVAL: Micros = 5 * MILLISECOND;
 /// Admission normally takes milliseconds. After this long, the client is better off at another replica.
 const ADMISSION_TIMEOUT: Micros = SECOND;
@@ -39,7 +42,6 @@ struct PendingBatch {
     parts: Vec<Part>,
 }
 
-#[derive(Default)]
 pub(crate) struct UpdatePipeline {
     pub open: OpenRequests,
     pub forwarder: Forwarder,
@@ -50,10 +52,12 @@ pub(crate) struct UpdatePipeline {
     deferred: Vec<Part>,
     /// The time of the next retry of `deferred`, and the table version of the last.
     next_retry_at: Micros,
-    behind_promise_since: Option<Micros>,
+    behind_watermark_since: Option<Micros>,
     retried_version: u64,
-    delta: DeltaBuilder,
     pub is_memory_exhausted: bool,
+    max_queue_bytes: usize,
+    /// Replaces `QUEUE_TIMEOUT` under sustained overload.
+    overload_timeout: Micros,
 }
 
 fn describe_refusal(refusal: Refusal) -> CommandError {
@@ -62,21 +66,47 @@ fn describe_refusal(refusal: Refusal) -> CommandError {
 }
 
 impl UpdatePipeline {
+    pub fn new(settings: &Settings, random: ChaCha8Rng) -> UpdatePipeline {
+        UpdatePipeline {
+            open: OpenRequests::default(),
+            queue: VecDeque::new(),
+            queue_bytes: 0,
+            overload: OverloadDetector::default(),
+            pending: Vec::new(),
+            deferred: Vec::new(),
+            next_retry_at: 0,
+            behind_watermark_since: None,
+            retried_version: 0,
+            is_memory_exhausted: false,
+            forwarder: Forwarder::new(random),
+            max_queue_bytes: settings.update_queue_bytes,
+            overload_timeout: settings.overload_queue_timeout_ms.saturating_mul(MILLISECOND).min(QUEUE_TIMEOUT),
+        }
+    }
+
     pub fn is_idle(&self) -> bool {
         self.open.is_empty()
     }
 
-    pub fn submit_request(&mut self, node: &mut Node, requester: Requester, updates: PackedUpdates) {
-        let part = self.open.open_request(requester, updates, node.now);
-        if self.queue_bytes > node.settings.update_queue_bytes {
+    pub fn submit_request(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        requester: Requester,
+        updates: PackedUpdates,
+    ) {
+        let part = self.open.open_request(requester, updates, state.get_time());
+        if self.queue_bytes > self.max_queue_bytes {
             self.open.fail_part(
-                node,
+                state,
+                outbox,
                 &part,
                 &CommandError::new(ErrorCode::Overloaded, "the update queue has reached update_queue_bytes"),
             );
-        } else if node.replicator.is_overloaded() {
+        } else if state.get_replicator().is_overloaded() {
             self.open.fail_part(
-                node,
+                state,
+                outbox,
                 &part,
                 &CommandError::new(ErrorCode::Overloaded, "this replica is behind on applying updates"),
             );
@@ -102,19 +132,19 @@ impl UpdatePipeline {
     }
 
     /// Call after entries have been applied, so that the token of an acknowledgement covers its batch.
-    pub fn run_turn(&mut self, node: &mut Node) {
-        self.resolve_batches(node);
-        self.forwarder.resolve_replies(node, &mut self.open);
-        if self.get_retry_time(node).is_some_and(|time| time <= node.now) {
-            self.next_retry_at = node.now + DEFERRAL_RETRY_INTERVAL;
-            self.retried_version = node.get_table_version();
+    pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        self.resolve_batches(state, outbox);
+        self.forwarder.resolve_replies(state, outbox, &mut self.open);
+        if self.get_retry_time(state).is_some_and(|time| time <= state.get_time()) {
+            self.next_retry_at = state.get_time() + DEFERRAL_RETRY_INTERVAL;
+            self.retried_version = state.get_table().get_version();
             std::mem::take(&mut self.deferred).into_iter().for_each(|part| self.enqueue_part(part));
         }
         if self.queue.is_empty() {
-            self.overload.record_queue(node.now, true);
+            self.overload.record_queue(state.get_time(), true);
             return;
         }
-        if let Some(refusal) = node.replicator.find_refusal() {
+        if let Some(refusal) = state.get_replicator().find_refusal() {
             let error = describe_refusal(refusal);
             self.queue_bytes = 0;
             for part in std::mem::take(&mut self.queue) {
@@ -122,46 +152,47 @@ impl UpdatePipeline {
                 if part.is_privileged && refusal == Refusal::SingleFailureGroup {
                     self.enqueue_part(part);
                 } else {
-                    self.open.fail_part(node, &part, &error);
+                    self.open.fail_part(state, outbox, &part, &error);
                 }
             }
         }
-        if self.overload.is_overloaded(node.now) {
-            self.shed_queued_parts(node);
+        if self.overload.is_queue_saturated(state.get_time()) {
+            self.shed_queued_parts(state, outbox);
         }
-        if self.get_append_time(node).is_some_and(|time| time <= node.now) {
-            self.append_batch(node);
-            self.overload.record_queue(node.now, self.queue.is_empty());
+        if self.get_append_time(state).is_some_and(|time| time <= state.get_time()) {
+            self.append_batch(state, outbox);
+            self.overload.record_queue(state.get_time(), self.queue.is_empty());
         }
     }
 
-    fn get_append_time(&self, node: &Node) -> Option<Micros> {
-        let is_throttled = node.replicator.has_applicable_entries()
+    fn get_append_time(&self, state: &ReplicatedState) -> Option<Micros> {
+        let is_throttled = state.get_replicator().has_applicable_entries()
             && self.pending.iter().map(|batch| batch.update_count).sum::<u32>() >= MAX_UNAPPLIED_UPDATE_COUNT;
-        node.replicator.get_append_time().filter(|_| !self.queue.is_empty() && !is_throttled)
+        state.get_replicator().get_append_time().filter(|_| !self.queue.is_empty() && !is_throttled)
     }
 
-    fn get_retry_time(&self, node: &Node) -> Option<Micros> {
-        (!self.deferred.is_empty() && self.retried_version != node.get_table_version()).then_some(self.next_retry_at)
+    fn get_retry_time(&self, state: &ReplicatedState) -> Option<Micros> {
+        (!self.deferred.is_empty() && self.retried_version != state.get_table().get_version())
+            .then_some(self.next_retry_at)
     }
 
-    pub fn get_deadline(&self, node: &Node) -> Option<Micros> {
-        self.get_append_time(node).into_iter().chain(self.get_retry_time(node)).min()
+    pub fn get_deadline(&self, state: &ReplicatedState) -> Option<Micros> {
+        self.get_append_time(state).into_iter().chain(self.get_retry_time(state)).min()
     }
 
-    fn resolve_batches(&mut self, node: &mut Node) {
+    fn resolve_batches(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let mut index = 0;
         while let Some(batch) = self.pending.get(index) {
-            match node.replicator.get_table().get_batch_outcome(batch.stream, batch.sequence) {
+            match state.get_table().get_batch_outcome(batch.stream, batch.sequence) {
                 BatchOutcome::Undecided => index += 1,
                 BatchOutcome::Applied => {
                     // A forced close also commits batches that only the surviving failure group stores.
-                    let is_single_copy = node.replicator.has_single_failure_group();
+                    let is_single_copy = state.get_replicator().has_single_failure_group();
                     for part in self.pending.remove(index).parts {
                         if is_single_copy && !part.is_privileged {
-                            self.open.fail_part(node, &part, &NOT_ON_TWO_DISKS);
+                            self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS);
                         } else {
-                            self.open.resolve_part(node, &part, []);
+                            self.open.resolve_part(state, outbox, &part, []);
                         }
                     }
                 }
@@ -169,52 +200,52 @@ impl UpdatePipeline {
                     for part in self.pending.remove(index).parts {
                         let remaining = self.open.select_updates(&part, &part.list_offsets().collect::<Vec<_>>());
                         self.enqueue_part(remaining);
-                        self.open.resolve_part(node, &part, []);
+                        self.open.resolve_part(state, outbox, &part, []);
                     }
                 }
             }
         }
     }
 
-    /// Validates queued updates and appends them, in one step.
-    fn append_batch(&mut self, node: &mut Node) {
-        let [is_admitted_globally, is_admitted_regionally] =
-            Scope::BOTH.map(|scope| node.replicator.is_admitted(scope));
-        let (mut parts, mut exceptions, mut update_count) = (Vec::new(), Vec::new(), 0);
-        while update_count < MAX_BATCH_UPDATE_COUNT
-            && self.delta.get_size() < MAX_BATCH_BYTES
-            && let Some(mut part) = self.dequeue_part(|_| true)
-        {
-            update_count += part.updates.get_count();
-            let context = OriginContext {
-                region: node.region,
-                replica_regions: node.replicator.get_membership().get_member_regions(),
-                is_admitted_globally,
-                is_admitted_regionally,
-                is_memory_exhausted: self.is_memory_exhausted && !part.is_privileged,
-                is_privileged: part.is_privileged,
-                is_baseline: part.is_baseline,
-            };
-            let depends_on_delta =
-                node.store.prepare_updates(&part.updates, &context, &mut self.delta, &mut exceptions);
-            if !exceptions.is_empty() {
-                self.split_part(node, &mut part, std::mem::take(&mut exceptions));
+    fn append_batch(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let (mut validated, mut update_count) = (Vec::new(), 0);
+        let position = state.append_batch(|batch| {
+            while update_count < MAX_BATCH_UPDATE_COUNT
+                && batch.get_size() < MAX_BATCH_BYTES
+                && let Some(part) = self.dequeue_part(|_| true)
+            {
+                update_count += part.updates.get_count();
+                let permissions = UpdatePermissions {
+                    may_allocate: !self.is_memory_exhausted || part.is_privileged,
+                    is_privileged: part.is_privileged,
+                    is_baseline: part.is_baseline,
+                };
+                validated.push((batch.add_updates(&part.updates, permissions), part));
             }
-            if depends_on_delta {
+        });
+        let mut parts = Vec::new();
+        for (validation, mut part) in validated {
+            if !validation.exceptions.is_empty() {
+                self.split_part(state, outbox, &mut part, validation.exceptions);
+            }
+            if validation.depends_on_batch {
                 parts.push(part);
             } else {
-                self.open.resolve_part(node, &part, []);
+                self.open.resolve_part(state, outbox, &part, []);
             }
         }
-        if !parts.is_empty() {
-            let has_sealable_update = self.delta.has_sealable_update();
-            let (stream, sequence) =
-                node.replicator.append_batch(Bytes::from(self.delta.finish()), has_sealable_update);
+        if let Some((stream, sequence)) = position {
             self.pending.push(PendingBatch { stream, sequence, update_count, parts });
         }
     }
 
-    fn split_part(&mut self, node: &mut Node, part: &mut Part, exceptions: Vec<(u32, Exception)>) {
+    fn split_part(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        part: &mut Part,
+        exceptions: Vec<(u32, Exception)>,
+    ) {
         // `None` collects the deferred updates.
         let mut offsets_by_home: BTreeMap<Option<RegionId>, Vec<u32>> = BTreeMap::new();
         for (offset, exception) in exceptions {
@@ -229,18 +260,19 @@ impl UpdatePipeline {
             let selected = self.open.select_updates(part, &offsets);
             match home {
                 None => self.deferred.push(selected),
-                Some(home) => self.forwarder.forward_part(node, &mut self.open, selected, home),
+                Some(home) => self.forwarder.forward_part(state, outbox, &mut self.open, selected, home),
             }
         }
     }
 
     /// Fails the parts that have waited too long.
-    pub fn expire_parts(&mut self, node: &mut Node) {
-        let now = node.now;
-        let is_admitted = Scope::BOTH.into_iter().all(|scope| node.replicator.is_admitted(scope));
-        self.behind_promise_since =
-            node.replicator.is_behind_promise().then(|| self.behind_promise_since.unwrap_or(now));
-        let (timeout, error) = if self.behind_promise_since.is_some_and(|since| now >= since + PROMISE_WAIT_TIMEOUT) {
+    pub fn expire_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let now = state.get_time();
+        let is_admitted = Scope::BOTH.into_iter().all(|scope| state.get_replicator().is_admitted(scope));
+        self.behind_watermark_since =
+            state.get_replicator().is_behind_promise().then(|| self.behind_watermark_since.unwrap_or(now));
+        let (timeout, error) = if self.behind_watermark_since.is_some_and(|since| now >= since + WATERMARK_WAIT_TIMEOUT)
+        {
             (
                 0,
                 CommandError::new(
@@ -248,7 +280,7 @@ impl UpdatePipeline {
                     "this replica is behind, and accepts no updates to sealable keys",
                 ),
             )
-        } else if is_admitted || self.behind_promise_since.is_some() {
+        } else if is_admitted || self.behind_watermark_since.is_some() {
             (
                 REQUEST_TIMEOUT,
                 CommandError::new(ErrorCode::Unknown, "the key is closed and not yet final; retry the same update"),
@@ -260,29 +292,28 @@ impl UpdatePipeline {
             )
         };
         for part in self.deferred.extract_if(.., |part| now >= part.received_at + timeout) {
-            self.open.fail_part(node, &part, &error);
+            self.open.fail_part(state, outbox, &part, &error);
         }
         for batch in &mut self.pending {
             batch
                 .parts
                 .extract_if(.., |part| now >= part.received_at + REQUEST_TIMEOUT)
-                .for_each(|part| self.open.fail_part(node, &part, &NOT_ON_TWO_DISKS));
+                .for_each(|part| self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS));
         }
         self.pending.retain(|batch| !batch.parts.is_empty());
-        self.shed_queued_parts(node);
-        self.forwarder.expire_parts(node, &mut self.open);
+        self.shed_queued_parts(state, outbox);
+        self.forwarder.expire_parts(state, outbox, &mut self.open);
     }
 
-    fn shed_queued_parts(&mut self, node: &mut Node) {
-        let now = node.now;
-        let overload_timeout = node.settings.overload_queue_timeout_ms.saturating_mul(MILLISECOND).min(QUEUE_TIMEOUT);
-        let timeout = if self.overload.is_overloaded(now) { overload_timeout } else { QUEUE_TIMEOUT };
+    fn shed_queued_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let now = state.get_time();
+        let timeout = if self.overload.is_queue_saturated(now) { self.overload_timeout } else { QUEUE_TIMEOUT };
         let error = CommandError::new(ErrorCode::Overloaded, "the update waited too long for a batch");
         let is_expired = |part: &mut Part| {
             now >= part.received_at + if part.is_original() && !part.is_privileged { timeout } else { REQUEST_TIMEOUT }
         };
         while let Some(part) = self.dequeue_part(is_expired) {
-            self.open.fail_part(node, &part, &error);
+            self.open.fail_part(state, outbox, &part, &error);
         }
     }
 }

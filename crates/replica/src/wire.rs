@@ -2,12 +2,11 @@
 
 use bytes::Bytes;
 use latchdb_command::{CommandError, Frontier, ReplicaId};
+use latchdb_repair::DeltaMessage;
 use latchdb_replication::{Lane, Message};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::CatalogChange;
-use crate::delta::DeltaMessage;
-use crate::survey::PeerReport;
 
 /// The maximum size of a peer message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -46,15 +45,24 @@ pub(crate) enum PeerMessage {
         position_hash: u128,
         digest: u128,
     },
-    /// Asks for a `SurveyReply`, after the receiver has removed the members `removed`.
-    Survey {
+    /// Asks for a `Report`, after the receiver has removed the members `removed`.
+    RequestReport {
         id: u64,
         removed: Vec<ReplicaId>,
     },
-    SurveyReply {
+    Report {
         id: u64,
         report: PeerReport,
     },
+}
+
+/// The state of a peer at some time after the first `RequestReport`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PeerReport {
+    /// Covers every update that the peer has acknowledged. `None` while it catches up after a start.
+    pub frontier: Option<Frontier>,
+    /// Whether the peer has logged every removal that the request named.
+    pub are_removals_durable: bool,
 }
 
 impl PeerMessage {

@@ -3,14 +3,15 @@
 use bytes::Bytes;
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, Frontier, ReplicaId, Timestamp};
+use latchdb_repair::SnapshotPosition;
 use latchdb_replication::StreamState;
 use latchdb_store::Store;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, CatalogChange, is_change_proposed};
+use crate::catalog::{Catalog, CatalogChange};
 use crate::checkpoint::CheckpointHeader;
 use crate::genesis::{Genesis, StartError};
-use crate::node::{Node, SnapshotPosition};
+use crate::state::ReplicatedState;
 use crate::wire::encode_value;
 
 /// The version of the header that this release writes and reads.
@@ -33,17 +34,17 @@ pub struct BackupHeader {
 
 impl BackupHeader {
     /// Describes a snapshot that starts in the same turn.
-    pub(super) fn new(node: &mut Node, genesis: &Genesis, unreachable: &[ReplicaId]) -> BackupHeader {
-        let is_next_change_proposed = is_change_proposed(&mut node.store, node.catalog.get_version() + 1);
-        let get_name = |&replica: &ReplicaId| node.catalog.get_member(replica).name.clone();
+    pub(super) fn new(state: &mut ReplicatedState, genesis: &Genesis, unreachable: &[ReplicaId]) -> BackupHeader {
+        let is_next_change_proposed = state.is_next_change_proposed();
+        let get_name = |&replica: &ReplicaId| state.get_catalog().get_member(replica).name.clone();
         BackupHeader {
             genesis: genesis.clone(),
-            catalog: node.catalog.get_changes().to_vec(),
+            catalog: state.get_catalog().get_changes().to_vec(),
             is_next_change_proposed,
-            max_timestamp: node.replicator.get_table().get_max_timestamp(),
-            finality_watermarks: node.get_finality_watermarks(),
-            key_count: node.store.get_statistics().key_count,
-            source: get_name(&node.id),
+            max_timestamp: state.get_table().get_max_timestamp(),
+            finality_watermarks: state.get_finality_watermarks(),
+            key_count: state.get_store().get_statistics().key_count,
+            source: get_name(&state.get_id()),
             unreachable: unreachable.iter().map(get_name).collect(),
         }
     }
@@ -105,7 +106,7 @@ impl BackupHeader {
         let streams: Vec<_> = (membership.list_regions())
             .map(|region| StreamState::new_restored(&membership, region, self.max_timestamp))
             .collect();
-        let visible = streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect();
+        let visible = streams.iter().map(|stream| (stream.descriptor.stream, stream.sequence)).collect();
         Ok(encode_value(&CheckpointHeader {
             catalog: self.catalog.iter().map(translate_change).chain(overruled).collect(),
             removed: Vec::new(),

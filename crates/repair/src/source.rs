@@ -6,12 +6,13 @@ use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{ScanId, SnapshotStep};
 use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 
-use super::compression::{ChunkEncoder, EncodedChunk};
-use super::history::EpochHistory;
-use super::selection::select_delegate;
-use super::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest, IDLE_TIMEOUT};
-use crate::node::Node;
+use crate::compression::{ChunkEncoder, EncodedChunk};
+use crate::history::EpochHistory;
+use crate::host::Host;
+use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest, IDLE_TIMEOUT};
+use crate::selection::select_delegate;
 
 /// Bounds the memory for snapshots, each of which is at most the encoded state.
 const MAX_SNAPSHOT_COUNT: usize = 3;
@@ -61,23 +62,25 @@ impl Snapshot {
     }
 
     /// The first requester of another region starts the download for all its members.
-    fn send_offer(&mut self, node: &mut Node, requester: ReplicaId, addressee: ReplicaId) {
-        let membership = node.replicator.get_membership();
+    fn send_offer(&mut self, host: &mut impl Host, requester: ReplicaId, addressee: ReplicaId) {
+        let membership = host.get_membership();
         let (region, mut destinations) = (membership.get_region(requester), vec![requester]);
         if !self.offered_regions.contains(region) {
             self.offered_regions = self.offered_regions.union(RegionSet::from_iter([region]));
             self.urgent_until = self.created_at + PRIORITY_PERIOD;
             destinations = membership.get_region_members(region).to_vec();
         }
-        self.used_at = node.now;
+        self.used_at = host.get_time();
         for is_bulk in [false, true] {
-            DeltaMessage::Offer { addressee, offer: Box::new(self.offer.clone()), is_bulk }
-                .multicast_to(node, destinations.clone());
+            host.multicast_message(
+                destinations.clone(),
+                DeltaMessage::Offer { addressee, offer: Box::new(self.offer.clone()), is_bulk },
+            );
         }
     }
 
-    fn advance_scan(&mut self, node: &mut Node) {
-        match self.scan.map(|scan| node.store.poll_snapshot(scan)) {
+    fn advance_scan(&mut self, host: &mut impl Host) {
+        match self.scan.map(|scan| host.poll_snapshot(scan)) {
             None | Some(SnapshotStep::InProgress) => {}
             Some(SnapshotStep::Chunk(chunk)) => self.chunks.push(self.encoder.encode_chunk(chunk)),
             Some(SnapshotStep::Finished) => {
@@ -88,17 +91,19 @@ impl Snapshot {
         }
     }
 
-    fn send_available_chunks(&mut self, node: &mut Node) {
+    fn send_available_chunks(&mut self, host: &mut impl Host) {
         let chunk_count = self.chunks.len() as u32;
         let id = self.offer.id;
         for (index, requester) in self.waiting.extract_if(..(chunk_count, ReplicaId(0)), |_| true) {
             let content = ChunkContent::Data(self.chunks[index as usize].clone());
-            DeltaMessage::Chunk { id, index, content }.send_to(node, requester);
+            host.send_message(requester, DeltaMessage::Chunk { id, index, content });
         }
         if self.scan.is_none() && !self.waiting.is_empty() {
             let requesters: BTreeSet<ReplicaId> = std::mem::take(&mut self.waiting).iter().map(|pair| pair.1).collect();
-            DeltaMessage::Chunk { id, index: chunk_count, content: ChunkContent::End { chunk_count } }
-                .multicast_to(node, Vec::from_iter(requesters));
+            host.multicast_message(
+                Vec::from_iter(requesters),
+                DeltaMessage::Chunk { id, index: chunk_count, content: ChunkContent::End { chunk_count } },
+            );
         }
     }
 }
@@ -109,8 +114,7 @@ struct WaitingRequest {
     received_at: Micros,
 }
 
-#[derive(Default)]
-pub(super) struct DeltaSource {
+pub(crate) struct DeltaSource {
     pub history: EpochHistory,
     /// By requester.
     requests: BTreeMap<ReplicaId, WaitingRequest>,
@@ -118,42 +122,56 @@ pub(super) struct DeltaSource {
     delegates: BTreeMap<RegionId, (ReplicaId, Micros)>,
     snapshots: Vec<Snapshot>,
     produced_at: Micros,
+    random: ChaCha8Rng,
 }
 
 impl DeltaSource {
-    pub fn handle_request(&mut self, node: &mut Node, requester: ReplicaId, request: DeltaRequest) {
-        if !node.is_local(requester) && !request.is_full {
-            self.delegates.retain(|_, delegate| node.now < delegate.1);
-            let region = node.replicator.get_membership().get_region(requester);
+    pub fn new(random: ChaCha8Rng) -> DeltaSource {
+        DeltaSource {
+            history: EpochHistory::default(),
+            requests: BTreeMap::new(),
+            delegates: BTreeMap::new(),
+            snapshots: Vec::new(),
+            produced_at: 0,
+            random,
+        }
+    }
+
+    pub fn handle_request(&mut self, host: &mut impl Host, requester: ReplicaId, request: DeltaRequest) {
+        if !host.is_local(requester) && !request.is_full {
+            self.delegates.retain(|_, delegate| host.get_time() < delegate.1);
+            let region = host.get_membership().get_region(requester);
             let entry = self.delegates.entry(region);
-            let (delegate, _) = *entry.or_insert_with(|| (select_delegate(node, region), node.now + DELEGATION_PERIOD));
-            if delegate != node.id {
-                return DeltaMessage::Delegate { requester, request }.send_to(node, delegate);
+            let (delegate, _) = *entry.or_insert_with(|| {
+                (select_delegate(host, &mut self.random, region), host.get_time() + DELEGATION_PERIOD)
+            });
+            if delegate != host.get_id() {
+                return host.send_message(delegate, DeltaMessage::Delegate { requester, request });
             }
         }
-        self.accept_request(node, requester, node.id, request);
+        self.accept_request(host, requester, host.get_id(), request);
     }
 
     pub fn accept_request(
         &mut self,
-        node: &mut Node,
+        host: &mut impl Host,
         requester: ReplicaId,
         addressee: ReplicaId,
         request: DeltaRequest,
     ) {
         // Whatever the requester has and this replica lacks must be replayed here first.
-        node.replicator.handle_frontier(requester, &request.frontier);
-        self.requests.insert(requester, WaitingRequest { request, addressee, received_at: node.now });
-        self.answer_requests(node);
+        host.handle_frontier(requester, &request.frontier);
+        self.requests.insert(requester, WaitingRequest { request, addressee, received_at: host.get_time() });
+        self.answer_requests(host);
     }
 
-    fn answer_requests(&mut self, node: &mut Node) {
+    fn answer_requests(&mut self, host: &mut impl Host) {
         for (requester, waiting) in std::mem::take(&mut self.requests) {
             let addressee = waiting.addressee;
-            if let Some(snapshot) = self.find_snapshot(node, requester, &waiting.request) {
-                snapshot.send_offer(node, requester, addressee);
-            } else if node.now >= waiting.received_at + REQUEST_TIMEOUT {
-                DeltaMessage::Decline { addressee }.send_to(node, requester);
+            if let Some(snapshot) = self.find_snapshot(host, requester, &waiting.request) {
+                snapshot.send_offer(host, requester, addressee);
+            } else if host.get_time() >= waiting.received_at + REQUEST_TIMEOUT {
+                host.send_message(requester, DeltaMessage::Decline { addressee });
             } else {
                 self.requests.insert(requester, waiting);
             }
@@ -163,17 +181,17 @@ impl DeltaSource {
     /// Returns a snapshot that can answer `request`, and takes one if necessary.
     fn find_snapshot(
         &mut self,
-        node: &mut Node,
+        host: &mut impl Host,
         requester: ReplicaId,
         request: &DeltaRequest,
     ) -> Option<&mut Snapshot> {
-        let table = node.replicator.get_table();
+        let table = host.get_table();
         let mut required = request.frontier.clone();
-        required.retain(|stream, _| node.replicator.get_membership().get_stream_region(stream) == request.region);
+        required.retain(|stream, _| host.get_membership().get_stream_region(stream) == request.region);
         if !table.dominates(&required) {
             return None;
         }
-        let (sharing_period, base_margin) = if node.is_local(requester) {
+        let (sharing_period, base_margin) = if host.is_local(requester) {
             (LOCAL_SHARING_PERIOD, 0)
         } else {
             (REMOTE_SHARING_PERIOD, REMOTE_BASE_MARGIN)
@@ -183,7 +201,7 @@ impl DeltaSource {
                 state.region == request.region
                     && state.sequence > request.frontier.get_sequence(state.descriptor.stream)
             };
-            node.now < snapshot.created_at + sharing_period
+            host.get_time() < snapshot.created_at + sharing_period
                 && request.frontier.dominates(&snapshot.offer.base)
                 && snapshot.applied.dominates(&required)
                 && snapshot.offer.position.streams.iter().any(is_newer)
@@ -193,9 +211,9 @@ impl DeltaSource {
             return Some(&mut self.snapshots[index]);
         }
         if self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
-            self.release_snapshots(node, EVICTION_TIMEOUT);
+            self.release_snapshots(host, EVICTION_TIMEOUT);
         }
-        if node.is_installing || node.replicator.is_backlogged() || self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+        if host.is_installing() || host.get_replicator().is_backlogged() || self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
             return None;
         }
         let (epoch, base) = if request.is_full {
@@ -203,31 +221,32 @@ impl DeltaSource {
         } else {
             self.history.find_base(&request.frontier, base_margin)
         };
-        let id = DeltaId { source: node.id, number: node.random.random() };
-        let offer = DeltaOffer { id, base, position: node.get_snapshot_position(), regions: request.regions };
+        let id = DeltaId { source: host.get_id(), number: self.random.random() };
+        let (scan, position) = host.begin_snapshot(epoch);
+        let offer = DeltaOffer { id, base, position, regions: request.regions };
         tracing::info!(epoch, "taking a snapshot for a state delta");
         Some(self.snapshots.push_mut(Snapshot {
             applied: offer.position.streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect(),
             offer,
-            offered_regions: if request.is_full { RegionSet::ALL } else { RegionSet::from_iter([node.region]) },
-            scan: Some(node.store.begin_snapshot(epoch)),
+            offered_regions: if request.is_full { RegionSet::ALL } else { RegionSet::from_iter([host.get_region()]) },
+            scan: Some(scan),
             encoder: ChunkEncoder::default(),
             chunks: Vec::new(),
             waiting: BTreeSet::new(),
-            created_at: node.now,
+            created_at: host.get_time(),
             urgent_until: 0,
-            used_at: node.now,
+            used_at: host.get_time(),
         }))
     }
 
-    pub fn handle_chunk_request(&mut self, node: &mut Node, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {
+    pub fn handle_chunk_request(&mut self, host: &mut impl Host, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {
         let Some(snapshot) = self.snapshots.iter_mut().find(|snapshot| snapshot.offer.id == id) else {
             let index = indexes.first().copied().unwrap_or(0);
-            return DeltaMessage::Chunk { id, index, content: ChunkContent::Gone }.send_to(node, requester);
+            return host.send_message(requester, DeltaMessage::Chunk { id, index, content: ChunkContent::Gone });
         };
-        snapshot.used_at = node.now;
+        snapshot.used_at = host.get_time();
         snapshot.waiting.extend(indexes.into_iter().map(|index| (index, requester)));
-        snapshot.send_available_chunks(node);
+        snapshot.send_available_chunks(host);
     }
 
     pub fn is_producing(&self) -> bool {
@@ -239,33 +258,33 @@ impl DeltaSource {
         self.snapshots.iter().any(|snapshot| snapshot.is_urgent(now))
     }
 
-    pub fn produce_chunks(&mut self, node: &mut Node) {
-        let step_count = match node.replicator.is_falling_behind() {
-            true if node.now < self.produced_at + BUSY_STEP_INTERVAL => 0,
-            false if node.replicator.has_applicable_entries() => 1,
+    pub fn produce_chunks(&mut self, host: &mut impl Host) {
+        let step_count = match host.get_replicator().is_falling_behind() {
+            true if host.get_time() < self.produced_at + BUSY_STEP_INTERVAL => 0,
+            false if host.get_replicator().has_applicable_entries() => 1,
             _ => STEPS_PER_TURN,
         };
         if step_count > 0 {
-            self.produced_at = node.now;
+            self.produced_at = host.get_time();
         }
         for snapshot in self.snapshots.iter_mut().filter(|snapshot| snapshot.scan.is_some()) {
-            let step_count = if snapshot.is_urgent(node.now) { URGENT_STEPS_PER_TURN } else { step_count };
-            (0..step_count).for_each(|_| snapshot.advance_scan(node));
-            snapshot.send_available_chunks(node);
+            let step_count = if snapshot.is_urgent(host.get_time()) { URGENT_STEPS_PER_TURN } else { step_count };
+            (0..step_count).for_each(|_| snapshot.advance_scan(host));
+            snapshot.send_available_chunks(host);
         }
     }
 
-    fn release_snapshots(&mut self, node: &mut Node, idle_timeout: Micros) {
-        let now = node.now;
+    fn release_snapshots(&mut self, host: &mut impl Host, idle_timeout: Micros) {
+        let now = host.get_time();
         let idle = self
             .snapshots
             .extract_if(.., |snapshot| snapshot.waiting.is_empty() && now >= snapshot.used_at + idle_timeout);
-        idle.filter_map(|snapshot| snapshot.scan).for_each(|scan| node.store.cancel_scan(scan));
+        idle.filter_map(|snapshot| snapshot.scan).for_each(|scan| host.cancel_scan(scan));
     }
 
-    pub fn run_timers(&mut self, node: &mut Node) {
-        self.history.run_timers(node);
-        self.release_snapshots(node, IDLE_TIMEOUT);
-        self.answer_requests(node);
+    pub fn run_timers(&mut self, host: &mut impl Host) {
+        self.history.run_timers(host);
+        self.release_snapshots(host, IDLE_TIMEOUT);
+        self.answer_requests(host);
     }
 }

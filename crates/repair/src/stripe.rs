@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use latchdb_command::ReplicaId;
 use latchdb_replication::{Micros, SECOND};
 
-use super::compression::EncodedChunk;
-use super::{ChunkContent, DeltaId, DeltaMessage, IDLE_TIMEOUT};
-use crate::node::Node;
+use crate::compression::EncodedChunk;
+use crate::host::Host;
+use crate::message::{ChunkContent, DeltaId, DeltaMessage, IDLE_TIMEOUT};
 
 /// A chunk is requested again only if the source has sent nothing for this long: it may be queued behind others.
 const RETRY_TIMEOUT: Micros = SECOND;
@@ -28,7 +28,7 @@ struct Stripe {
 }
 
 #[derive(Default)]
-pub(super) struct StripeCache {
+pub(crate) struct StripeCache {
     stripes: BTreeMap<DeltaId, Stripe>,
 }
 
@@ -36,13 +36,13 @@ impl StripeCache {
     /// Returns the cached chunks among `indexes`, and requests the others from the source.
     pub fn request_chunks(
         &mut self,
-        node: &mut Node,
+        host: &mut impl Host,
         requester: ReplicaId,
         id: DeltaId,
         indexes: Vec<u32>,
     ) -> Vec<(u32, ChunkContent)> {
         let stripe = self.stripes.entry(id).or_default();
-        stripe.used_at = node.now;
+        stripe.used_at = host.get_time();
         let (mut cached, mut missing, mut end) = (Vec::new(), Vec::new(), None);
         for index in indexes {
             if let Some(chunk) = stripe.chunks.get(&index) {
@@ -52,27 +52,27 @@ impl StripeCache {
             } else {
                 let pending = stripe.pending.entry(index).or_insert_with(|| {
                     missing.push(index);
-                    PendingChunk { requested_at: node.now, waiters: Vec::new() }
+                    PendingChunk { requested_at: host.get_time(), waiters: Vec::new() }
                 });
-                if requester != node.id && !pending.waiters.contains(&requester) {
+                if requester != host.get_id() && !pending.waiters.contains(&requester) {
                     pending.waiters.push(requester);
                 }
-                if node.now >= pending.requested_at.max(stripe.received_at) + RETRY_TIMEOUT {
-                    pending.requested_at = node.now;
+                if host.get_time() >= pending.requested_at.max(stripe.received_at) + RETRY_TIMEOUT {
+                    pending.requested_at = host.get_time();
                     missing.push(index);
                 }
             }
         }
         if !missing.is_empty() {
-            DeltaMessage::RequestChunks { id, indexes: missing }.send_to(node, id.source);
+            host.send_message(id.source, DeltaMessage::RequestChunks { id, indexes: missing });
         }
         cached.extend(end);
         cached
     }
 
-    pub fn handle_chunk(&mut self, node: &mut Node, id: DeltaId, index: u32, content: &ChunkContent) {
+    pub fn handle_chunk(&mut self, host: &mut impl Host, id: DeltaId, index: u32, content: &ChunkContent) {
         let Some(stripe) = self.stripes.get_mut(&id) else { return };
-        stripe.received_at = node.now;
+        stripe.received_at = host.get_time();
         let answered = match content {
             ChunkContent::Data(chunk) => {
                 let Some(pending) = stripe.pending.remove_entry(&index) else { return };
@@ -86,10 +86,10 @@ impl StripeCache {
             ChunkContent::Gone => std::mem::take(&mut stripe.pending),
         };
         let waiters: BTreeSet<ReplicaId> = answered.into_values().flat_map(|pending| pending.waiters).collect();
-        DeltaMessage::Chunk { id, index, content: content.clone() }.multicast_to(node, Vec::from_iter(waiters));
+        host.multicast_message(Vec::from_iter(waiters), DeltaMessage::Chunk { id, index, content: content.clone() });
     }
 
-    pub fn expire_chunks(&mut self, node: &Node) {
-        self.stripes.retain(|_, stripe| node.now < stripe.used_at.max(stripe.received_at) + IDLE_TIMEOUT);
+    pub fn expire_chunks(&mut self, host: &impl Host) {
+        self.stripes.retain(|_, stripe| host.get_time() < stripe.used_at.max(stripe.received_at) + IDLE_TIMEOUT);
     }
 }

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use latchdb_command::ReplicaId;
 use latchdb_replication::{Fitness, MILLISECOND, Micros, SECOND};
 
-use super::DeltaOffer;
-use super::compression::EncodedChunk;
-use crate::node::Node;
+use crate::compression::EncodedChunk;
+use crate::host::Host;
+use crate::message::DeltaOffer;
 
 const CHUNK_TIMEOUT: Micros = SECOND;
 /// Added for the first chunk from another region, which needs a new connection in each direction.
@@ -23,7 +23,7 @@ const WINDOW_PER_SUPPLIER: usize = 512;
 /// About 130 MB, which fills a round trip of 260 ms at the rate at which a machine can receive.
 const MAX_WINDOW: usize = 2048;
 
-pub(super) struct Download {
+pub(crate) struct Download {
     pub offer: DeltaOffer,
     /// The size of the chunks that have arrived.
     pub byte_count: u64,
@@ -42,12 +42,12 @@ pub(super) struct Download {
 }
 
 impl Download {
-    pub fn new(node: &Node, offer: DeltaOffer) -> Download {
-        let (source, members) = (offer.id.source, node.replicator.get_membership().get_region_members(node.region));
-        let suppliers = if node.is_local(source) { vec![source] } else { members.to_vec() };
+    pub fn new(host: &impl Host, offer: DeltaOffer) -> Download {
+        let (source, members) = (offer.id.source, host.get_membership().get_region_members(host.get_region()));
+        let suppliers = if host.is_local(source) { vec![source] } else { members.to_vec() };
         // In a small region, every connection to the source is needed for its bandwidth.
         let mut owners = suppliers.clone();
-        owners.retain(|&member| node.replicator.rate_replica(member) <= Fitness::Normal);
+        owners.retain(|&member| host.get_replicator().rate_replica(member) <= Fitness::Normal);
         Download {
             offer,
             byte_count: 0,
@@ -57,7 +57,7 @@ impl Download {
             outstanding: BTreeSet::new(),
             next_index: 0,
             chunk_count: None,
-            progressed_at: node.now + if node.is_local(source) { 0 } else { CONNECTION_TIMEOUT },
+            progressed_at: host.get_time() + if host.is_local(source) { 0 } else { CONNECTION_TIMEOUT },
             stall_count: 0,
             hedge_at: None,
         }
@@ -73,14 +73,14 @@ impl Download {
     }
 
     /// Returns the indexes to request from each supplier. `transfer_count` transfers share the connections.
-    pub fn plan_requests(&mut self, node: &Node, transfer_count: usize) -> BTreeMap<ReplicaId, Vec<u32>> {
+    pub fn plan_requests(&mut self, host: &impl Host, transfer_count: usize) -> BTreeMap<ReplicaId, Vec<u32>> {
         let mut indexes = Vec::new();
-        if node.now >= self.progressed_at + CHUNK_TIMEOUT {
-            self.progressed_at = node.now;
+        if host.get_time() >= self.progressed_at + CHUNK_TIMEOUT {
+            self.progressed_at = host.get_time();
             self.stall_count += 1;
             indexes.extend(&self.outstanding);
         }
-        let is_hedging = self.poll_hedge(node.now) && indexes.is_empty();
+        let is_hedging = self.poll_hedge(host.get_time()) && indexes.is_empty();
         indexes.extend(self.outstanding.iter().filter(|_| is_hedging));
         let window = (WINDOW_PER_SUPPLIER * self.suppliers.len() / transfer_count).min(MAX_WINDOW);
         // Refilling an eighth of the window at a time keeps the requests few.
@@ -95,13 +95,13 @@ impl Download {
             return indexes_by_supplier;
         }
         let mut owners = self.owners.clone();
-        owners.retain(|&peer| peer == self.offer.id.source || node.replicator.is_reachable(peer) == Some(true));
+        owners.retain(|&peer| peer == self.offer.id.source || host.get_replicator().is_reachable(peer) == Some(true));
         // After a stall, a chunk goes through another owner, unless the source may just not have produced it yet.
         let produced_count = self.chunk_count.or(self.chunks.last_key_value().map(|(last, _)| last + 1)).unwrap_or(0);
         for index in indexes {
             let attempt = if index <= produced_count { self.stall_count + usize::from(is_hedging) } else { 0 };
             let supplier = self.list_stripe_candidates(index).filter(|peer| owners.contains(peer)).nth(attempt);
-            let fallback = if node.is_local(self.offer.id.source) { self.offer.id.source } else { node.id };
+            let fallback = if host.is_local(self.offer.id.source) { self.offer.id.source } else { host.get_id() };
             indexes_by_supplier.entry(supplier.unwrap_or(fallback)).or_default().push(index);
         }
         indexes_by_supplier
@@ -128,13 +128,12 @@ impl Download {
         [0].into_iter().chain(substitute_offsets).map(move |offset| self.suppliers[(index + offset) % count])
     }
 
-    pub fn handle_data(&mut self, node: &mut Node, index: u32, chunk: EncodedChunk) {
+    pub fn handle_data(&mut self, host: &impl Host, index: u32, chunk: EncodedChunk) {
         // A stripe owner receives chunks that its peers asked for before it does.
         if self.outstanding.remove(&index) {
-            node.counters.state_delta_bytes += chunk.get_size() as u64;
             self.byte_count += chunk.get_size() as u64;
             self.chunks.insert(index, chunk);
-            self.progressed_at = node.now;
+            self.progressed_at = host.get_time();
             self.stall_count = 0;
         }
     }

@@ -11,7 +11,7 @@ const MAX_CHUNK_BYTES: usize = 16 << 20;
 const SKIPPED_CHUNK_COUNT: usize = 31;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum EncodedChunk {
+pub enum EncodedChunk {
     Plain(Bytes),
     /// An LZ4 block, prefixed with its uncompressed size.
     Compressed(Bytes),
@@ -36,7 +36,7 @@ impl EncodedChunk {
 }
 
 #[derive(Default)]
-pub(super) struct ChunkEncoder {
+pub(crate) struct ChunkEncoder {
     remaining_skip_count: usize,
 }
 

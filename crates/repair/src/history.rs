@@ -4,7 +4,7 @@ use latchdb_command::Frontier;
 use latchdb_replication::{Micros, SECOND};
 use latchdb_store::Epoch;
 
-use crate::node::Node;
+use crate::host::Host;
 
 const SAMPLE_INTERVAL: Micros = SECOND / 2;
 const MAX_SAMPLE_COUNT: usize = 128;
@@ -18,31 +18,28 @@ struct Sample {
 }
 
 #[derive(Default)]
-pub(super) struct EpochHistory {
+pub(crate) struct EpochHistory {
     samples: Vec<Sample>,
     sampled_version: u64,
 }
 
 impl EpochHistory {
-    pub fn run_timers(&mut self, node: &mut Node) {
-        let is_due = self.samples.last().is_none_or(|last| node.now >= last.taken_at + SAMPLE_INTERVAL);
-        if is_due && self.sampled_version != node.get_table_version() {
-            self.take_sample(node);
+    pub fn run_timers(&mut self, host: &mut impl Host) {
+        let is_due = self.samples.last().is_none_or(|last| host.get_time() >= last.taken_at + SAMPLE_INTERVAL);
+        if is_due && self.sampled_version != host.get_table().get_version() {
+            self.take_sample(host);
         }
     }
 
-    pub fn take_sample(&mut self, node: &mut Node) {
-        self.sampled_version = node.get_table_version();
-        self.samples.push(Sample {
-            epoch: node.store.advance_epoch(),
-            taken_at: node.now,
-            visible: node.get_visible_frontier(),
-        });
+    pub fn take_sample(&mut self, host: &mut impl Host) {
+        self.sampled_version = host.get_table().get_version();
+        let (epoch, visible) = host.advance_epoch();
+        self.samples.push(Sample { epoch, taken_at: host.get_time(), visible });
         if self.samples.len() > MAX_SAMPLE_COUNT {
             // The spacing stays proportional to age, so a delta covers only a few percent more time than the outage.
             let get_relative_gap = |&index: &usize| {
                 let gap = self.samples[index + 1].taken_at - self.samples[index - 1].taken_at;
-                u128::from(gap) * 1_000_000 / u128::from(node.now - self.samples[index].taken_at + 1)
+                u128::from(gap) * 1_000_000 / u128::from(host.get_time() - self.samples[index].taken_at + 1)
             };
             let densest = (1..self.samples.len() - 1).min_by_key(get_relative_gap).unwrap_or(1);
             self.samples.remove(densest);

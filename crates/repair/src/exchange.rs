@@ -1,0 +1,121 @@
+//! Routes the messages and the timers of state deltas.
+
+use latchdb_command::ReplicaId;
+use latchdb_replication::Micros;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::forecast::RepairForecast;
+use crate::host::Host;
+use crate::message::{DeltaId, DeltaMessage};
+use crate::receiver::{DeltaCounters, DeltaReceiver};
+use crate::source::DeltaSource;
+use crate::stripe::StripeCache;
+
+/// The three roles of a replica in state deltas.
+pub struct DeltaExchange {
+    receiver: DeltaReceiver,
+    source: DeltaSource,
+    stripes: StripeCache,
+    forecast: RepairForecast,
+}
+
+impl DeltaExchange {
+    pub fn new(now: Micros, random: &mut ChaCha8Rng) -> DeltaExchange {
+        DeltaExchange {
+            receiver: DeltaReceiver::new(now, ChaCha8Rng::from_rng(random)),
+            source: DeltaSource::new(ChaCha8Rng::from_rng(random)),
+            stripes: StripeCache::default(),
+            forecast: RepairForecast::default(),
+        }
+    }
+
+    pub fn get_counters(&self) -> DeltaCounters {
+        self.receiver.get_counters()
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        self.receiver.is_active()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.is_receiving() && !self.source.is_producing()
+    }
+
+    /// Whether a scan needs most of this replica's time.
+    pub fn has_urgent_scan(&self, now: Micros) -> bool {
+        self.source.has_urgent_scan(now)
+    }
+
+    pub fn get_expected_repair_bytes(&self) -> u64 {
+        self.forecast.expected_bytes
+    }
+
+    /// Joins the whole state of `peer`, which is at the same frontier and has another digest.
+    pub fn request_full_state(&mut self, host: &mut impl Host, peer: ReplicaId) {
+        self.receiver.request_full_state(host, peer);
+    }
+
+    pub fn handle_message(&mut self, host: &mut impl Host, sender: ReplicaId, message: DeltaMessage) {
+        match message {
+            _ if !message.is_valid(host.get_membership()) => {
+                tracing::warn!("dropped an invalid state delta message")
+            }
+            DeltaMessage::Request(request) => self.source.handle_request(host, sender, request),
+            DeltaMessage::Delegate { requester, request } => {
+                self.source.accept_request(host, requester, sender, request)
+            }
+            DeltaMessage::Offer { addressee, offer, .. } if offer.id.source == sender => {
+                self.receiver.handle_offer(host, addressee, *offer)
+            }
+            DeltaMessage::Offer { .. } => {}
+            DeltaMessage::Decline { addressee } => self.receiver.handle_decline(host, addressee),
+            DeltaMessage::RequestChunks { id, indexes } if id.source == host.get_id() => {
+                self.source.handle_chunk_request(host, sender, id, indexes)
+            }
+            DeltaMessage::RequestChunks { id, indexes } => self.request_stripe_chunks(host, sender, id, indexes),
+            DeltaMessage::Chunk { id, index, content } => {
+                if sender == id.source {
+                    self.stripes.handle_chunk(host, id, index, &content);
+                }
+                self.receiver.handle_chunk(host, id, index, content);
+            }
+        }
+    }
+
+    fn request_stripe_chunks(&mut self, host: &mut impl Host, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {
+        for (index, content) in self.stripes.request_chunks(host, requester, id, indexes) {
+            if requester == host.get_id() {
+                self.receiver.handle_chunk(host, id, index, content);
+            } else {
+                host.send_message(requester, DeltaMessage::Chunk { id, index, content });
+            }
+        }
+    }
+
+    pub fn run_timers(&mut self, host: &mut impl Host) {
+        self.receiver.run_timers(host);
+        self.source.run_timers(host);
+        self.stripes.expire_chunks(host);
+        self.forecast.run_timers(host);
+    }
+
+    pub fn run_turn(&mut self, host: &mut impl Host) {
+        self.source.produce_chunks(host);
+        for (supplier, id, indexes) in self.receiver.plan_requests(host) {
+            if supplier == host.get_id() {
+                self.request_stripe_chunks(host, supplier, id, indexes);
+            } else {
+                host.send_message(supplier, DeltaMessage::RequestChunks { id, indexes });
+            }
+        }
+        if !self.source.has_urgent_scan(host.get_time()) && self.receiver.install_chunk(host) {
+            // A peer that has installed the same snapshot must not be sent its keys again.
+            self.source.history.take_sample(host);
+        }
+    }
+
+    pub fn get_deadline(&self) -> Option<Micros> {
+        (self.source.is_producing() || self.receiver.is_installing()).then_some(0)
+    }
+}

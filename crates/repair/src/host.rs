@@ -1,0 +1,55 @@
+//! What state deltas need from their replica.
+
+use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
+use latchdb_replication::{Membership, Micros, Pause, Replicator, StreamTable};
+use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotStep, Store};
+
+use crate::message::{DeltaMessage, SnapshotPosition};
+
+/// The replica that runs a `DeltaExchange`. It keeps its stream table and its store consistent with each other.
+pub trait Host {
+    fn get_time(&self) -> Micros;
+    fn get_id(&self) -> ReplicaId;
+    fn get_member_name(&self, replica: ReplicaId) -> &str;
+    fn get_replicator(&self) -> &Replicator;
+    fn get_store(&self) -> &Store;
+    /// Reports that `peer` has applied `frontier`, so that the batches missing here are fetched.
+    fn handle_frontier(&mut self, peer: ReplicaId, frontier: &Frontier);
+    /// Stops applying the streams of `pause.regions`, and resumes all others.
+    fn set_pause(&mut self, pause: Pause);
+    /// Starts an epoch, and returns it with a frontier that covers the whole store at its start.
+    fn advance_epoch(&mut self) -> (Epoch, Frontier);
+    /// Starts a scan of the keys that changed in or after the epoch `since`. Panics while `is_installing`.
+    fn begin_snapshot(&mut self, since: Epoch) -> (ScanId, SnapshotPosition);
+    fn poll_snapshot(&mut self, scan: ScanId) -> SnapshotStep;
+    fn cancel_scan(&mut self, scan: ScanId);
+    /// Whether `begin_install` was called, and `finish_install` not yet.
+    fn is_installing(&self) -> bool;
+    fn begin_install(&mut self, position: &SnapshotPosition);
+    /// Joins `chunk`, with the counter columns and dots of the regions `adopted`.
+    fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError>;
+    /// Adopts the stream positions of the regions `adopted`.
+    fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet);
+    /// `destinations` may be empty.
+    fn multicast_message(&mut self, destinations: Vec<ReplicaId>, message: DeltaMessage);
+
+    fn send_message(&mut self, destination: ReplicaId, message: DeltaMessage) {
+        self.multicast_message(vec![destination], message);
+    }
+
+    fn get_table(&self) -> &StreamTable {
+        self.get_replicator().get_table()
+    }
+
+    fn get_membership(&self) -> &Membership {
+        self.get_replicator().get_membership()
+    }
+
+    fn get_region(&self) -> RegionId {
+        self.get_membership().get_region(self.get_id())
+    }
+
+    fn is_local(&self, replica: ReplicaId) -> bool {
+        self.get_membership().get_region(replica) == self.get_region()
+    }
+}

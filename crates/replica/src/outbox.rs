@@ -1,0 +1,120 @@
+//! Queues the outputs of a replica, each with the token or the catalog version that its receiver needs.
+
+use std::collections::VecDeque;
+
+use latchdb_command::admin::AdminResponse;
+use latchdb_command::{CommandError, Frontier, ReplicaId, Response, ResponseBody};
+use latchdb_replication::{self as replication, Record, SyncTicket};
+
+use crate::catalog::Catalog;
+use crate::disk::{CATALOG_STREAM, CheckpointAction, CheckpointCommand, LogAction, LogCommand, LogPayload};
+use crate::interface::{Output, RequestId};
+use crate::state::ReplicatedState;
+use crate::wire::{MessageHeader, PeerMessage};
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    outputs: VecDeque<Output>,
+    /// The catalog version of the newest record in the log.
+    logged_catalog_version: u32,
+    /// The length of the last `Output::Members`.
+    announced_member_count: usize,
+    peer_bytes_sent: u64,
+}
+
+impl Outbox {
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn get_peer_bytes_sent(&self) -> u64 {
+        self.peer_bytes_sent
+    }
+
+    pub fn send_response(&mut self, state: &mut ReplicatedState, id: RequestId, body: ResponseBody) {
+        self.outputs.push_back(Output::Response { id, response: Response { body, token: state.get_token() } });
+    }
+
+    pub fn send_admin_response(&mut self, id: RequestId, response: Result<AdminResponse, CommandError>) {
+        self.outputs.push_back(Output::AdminResponse { id, response });
+    }
+
+    pub fn send_message(&mut self, state: &ReplicatedState, destination: ReplicaId, message: PeerMessage) {
+        self.multicast_message(state, vec![destination], &message);
+    }
+
+    pub fn multicast_message(&mut self, state: &ReplicatedState, destinations: Vec<ReplicaId>, message: &PeerMessage) {
+        let history_ids = state.get_table().get_history_ids();
+        let encoded = message.encode(MessageHeader { catalog_version: state.get_catalog().get_version(), history_ids });
+        self.peer_bytes_sent += (encoded.len() * destinations.len()) as u64;
+        self.outputs.push_back(Output::Send { destinations, lane: message.get_lane(), message: encoded });
+    }
+
+    pub fn issue_checkpoint_command(&mut self, action: CheckpointAction) {
+        self.outputs.push_back(Output::Checkpoint(CheckpointCommand(action)));
+    }
+
+    pub fn announce_shutdown(&mut self) {
+        self.outputs.push_back(Output::ShutdownReady);
+    }
+
+    /// Outputs the members if the catalog has added any.
+    pub fn announce_added_members(&mut self, state: &ReplicatedState) {
+        if self.announced_member_count < state.get_catalog().get_members().len() {
+            self.announce_members(state);
+        }
+    }
+
+    fn announce_members(&mut self, state: &ReplicatedState) {
+        let (definitions, membership) = (state.get_catalog().get_members(), state.get_membership());
+        self.announced_member_count = definitions.len();
+        let members = definitions.iter().zip(0..);
+        let members = members.map(|(member, index)| membership.is_member(ReplicaId(index)).then(|| member.clone()));
+        self.outputs.push_back(Output::Members(members.collect()));
+    }
+
+    /// Moves the outputs of the replication protocol to the queue.
+    pub fn collect_outputs(&mut self, state: &mut ReplicatedState) {
+        while let Some(output) = state.poll_output() {
+            match output {
+                replication::Output::Send { destinations, message } => {
+                    self.multicast_message(state, destinations, &PeerMessage::Replication(message))
+                }
+                replication::Output::Write { record, ticket } => {
+                    self.append_record(state.get_catalog(), record, ticket)
+                }
+                replication::Output::Truncate { frontier } => self.issue_log_command(LogAction::Truncate(frontier)),
+                replication::Output::MembershipChanged => self.announce_members(state),
+            }
+        }
+    }
+
+    /// Writes `record` to the log, after the catalog that its replay needs.
+    fn append_record(&mut self, catalog: &Catalog, record: Record, ticket: SyncTicket) {
+        let catalog_version = catalog.get_version();
+        if self.logged_catalog_version < catalog_version {
+            self.logged_catalog_version = catalog_version;
+            let payload = LogPayload::Catalog(catalog.get_changes().to_vec());
+            self.issue_log_command(LogAction::Append { payload, ticket: 0 });
+        }
+        self.issue_log_command(LogAction::Append {
+            payload: LogPayload::Replication { catalog_version, record },
+            ticket,
+        });
+    }
+
+    /// A failed write may have lost the catalog record, so the next record repeats it.
+    pub fn handle_log_failure(&mut self) {
+        self.logged_catalog_version = 0;
+    }
+
+    /// The newest catalog record stays, so that the log can be replayed even if the checkpoint is corrupt.
+    pub fn truncate_catalog_records(&mut self, checkpointed_version: u32) {
+        let superseded = checkpointed_version.min(self.logged_catalog_version).saturating_sub(1);
+        self.issue_log_command(LogAction::Truncate(Frontier::from(vec![(CATALOG_STREAM, u64::from(superseded))])));
+    }
+
+    fn issue_log_command(&mut self, action: LogAction) {
+        self.outputs.push_back(Output::Log(LogCommand(action)));
+    }
+}

@@ -1,0 +1,83 @@
+//! Gives the `repair` crate its view of a replica.
+
+use latchdb_command::{Frontier, RegionSet, ReplicaId};
+use latchdb_repair::{DeltaMessage, Host, SnapshotPosition};
+use latchdb_replication::{Micros, Pause, Replicator};
+use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotStep, Store};
+
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
+use crate::wire::PeerMessage;
+
+pub(crate) struct RepairHost<'a> {
+    pub state: &'a mut ReplicatedState,
+    pub outbox: &'a mut Outbox,
+}
+
+impl Host for RepairHost<'_> {
+    fn get_time(&self) -> Micros {
+        self.state.get_time()
+    }
+
+    fn get_id(&self) -> ReplicaId {
+        self.state.get_id()
+    }
+
+    fn get_member_name(&self, replica: ReplicaId) -> &str {
+        self.state.get_member_name(replica)
+    }
+
+    fn get_replicator(&self) -> &Replicator {
+        self.state.get_replicator()
+    }
+
+    fn get_store(&self) -> &Store {
+        self.state.get_store()
+    }
+
+    fn handle_frontier(&mut self, peer: ReplicaId, frontier: &Frontier) {
+        self.state.handle_frontier(peer, frontier);
+    }
+
+    fn set_pause(&mut self, pause: Pause) {
+        self.state.set_pause(pause);
+    }
+
+    fn advance_epoch(&mut self) -> (Epoch, Frontier) {
+        self.state.advance_epoch()
+    }
+
+    fn begin_snapshot(&mut self, since: Epoch) -> (ScanId, SnapshotPosition) {
+        self.state.begin_snapshot(since)
+    }
+
+    fn poll_snapshot(&mut self, scan: ScanId) -> SnapshotStep {
+        self.state.poll_snapshot(scan)
+    }
+
+    fn cancel_scan(&mut self, scan: ScanId) {
+        self.state.cancel_scan(scan);
+    }
+
+    fn is_installing(&self) -> bool {
+        self.state.is_installing()
+    }
+
+    fn begin_install(&mut self, position: &SnapshotPosition) {
+        self.state.begin_install(position);
+    }
+
+    fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
+        self.state.install_chunk(chunk, adopted)
+    }
+
+    fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet) {
+        self.state.finish_install(position, adopted);
+    }
+
+    fn multicast_message(&mut self, destinations: Vec<ReplicaId>, message: DeltaMessage) {
+        if !destinations.is_empty() {
+            self.outbox.multicast_message(self.state, destinations, &PeerMessage::Delta(message));
+        }
+    }
+}

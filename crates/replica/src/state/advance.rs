@@ -1,0 +1,89 @@
+//! Moves the stream table, the store and the catalog forward together.
+
+use latchdb_command::RegionSet;
+use latchdb_repair::SnapshotPosition;
+use latchdb_replication::Entry;
+use latchdb_store::{DecodeError, Delta};
+
+use super::ReplicatedState;
+use crate::catalog::{CatalogChange, read_final_change};
+
+/// About half a millisecond of joins. A commit waits for five turns, at its origin and at its mirror.
+const APPLY_BYTES_PER_TURN: usize = 32 << 10;
+
+impl ReplicatedState {
+    /// Joins the next committed batches into the store. Unless `is_yielding`, a replica that is falling behind joins more
+    /// at once, and so spends less of its time on other work.
+    pub fn apply_entries(&mut self, is_yielding: bool) {
+        let version = self.get_table().get_version();
+        let mut batches = Vec::new();
+        let max_bytes = APPLY_BYTES_PER_TURN * if self.replicator.is_falling_behind() && !is_yielding { 4 } else { 1 };
+        self.replicator.apply_entries(max_bytes, |region, entry| match entry {
+            Entry::Batch(batch) if !batch.payload.is_empty() => batches.push((region, batch)),
+            _ => {}
+        });
+        if self.get_table().get_version() == version {
+            return;
+        }
+        let payloads: Vec<Delta<'_>> = batches
+            .iter()
+            .map(|(region, batch)| Delta { region: *region, timestamp: batch.timestamp, payload: &batch.payload })
+            .collect();
+        // Every payload was built by a replica and checksummed since. Skipping one would serve a state with a hole.
+        self.store.apply_deltas(&payloads).expect("a committed batch is malformed");
+        self.propagate_frontier();
+    }
+
+    /// Starts the installation of the snapshot at `position`.
+    pub fn begin_install(&mut self, position: &SnapshotPosition) {
+        assert!(!std::mem::replace(&mut self.is_installing, true), "two snapshots are being installed at once");
+        self.unapplied_positions.join(&position.visible);
+        self.token = None;
+    }
+
+    pub fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
+        assert!(self.is_installing, "a chunk was installed before begin_install, so no token covers it");
+        self.store.install_chunk(chunk, adopted)
+    }
+
+    /// Adopts the positions of a snapshot whose last chunk is installed.
+    pub fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet) {
+        assert!(std::mem::take(&mut self.is_installing), "finish_install was called before begin_install");
+        self.replicator.adopt_streams(&position.streams, adopted);
+        self.propagate_frontier();
+    }
+
+    /// Applies the changes beyond the current version in `changes`, which starts at genesis.
+    pub fn extend_catalog(&mut self, changes: Vec<CatalogChange>) {
+        changes
+            .into_iter()
+            .skip(self.catalog.get_version() as usize)
+            .for_each(|change| self.apply_catalog_change(change));
+    }
+
+    /// Applies the catalog changes that have become final here.
+    pub fn learn_final_changes(&mut self) {
+        while let Some(change) = read_final_change(&mut self.store, self.catalog.get_version() + 1) {
+            self.apply_catalog_change(change);
+        }
+    }
+
+    fn apply_catalog_change(&mut self, change: CatalogChange) {
+        let added_members = self.catalog.apply_change(change, &mut self.store);
+        tracing::info!(version = self.catalog.get_version(), "applied a catalog change");
+        if !added_members.is_empty() {
+            self.replicator.add_members(added_members.iter().map(|(region, group)| (*region, group.as_str())));
+        }
+        self.token = None;
+        self.propagate_frontier();
+    }
+
+    /// Updates everything that is derived from the stream table.
+    fn propagate_frontier(&mut self) {
+        let (global, regional) = self.get_finality_watermarks();
+        self.store.advance_finality(global, &regional);
+        let table = self.replicator.get_table();
+        self.unapplied_positions.retain(|stream, sequence| table.get_sequence(stream) < sequence);
+        self.catalog.apply_due_activations(&mut self.store, |frontier| table.dominates(frontier));
+    }
+}

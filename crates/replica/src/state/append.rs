@@ -1,0 +1,72 @@
+//! Validates updates and appends their batch in one step.
+//!
+//! A batch carries the watermark of its origin. If entries were applied between its validation and its append, that
+//! watermark could pass the close timestamp of a key that the batch still changes.
+
+use bytes::Bytes;
+use latchdb_command::{PackedUpdates, StreamId};
+use latchdb_replication::Scope;
+use latchdb_store::{DeltaBuilder, Exception, OriginContext, Store};
+
+use super::ReplicatedState;
+
+/// The batch under construction. It borrows the state, so nothing can be applied while it exists.
+pub(crate) struct OpenBatch<'a> {
+    store: &'a mut Store,
+    payload: &'a mut DeltaBuilder,
+    context: OriginContext<'a>,
+    /// Whether the outcome of some update depends on this batch.
+    is_needed: bool,
+}
+
+/// What the requester of some updates may do.
+pub(crate) struct UpdatePermissions {
+    pub may_allocate: bool,
+    pub is_privileged: bool,
+    pub is_baseline: bool,
+}
+
+pub(crate) struct Validation {
+    /// The offset of each update that was neither added to the batch nor dropped as redundant.
+    pub exceptions: Vec<(u32, Exception)>,
+    /// Whether the other updates may be acknowledged only once the batch is applied.
+    pub depends_on_batch: bool,
+}
+
+impl OpenBatch<'_> {
+    pub fn get_size(&self) -> usize {
+        self.payload.get_size()
+    }
+
+    pub fn add_updates(&mut self, updates: &PackedUpdates, permissions: UpdatePermissions) -> Validation {
+        let UpdatePermissions { may_allocate, is_privileged, is_baseline } = permissions;
+        let context = OriginContext { is_memory_exhausted: !may_allocate, is_privileged, is_baseline, ..self.context };
+        let mut exceptions = Vec::new();
+        let depends_on_batch = self.store.prepare_updates(updates, &context, self.payload, &mut exceptions);
+        self.is_needed |= depends_on_batch;
+        Validation { exceptions, depends_on_batch }
+    }
+}
+
+impl ReplicatedState {
+    /// Appends the updates that `fill_batch` adds. Returns the position of their batch, or `None` if they need none.
+    pub fn append_batch(&mut self, fill_batch: impl FnOnce(&mut OpenBatch<'_>)) -> Option<(StreamId, u64)> {
+        let context = OriginContext {
+            region: self.region,
+            replica_regions: self.replicator.get_membership().get_member_regions(),
+            is_admitted_globally: self.replicator.is_admitted(Scope::Global),
+            is_admitted_regionally: self.replicator.is_admitted(Scope::Regional),
+            is_memory_exhausted: false,
+            is_privileged: false,
+            is_baseline: false,
+        };
+        let mut batch = OpenBatch { store: &mut self.store, payload: &mut self.payload, context, is_needed: false };
+        fill_batch(&mut batch);
+        batch.is_needed.then(|| self.append_payload())
+    }
+
+    fn append_payload(&mut self) -> (StreamId, u64) {
+        let has_sealable_update = self.payload.has_sealable_update();
+        self.replicator.append_batch(Bytes::from(self.payload.finish()), has_sealable_update)
+    }
+}

@@ -1,0 +1,153 @@
+//! The stream table, the store and the catalog, which change only together.
+//!
+//! Between two calls, the store holds every batch that the table has applied, and its finality follows from the
+//! table's watermarks. No mutable reference to either leaves this module, so no caller can change one alone.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `advance` | Every change to the table: committed batches, snapshots and catalog changes |
+//! | `append` | Validates updates and appends their batch, in one step |
+//! | `read` | Session tokens, queries and scans |
+//! | `protocol` | The inputs of the replication protocol that do not move the frontier |
+
+mod advance;
+mod append;
+mod protocol;
+mod read;
+
+use std::sync::Arc;
+
+use latchdb_command::{ClusterId, Frontier, RegionId, ReplicaId, SessionToken, Timestamp};
+use latchdb_replication::{Membership, Micros, Replicator, ReplicatorOptions, Scope, StreamTable};
+use latchdb_store::{DeltaBuilder, Store};
+
+pub(crate) use self::append::UpdatePermissions;
+use crate::catalog::Catalog;
+
+pub(crate) struct ReplicatedState {
+    now: Micros,
+    id: ReplicaId,
+    region: RegionId,
+    cluster_id: ClusterId,
+    issuer: u64,
+    replicator: Replicator,
+    store: Store,
+    catalog: Catalog,
+    /// Positions that are not applied, but whose updates may be in the store: a state delta brings keys from every
+    /// region, and positions only for those that it dominates.
+    unapplied_positions: Frontier,
+    is_installing: bool,
+    /// Empty outside `append_batch`, which reuses its buffers.
+    payload: DeltaBuilder,
+    /// The last token, with the table version that it was made from.
+    token: Option<(u64, Arc<SessionToken>)>,
+}
+
+impl ReplicatedState {
+    /// `store` has the schema of `catalog`, and no key.
+    pub fn new(
+        options: ReplicatorOptions,
+        catalog: Catalog,
+        store: Store,
+        cluster_id: ClusterId,
+        issuer: u64,
+        now: Micros,
+    ) -> ReplicatedState {
+        ReplicatedState {
+            now,
+            id: options.replica,
+            region: options.membership.get_region(options.replica),
+            cluster_id,
+            issuer,
+            replicator: Replicator::new(options, now),
+            store,
+            catalog,
+            unapplied_positions: Frontier::default(),
+            is_installing: false,
+            payload: DeltaBuilder::default(),
+            token: None,
+        }
+    }
+
+    pub fn get_time(&self) -> Micros {
+        self.now
+    }
+
+    pub fn get_id(&self) -> ReplicaId {
+        self.id
+    }
+
+    pub fn get_region(&self) -> RegionId {
+        self.region
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.cluster_id
+    }
+
+    /// Identifies this process. Its state never moves backward.
+    pub fn get_issuer(&self) -> u64 {
+        self.issuer
+    }
+
+    pub fn get_replicator(&self) -> &Replicator {
+        &self.replicator
+    }
+
+    pub fn get_table(&self) -> &StreamTable {
+        self.replicator.get_table()
+    }
+
+    pub fn get_membership(&self) -> &Membership {
+        self.replicator.get_membership()
+    }
+
+    pub fn get_store(&self) -> &Store {
+        &self.store
+    }
+
+    pub fn get_catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn get_member_name(&self, replica: ReplicaId) -> &str {
+        &self.catalog.get_member(replica).name
+    }
+
+    pub fn is_local(&self, replica: ReplicaId) -> bool {
+        self.get_membership().get_region(replica) == self.region
+    }
+
+    /// Returns the members of `region` that answer probes.
+    pub fn list_reachable_members(&self, region: RegionId) -> Vec<ReplicaId> {
+        let members = self.get_membership().get_region_members(region).iter().copied();
+        members.filter(|&member| self.replicator.is_reachable(member) == Some(true)).collect()
+    }
+
+    /// While a snapshot is being installed, counter columns match no frontier, so no other snapshot may start.
+    pub fn is_installing(&self) -> bool {
+        self.is_installing
+    }
+
+    /// Whether the store holds nothing beyond the applied frontier, so that its digest is a function of that frontier.
+    pub fn is_at_frontier(&self) -> bool {
+        self.unapplied_positions.is_empty() && !self.is_installing
+    }
+
+    /// Returns a frontier that covers everything in the store.
+    pub fn get_visible_frontier(&self) -> Frontier {
+        let mut frontier = self.get_table().get_frontier();
+        if !self.unapplied_positions.is_empty() {
+            frontier.join(&self.unapplied_positions);
+        }
+        frontier
+    }
+
+    /// Returns the global finality watermark, and that of each region.
+    pub fn get_finality_watermarks(&self) -> (Timestamp, Vec<Timestamp>) {
+        let table = self.get_table();
+        let regions = self.get_membership().list_regions();
+        let regional = regions.map(|region| table.get_lowest_marks(Scope::Regional, region).watermark);
+        (table.get_lowest_marks(Scope::Global, self.region).watermark, regional.collect())
+    }
+}

@@ -1,0 +1,69 @@
+//! The methods of the `Replicator` that leave the frontier unchanged, and so need no matching change to the store.
+
+use latchdb_command::{Frontier, ReplicaId, StreamId};
+use latchdb_replication::{Message, Micros, Output, Pause, Record, SyncTicket};
+
+use super::ReplicatedState;
+
+impl ReplicatedState {
+    pub fn set_time(&mut self, now: Micros) {
+        self.now = self.now.max(now);
+        self.replicator.set_time(now);
+    }
+
+    pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
+        self.replicator.handle_message(source, message);
+    }
+
+    pub fn handle_frontier(&mut self, peer: ReplicaId, frontier: &Frontier) {
+        self.replicator.handle_frontier(peer, frontier);
+    }
+
+    pub fn handle_disconnect(&mut self, peer: ReplicaId) {
+        self.replicator.handle_disconnect(peer);
+    }
+
+    pub fn handle_sync(&mut self, ticket: SyncTicket) {
+        self.replicator.handle_sync(ticket);
+    }
+
+    pub fn handle_sync_failure(&mut self) {
+        self.replicator.handle_sync_failure();
+    }
+
+    pub fn handle_checkpoint(&mut self, frontier: Frontier) {
+        self.replicator.handle_checkpoint(frontier);
+    }
+
+    pub fn replay_record(&mut self, record: Record) -> bool {
+        self.replicator.replay_record(record)
+    }
+
+    pub fn request_entries(&mut self, stream: StreamId, sequence: u64) {
+        self.replicator.request_entries(stream, sequence);
+    }
+
+    pub fn set_pause(&mut self, pause: Pause) {
+        self.replicator.set_pause(pause);
+    }
+
+    pub fn remove_members(&mut self, replicas: &[ReplicaId]) {
+        self.replicator.remove_members(replicas);
+    }
+
+    pub fn begin_shutdown(&mut self) {
+        self.replicator.begin_shutdown();
+    }
+
+    pub fn flush_frames(&mut self) {
+        self.replicator.flush_frames();
+    }
+
+    pub fn run_timers(&mut self) {
+        self.replicator.run_timers();
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.replicator.poll_output()
+    }
+}

@@ -1,0 +1,98 @@
+//! Session tokens, queries and scans. They update caches and cursors of the store, and change no value.
+
+use std::sync::Arc;
+
+use latchdb_command::{Answer, CommandError, Frontier, PackedQueries, SessionToken};
+use latchdb_repair::SnapshotPosition;
+use latchdb_store::{Epoch, ScanId, SnapshotStep, WatchId};
+
+use super::ReplicatedState;
+use crate::catalog::{is_change_proposed, read_final_change};
+
+impl ReplicatedState {
+    pub fn get_token(&mut self) -> Arc<SessionToken> {
+        let version = self.get_table().get_version();
+        if let Some((_, token)) = self.token.as_ref().filter(|cached| cached.0 == version) {
+            return token.clone();
+        }
+        let token = Arc::new(SessionToken {
+            cluster_id: self.cluster_id,
+            // A state delta brings only a part of the unapplied batches, so this state does not cover such a token.
+            issuer: if self.unapplied_positions.is_empty() { self.issuer } else { 0 },
+            catalog_version: self.catalog.get_version(),
+            frontier: self.get_visible_frontier(),
+        });
+        self.token = Some((version, token.clone()));
+        token
+    }
+
+    /// Evaluates a client's queries. `watches` receives what the undecided ones wait for.
+    pub fn evaluate_queries(
+        &mut self,
+        queries: &PackedQueries,
+        watches: Option<&mut Vec<WatchId>>,
+    ) -> Vec<Result<Answer, CommandError>> {
+        let mut results = Vec::with_capacity(queries.get_count() as usize);
+        self.store.evaluate_queries(queries, false, &mut results, watches);
+        results
+    }
+
+    pub fn add_watch(&mut self, watch: WatchId) {
+        self.store.add_watch(watch);
+    }
+
+    pub fn remove_watch(&mut self, watch: WatchId) {
+        self.store.remove_watch(watch);
+    }
+
+    pub fn take_triggered_watches(&mut self) -> Vec<WatchId> {
+        self.store.take_triggered_watches()
+    }
+
+    /// Whether the key of the last catalog change is final here. A change can also be learned from a peer.
+    pub fn is_last_change_final(&mut self) -> bool {
+        read_final_change(&mut self.store, self.catalog.get_version()).is_some()
+    }
+
+    pub fn is_next_change_proposed(&mut self) -> bool {
+        is_change_proposed(&mut self.store, self.catalog.get_version() + 1)
+    }
+
+    /// Does a step of the store's deferred work, and returns whether more remains.
+    pub fn run_maintenance(&mut self) -> bool {
+        self.store.run_maintenance()
+    }
+
+    /// Starts an epoch, and returns it with a frontier that covers the whole store at its start.
+    pub fn advance_epoch(&mut self) -> (Epoch, Frontier) {
+        (self.store.advance_epoch(), self.get_visible_frontier())
+    }
+
+    /// Starts a scan of the keys that changed in or after the epoch `since`, and returns it with its position.
+    pub fn begin_snapshot(&mut self, since: Epoch) -> (ScanId, SnapshotPosition) {
+        assert!(!self.is_installing, "a snapshot started during the installation of a state delta");
+        let position =
+            SnapshotPosition { streams: self.get_table().get_streams().to_vec(), visible: self.get_visible_frontier() };
+        (self.store.begin_snapshot(since), position)
+    }
+
+    pub fn poll_snapshot(&mut self, scan: ScanId) -> SnapshotStep {
+        self.store.poll_snapshot(scan)
+    }
+
+    pub fn get_snapshot_backlog(&mut self, scan: ScanId) -> usize {
+        self.store.get_snapshot_backlog(scan)
+    }
+
+    pub fn begin_digest(&mut self) -> ScanId {
+        self.store.begin_digest()
+    }
+
+    pub fn poll_digest(&mut self, scan: ScanId) -> Option<u128> {
+        self.store.poll_digest(scan)
+    }
+
+    pub fn cancel_scan(&mut self, scan: ScanId) {
+        self.store.cancel_scan(scan);
+    }
+}
