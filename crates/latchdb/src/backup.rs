@@ -10,6 +10,7 @@ use latchdb_storage::create_backup_file;
 
 use crate::connection::ConnectionArguments;
 use crate::download::{Download, warn_about_unreachable_replicas};
+use crate::output_file::OutputFile;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,7 +25,8 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let path = &arguments.output_file;
-    let mut writer = create_backup_file(path)?;
+    let output_file = OutputFile::new(path)?;
+    let mut writer = create_backup_file(output_file.get_partial_path())?;
     let mut download = Download::request_snapshot(arguments.connection.open_connection()?)?;
     let BackupHeader { key_count, source, unreachable, .. } = BackupHeader::decode(&download.header.0)?;
     ensure!(
@@ -37,6 +39,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         writer.write_chunk(&chunk)?;
     }
     writer.finish()?;
+    output_file.publish_file()?;
     let size = HumanBytes(std::fs::metadata(path)?.len());
     println!("Wrote {key_count} keys from {source} to {} ({size}).", path.display());
     warn_about_unreachable_replicas(&unreachable);

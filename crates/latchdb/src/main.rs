@@ -13,6 +13,7 @@ mod explain;
 mod export;
 mod import;
 mod init;
+mod output_file;
 mod replica;
 mod restore;
 mod row;

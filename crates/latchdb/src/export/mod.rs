@@ -18,6 +18,7 @@ use self::flatten::visit_rows;
 use self::writer::RowWriter;
 use crate::connection::ConnectionArguments;
 use crate::download::{Download, warn_about_unreachable_replicas};
+use crate::output_file::OutputFile;
 use crate::row::Format;
 
 #[derive(clap::Args)]
@@ -43,6 +44,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(path) => Format::choose_for_file(arguments.format, path)?,
         None => arguments.format.unwrap_or(Format::Jsonl),
     };
+    let output_file = arguments.output_file.as_deref().map(OutputFile::new).transpose()?;
     let store = match &arguments.backup_file {
         Some(path) => {
             let mut reader = open_backup_file(path)?;
@@ -56,15 +58,22 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     for name in &arguments.keyspaces {
         ensure!(store.get_schema().find_keyspace(name.as_bytes()).is_some(), "no keyspace is named {name:?}");
     }
-    let output: Box<dyn Write> = match &arguments.output_file {
-        Some(path) => Box::new(File::create_new(path).with_context(|| format!("cannot create {path:?}"))?),
-        None => Box::new(io::stdout().lock()),
+    let row_count = match output_file {
+        Some(output_file) => {
+            let file = File::create_new(output_file.get_partial_path()).context("cannot create the export")?;
+            let row_count =
+                write_rows(&store, &arguments.keyspaces, format, &file).context("cannot write the export")?;
+            file.sync_all()?;
+            output_file.publish_file()?;
+            row_count
+        }
+        None => match write_rows(&store, &arguments.keyspaces, format, io::stdout().lock()) {
+            // The reader of a pipe, such as `head`, may stop early.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(ExitCode::SUCCESS),
+            result => result.context("cannot write the export")?,
+        },
     };
-    match write_rows(&store, &arguments.keyspaces, format, BufWriter::new(output)) {
-        // The reader of a pipe, such as `head`, may stop early.
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
-        result => eprintln!("Exported {} rows.", result.context("cannot write the export")?),
-    }
+    eprintln!("Exported {row_count} rows.");
     Ok(ExitCode::SUCCESS)
 }
 
@@ -81,7 +90,7 @@ fn load_store(header: &[u8], mut read_chunk: impl FnMut() -> anyhow::Result<Opti
 
 /// Writes the keyspaces `names`, or all of them, and returns the number of rows.
 fn write_rows(store: &Store, names: &[String], format: Format, output: impl Write) -> io::Result<u64> {
-    let (mut writer, mut row_count) = (RowWriter::new(format, output)?, 0);
+    let (mut writer, mut row_count) = (RowWriter::new(format, BufWriter::new(output))?, 0);
     let keyspaces = store.get_schema().get_keyspaces().iter();
     for keyspace in keyspaces.filter(|keyspace| names.is_empty() || names.contains(&keyspace.name)) {
         store.visit_keys(keyspace, |stored| {

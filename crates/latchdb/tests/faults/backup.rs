@@ -156,3 +156,23 @@ async fn restores_counters_into_fewer_regions() {
     assert!(rows.contains(r#"{"key":"teams:a","path":["ada","shots"],"value":"602","#));
     run.check_history().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_command_leaves_no_file_under_its_final_name() {
+    let cluster = TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], "[keyspaces.best]\ntype = 'max'")).await;
+    let rows: String =
+        (0..2_000u64).map(|index| format!("best:{:x},1\n", index.wrapping_mul(u64::MAX / 7919))).collect();
+    std::fs::write(cluster.get_directory().join("rows.csv"), format!("key,value\n{rows}")).unwrap();
+    run_operator_command(&cluster, "eu-1", "import rows.csv").await.unwrap();
+    let address = cluster.find_replica("eu-1").unwrap().resp_address;
+    for (command, name) in [("export --output-file", "all.csv"), ("backup", "all.backup")] {
+        // The file size limit ends the process with a signal during a write.
+        let script = format!("ulimit -c 0; ulimit -f 4; exec \"$0\" {command} {name} --address {address}");
+        let mut shell = tokio::process::Command::new("sh");
+        let status = shell.args(["-c", &script, BINARY]).current_dir(cluster.get_directory()).status().await.unwrap();
+        assert!(!status.success() && !cluster.get_directory().join(name).exists(), "{command}: {status}");
+        run_operator_command(&cluster, "eu-1", &format!("{command} {name}")).await.unwrap();
+        let error = run_operator_command(&cluster, "eu-1", &format!("{command} {name}")).await.unwrap_err();
+        assert!(error.contains("exists, and is not overwritten"), "{error}");
+    }
+}
