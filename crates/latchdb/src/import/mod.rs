@@ -1,6 +1,7 @@
 //! `latchdb import`: validates a whole file, and then writes its rows as idempotent updates.
 
 mod convert;
+mod csv_records;
 mod disputes;
 mod reader;
 mod upload;

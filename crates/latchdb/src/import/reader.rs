@@ -8,6 +8,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::{Deserialize, Deserializer};
 
+use super::csv_records::{Record, RecordReader};
 use crate::row::{Format, has_outer_white_space, unescape_formula};
 
 const COLUMNS: [&str; 8] = ["key", "path", "member", "index", "value", "event_id", "encoding", "state"];
@@ -97,45 +98,50 @@ fn visit_json_rows(
 
 fn visit_csv_rows(mut text: impl BufRead, mut visit: impl FnMut(u64, Row) -> anyhow::Result<()>) -> anyhow::Result<()> {
     // No column name contains a delimiter, so the header shows which one the file uses.
-    let mut header = Vec::new();
-    text.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut header)?;
-    let delimiter = header.iter().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
-    let mut reader =
-        csv::ReaderBuilder::new().delimiter(delimiter).flexible(true).from_reader(header.as_slice().chain(text));
-    let columns: Vec<String> = reader.headers()?.iter().map(normalize_column_name).collect();
+    let mut prefix = Vec::new();
+    text.by_ref().take(MAX_LINE_BYTES).read_to_end(&mut prefix)?;
+    let first_line = prefix.trim_ascii_start().split(|byte| b"\r\n".contains(byte)).next().unwrap_or_default();
+    let delimiter = first_line.iter().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
+    let mut reader = RecordReader::new(prefix.as_slice().chain(text), delimiter, MAX_LINE_BYTES);
+    let mut read_nonblank_record = || loop {
+        match reader.read_record() {
+            Ok(Some(record)) if record.cells.iter().all(|cell| cell.trim().is_empty()) => {}
+            result => return result,
+        }
+    };
+    let Some(Record { line_number, cells }) = read_nonblank_record()? else { return Ok(()) };
+    let columns: Vec<String> = list_column_names(&cells).collect();
     for (index, name) in columns.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
         ensure!(
             COLUMNS.contains(&name.as_str()),
-            "the header has the column {name:?}: expected some of {COLUMNS:?} in line 1. Remove any other column, \
-             and any line above the header"
+            "the header has the column {name:?}: expected some of {COLUMNS:?} in line {line_number}. Remove any other \
+             column, and any line above the header"
         );
         ensure!(!columns[..index].contains(name), "the header has the column {name:?} twice");
     }
-    ensure!(columns.is_empty() || columns.iter().any(|name| name == "key"), "the header has no column \"key\"");
-    for record in reader.records() {
-        let record = record?;
-        let line_number = record.position().map_or(0, csv::Position::line);
-        if is_header(&record) {
+    ensure!(columns.iter().any(|name| name == "key"), "the header has no column \"key\"");
+    while let Some(Record { line_number, cells }) = read_nonblank_record()? {
+        if is_header(&cells) {
             // Concatenated files repeat their header.
-            let is_repeated = record.iter().map(normalize_column_name).eq(columns.iter().map(String::as_str));
+            let is_repeated = list_column_names(&cells).eq(columns.iter().map(String::as_str));
             ensure!(
                 is_repeated,
                 "line {line_number} is a second header with other columns: import each file by itself"
             );
-        } else if record.iter().any(|cell| !cell.trim().is_empty()) {
-            visit(line_number, parse_record(&columns, &record).with_context(|| format!("line {line_number}"))?)?;
+        } else {
+            visit(line_number, parse_record(&columns, &cells).with_context(|| format!("line {line_number}"))?)?;
         }
     }
     Ok(())
 }
 
 /// A byte order mark remains in the header of every concatenated file but the first.
-fn normalize_column_name(cell: &str) -> String {
-    cell.trim_start_matches('\u{feff}').trim().trim_matches('"').to_lowercase()
+fn list_column_names(cells: &[String]) -> impl Iterator<Item = String> {
+    cells.iter().map(|cell| cell.trim_start_matches('\u{feff}').trim().trim_matches('"').to_lowercase())
 }
 
-fn is_header(record: &csv::StringRecord) -> bool {
-    let list_names = || record.iter().map(normalize_column_name).filter(|name| !name.is_empty());
+fn is_header(cells: &[String]) -> bool {
+    let list_names = || list_column_names(cells).filter(|name| !name.is_empty());
     list_names().all(|name| COLUMNS.contains(&name.as_str())) && list_names().any(|name| name == "key")
 }
 
@@ -147,9 +153,9 @@ fn is_total_label(cell: &str) -> bool {
 }
 
 /// An empty cell is an absent field.
-fn parse_record(columns: &[String], record: &csv::StringRecord) -> anyhow::Result<Row> {
+fn parse_record(columns: &[String], cells: &[String]) -> anyhow::Result<Row> {
     let mut row = Row::default();
-    for (index, cell) in record.iter().enumerate().filter(|(_, cell)| !cell.is_empty()) {
+    for (index, cell) in cells.iter().enumerate().filter(|(_, cell)| !cell.is_empty()) {
         let column = columns.get(index).map_or("", String::as_str);
         let field = match column {
             "key" if is_total_label(cell) => {
