@@ -30,6 +30,9 @@ pub enum AdminRequest {
     RemoveReplica { name: String },
     /// Declares that the disks of these replicas will never return. Returns like `RemoveReplica`.
     DeclareDestroyed { names: Vec<String> },
+    /// Gives up the acknowledged updates that are still missing after a restore or a loss, so that final answers
+    /// resume. Returns `Done`.
+    AcceptLoss,
     /// Catches up with every reachable member, and starts a snapshot. Returns `BackupStarted`.
     BeginBackup,
     /// Returns `BackupChunks`. `chunk_index` is the number of chunks that the client has received.

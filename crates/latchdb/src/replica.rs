@@ -44,6 +44,12 @@ enum Action {
         #[arg(long)]
         yes: bool,
     },
+    /// Let final answers resume after a restore or a detected loss. First replay what can be replayed.
+    AcceptLoss {
+        /// Do not ask for confirmation.
+        #[arg(long)]
+        yes: bool,
+    },
     /// Wait until stopping the replica at --address would stall no write or seal, or fail at the timeout.
     CheckRestart,
 }
@@ -76,6 +82,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 require_confirmation(&describe_destruction(&names), &names.join(" "))?;
             }
             apply_change(&connection, &AdminRequest::DeclareDestroyed { names })?;
+        }
+        Action::AcceptLoss { yes } => {
+            if !yes {
+                let warning = "closed keys become final without the acknowledged updates that have not been replayed, \
+                               and their outcomes may contradict earlier answers";
+                require_confirmation(warning, "accept loss")?;
+            }
+            apply_change(&connection, &AdminRequest::AcceptLoss)?;
+            println!("No loss holds final answers back.");
         }
         Action::CheckRestart => {
             let name = retry_until_timeout(connection.get_timeout(), || check_restart(connection.get_status()));

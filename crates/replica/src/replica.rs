@@ -260,6 +260,7 @@ impl Replica {
             },
             AdminRequest::ApplySchema { .. }
             | AdminRequest::RetireKeyspace { .. }
+            | AdminRequest::AcceptLoss
             | AdminRequest::AddReplicas { .. } => {
                 return self.operations.submit_request(state, outbox, id, request);
             }
