@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::StreamId;
 
 /// Maps streams to their last applied sequence numbers. An absent stream is at 0.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Vec<(StreamId, u64)>")]
 pub struct Frontier(Vec<(StreamId, u64)>);
 

@@ -5,9 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{RegionId, StreamId};
-
-use crate::entry::Batch;
-use crate::stream_map::StreamMap;
+use latchdb_stream::{Batch, StreamMap};
 
 /// The queue of a region grows by chunks of this many batches, so that it is never copied whole.
 const CHUNK_LENGTH: u64 = 256;

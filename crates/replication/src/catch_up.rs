@@ -5,11 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, RegionSet, ReplicaId};
+use latchdb_stream::may_report_checkpoint;
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::context::Context;
 use crate::gossip::build_gossip;
 use crate::message::Message;
+use crate::outbox::Outbox;
+use crate::view::ClusterView;
 
 const REQUEST_INTERVAL: Micros = 200 * MILLISECOND;
 /// How long to wait for peers that have not answered.
@@ -51,7 +53,7 @@ impl CatchUp {
         self.is_serving
     }
 
-    /// Whether this replica has matched a member of every majority that one of its lost checkpoints could have joined.
+    /// Whether this replica counts toward the majorities of truncation.
     pub fn is_voter(&self) -> bool {
         self.is_voter
     }
@@ -65,49 +67,51 @@ impl CatchUp {
     }
 
     /// `frontier` is from gossip that answers a request of this incarnation.
-    pub fn record_frontier(&mut self, context: &Context, peer: ReplicaId, frontier: Frontier) {
-        let region = context.membership.get_region(peer);
-        if !self.is_heard(peer) && (region == context.region || !self.heard_regions.contains(region)) {
+    pub fn record_frontier(&mut self, view: &ClusterView, peer: ReplicaId, frontier: Frontier) {
+        let region = view.membership.get_region(peer);
+        if !self.is_heard(peer) && (region == view.region || !self.heard_regions.contains(region)) {
             self.heard_regions.insert(region);
             self.targets.insert(peer, frontier);
         }
     }
 
-    pub fn run_timers(&mut self, context: &mut Context, relays: &[ReplicaId], has_unclosed_streams: bool) {
+    pub fn run_timers(
+        &mut self,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+        relays: &[ReplicaId],
+        has_unclosed_streams: bool,
+    ) {
         if self.is_serving && self.is_voter {
             return;
         }
-        let is_region_unheard = |relay: &ReplicaId| !self.heard_regions.contains(context.membership.get_region(*relay));
+        let is_region_unheard = |relay: &ReplicaId| !self.heard_regions.contains(view.membership.get_region(*relay));
         let unheard_relays = relays.iter().copied().filter(|relay| !self.is_caught_up() && is_region_unheard(relay));
         let unheard: Vec<ReplicaId> =
-            context.list_local_peers().filter(|&peer| !self.is_heard(peer)).chain(unheard_relays).collect();
-        let is_waiting_for_peers = if !self.has_waited_for_peers(context.now) {
+            view.list_local_peers().filter(|&peer| !self.is_heard(peer)).chain(unheard_relays).collect();
+        let is_waiting_for_peers = if !self.has_waited_for_peers(view.now) {
             !unheard.is_empty()
         } else {
-            unheard.iter().any(|&peer| context.is_live(peer))
+            unheard.iter().any(|&peer| view.is_live(peer))
         };
-        if context.now >= self.next_request_at && !unheard.is_empty() {
-            self.next_request_at = context.now + REQUEST_INTERVAL;
-            let mut request = build_gossip(context);
-            request.reply_request = Some(context.status.incarnation);
-            context.outbox.multicast_message(unheard, Message::Gossip(request));
+        if view.now >= self.next_request_at && !unheard.is_empty() {
+            self.next_request_at = view.now + REQUEST_INTERVAL;
+            let mut request = build_gossip(view);
+            request.reply_request = Some(view.status.incarnation);
+            outbox.multicast_message(unheard, Message::Gossip(request));
         }
         self.matched
-            .extend(self.targets.extract_if(.., |_, frontier| context.table.dominates(frontier)).map(|(peer, _)| peer));
+            .extend(self.targets.extract_if(.., |_, frontier| view.table.dominates(frontier)).map(|(peer, _)| peer));
 
-        let own_group = context.membership.get_failure_group(context.replica);
-        let is_witness =
-            |&peer: &ReplicaId| context.is_local(peer) && context.membership.get_failure_group(peer) != own_group;
         if !is_waiting_for_peers
-            && (context.has_single_failure_group() || self.matched.iter().any(is_witness))
-            && !self.targets.keys().any(|&peer| context.is_live(peer))
+            && view.membership.spans_failure_groups(view.replica, |peer| self.matched.contains(&peer))
+            && !self.targets.keys().any(|&peer| view.is_live(peer))
         {
-            self.caught_up_at.get_or_insert(context.now);
+            self.caught_up_at.get_or_insert(view.now);
         }
         if let Some(caught_up_at) = self.caught_up_at {
-            self.is_serving |= !has_unclosed_streams || context.now >= caught_up_at + CLOSE_TIMEOUT;
-            self.is_voter |= context.list_local_peers().all(|peer| self.matched.contains(&peer))
-                || !context.membership.is_majority(context.region, |member| !self.matched.contains(&member));
+            self.is_serving |= !has_unclosed_streams || view.now >= caught_up_at + CLOSE_TIMEOUT;
+            self.is_voter |= may_report_checkpoint(&view.membership, view.replica, |peer| self.matched.contains(&peer));
         }
     }
 }

@@ -26,10 +26,13 @@ impl HybridClock {
         self.timestamp + now.saturating_sub(self.updated_at)
     }
 
-    /// Returns a timestamp greater than `observed` and than every timestamp returned before.
-    pub fn issue_timestamp(&mut self, now: Micros, observed: Timestamp) -> Timestamp {
-        self.timestamp = self.read(now).max(self.timestamp + 1).max(observed + 1);
-        self.updated_at = now;
-        self.timestamp
+    /// Returns a timestamp greater than every observed one.
+    pub fn get_next_timestamp(&self, now: Micros) -> Timestamp {
+        self.read(now).max(self.timestamp + 1)
+    }
+
+    /// `timestamp` is at least the result of `get_next_timestamp`.
+    pub fn observe_timestamp(&mut self, now: Micros, timestamp: Timestamp) {
+        *self = HybridClock { timestamp, updated_at: now };
     }
 }

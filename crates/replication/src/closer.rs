@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{ReplicaId, StreamId, Timestamp};
+use latchdb_stream::{
+    Ballot, CloseValue, Descriptor, HeldStreams, Proposal, ProposalStep, Quorum, Reply, Scope, StreamBounds,
+};
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::context::Context;
-use crate::entry::Descriptor;
-use crate::holder::HeldStreams;
-use crate::message::{Ballot, CloseValue, Promise};
+use crate::message::Message;
 use crate::origin::Origin;
-use crate::proposal::{Proposal, Quorum};
-use crate::watermark::{Marks, Scope};
+use crate::outbox::Outbox;
+use crate::view::{ClusterView, Random};
 
 /// Separates the attempts of the holders, so that they rarely compete.
 const PROPOSER_STAGGER: Micros = 150 * MILLISECOND;
@@ -53,7 +53,7 @@ struct Candidate {
 struct Expectation {
     taken_at: Micros,
     /// What this replica could show.
-    marks: [Marks; 2],
+    bounds: [StreamBounds; 2],
     /// The highest watermarks that any reachable replica of the region expects.
     peer_watermarks: [Timestamp; 2],
 }
@@ -61,6 +61,8 @@ struct Expectation {
 #[derive(Default)]
 pub(crate) struct Closer {
     candidates: BTreeMap<StreamId, Candidate>,
+    /// When this replica last granted a ballot for each open stream.
+    voted_at: BTreeMap<StreamId, Micros>,
     /// Oldest first.
     expectations: VecDeque<Expectation>,
 }
@@ -78,65 +80,65 @@ impl Closer {
 
     /// Whether the stream `descriptor`, whose origin has `watermarks`, would not be closed for lagging. Its mirrors
     /// judge that, and they may have entries that neither its origin nor this replica can get during a partition.
-    pub fn is_admissible(&self, context: &Context, descriptor: Descriptor, watermarks: [Timestamp; 2]) -> bool {
+    pub fn is_admissible(&self, view: &ClusterView, descriptor: Descriptor, watermarks: [Timestamp; 2]) -> bool {
         // Half of the timeout keeps an origin near the limit from being closed and admitted in turn.
-        let age = if context.is_local(descriptor.stream.get_origin()) {
-            get_lag_timeout(context, LAG_TIMEOUT) / 2
+        let age = if view.is_local(descriptor.stream.get_origin()) {
+            get_lag_timeout(view, LAG_TIMEOUT) / 2
         } else {
             LONG_LAG_TIMEOUT
         };
-        let expected = self.find_expectation(context.now, age).peer_watermarks;
+        let expected = self.find_expectation(view.now, age).peer_watermarks;
         let is_reached = |scope: Scope| watermarks[scope.get_index()] >= expected[scope.get_index()];
-        is_reached(Scope::Global) && (is_reached(Scope::Regional) || !context.is_local(descriptor.stream.get_origin()))
+        is_reached(Scope::Global) && (is_reached(Scope::Regional) || !view.is_local(descriptor.stream.get_origin()))
     }
 
-    /// Returns the marks below which a stream is closed. The short timeout is for a few slow machines, not for overload.
-    fn select_expected_marks(&self, context: &Context) -> [Marks; 2] {
-        let recent = self.find_expectation(context.now, get_lag_timeout(context, LAG_TIMEOUT)).marks;
+    /// Returns the bounds below which a stream is closed. The short timeout is for a few slow machines, not for overload.
+    fn select_expected_bounds(&self, view: &ClusterView) -> [StreamBounds; 2] {
+        let recent = self.find_expectation(view.now, get_lag_timeout(view, LAG_TIMEOUT)).bounds;
         let expected = recent[Scope::Global.get_index()];
-        let counted = context.table.list_counted_streams(context.region, Scope::Global);
-        let lagging_count = counted.filter(|(_, marks)| marks.meet(expected) != expected).count();
-        let member_count = context.membership.get_region_members(context.region).len();
-        if context.overload.is_overloaded() || lagging_count > member_count.div_ceil(16) {
-            self.find_expectation(context.now, get_lag_timeout(context, LONG_LAG_TIMEOUT)).marks
+        let counted = view.table.list_counted_streams(view.region, Scope::Global);
+        let lagging_count = counted.filter(|(_, bounds)| bounds.meet(expected) != expected).count();
+        let member_count = view.membership.get_region_members(view.region).len();
+        if view.overload.is_region_congested() || lagging_count > member_count.div_ceil(16) {
+            self.find_expectation(view.now, get_lag_timeout(view, LONG_LAG_TIMEOUT)).bounds
         } else {
             recent
         }
     }
 
-    fn sample_expectation(&mut self, context: &Context, is_current: bool) {
+    fn sample_expectation(&mut self, view: &ClusterView, is_current: bool) {
         if !is_current {
             return self.expectations.clear();
         }
-        let timestamp = context.table.get_sealable_timestamp();
-        let mut peer_watermarks = Scope::BOTH.map(|scope| context.get_watermark(scope));
-        let marks = peer_watermarks.map(|watermark| Marks { timestamp, watermark: watermark.min(timestamp) });
-        for (state, _) in context.table.list_counted_streams(context.region, Scope::Regional) {
-            if context.is_running(state.descriptor.holders[0]) {
-                peer_watermarks =
-                    Scope::BOTH.map(|scope| state.get_watermark(scope).max(peer_watermarks[scope.get_index()]));
+        let timestamp = view.table.get_sealable_timestamp();
+        let mut peer_watermarks = Scope::BOTH.map(|scope| view.get_watermark(scope));
+        let bounds = peer_watermarks.map(|watermark| StreamBounds { timestamp, watermark: watermark.min(timestamp) });
+        for (state, _) in view.table.list_counted_streams(view.region, Scope::Regional) {
+            if view.is_running(state.descriptor.holders[0]) {
+                peer_watermarks = Scope::BOTH
+                    .map(|scope| state.get_announced_watermark(scope).max(peer_watermarks[scope.get_index()]));
             }
         }
         let peer_watermarks = peer_watermarks.map(|watermark| watermark.min(timestamp));
-        self.expectations.push_back(Expectation { taken_at: context.now, marks, peer_watermarks });
-        let max_age = get_lag_timeout(context, LONG_LAG_TIMEOUT);
-        while self.expectations.get(1).is_some_and(|next| next.taken_at + max_age <= context.now) {
+        self.expectations.push_back(Expectation { taken_at: view.now, bounds, peer_watermarks });
+        let max_age = get_lag_timeout(view, LONG_LAG_TIMEOUT);
+        while self.expectations.get(1).is_some_and(|next| next.taken_at + max_age <= view.now) {
             self.expectations.pop_front();
         }
     }
 
-    fn update_candidates(&mut self, context: &Context, held: &HeldStreams) {
+    fn update_candidates(&mut self, view: &ClusterView, held: &HeldStreams) {
         // The streams of another region are this replica's concern only once that region has no member.
-        let regions = (context.membership.list_regions())
-            .filter(|&region| region == context.region || context.membership.get_region_members(region).is_empty());
-        let known = regions.flat_map(|region| context.table.list_open_streams(region)).map(|state| state.descriptor);
-        for descriptor in known.chain(held.list_streams().filter_map(|(_, stream)| stream.descriptor)) {
-            let is_relevant = descriptor.find_holder(context.replica).is_some()
-                || descriptor.holders.iter().any(|holder| !context.membership.is_member(holder.replica));
-            if is_relevant && held.find_close(context, descriptor.stream).is_none() {
+        let regions = (view.membership.list_regions())
+            .filter(|&region| region == view.region || view.membership.get_region_members(region).is_empty());
+        let known = regions.flat_map(|region| view.table.list_open_streams(region)).map(|state| state.descriptor);
+        for descriptor in known.chain(held.list_descriptors()) {
+            let is_relevant = descriptor.find_holder(view.replica).is_some()
+                || descriptor.holders.iter().any(|holder| !view.membership.is_member(holder.replica));
+            if is_relevant && held.find_close(&view.table, descriptor.stream).is_none() {
                 self.candidates.entry(descriptor.stream).or_insert(Candidate {
                     descriptor,
-                    first_seen_at: context.now,
+                    first_seen_at: view.now,
                     suspected_at: None,
                     proposal: None,
                     next_attempt_at: 0,
@@ -144,87 +146,105 @@ impl Closer {
                 });
             }
         }
-        self.candidates.retain(|&stream, _| held.find_close(context, stream).is_none());
+        self.voted_at.retain(|&stream, _| held.find_close(&view.table, stream).is_none());
+        self.candidates.retain(|&stream, _| held.find_close(&view.table, stream).is_none());
     }
 
     /// Starts, repeats or withholds a ballot for each stream that must end. `is_current` says whether this replica is
     /// caught up; one that is not lets others propose first, since its own stream becomes the successor.
-    pub fn run_timers(&mut self, context: &mut Context, held: &HeldStreams, origin: &mut Origin, is_current: bool) {
-        self.sample_expectation(context, is_current);
-        self.update_candidates(context, held);
-        let expected_marks = self.select_expected_marks(context);
+    pub fn run_timers(
+        &mut self,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+        random: &mut Random,
+        held: &HeldStreams,
+        origin: &mut Origin,
+        is_current: bool,
+    ) {
+        self.sample_expectation(view, is_current);
+        self.update_candidates(view, held);
+        let expected_bounds = self.select_expected_bounds(view);
         for candidate in self.candidates.values_mut() {
-            let Some((reason, delay)) = candidate.find_close_reason(context, held, origin, expected_marks) else {
+            let Some((reason, delay)) = candidate.find_close_reason(view, held, origin, expected_bounds) else {
                 candidate.suspected_at = None;
                 continue;
             };
-            let delay = context.overload.scale_timeout(delay + if is_current { 0 } else { COMPETITOR_TIMEOUT });
-            let suspected_at = *candidate.suspected_at.get_or_insert(context.now);
-            if context.now >= (suspected_at + delay).max(candidate.next_attempt_at) {
-                candidate.attempt_close(context, held, origin, reason);
+            let delay = view.overload.scale_timeout(delay + if is_current { 0 } else { COMPETITOR_TIMEOUT });
+            let suspected_at = *candidate.suspected_at.get_or_insert(view.now);
+            if view.now >= (suspected_at + delay).max(candidate.next_attempt_at) {
+                let voted_at = self.voted_at.get(&candidate.descriptor.stream).copied().unwrap_or(0);
+                if let Some(proposal) = candidate.attempt_close(view, random, held, origin, voted_at, reason) {
+                    send_request(view, outbox, proposal);
+                }
             }
         }
     }
 
-    fn find_proposal(&mut self, stream: StreamId) -> Option<&mut Proposal> {
-        self.candidates.get_mut(&stream)?.proposal.as_mut()
+    /// Notes that this replica has granted a ballot for `stream`, whose proposer then gets time to finish.
+    pub fn record_vote(&mut self, now: Micros, stream: StreamId) {
+        self.voted_at.insert(stream, now);
     }
 
-    pub fn handle_promise(&mut self, context: &mut Context, source: ReplicaId, promise: Promise) {
-        if let Some(proposal) = self.find_proposal(promise.stream) {
-            proposal.handle_promise(context, source, promise);
-        }
-    }
-
-    /// Returns the value if this vote decides it.
-    pub fn handle_accepted(
+    /// Returns the value if `vote` decides it.
+    pub fn handle_vote(
         &mut self,
-        context: &mut Context,
+        view: &ClusterView,
+        outbox: &mut Outbox,
         source: ReplicaId,
-        stream: StreamId,
-        ballot: Ballot,
-        is_certain: bool,
+        vote: Reply,
     ) -> Option<CloseValue> {
-        let value = self.find_proposal(stream)?.handle_accepted(context, source, ballot, is_certain)?;
-        self.candidates.remove(&stream);
-        Some(value)
+        let stream = vote.get_stream();
+        let proposal = self.candidates.get_mut(&stream)?.proposal.as_mut()?;
+        match proposal.handle_reply(&view.membership, source, vote) {
+            ProposalStep::Wait => {}
+            ProposalStep::SendRequest => send_request(view, outbox, proposal),
+            ProposalStep::Decided(value) => {
+                self.candidates.remove(&stream);
+                return Some(*value);
+            }
+        }
+        None
     }
 
-    pub fn handle_rejected(&mut self, context: &mut Context, stream: StreamId, promised: Ballot) {
+    pub fn handle_rejected(&mut self, view: &ClusterView, random: &mut Random, stream: StreamId, promised: Ballot) {
         let Some(candidate) = self.candidates.get_mut(&stream) else { return };
         candidate.highest_round = candidate.highest_round.max(promised.round);
-        if candidate.proposal.take_if(|proposal| proposal.ballot < promised).is_some() {
-            candidate.next_attempt_at = context.draw_deadline(context.overload.scale_timeout(COMPETITOR_TIMEOUT));
+        if candidate.proposal.take_if(|proposal| proposal.get_ballot() < promised).is_some() {
+            candidate.next_attempt_at = view.draw_deadline(random, view.overload.scale_timeout(COMPETITOR_TIMEOUT));
         }
     }
 }
 
+fn send_request(view: &ClusterView, outbox: &mut Outbox, proposal: &Proposal) {
+    let (destinations, request) = proposal.build_request(&view.membership);
+    outbox.multicast_message(destinations, Message::Request(request));
+}
+
 /// Returns `base_timeout` plus the time that the hops of a heartbeat take at the current load.
-fn get_lag_timeout(context: &Context, base_timeout: Micros) -> Micros {
-    context.overload.scale_timeout(base_timeout) + 4 * (context.get_broadcast_tick() + context.get_batch_interval())
+fn get_lag_timeout(view: &ClusterView, base_timeout: Micros) -> Micros {
+    view.overload.scale_timeout(base_timeout) + 4 * (view.get_broadcast_tick() + view.get_batch_interval())
 }
 
 impl Candidate {
     /// Returns why the stream must end and how long to wait before proposing, or `None` if it may stay open.
     fn find_close_reason(
         &self,
-        context: &Context,
+        view: &ClusterView,
         held: &HeldStreams,
         origin: &Origin,
-        expected: [Marks; 2],
+        expected: [StreamBounds; 2],
     ) -> Option<(CloseReason, Micros)> {
         let descriptor = &self.descriptor;
         let stream_origin = descriptor.holders[0];
         if origin.get_descriptor().as_ref() == Some(descriptor) {
             return None;
         }
-        let Some(rank) = descriptor.find_holder(context.replica) else {
-            let is_orphaned = descriptor.holders.iter().all(|holder| !context.membership.is_member(holder.replica));
-            let members =
-                context.membership.get_region_members(context.membership.get_stream_region(descriptor.stream));
+        let Some(rank) = descriptor.find_holder(view.replica) else {
+            let is_orphaned = descriptor.holders.iter().all(|holder| !view.membership.is_member(holder.replica));
+            let members = view.membership.get_region_members(view.membership.get_stream_region(descriptor.stream));
             // The successor must be in the stream's region, for as long as that region has a member.
-            let is_eligible = members.is_empty() || members.contains(&context.replica);
-            let delay = SECOND + PROPOSER_STAGGER * u64::from(context.replica.0 % 16);
+            let is_eligible = members.is_empty() || members.contains(&view.replica);
+            let delay = SECOND + PROPOSER_STAGGER * u64::from(view.replica.0 % 16);
             return (is_orphaned && is_eligible).then_some((CloseReason::OriginRemoved, delay));
         };
         let stagger = PROPOSER_STAGGER * rank.saturating_sub(1) as u64;
@@ -232,14 +252,14 @@ impl Candidate {
             let reason = if descriptor.is_genesis() { CloseReason::Genesis } else { CloseReason::Abandoned };
             return Some((reason, PROPOSER_STAGGER * rank as u64));
         }
-        if !context.membership.is_member(stream_origin.replica) {
+        if !view.membership.is_member(stream_origin.replica) {
             return Some((CloseReason::OriginRemoved, stagger));
         }
         // The second mirror may have been unreachable when the stream opened, so it judges the origin's silence only once
         // it has heard from it. Otherwise a replica that is cut off from the origin alone would close each of its streams.
-        let is_confirmed = context.detector.is_confirmed_since(stream_origin.replica, self.first_seen_at);
-        let may_judge = descriptor.holders.contains(&context.get_identity()) && (rank == 1 || is_confirmed);
-        match context.get_live_status(stream_origin.replica) {
+        let is_confirmed = view.detector.is_confirmed_since(stream_origin.replica, self.first_seen_at);
+        let may_judge = descriptor.holders.contains(&view.get_identity()) && (rank == 1 || is_confirmed);
+        match view.get_live_status(stream_origin.replica) {
             None if may_judge => {
                 return Some((
                     CloseReason::OriginUnreachable,
@@ -257,75 +277,79 @@ impl Candidate {
             }
             _ => {}
         }
-        if held.get_stream(descriptor.stream).is_some_and(|stream| stream.is_fenced()) {
+        if held.is_fenced(descriptor.stream) {
             return Some((CloseReason::Fenced, stagger));
         }
-        let is_lagging = |(scope, expected): (Scope, Marks)| {
-            context
-                .table
-                .get_counted_marks(descriptor.stream, scope)
-                .is_some_and(|marks| marks.meet(expected) != expected)
+        let is_lagging = |(scope, expected): (Scope, StreamBounds)| {
+            view.table
+                .get_counted_bounds(descriptor.stream, scope)
+                .is_some_and(|bounds| bounds.meet(expected) != expected)
         };
-        // A stream that has just become counted needs a moment to show its marks.
+        // A stream that has just become counted needs a moment to show its bounds.
         (may_judge && Scope::BOTH.into_iter().zip(expected).any(is_lagging))
             .then_some((CloseReason::Lagging, stagger + COMPETITOR_TIMEOUT))
     }
 
     /// Returns the quorum that the reachable acceptors can form.
-    fn find_reachable_quorum(&self, context: &Context) -> Option<Quorum> {
+    fn find_reachable_quorum(&self, view: &ClusterView) -> Option<Quorum> {
         let holders = self.descriptor.holders;
-        let voters = holders
-            .iter()
-            .filter(|holder| context.get_live_status(holder.replica).is_some_and(|status| status.can_vote));
-        let votes = voters.map(|&holder| (holder.replica, context.is_running(holder))).collect();
+        let voters =
+            holders.iter().filter(|holder| view.get_live_status(holder.replica).is_some_and(|status| status.can_vote));
+        let votes = voters.map(|&holder| (holder.replica, view.is_running(holder))).collect();
         // One of three holders may vote without a working log.
-        let are_all_live = holders.iter().all(|holder| context.is_live(holder.replica));
-        if Quorum::Holders.is_reached(context, &self.descriptor, &votes) || (are_all_live && votes.len() == 2) {
+        let are_all_live = holders.iter().all(|holder| view.is_live(holder.replica));
+        if Quorum::Holders.is_reached(&view.membership, &self.descriptor, &votes) || (are_all_live && votes.len() == 2)
+        {
             return Some(Quorum::Holders);
         }
-        let is_member = |replica| context.membership.is_member(replica);
+        let is_member = |replica| view.membership.is_member(replica);
         let are_survivors_live =
             holders.iter().all(|holder| votes.contains_key(&holder.replica) || !is_member(holder.replica));
         are_survivors_live.then_some(Quorum::AllMembers)
     }
 
-    fn attempt_close(&mut self, context: &mut Context, held: &HeldStreams, origin: &mut Origin, reason: CloseReason) {
-        let Some(quorum) = self.find_reachable_quorum(context) else { return };
-        let may_vote = context.status.can_vote && held.is_acceptor(&self.descriptor, quorum == Quorum::AllMembers);
+    /// Returns the proposal whose request is due.
+    fn attempt_close(
+        &mut self,
+        view: &ClusterView,
+        random: &mut Random,
+        held: &HeldStreams,
+        origin: &mut Origin,
+        voted_at: Micros,
+        reason: CloseReason,
+    ) -> Option<&Proposal> {
+        let quorum = self.find_reachable_quorum(view)?;
+        let may_vote = view.status.can_vote && held.is_acceptor(&self.descriptor, quorum == Quorum::AllMembers);
         // A leaving replica has no stream to offer as the successor.
-        if !may_vote || context.status.is_leaving {
-            return;
+        if !may_vote || view.status.is_leaving {
+            return None;
         }
         let slowdown = if quorum == Quorum::AllMembers { 5 } else { 1 };
         let [competitor_timeout, retransmit_timeout] =
-            [COMPETITOR_TIMEOUT, RETRANSMIT_TIMEOUT].map(|timeout| context.overload.scale_timeout(slowdown * timeout));
-        if self
-            .proposal
-            .as_ref()
-            .is_none_or(|proposal| proposal.quorum != quorum || proposal.ballot.proposer != context.get_identity())
-        {
-            let promise = held.get_stream(self.descriptor.stream).map(|stream| (stream.promised, stream.promised_at));
-            let (promised, promised_at) = promise.unwrap_or_default();
-            let is_contested = promised.round > 0 && promised.proposer.replica != context.replica;
-            if is_contested && context.now < promised_at + 2 * competitor_timeout && self.next_attempt_at < promised_at
-            {
-                self.next_attempt_at = context.draw_deadline(competitor_timeout);
-                return;
+            [COMPETITOR_TIMEOUT, RETRANSMIT_TIMEOUT].map(|timeout| view.overload.scale_timeout(slowdown * timeout));
+        if self.proposal.as_ref().is_none_or(|proposal| {
+            proposal.get_quorum() != quorum || proposal.get_ballot().proposer != view.get_identity()
+        }) {
+            let promised = held.get_promised_ballot(self.descriptor.stream);
+            let is_contested = promised.round > 0 && promised.proposer.replica != view.replica;
+            if is_contested && view.now < voted_at + 2 * competitor_timeout && self.next_attempt_at < voted_at {
+                self.next_attempt_at = view.draw_deadline(random, competitor_timeout);
+                return None;
             }
             self.highest_round = self.highest_round.max(promised.round) + 1;
-            let ballot = Ballot { round: self.highest_round, proposer: context.get_identity() };
+            let ballot = Ballot { round: self.highest_round, proposer: view.get_identity() };
             let successor =
-                context.is_local(self.descriptor.stream.get_origin()).then(|| self.select_successor(context, origin));
+                view.is_local(self.descriptor.stream.get_origin()).then(|| self.select_successor(view, random, origin));
             tracing::debug!(stream = ?self.descriptor.stream, ?reason, ?ballot, ?quorum, "proposing to close a stream");
             self.proposal = Some(Proposal::new(ballot, quorum, self.descriptor, successor));
         }
-        self.next_attempt_at = context.now + retransmit_timeout;
-        self.proposal.iter().for_each(|proposal| proposal.send_requests(context));
+        self.next_attempt_at = view.now + retransmit_timeout;
+        self.proposal.as_ref()
     }
 
     /// Returns the current stream, after opening one of a greater generation if necessary.
-    fn select_successor(&self, context: &mut Context, origin: &mut Origin) -> Descriptor {
+    fn select_successor(&self, view: &ClusterView, random: &mut Random, origin: &mut Origin) -> Descriptor {
         let current = origin.get_descriptor().filter(|current| current.generation > self.descriptor.generation);
-        current.unwrap_or_else(|| origin.open_stream(context, self.descriptor.generation))
+        current.unwrap_or_else(|| origin.open_stream(view, random, self.descriptor.generation))
     }
 }

@@ -4,18 +4,22 @@ use latchdb_command::ReplicaId;
 use rand::RngExt;
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::context::Context;
-use crate::message::{Message, PeerStatus};
+use crate::health::PeerStatus;
 
 /// How long after its last frame to a peer a replica keeps probing that peer as a neighbor.
 pub(crate) const NEIGHBOR_PERIOD: Micros = 10 * SECOND;
-/// Bounds the probes per second to the peers that share no stream with this replica.
-const PROBE_INTERVAL_PER_PEER: Micros = 50 * MILLISECOND;
 /// The time for a peer whose connection was reset to answer over a new one.
 const RECONNECT_TIMEOUT: Micros = 300 * MILLISECOND;
 /// A peer is overdue, and then silent, when a probe has had no reply for two round trips and these margins.
 const OVERDUE_MARGIN: Micros = 50 * MILLISECOND;
 const SILENCE_MARGIN: Micros = 200 * MILLISECOND;
+
+pub(crate) struct ProbeTarget {
+    pub replica: ReplicaId,
+    pub interval: Micros,
+    /// How long after a probe was sent its reply keeps the peer live.
+    pub lease: Micros,
+}
 
 #[derive(Default)]
 struct Peer {
@@ -36,8 +40,6 @@ struct Peer {
 pub(crate) struct FailureDetector {
     /// Indexed by `ReplicaId`, with `None` for a replica that has never been probed.
     peers: Vec<Option<Peer>>,
-    /// When a whole failure group may be probed again.
-    next_group_probe_at: Micros,
 }
 
 impl FailureDetector {
@@ -93,6 +95,19 @@ impl FailureDetector {
         self.get_peer(replica).is_some()
     }
 
+    /// Returns whether a probe of `target.replica` is due, and then records it as sent.
+    pub fn poll_probe(&mut self, target: &ProbeTarget, now: Micros, random: &mut impl RngExt) -> bool {
+        let peer = self.get_or_insert_peer(target.replica);
+        let is_due = now >= peer.next_probe_at || peer.next_probe_at > now + target.interval;
+        if is_due {
+            peer.next_probe_at = now + target.interval - random.random_range(0..=target.interval / 4);
+            peer.lease = target.lease;
+            peer.probed_at = now;
+            peer.unanswered_since.get_or_insert(now);
+        }
+        is_due
+    }
+
     pub fn handle_reply(&mut self, source: ReplicaId, sent_at: Micros, status: PeerStatus, now: Micros) {
         if let Some(peer) = self.get_peer_mut(source).filter(|peer| sent_at >= peer.confirmed_at) {
             peer.status = status;
@@ -139,62 +154,4 @@ impl FailureDetector {
             peer.next_probe_at = now;
         }
     }
-}
-
-/// Probes the peers that are due: the `partners` that share a stream most often, then the `neighbors` that pass frames
-/// on, then the rest of the region and of `relays`. A peer that is silent or not live is probed like a neighbor.
-pub(crate) fn send_probes(
-    context: &mut Context,
-    partners: &[ReplicaId],
-    neighbors: &[ReplicaId],
-    relays: &[ReplicaId],
-) {
-    let base_interval = context.settings.probe_interval_ms * MILLISECOND;
-    let timeout = context.overload.scale_timeout(context.settings.failure_timeout_ms * MILLISECOND);
-    let targets: Vec<ReplicaId> = context.list_local_peers().chain(relays.iter().copied()).collect();
-    let slow_interval = base_interval.max(PROBE_INTERVAL_PER_PEER * targets.len() as u64);
-    let now = context.now;
-    if slow_interval > 3 * base_interval
-        && now >= context.detector.next_group_probe_at
-        && request_group_probes(context, partners)
-    {
-        context.detector.next_group_probe_at = now + slow_interval;
-    }
-    let mut destinations = Vec::new();
-    for target in targets {
-        let interval = if partners.contains(&target) {
-            base_interval
-        } else if neighbors.contains(&target) || !context.is_live(target) || context.detector.is_silent(target, now) {
-            slow_interval.min(3 * base_interval)
-        } else {
-            slow_interval
-        };
-        let timeout = if context.is_local(target) { timeout } else { 2 * timeout };
-        let peer = context.detector.get_or_insert_peer(target);
-        if now >= peer.next_probe_at || peer.next_probe_at > now + interval {
-            peer.next_probe_at = now + interval - context.random.random_range(0..=interval / 4);
-            peer.lease = timeout + interval - base_interval;
-            peer.probed_at = now;
-            peer.unanswered_since.get_or_insert(now);
-            destinations.push(target);
-        }
-    }
-    let probe = Message::Probe { incarnation: context.status.incarnation, sent_at: context.now };
-    context.outbox.multicast_message(destinations, probe);
-}
-
-/// Probes the failure group of a partner that has fallen silent, because the rest of that group may have failed with
-/// it, and is otherwise probed seldom. Returns whether there is such a partner.
-fn request_group_probes(context: &mut Context, partners: &[ReplicaId]) -> bool {
-    let has_fallen_silent = |&&partner: &&ReplicaId| {
-        context.is_local(partner) && context.is_live(partner) && context.detector.is_silent(partner, context.now)
-    };
-    let Some(&partner) = partners.iter().find(has_fallen_silent) else { return false };
-    let Context { membership, detector, .. } = context;
-    for &member in membership.get_region_members(context.region) {
-        if membership.get_failure_group(member) == membership.get_failure_group(partner) {
-            detector.request_probe(member, context.now);
-        }
-    }
-    true
 }

@@ -3,10 +3,9 @@
 //! A replica receives tens of thousands of batches a second. Decoded this way, those of one frame share one allocation.
 
 use bytes::Bytes;
+use latchdb_stream::Entry;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use crate::entry::Entry;
 
 pub(crate) fn serialize<S: Serializer>(entries: &[Entry], serializer: S) -> Result<S::Ok, S::Error> {
     let mut payloads = Vec::with_capacity(entries.iter().map(Entry::get_size).sum());

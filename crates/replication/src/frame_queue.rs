@@ -1,7 +1,8 @@
 //! Entries that are sent together, at most once per tick.
 
+use latchdb_stream::Entry;
+
 use crate::clock::Micros;
-use crate::entry::Entry;
 
 /// Keeps a frame far below the transport's queue limit.
 const MAX_FRAME_BYTES: usize = 1 << 20;

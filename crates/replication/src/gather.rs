@@ -9,14 +9,15 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::ReplicaId;
+use latchdb_stream::Entry;
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::context::Context;
 use crate::detector::NEIGHBOR_PERIOD;
-use crate::entry::Entry;
-use crate::fitness::select_best;
 use crate::frame_queue::FrameQueue;
-use crate::message::{GatherStage, Message, RelayDuty};
+use crate::health::select_best;
+use crate::message::{GatherStage, Message, RelayAssignment};
+use crate::outbox::Outbox;
+use crate::view::ClusterView;
 
 /// How long the hops from an origin to the hub and back may take, in addition to their ticks.
 const ECHO_TIMEOUT: Micros = 40 * MILLISECOND;
@@ -66,13 +67,13 @@ impl Gatherer {
     }
 
     /// Notes that a hub has sent `entry` out, and that it came from `source`.
-    pub fn confirm_entry(&mut self, context: &Context, source: ReplicaId, entry: &Entry) {
+    pub fn confirm_entry(&mut self, view: &ClusterView, source: ReplicaId, entry: &Entry) {
         let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
-        let is_on_route = self.collector.is_some_and(|collector| collector == source || collector == context.replica);
-        if is_on_route && context.is_local(stream.get_origin()) {
-            self.echoed_at = context.now;
+        let is_on_route = self.collector.is_some_and(|collector| collector == source || collector == view.replica);
+        if is_on_route && view.is_local(stream.get_origin()) {
+            self.echoed_at = view.now;
         }
-        if stream.get_origin() == context.replica {
+        if stream.get_origin() == view.replica {
             self.unconfirmed.retain(|(_, own)| own.get_stream() != stream || own.get_sequence() != sequence);
         }
     }
@@ -82,143 +83,143 @@ impl Gatherer {
     }
 
     /// `region_bytes` is the size of this region's applied batches.
-    pub fn update_route_count(&mut self, context: &Context, region_bytes: u64) {
+    pub fn update_route_count(&mut self, view: &ClusterView, region_bytes: u64) {
         let (sampled_at, sampled_bytes) = self.rate_sample;
-        if context.now >= sampled_at + RATE_INTERVAL {
-            let tick_count = (context.now - sampled_at) / context.get_wide_area_tick().max(1);
+        if view.now >= sampled_at + RATE_INTERVAL {
+            let tick_count = (view.now - sampled_at) / view.get_wide_area_tick().max(1);
             let bytes_per_tick = region_bytes.saturating_sub(sampled_bytes) / tick_count.max(1);
             self.extra_route_count = (bytes_per_tick / ROUTE_BYTES_PER_TICK) as usize;
-            self.rate_sample = (context.now, region_bytes);
+            self.rate_sample = (view.now, region_bytes);
         }
     }
 
     /// Returns the number of routes that this origin avoids.
-    fn get_failover_count(&self, context: &Context) -> u32 {
-        if context.now < self.failover_until { self.failover_count } else { 0 }
+    fn get_failover_count(&self, view: &ClusterView) -> u32 {
+        if view.now < self.failover_until { self.failover_count } else { 0 }
     }
 
     /// Returns the route that is `offset` after the one in use.
-    fn select_route(&self, context: &Context, offset: usize) -> u8 {
-        let grid = context.get_grid();
-        let preferred = grid.find_row(context.replica) % (1 + self.extra_route_count);
-        ((preferred + self.get_failover_count(context) as usize + offset) % grid.get_route_count()) as u8
+    fn select_route(&self, view: &ClusterView, offset: usize) -> u8 {
+        let grid = view.get_grid();
+        let preferred = grid.find_row(view.replica) % (1 + self.extra_route_count);
+        ((preferred + self.get_failover_count(view) as usize + offset) % grid.get_route_count()) as u8
     }
 
     /// Returns the peers to which this replica sends, as an origin, a collector or a hub.
-    pub fn list_neighbors(&self, context: &Context) -> Vec<ReplicaId> {
+    pub fn list_neighbors(&self, view: &ClusterView) -> Vec<ReplicaId> {
         let mut neighbors = Vec::new();
-        if context.get_grid().has_rows() {
-            neighbors.push(select_collector(context, self.select_route(context, 0)));
+        if view.get_grid().has_rows() {
+            neighbors.push(select_collector(view, self.select_route(view, 0)));
         }
-        neighbors
-            .extend(self.list_recent_routes(context, GatherStage::Collector).map(|route| select_hub(context, route)));
-        neighbors.extend(self.list_recent_routes(context, GatherStage::Hub).flat_map(|route| list_row(context, route)));
+        neighbors.extend(self.list_recent_routes(view, GatherStage::Collector).map(|route| select_hub(view, route)));
+        neighbors.extend(self.list_recent_routes(view, GatherStage::Hub).flat_map(|route| list_row(view, route)));
         neighbors
     }
 
-    fn list_recent_routes(&self, context: &Context, stage: GatherStage) -> impl Iterator<Item = u8> {
-        let is_recent = move |queue: &FrameQueue| context.now < queue.get_flush_time() + NEIGHBOR_PERIOD;
+    fn list_recent_routes(&self, view: &ClusterView, stage: GatherStage) -> impl Iterator<Item = u8> {
+        let is_recent = move |queue: &FrameQueue| view.now < queue.get_flush_time() + NEIGHBOR_PERIOD;
         self.queues.iter().filter(move |(key, queue)| key.0 == stage && is_recent(queue)).map(|(key, _)| key.1)
     }
 
-    fn get_echo_timeout(&self, context: &Context) -> Micros {
-        let timeout = context.overload.scale_timeout(ECHO_TIMEOUT)
-            + 2 * context.get_broadcast_tick()
-            + context.get_wide_area_tick();
-        timeout << self.get_failover_count(context).min(MAX_TIMEOUT_DOUBLING_COUNT)
+    fn get_echo_timeout(&self, view: &ClusterView) -> Micros {
+        let timeout =
+            view.overload.scale_timeout(ECHO_TIMEOUT) + 2 * view.get_broadcast_tick() + view.get_wide_area_tick();
+        timeout << self.get_failover_count(view).min(MAX_TIMEOUT_DOUBLING_COUNT)
     }
 
-    fn get_echo_deadline(&self, context: &Context) -> Option<Micros> {
+    fn get_echo_deadline(&self, view: &ClusterView) -> Option<Micros> {
         let (sent_at, entry) = self.unconfirmed.front()?;
-        let timeout = self.get_echo_timeout(context) + ECHO_TIMEOUT_PER_BYTE * entry.get_size() as u64;
-        Some((self.echoed_at.max(*sent_at) + timeout).min(sent_at + context.overload.scale_timeout(SLOW_ROUTE_TIMEOUT)))
+        let timeout = self.get_echo_timeout(view) + ECHO_TIMEOUT_PER_BYTE * entry.get_size() as u64;
+        Some((self.echoed_at.max(*sent_at) + timeout).min(sent_at + view.overload.scale_timeout(SLOW_ROUTE_TIMEOUT)))
     }
 
-    pub fn get_deadline(&self, context: &Context) -> Option<Micros> {
-        let queues = self.queues.iter().map(|(&(stage, _), queue)| queue.get_deadline(get_tick(context, stage)));
-        queues
-            .chain([self.own.get_deadline(context.get_broadcast_tick()), self.get_echo_deadline(context)])
-            .flatten()
-            .min()
+    pub fn get_deadline(&self, view: &ClusterView) -> Option<Micros> {
+        let queues = self.queues.iter().map(|(&(stage, _), queue)| queue.get_deadline(get_tick(view, stage)));
+        queues.chain([self.own.get_deadline(view.get_broadcast_tick()), self.get_echo_deadline(view)]).flatten().min()
     }
 
-    pub fn flush_frames(&mut self, context: &mut Context) {
-        if self.get_echo_deadline(context).is_some_and(|deadline| deadline <= context.now) {
+    pub fn flush_frames(&mut self, view: &ClusterView, outbox: &mut Outbox) {
+        if self.get_echo_deadline(view).is_some_and(|deadline| deadline <= view.now) {
             tracing::debug!(batch_count = self.unconfirmed.len(), "a hub returned no echo");
-            let spare_route = self.select_route(context, 1);
+            let spare_route = self.select_route(view, 1);
             // One timeout is usually a short pause of some machine, and a second route costs every replica more frames.
-            if context.now < self.suspected_until {
-                self.failover_count = self.get_failover_count(context) + 1;
-                self.failover_until = context.now + FAILOVER_PERIOD;
+            if view.now < self.suspected_until {
+                self.failover_count = self.get_failover_count(view) + 1;
+                self.failover_until = view.now + FAILOVER_PERIOD;
                 self.suspected_until = 0;
             } else {
-                self.suspected_until = context.now + self.get_echo_timeout(context) * 3 / 2;
+                self.suspected_until = view.now + self.get_echo_timeout(view) * 3 / 2;
             }
             // A batch is sent again only once. If that copy is lost too, its receivers fetch it.
             let entries = self.unconfirmed.drain(..).map(|(_, entry)| entry).collect();
-            send_to_collector(context, spare_route, entries);
+            send_to_collector(view, outbox, spare_route, entries);
         }
-        if let Some(entries) = self.own.take_due_entries(context.now, context.get_broadcast_tick()) {
-            self.unconfirmed.extend(entries.iter().map(|entry| (context.now, entry.clone())));
-            self.collector = Some(send_to_collector(context, self.select_route(context, 0), entries));
+        if let Some(entries) = self.own.take_due_entries(view.now, view.get_broadcast_tick()) {
+            self.unconfirmed.extend(entries.iter().map(|entry| (view.now, entry.clone())));
+            self.collector = Some(send_to_collector(view, outbox, self.select_route(view, 0), entries));
         }
         for (&(stage, route), queue) in &mut self.queues {
-            let Some(entries) = queue.take_due_entries(context.now, get_tick(context, stage)) else { continue };
+            let Some(entries) = queue.take_due_entries(view.now, get_tick(view, stage)) else { continue };
             match stage {
                 GatherStage::Collector => {
                     let message = Message::Gather { entries, stage: GatherStage::Hub, route };
-                    context.outbox.send_message(select_hub(context, route), message);
+                    outbox.send_message(select_hub(view, route), message);
                 }
                 GatherStage::Hub => {
                     self.frame_count += 1;
-                    let forwarders = list_row(context, route);
-                    let duty = assign_relay_duty(context, route, &forwarders, self.frame_count);
-                    context.outbox.multicast_message(forwarders, Message::Forward { entries, duty });
+                    let forwarders = list_row(view, route);
+                    let assignment = assign_relay_senders(view, route, &forwarders, self.frame_count);
+                    outbox.multicast_message(forwarders, Message::Forward { entries, assignment });
                 }
             }
         }
     }
 }
 
-fn send_to_collector(context: &mut Context, route: u8, entries: Vec<Entry>) -> ReplicaId {
-    let collector = select_collector(context, route);
-    context.outbox.send_message(collector, Message::Gather { entries, stage: GatherStage::Collector, route });
+fn send_to_collector(view: &ClusterView, outbox: &mut Outbox, route: u8, entries: Vec<Entry>) -> ReplicaId {
+    let collector = select_collector(view, route);
+    outbox.send_message(collector, Message::Gather { entries, stage: GatherStage::Collector, route });
     collector
 }
 
-fn get_tick(context: &Context, stage: GatherStage) -> Micros {
+fn get_tick(view: &ClusterView, stage: GatherStage) -> Micros {
     match stage {
-        GatherStage::Collector => context.get_broadcast_tick(),
-        GatherStage::Hub => context.get_wide_area_tick(),
+        GatherStage::Collector => view.get_broadcast_tick(),
+        GatherStage::Hub => view.get_wide_area_tick(),
     }
 }
 
 /// Returns the forwarder of each column on `route`. It is also the column's collector.
-fn list_row(context: &Context, route: u8) -> Vec<ReplicaId> {
-    let grid = context.get_grid();
-    grid.select_forwarders(grid.get_route_row(context.region, route), |peer| context.rate_peer(peer))
+fn list_row(view: &ClusterView, route: u8) -> Vec<ReplicaId> {
+    let grid = view.get_grid();
+    grid.select_forwarders(grid.get_route_row(view.region, route), |peer| view.rate_peer(peer))
 }
 
-fn select_collector(context: &Context, route: u8) -> ReplicaId {
-    list_row(context, route)[context.get_grid().find_column(context.replica)]
+fn select_collector(view: &ClusterView, route: u8) -> ReplicaId {
+    list_row(view, route)[view.get_grid().find_column(view.replica)]
 }
 
-fn select_hub(context: &Context, route: u8) -> ReplicaId {
-    context.get_grid().select_hub(route, |peer| context.rate_peer(peer))
+fn select_hub(view: &ClusterView, route: u8) -> ReplicaId {
+    view.get_grid().select_hub(route, |peer| view.rate_peer(peer))
 }
 
 /// Chooses the forwarders that send frame `frame_number` to the other regions, one for each copy.
 ///
 /// The frames rotate over the forwarders and over their relays. Each connection then carries so few that a lost packet
 /// delays hardly any other, and its congestion window does not limit the region.
-fn assign_relay_duty(context: &Context, route: u8, forwarders: &[ReplicaId], frame_number: usize) -> RelayDuty {
-    let (grid, copy_count) = (context.get_grid(), context.get_copy_count());
+fn assign_relay_senders(
+    view: &ClusterView,
+    route: u8,
+    forwarders: &[ReplicaId],
+    frame_number: usize,
+) -> RelayAssignment {
+    let (grid, copy_count) = (view.get_grid(), view.get_copy_count());
     // A replica's relays are in the row that it has itself, and copies are merged only within one row.
-    let row = grid.get_route_row(context.region, route);
-    let rate_sender = |&peer: &ReplicaId| (context.rate_carrier(peer), grid.find_row(peer) != row);
+    let row = grid.get_route_row(view.region, route);
+    let rate_sender = |&peer: &ReplicaId| (view.rate_carrier(peer), grid.find_row(peer) != row);
     let mut senders = select_best(forwarders.to_vec(), copy_count, rate_sender);
     let sender_count = senders.len();
     senders.rotate_left(frame_number % sender_count);
     senders.truncate(copy_count);
-    RelayDuty { senders, relay_index: (frame_number / sender_count) as u8 }
+    RelayAssignment { senders, relay_index: (frame_number / sender_count) as u8 }
 }

@@ -6,8 +6,9 @@ use latchdb_command::{RegionId, ReplicaId};
 use rand::seq::IndexedRandom;
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::context::Context;
 use crate::message::{Gossip, Message};
+use crate::outbox::Outbox;
+use crate::view::{ClusterView, Random};
 
 /// How long gossip describes its sender.
 const PROGRESS_LIFETIME: Micros = 3 * SECOND;
@@ -33,11 +34,11 @@ pub(crate) struct Gossiper {
     gossip_count: u64,
 }
 
-pub(crate) fn build_gossip(context: &Context) -> Box<Gossip> {
+pub(crate) fn build_gossip(view: &ClusterView) -> Box<Gossip> {
     Box::new(Gossip {
-        frontier: context.table.get_frontier(),
-        region_bytes: context.table.get_region_bytes().to_vec(),
-        removed: context.membership.list_removed(),
+        frontier: view.table.get_frontier(),
+        region_bytes: view.table.get_region_bytes().to_vec(),
+        removed: view.membership.list_removed(),
         is_blocked: false,
         reply_request: None,
         reply_to: None,
@@ -46,10 +47,10 @@ pub(crate) fn build_gossip(context: &Context) -> Box<Gossip> {
 
 /// Answers `request` with a frontier that also names each retired stream that the requester lacks. Found only
 /// through the batches that retired them, those streams would cost a round trip for each link of their chain.
-pub(crate) fn build_gossip_reply(context: &Context, request: &Gossip) -> Box<Gossip> {
-    let mut reply = build_gossip(context);
-    let known = context.table.expand_frontier(&request.frontier);
-    let positions = context.table.get_streams().iter().map(|state| (state.descriptor.stream, state.sequence));
+pub(crate) fn build_gossip_reply(view: &ClusterView, request: &Gossip) -> Box<Gossip> {
+    let mut reply = build_gossip(view);
+    let known = view.table.expand_frontier(&request.frontier);
+    let positions = view.table.get_streams().iter().map(|state| (state.descriptor.stream, state.sequence));
     reply.frontier.join(&positions.filter(|&(stream, sequence)| sequence > known.get_sequence(stream)).collect());
     reply.reply_to = request.reply_request;
     reply
@@ -59,23 +60,30 @@ impl Gossiper {
     /// Gossips to one peer in the region. Every other time, it adds one live relay, and one unreachable relay of each
     /// region. That gossip waits for its connection, and so reports a heal before a probe could return. `relays` are
     /// ordered by region.
-    pub fn run_timers(&mut self, context: &mut Context, relays: &[ReplicaId], is_blocked: bool) {
-        self.progress.retain(|_, peer| context.now < peer.received_at + PROGRESS_LIFETIME);
-        if context.now < self.next_gossip_at {
+    pub fn run_timers(
+        &mut self,
+        view: &ClusterView,
+        outbox: &mut Outbox,
+        random: &mut Random,
+        relays: &[ReplicaId],
+        is_blocked: bool,
+    ) {
+        self.progress.retain(|_, peer| view.now < peer.received_at + PROGRESS_LIFETIME);
+        if view.now < self.next_gossip_at {
             return;
         }
-        self.next_gossip_at = context.now + context.settings.gossip_interval_ms * MILLISECOND;
+        self.next_gossip_at = view.now + view.settings.gossip_interval_ms * MILLISECOND;
         self.gossip_count += 1;
-        let local: Vec<ReplicaId> = context.list_local_peers().filter(|&peer| context.is_live(peer)).collect();
+        let local: Vec<ReplicaId> = view.list_local_peers().filter(|&peer| view.is_live(peer)).collect();
         let relays = if self.gossip_count.is_multiple_of(2) { relays } else { &[] };
-        let (live, unreachable): (Vec<ReplicaId>, Vec<_>) = relays.iter().partition(|&&relay| context.is_live(relay));
-        let get_region = |&relay: &ReplicaId| context.membership.get_region(relay);
+        let (live, unreachable): (Vec<ReplicaId>, Vec<_>) = relays.iter().partition(|&&relay| view.is_live(relay));
+        let get_region = |&relay: &ReplicaId| view.membership.get_region(relay);
         let unreachable_by_region = unreachable.chunk_by(|left, right| get_region(left) == get_region(right));
         let groups = [&local[..], &live].into_iter().chain(unreachable_by_region);
-        let destinations = groups.filter_map(|group| group.choose(&mut context.random)).copied().collect();
-        let mut gossip = build_gossip(context);
+        let destinations = groups.filter_map(|group| group.choose(random)).copied().collect();
+        let mut gossip = build_gossip(view);
         gossip.is_blocked = is_blocked;
-        context.outbox.multicast_message(destinations, Message::Gossip(gossip));
+        outbox.multicast_message(destinations, Message::Gossip(gossip));
     }
 
     pub fn record_progress(&mut self, now: Micros, peer: ReplicaId, region_bytes: Vec<u64>) {

@@ -5,9 +5,9 @@
 //! stays prompt.
 
 use latchdb_command::StreamId;
+use latchdb_stream::StreamMap;
 
 use crate::clock::{Micros, SECOND};
-use crate::stream_map::StreamMap;
 
 const MAX_EXTENSION: Micros = SECOND;
 /// Overload also lengthens the round trips within a region. Frames that are late while those are short went around a

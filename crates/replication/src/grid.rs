@@ -6,9 +6,9 @@
 //! the loss of a group removes whole columns and no forwarder of the others.
 
 use latchdb_command::{RegionId, ReplicaId};
+use latchdb_stream::Membership;
 
-use crate::fitness::Fitness;
-use crate::membership::Membership;
+use crate::health::Health;
 
 /// Up to this size a region is one column, and needs one hop.
 const MAX_SINGLE_COLUMN_SIZE: usize = 12;
@@ -76,18 +76,18 @@ impl Grid {
 
     /// Returns one member of every column: the one in `row`, unless it is slow. Substitutes come from the last
     /// full row upward, because the first rows have frames of their own, and hubs come from the very end.
-    pub fn select_forwarders(&self, row: usize, rate_peer: impl Fn(ReplicaId) -> Fitness) -> Vec<ReplicaId> {
+    pub fn select_forwarders(&self, row: usize, rate_peer: impl Fn(ReplicaId) -> Health) -> Vec<ReplicaId> {
         let select_forwarder = |column| {
             let substitutes = self.list_column(column).collect::<Vec<_>>();
             let (full_rows, last_row) = substitutes.split_at(self.get_route_count().min(substitutes.len()));
             let candidates = substitutes.get(row).into_iter().chain(full_rows.iter().rev()).chain(last_row);
-            candidates.copied().min_by_key(|&candidate| rate_peer(candidate).max(Fitness::Normal))
+            candidates.copied().min_by_key(|&candidate| rate_peer(candidate).max(Health::Normal))
         };
         (0..self.column_count).filter_map(select_forwarder).collect()
     }
 
     /// Returns the hub of `route`. Hubs of consecutive routes are in different failure groups where sizes allow.
-    pub fn select_hub(&self, route: u8, rate_peer: impl Fn(ReplicaId) -> Fitness) -> ReplicaId {
+    pub fn select_hub(&self, route: u8, rate_peer: impl Fn(ReplicaId) -> Health) -> ReplicaId {
         let mut candidates: Vec<ReplicaId> = self.members.iter().rev().copied().collect();
         candidates.sort_by_cached_key(|&candidate| rate_peer(candidate));
         candidates[usize::from(route) % candidates.len()]
@@ -128,7 +128,7 @@ mod tests {
         for (size, group_count) in [(3, 3), (12, 3), (13, 3), (40, 3), (41, 5), (30, 30), (200, 3)] {
             let grid = build_grid(size, group_count);
             let is_live = |replica: ReplicaId| replica.0 % 7 != 6;
-            let rate_peer = |peer| if is_live(peer) { Fitness::Normal } else { Fitness::Unreachable };
+            let rate_peer = |peer| if is_live(peer) { Health::Normal } else { Health::Unreachable };
             for row in 0..size.div_ceil(grid.column_count) {
                 let forwarders = grid.select_forwarders(row, rate_peer).into_iter().filter(|&member| is_live(member));
                 let reached = forwarders.flat_map(|forwarder| grid.list_column_peers(forwarder).chain([forwarder]));
@@ -146,18 +146,18 @@ mod tests {
         let grid = build_grid(40, 3);
         let rows = (0..5).map(|region| grid.get_route_row(RegionId(region), 0));
         let mut members: Vec<ReplicaId> =
-            rows.flat_map(|row| grid.select_forwarders(row, |_| Fitness::Normal)).collect();
-        members.push(grid.select_hub(0, |_| Fitness::Normal));
+            rows.flat_map(|row| grid.select_forwarders(row, |_| Health::Normal)).collect();
+        members.push(grid.select_hub(0, |_| Health::Normal));
         assert_eq!((members.len(), BTreeSet::from_iter(members).len()), (31, 31));
     }
 
     #[test]
     fn replaces_a_slow_member_by_one_without_a_role() {
         let grid = build_grid(40, 3);
-        let rate_peer = |peer: ReplicaId| if [0, 39].contains(&peer.0) { Fitness::Slow } else { Fitness::Normal };
+        let rate_peer = |peer: ReplicaId| if [0, 39].contains(&peer.0) { Health::Slow } else { Health::Normal };
         assert_eq!(grid.select_forwarders(0, rate_peer)[..2], [ReplicaId(30), ReplicaId(1)]);
         assert_eq!(grid.select_hub(0, rate_peer), ReplicaId(38));
-        assert_eq!(grid.select_forwarders(0, |_| Fitness::Slow)[0], ReplicaId(0));
+        assert_eq!(grid.select_forwarders(0, |_| Health::Slow)[0], ReplicaId(0));
     }
 
     #[test]

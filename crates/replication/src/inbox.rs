@@ -3,11 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use latchdb_command::{Frontier, RegionId, RegionSet, StreamId};
+use latchdb_stream::{Close, Entry, HeldStreams, StreamMap};
 
-use crate::context::Context;
-use crate::entry::{Close, Entry};
-use crate::holder::HeldStreams;
-use crate::stream_map::StreamMap;
+use crate::view::ClusterView;
 
 /// An empty queue releases the rest of the capacity that a backlog needed.
 const IDLE_QUEUE_CAPACITY: usize = 16;
@@ -88,9 +86,9 @@ impl Inbox {
     }
 
     /// Whether a fetch can help `region`. While it is paused, that takes a chosen snapshot, and room for the reply.
-    pub fn accepts_fetches(&self, context: &Context, region: RegionId) -> bool {
+    pub fn accepts_fetches(&self, view: &ClusterView, region: RegionId) -> bool {
         !self.pause.regions.contains(region)
-            || (!self.pause.awaiting_snapshot.contains(region) && self.has_room_in_order(context, region))
+            || (!self.pause.awaiting_snapshot.contains(region) && self.has_room_in_order(view, region))
     }
 
     pub fn set_pause(&mut self, pause: Pause, held: &HeldStreams) {
@@ -102,8 +100,7 @@ impl Inbox {
 
     pub fn schedule_all_streams(&mut self, held: &HeldStreams) {
         self.blocked.clear();
-        let streams: Vec<StreamId> =
-            self.queues.keys().copied().chain(held.list_streams().map(|(stream, _)| stream)).collect();
+        let streams: Vec<StreamId> = self.queues.keys().copied().chain(held.list_streams()).collect();
         streams.into_iter().for_each(|stream| self.schedule_stream(stream));
     }
 
@@ -112,9 +109,9 @@ impl Inbox {
     }
 
     /// Whether a scheduled stream has received the entry `entry_count` positions after its last applied one.
-    pub fn has_backlog(&self, context: &Context, held: &HeldStreams, entry_count: u64) -> bool {
+    pub fn has_backlog(&self, view: &ClusterView, held: &HeldStreams, entry_count: u64) -> bool {
         self.scheduled.iter().any(|&stream| {
-            let sequence = context.table.get_sequence(stream) + entry_count;
+            let sequence = view.table.get_sequence(stream) + entry_count;
             self.get_entry(stream, sequence).is_some() || held.get_committed_entry(stream, sequence).is_some()
         })
     }
@@ -130,8 +127,8 @@ impl Inbox {
 
     /// Whether an entry of `region` fits that follows the received entries of its stream. Such entries may exceed
     /// `inbox_bytes`, because without them the others are useless. A paused region leaves some of that room to the rest.
-    fn has_room_in_order(&self, context: &Context, region: RegionId) -> bool {
-        let limit = context.settings.inbox_bytes;
+    fn has_room_in_order(&self, view: &ClusterView, region: RegionId) -> bool {
+        let limit = view.settings.inbox_bytes;
         let reserved = if self.pause.regions.contains(region) { limit / 4 } else { 0 };
         self.queued_bytes.total + reserved < 2 * limit
     }
@@ -150,16 +147,16 @@ impl Inbox {
     }
 
     /// Queues `entry` unless it is known, or the inbox is full and it cannot be applied at once.
-    pub fn insert_entry(&mut self, context: &Context, entry: Entry) {
+    pub fn insert_entry(&mut self, view: &ClusterView, entry: Entry) {
         let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
-        let applied = context.table.get_sequence(stream);
-        if sequence <= applied || context.table.get_close(stream).is_some() {
+        let applied = view.table.get_sequence(stream);
+        if sequence <= applied || view.table.get_close(stream).is_some() {
             return;
         }
-        let region = context.membership.get_stream_region(stream);
-        let has_room_in_order = self.has_room_in_order(context, region);
+        let region = view.membership.get_stream_region(stream);
+        let has_room_in_order = self.has_room_in_order(view, region);
         let queue = self.queues.entry(stream).or_default();
-        if self.queued_bytes.total < context.settings.inbox_bytes
+        if self.queued_bytes.total < view.settings.inbox_bytes
             || (has_room_in_order && sequence == queue.contiguous.max(applied) + 1)
             || (sequence == applied + 1 && !self.pause.regions.contains(region))
         {
@@ -172,9 +169,9 @@ impl Inbox {
 
     /// Returns the sequence up to which `stream` is applied, queued, committed in the local log, or about to be
     /// replaced by a state delta.
-    pub fn get_received_sequence(&mut self, context: &Context, held: &HeldStreams, stream: StreamId) -> u64 {
+    pub fn get_received_sequence(&mut self, view: &ClusterView, held: &HeldStreams, stream: StreamId) -> u64 {
         let queue = self.queues.entry(stream).or_default();
-        let floor = context.table.get_sequence(stream).max(self.pause.positions.get_sequence(stream));
+        let floor = view.table.get_sequence(stream).max(self.pause.positions.get_sequence(stream));
         queue.contiguous = queue.contiguous.max(floor);
         while queue.get_entry(queue.contiguous + 1).is_some()
             || held.get_committed_entry(stream, queue.contiguous + 1).is_some()
@@ -208,9 +205,9 @@ impl Inbox {
     }
 
     /// Removes and returns an entry that is next in its stream. The caller applies it before calling again.
-    pub fn pop_applicable_entry(&mut self, context: &Context, held: &HeldStreams) -> Option<Entry> {
+    pub fn pop_applicable_entry(&mut self, view: &ClusterView, held: &HeldStreams) -> Option<Entry> {
         while let Some(stream) = self.scheduled.pop_front() {
-            let Some(entry) = self.take_next_entry(context, held, stream) else {
+            let Some(entry) = self.take_next_entry(view, held, stream) else {
                 self.queues.entry(stream).and_modify(|queue| queue.is_scheduled = false);
                 continue;
             };
@@ -223,11 +220,11 @@ impl Inbox {
         None
     }
 
-    fn take_next_entry(&mut self, context: &Context, held: &HeldStreams, stream: StreamId) -> Option<Entry> {
-        let state = context.table.get_stream(stream);
+    fn take_next_entry(&mut self, view: &ClusterView, held: &HeldStreams, stream: StreamId) -> Option<Entry> {
+        let state = view.table.get_stream(stream);
         let sequence = state.map_or(0, |state| state.sequence) + 1;
         let is_closed = state.is_some_and(|state| state.close.is_some());
-        let (queue, region) = (self.queues.get_mut(&stream)?, context.membership.get_stream_region(stream));
+        let (queue, region) = (self.queues.get_mut(&stream)?, view.membership.get_stream_region(stream));
         while let Some(stale) = queue.entries.pop_front_if(|first| is_closed || first.get_sequence() < sequence) {
             self.queued_bytes.remove_entry(region, &stale);
         }
@@ -241,7 +238,7 @@ impl Inbox {
         // The log comes first: after a forced close it holds the `Close` at a sequence that a lost batch also had.
         let logged = held.get_committed_entry(stream, sequence);
         let entry = logged.as_ref().or(queue.entries.front().filter(|first| first.get_sequence() == sequence))?;
-        if context.table.find_missing_dependency(entry).is_some() {
+        if view.table.find_missing_dependency(entry).is_some() {
             self.blocked.insert(stream);
             return None;
         }

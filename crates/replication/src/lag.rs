@@ -23,7 +23,7 @@ const MIN_LOCAL_REPORT_COUNT: usize = 3;
 
 /// What a replica knows about the size of its next state delta.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct DeltaCost {
+pub struct StateDeltaCost {
     pub key_count: u64,
     /// The size of a state delta that it has just installed, or 0. The next can be as large, because its source has
     /// meanwhile installed the keys that this replica's region had changed.
@@ -52,7 +52,7 @@ impl<'a> LagRule<'a> {
         settings: &ReplicationSettings,
         applied_bytes: &'a [u64],
         queued_bytes: &'a [u64],
-        cost: DeltaCost,
+        cost: StateDeltaCost,
         is_serving: bool,
     ) -> LagRule<'a> {
         // After a partition every region has a backlog, and their sum must not cost more than one delta.
@@ -151,7 +151,7 @@ mod tests {
 
     fn find_lagging_regions(peers: &[[u64; 3]], evicted: RegionSet, excluded: RegionSet) -> RegionSet {
         let settings = ReplicationSettings { state_delta_threshold_bytes: Some(800), ..ReplicationSettings::default() };
-        let rule = LagRule::new(&settings, &[5000; 3], &[0; 3], DeltaCost::default(), true);
+        let rule = LagRule::new(&settings, &[5000; 3], &[0; 3], StateDeltaCost::default(), true);
         rule.find_lagging_regions(peers.iter().map(|bytes| &bytes[..]), evicted, excluded)
     }
 
@@ -159,7 +159,7 @@ mod tests {
     fn replay_of_all_regions_is_limited_by_the_size_of_the_store() {
         let settings = ReplicationSettings { inbox_bytes: 1 << 30, ..ReplicationSettings::default() };
         let get_limit = |region_count, key_count| {
-            LagRule::new(&settings, &vec![0; region_count], &[], DeltaCost { key_count, previous_bytes: 0 }, true)
+            LagRule::new(&settings, &vec![0; region_count], &[], StateDeltaCost { key_count, previous_bytes: 0 }, true)
                 .fetch_limit
         };
         assert_eq!(get_limit(1, 1_000_000), 64 << 20);
@@ -173,7 +173,7 @@ mod tests {
     fn queued_backlog_is_replayed_unless_it_costs_two_deltas() {
         let needs_delta = |backlog_mb: [u64; 5], queued_mb: [u64; 5], previous_mb: u64| {
             let [peer_bytes, queued_bytes] = [backlog_mb, queued_mb].map(|sizes| sizes.map(|size| size * 1_000_000));
-            let cost = DeltaCost { key_count: 30_000_000, previous_bytes: previous_mb * 1_000_000 };
+            let cost = StateDeltaCost { key_count: 30_000_000, previous_bytes: previous_mb * 1_000_000 };
             let rule = LagRule::new(&ReplicationSettings::default(), &[0; 5], &queued_bytes, cost, true);
             !rule.find_lagging_regions([&peer_bytes[..]].into_iter(), NONE, NONE).is_empty()
         };

@@ -1,11 +1,11 @@
 //! Messages between replicas. Any of them may be lost, duplicated or reordered.
 
 use latchdb_command::{Frontier, ReplicaId, StreamId, Timestamp};
+use latchdb_stream::{Descriptor, Entry, Membership, Reply, Request, are_in_range};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
-use crate::entry::{Batch, Close, Descriptor, Entry, Holder};
-use crate::fitness::Fitness;
+use crate::health::PeerStatus;
 
 /// Each pair of replicas has one connection per lane and direction, so that repair cannot delay commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -19,52 +19,6 @@ pub enum Lane {
     Repair,
 }
 
-/// Orders the attempts to close a stream. Round 0 is below every real ballot.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ballot {
-    pub round: u64,
-    pub proposer: Holder,
-}
-
-/// A proposed `Close`, with the batches below its length that may be on one disk only.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CloseValue {
-    pub close: Close,
-    pub tail: Vec<Batch>,
-}
-
-/// An acceptor's reply to `Prepare`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Promise {
-    pub stream: StreamId,
-    pub ballot: Ballot,
-    /// Whether the acceptor has not restarted since the stream opened, so that it cannot have forgotten anything.
-    pub is_certain: bool,
-    pub length: u64,
-    /// The stored batches that the acceptor does not know to be committed. In a forced close, also those beyond a gap
-    /// that another acceptor may fill.
-    pub tail: Vec<Batch>,
-    pub accepted: Option<(Ballot, CloseValue)>,
-}
-
-/// What a replica reports about itself in reply to a probe.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeerStatus {
-    pub incarnation: u64,
-    /// The replica appends to none of its streams of a lower generation.
-    pub active_generation: u64,
-    /// Whether its log works.
-    pub can_vote: bool,
-    /// Whether it accepts new streams to mirror.
-    pub can_mirror: bool,
-    pub is_leaving: bool,
-    /// Whether it cannot apply batches as fast as the cluster commits them.
-    pub is_backlogged: bool,
-    /// A moving average of the upper quartile of its round trips within its region.
-    pub round_trip_us: u32,
-    pub fitness: Fitness,
-}
-
 /// The role in which a replica receives the batches of its region on their way out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum GatherStage {
@@ -74,7 +28,7 @@ pub enum GatherStage {
 
 /// Tells the forwarders which of them send a hub's frame to the other regions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RelayDuty {
+pub struct RelayAssignment {
     /// Indexed by the rank of the copy.
     pub senders: Vec<ReplicaId>,
     /// Selects one of a sender's relays in each region, modulo their number.
@@ -105,22 +59,9 @@ pub enum Message {
         status: PeerStatus,
     },
 
-    /// From an origin to each holder, itself included.
-    Append {
-        descriptor: Descriptor,
-        committed: u64,
-        batch: Batch,
-    },
-    /// The holder has on disk every batch up to `sequence` that was not committed without it.
-    Appended {
-        stream: StreamId,
-        sequence: u64,
-    },
-    /// The holder, whose process is `incarnation`, stores no more batches of `stream`.
-    Fenced {
-        stream: StreamId,
-        incarnation: u64,
-    },
+    /// Mirroring and closing.
+    Request(Request),
+    Reply(Reply),
 
     /// Committed entries for a peer in the same region. `commit` stands for batches that the peer mirrors.
     Frame {
@@ -139,37 +80,13 @@ pub enum Message {
     Forward {
         #[serde(with = "crate::entry_list")]
         entries: Vec<Entry>,
-        duty: RelayDuty,
+        assignment: RelayAssignment,
     },
     /// Committed entries for a relay, which fans them out in its region after a delay that grows with `rank`.
     Relay {
         #[serde(with = "crate::entry_list")]
         entries: Vec<Entry>,
         rank: u8,
-    },
-
-    /// With a non-empty `removed`, every member of the cluster is an acceptor. `is_last_vote` says that the two other
-    /// holders have logged their votes, so that a holder whose log has failed may vote from memory.
-    Prepare {
-        descriptor: Descriptor,
-        ballot: Ballot,
-        removed: Vec<ReplicaId>,
-        is_last_vote: bool,
-    },
-    Promise(Box<Promise>),
-    Accept {
-        ballot: Ballot,
-        value: Box<CloseValue>,
-        is_last_vote: bool,
-    },
-    Accepted {
-        stream: StreamId,
-        ballot: Ballot,
-        is_certain: bool,
-    },
-    Rejected {
-        stream: StreamId,
-        promised: Ballot,
     },
 
     /// Asks the origin of a counted stream to admit `descriptor`. `watermarks` are the sender's, by scope.
@@ -216,6 +133,39 @@ impl Message {
             Message::Frame { .. } | Message::Forward { .. } | Message::Gather { .. } => Lane::Broadcast,
             Message::Fetched { .. } => Lane::Repair,
             _ => Lane::Control,
+        }
+    }
+
+    /// Whether the message names only known replicas, and has no number that could overflow.
+    pub(crate) fn is_valid(&self, membership: &Membership) -> bool {
+        match self {
+            Message::Probe { .. } | Message::QueryCheckpoint { .. } => true,
+            Message::ProbeReply { sent_at, status, .. } => are_in_range([*sent_at, status.active_generation]),
+            Message::Request(request) => membership.is_valid_request(request),
+            Message::Reply(reply) => membership.is_valid_reply(reply),
+            Message::Frame { entries, commit } => {
+                membership.are_valid_entries(entries)
+                    && commit
+                        .is_none_or(|(stream, sequence)| membership.is_valid_stream(stream) && are_in_range([sequence]))
+            }
+            Message::Forward { entries, .. } | Message::Gather { entries, .. } | Message::Relay { entries, .. } => {
+                membership.are_valid_entries(entries)
+            }
+            Message::RequestAdmission { descriptor, .. } => membership.is_valid_descriptor(descriptor),
+            Message::Gossip(gossip) => {
+                membership.is_valid_frontier(&gossip.frontier)
+                    && gossip.region_bytes.iter().all(|&bytes| are_in_range([bytes]))
+            }
+            Message::Fetch { stream, first, committed, .. } => {
+                membership.is_valid_stream(*stream) && are_in_range([*first, *committed])
+            }
+            Message::Fetched { stream, entries, applied, descriptor, .. } => {
+                membership.is_valid_stream(*stream)
+                    && membership.are_valid_entries(entries)
+                    && are_in_range([*applied])
+                    && descriptor.is_none_or(|descriptor| membership.is_valid_descriptor(&descriptor))
+            }
+            Message::ReportCheckpoint { frontier, .. } => membership.is_valid_frontier(frontier),
         }
     }
 }

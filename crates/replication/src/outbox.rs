@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use latchdb_command::{Frontier, ReplicaId};
+use latchdb_stream::Record;
 
-use crate::holder::Record;
 use crate::message::Message;
 
 /// Numbers the log records of one process.

@@ -2,8 +2,7 @@
 //! messages, and not more.
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::context::Context;
-use crate::fitness::{Fitness, find_quantile};
+use crate::health::{Health, PeerStatus, find_quantile};
 
 /// A round trip within a region is shorter than this unless its messages wait in queues.
 const NORMAL_ROUND_TRIP: Micros = 20 * MILLISECOND;
@@ -28,24 +27,19 @@ pub(crate) struct OverloadEstimate {
 }
 
 impl OverloadEstimate {
-    /// Returns the estimate that follows that of `context`. Up to a third of the region may be slow without effect,
-    /// since others pass frames on in their stead.
-    pub fn sample(context: &Context) -> OverloadEstimate {
-        let previous = context.overload;
-        let round_trips = context.list_local_peers().filter_map(|peer| context.detector.get_last_round_trip(peer));
-        let delay = find_quantile(round_trips.collect(), 49).saturating_sub(NORMAL_ROUND_TRIP).min(MAX_QUEUEING_DELAY);
+    /// Adds a sample of the last `round_trips` to the peers in the region, and of the `statuses` of the live ones of its
+    /// `member_count` members. Up to a third of them may be slow without effect, since others pass frames on for them.
+    pub fn add_sample(&mut self, now: Micros, round_trips: Vec<Micros>, statuses: &[PeerStatus], member_count: usize) {
+        let delay = find_quantile(round_trips, 49).saturating_sub(NORMAL_ROUND_TRIP).min(MAX_QUEUEING_DELAY);
         // One long pause of this process must not replace the average.
-        let weight = (context.now - previous.sampled_at).min(AVERAGING_PERIOD / 4);
-        let queueing_delay =
-            (previous.queueing_delay * (AVERAGING_PERIOD - weight) + delay * weight) / AVERAGING_PERIOD;
+        let weight = (now - self.sampled_at).min(AVERAGING_PERIOD / 4);
+        let queueing_delay = (self.queueing_delay * (AVERAGING_PERIOD - weight) + delay * weight) / AVERAGING_PERIOD;
 
-        let members = context.membership.get_region_members(context.region);
-        let statuses = members.iter().filter_map(|&member| context.get_live_status(member));
         let congested_count =
-            statuses.filter(|status| status.is_leaving || status.fitness == Fitness::Congested).count();
-        let min_percent = if 3 * congested_count >= members.len() { CONGESTED_INTERVAL_PERCENT } else { 100 };
+            statuses.iter().filter(|status| status.is_leaving || status.health == Health::Congested).count();
+        let min_percent = if 3 * congested_count >= member_count { CONGESTED_INTERVAL_PERCENT } else { 100 };
         let percent = (100 + 100 * queueing_delay / DELAY_PER_INTERVAL).clamp(min_percent, MAX_INTERVAL_PERCENT);
-        OverloadEstimate { queueing_delay, extra_interval_percent: percent - 100, sampled_at: context.now }
+        *self = OverloadEstimate { queueing_delay, extra_interval_percent: percent - 100, sampled_at: now };
     }
 
     /// Returns `timeout` unchanged unless messages wait in queues.
@@ -54,7 +48,7 @@ impl OverloadEstimate {
             + timeout / DELAY_PER_TIMEOUT_MS * (self.queueing_delay.saturating_sub(DELAY_PER_INTERVAL) / MILLISECOND)
     }
 
-    pub fn is_overloaded(&self) -> bool {
+    pub fn is_region_congested(&self) -> bool {
         self.extra_interval_percent + 100 >= CONGESTED_INTERVAL_PERCENT
     }
 

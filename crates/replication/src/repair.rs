@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use latchdb_command::{RegionSet, ReplicaId, StreamId};
+use latchdb_stream::{Descriptor, HeldStreams};
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::context::Context;
-use crate::entry::Descriptor;
-use crate::holder::HeldStreams;
+use crate::grace::GraceEstimator;
 use crate::inbox::Inbox;
 use crate::message::Message;
+use crate::outbox::Outbox;
+use crate::view::ClusterView;
 
 /// How long an advertised entry may still be on its way by broadcast, in addition to the ticks of its hops.
 const BROADCAST_GRACE: Micros = 40 * MILLISECOND;
@@ -57,6 +58,7 @@ impl Evictions {
 /// A stream in which some peer is ahead.
 #[derive(Default)]
 struct Gap {
+    stream: StreamId,
     /// The highest advertised sequence.
     target: u64,
     /// The number of batches that are known to be committed; `target` may be the sequence of the `Close`.
@@ -84,23 +86,25 @@ struct Gap {
 #[derive(Default)]
 pub(crate) struct Repairer {
     gaps: BTreeMap<StreamId, Gap>,
+    grace: GraceEstimator,
     next_client_fetch_at: Micros,
 }
 
 impl Repairer {
     /// Notes that the entry at `sequence` exists, and that `supplier` probably has the entries up to it.
-    pub fn record_supplier(&mut self, context: &Context, stream: StreamId, sequence: u64, supplier: ReplicaId) {
+    pub fn record_supplier(&mut self, view: &ClusterView, stream: StreamId, sequence: u64, supplier: ReplicaId) {
         let gap = self.gaps.entry(stream).or_insert_with(|| Gap {
+            stream,
             due_sequence: sequence,
-            fetch_at: context.now + get_grace(context),
-            progressed_at: context.now,
+            fetch_at: view.now + get_grace(view, &self.grace),
+            progressed_at: view.now,
             ..Gap::default()
         });
         gap.target = gap.target.max(sequence);
         gap.committed = gap.committed.max(sequence.saturating_sub(1));
         gap.suppliers.retain(|known| known.0 != supplier);
         gap.suppliers.push((supplier, sequence));
-        let is_alike = |known: &(ReplicaId, u64)| context.is_local(known.0) == context.is_local(supplier);
+        let is_alike = |known: &(ReplicaId, u64)| view.is_local(known.0) == view.is_local(supplier);
         if gap.suppliers.iter().filter(|known| is_alike(known)).count() > MAX_SUPPLIER_COUNT {
             let oldest = gap.suppliers.iter().position(is_alike).unwrap_or(0);
             gap.suppliers.remove(oldest);
@@ -110,25 +114,27 @@ impl Repairer {
     /// Sends one fetch to the origin, without waiting for gossip, the grace period or the relay.
     pub fn request_entries(
         &mut self,
-        context: &mut Context,
+        view: &ClusterView,
+        outbox: &mut Outbox,
         inbox: &mut Inbox,
         held: &HeldStreams,
         stream: StreamId,
         last: u64,
     ) {
-        let Some(state) = context.table.get_stream(stream).filter(|_| context.now >= self.next_client_fetch_at) else {
+        let Some(state) = view.table.get_stream(stream).filter(|_| view.now >= self.next_client_fetch_at) else {
             return;
         };
-        let (first, origin) = (inbox.get_received_sequence(context, held, stream) + 1, stream.get_origin());
-        if first <= last && origin != context.replica && !inbox.get_paused_regions().contains(state.region) {
-            self.next_client_fetch_at = context.now + CLIENT_FETCH_INTERVAL;
+        let (first, origin) = (inbox.get_received_sequence(view, held, stream) + 1, stream.get_origin());
+        if first <= last && origin != view.replica && !inbox.get_paused_regions().contains(state.region) {
+            self.next_client_fetch_at = view.now + CLIENT_FETCH_INTERVAL;
             let fetch = Message::Fetch { stream, first, last, committed: 0, max_bytes: MIN_FETCH_BYTES as u32 };
-            context.outbox.send_message(origin, fetch);
+            outbox.send_message(origin, fetch);
         }
     }
 
     /// Notes that a frame carried an entry of `stream`. A relay of the stream may fetch from its region at once.
     pub fn record_broadcast(&mut self, now: Micros, stream: StreamId, sequence: u64, is_relay: bool) {
+        self.grace.record_broadcast(now, stream, sequence);
         if let Some(gap) = self.gaps.get_mut(&stream) {
             gap.last_broadcast = Some((now, sequence));
             gap.is_relayed_here |= is_relay;
@@ -136,9 +142,9 @@ impl Repairer {
     }
 
     /// Returns the regions with a missing entry that only a state delta can replace.
-    pub fn find_evicted_regions(&self, context: &Context) -> RegionSet {
-        let evicted = self.gaps.iter().filter(|(_, gap)| gap.is_evicted(context));
-        evicted.map(|(&stream, _)| context.membership.get_stream_region(stream)).collect()
+    pub fn find_evicted_regions(&self, view: &ClusterView) -> RegionSet {
+        let evicted = self.gaps.iter().filter(|(_, gap)| gap.is_evicted(view));
+        evicted.map(|(&stream, _)| view.membership.get_stream_region(stream)).collect()
     }
 
     /// Whether some entry is overdue.
@@ -146,10 +152,10 @@ impl Repairer {
         self.gaps.values().any(|gap| gap.attempt_count > 0)
     }
 
-    pub fn run_timers(&mut self, context: &mut Context, inbox: &mut Inbox, held: &HeldStreams) {
-        context.grace.run_timers(context.now);
+    pub fn run_timers(&mut self, view: &ClusterView, outbox: &mut Outbox, inbox: &mut Inbox, held: &HeldStreams) {
+        self.grace.run_timers(view.now);
         let max_bytes = self.get_fetch_size();
-        self.gaps.retain(|&stream, gap| gap.advance(context, inbox, held, stream, max_bytes));
+        self.gaps.retain(|_, gap| gap.advance(view, outbox, inbox, held, &mut self.grace, max_bytes));
     }
 
     fn get_fetch_size(&self) -> u32 {
@@ -161,7 +167,8 @@ impl Repairer {
     /// Continues the repair of `stream` after a reply whose entries are already in the inbox.
     pub fn handle_fetched(
         &mut self,
-        context: &mut Context,
+        view: &ClusterView,
+        outbox: &mut Outbox,
         inbox: &mut Inbox,
         held: &mut HeldStreams,
         reply: FetchReply,
@@ -176,25 +183,25 @@ impl Repairer {
         if gap.requested.take_if(|first| *first == reply.first).is_none() {
             return;
         }
-        gap.remote_fetch_at = if context.is_local(reply.source) { gap.remote_fetch_at } else { 0 };
-        if reply.has_entries && inbox.get_received_sequence(context, held, reply.stream) < reply.first {
+        gap.remote_fetch_at = if view.is_local(reply.source) { gap.remote_fetch_at } else { 0 };
+        if reply.has_entries && inbox.get_received_sequence(view, held, reply.stream) < reply.first {
             // The inbox is full. Repeating the fetch at once would spin, and every duplicated reply would add a loop.
-            gap.fetch_at = context.now + FETCH_TIMEOUT;
+            gap.fetch_at = view.now + FETCH_TIMEOUT;
         } else if reply.has_entries {
             // The same supplier continues at once, even from another region.
-            gap.fetch_at = context.now;
+            gap.fetch_at = view.now;
             gap.due_sequence = gap.due_sequence.max(reply.applied.min(gap.target));
-            gap.is_relayed_here |= !context.is_local(reply.source);
+            gap.is_relayed_here |= !view.is_local(reply.source);
         } else {
             gap.suppliers.retain(|known| known.0 != reply.source);
             if reply.applied >= reply.first {
                 let is_home =
-                    context.membership.get_region(reply.source) == context.membership.get_stream_region(reply.stream);
-                gap.evictions.add_peer(reply.source, is_home, context.now);
+                    view.membership.get_region(reply.source) == view.membership.get_stream_region(reply.stream);
+                gap.evictions.add_peer(reply.source, is_home, view.now);
             }
-            gap.fetch_at = context.now + BROADCAST_GRACE * (gap.attempt_count as u64).saturating_sub(1).min(10);
+            gap.fetch_at = view.now + BROADCAST_GRACE * (gap.attempt_count as u64).saturating_sub(1).min(10);
         }
-        if !gap.advance(context, inbox, held, reply.stream, max_bytes) {
+        if !gap.advance(view, outbox, inbox, held, &mut self.grace, max_bytes) {
             self.gaps.remove(&reply.stream);
         }
     }
@@ -210,113 +217,112 @@ pub(crate) struct FetchReply {
     pub descriptor: Option<Descriptor>,
 }
 
-fn may_answer(context: &Context, peer: ReplicaId) -> bool {
-    context.membership.is_member(peer) && (context.is_live(peer) || !context.detector.is_probed(peer))
+fn may_answer(view: &ClusterView, peer: ReplicaId) -> bool {
+    view.membership.is_member(peer) && (view.is_live(peer) || !view.detector.is_probed(peer))
 }
 
-fn get_grace(context: &Context) -> Micros {
+fn get_grace(view: &ClusterView, grace: &GraceEstimator) -> Micros {
     BROADCAST_GRACE
-        + 2 * context.get_broadcast_tick()
-        + context.get_wide_area_tick()
-        + context.grace.get_extension(context.status.round_trip_us.into())
+        + 2 * view.get_broadcast_tick()
+        + view.get_wide_area_tick()
+        + grace.get_extension(view.status.round_trip_us.into())
 }
 
 impl Gap {
-    fn has_unheard_holder(&self, context: &Context) -> bool {
+    fn has_unheard_holder(&self, view: &ClusterView) -> bool {
         let is_unheard = |holder: &ReplicaId| {
-            *holder != context.replica && may_answer(context, *holder) && !self.evictions.peers.contains(holder)
+            *holder != view.replica && may_answer(view, *holder) && !self.evictions.peers.contains(holder)
         };
         self.descriptor.is_none_or(|descriptor| descriptor.list_replicas().iter().any(is_unheard))
     }
 
-    fn is_evicted(&self, context: &Context) -> bool {
-        self.attempt_count >= 3 && self.evictions.is_decisive(context.now, self.has_unheard_holder(context))
+    fn is_evicted(&self, view: &ClusterView) -> bool {
+        self.attempt_count >= 3 && self.evictions.is_decisive(view.now, self.has_unheard_holder(view))
     }
 
     /// Sends a fetch if one is due. Returns whether the gap remains.
     fn advance(
         &mut self,
-        context: &mut Context,
+        view: &ClusterView,
+        outbox: &mut Outbox,
         inbox: &mut Inbox,
         held: &HeldStreams,
-        stream: StreamId,
+        grace: &mut GraceEstimator,
         max_bytes: u32,
     ) -> bool {
-        let received = inbox.get_received_sequence(context, held, stream);
-        let close = held.find_close(context, stream);
+        let stream = self.stream;
+        let received = inbox.get_received_sequence(view, held, stream);
+        let close = held.find_close(&view.table, stream);
         if received >= self.target || close.is_some_and(|close| received > close.length) {
             return false;
         }
         if received > std::mem::replace(&mut self.received, received) {
-            self.progressed_at = context.now;
+            self.progressed_at = view.now;
             self.attempt_count = 0;
             self.evictions = Evictions::default();
             self.remote_fetch_at = 0;
             if self.requested.take_if(|first| *first <= received).is_some() {
-                self.fetch_at = context.now + get_grace(context);
+                self.fetch_at = view.now + get_grace(view, grace);
             }
         }
         if received >= self.due_sequence {
             self.due_sequence = self.target;
-            self.fetch_at = context.now + get_grace(context);
+            self.fetch_at = view.now + get_grace(view, grace);
         }
-        if context.now < self.fetch_at || !inbox.accepts_fetches(context, context.membership.get_stream_region(stream))
-        {
+        if view.now < self.fetch_at || !inbox.accepts_fetches(view, view.membership.get_stream_region(stream)) {
             return true;
         }
         // Frames that are late but complete will bring the entry. A fetch would double the traffic of a slow machine.
         if self
             .last_broadcast
-            .is_some_and(|(time, sequence)| sequence <= received && context.now < time + get_grace(context))
+            .is_some_and(|(time, sequence)| sequence <= received && view.now < time + get_grace(view, grace))
         {
             return true;
         }
-        self.descriptor = self.descriptor.or(context.table.get_stream(stream).map(|state| state.descriptor));
-        let Some(supplier) = self.select_supplier(context, stream) else {
-            self.fetch_at = context.now + get_grace(context);
+        self.descriptor = self.descriptor.or(view.table.get_stream(stream).map(|state| state.descriptor));
+        let Some(supplier) = self.select_supplier(view, stream) else {
+            self.fetch_at = view.now + get_grace(view, grace);
             return true;
         };
         let first = received + 1;
         let last = inbox.find_next_sequence(stream, first).map_or(u64::MAX, |next| next - 1);
-        context
-            .outbox
-            .send_message(supplier, Message::Fetch { stream, first, last, committed: self.committed, max_bytes });
-        context.grace.record_fetch(context.now, stream, first);
+        outbox.send_message(supplier, Message::Fetch { stream, first, last, committed: self.committed, max_bytes });
+        grace.record_fetch(view.now, stream, first);
         self.requested = Some(first);
         self.attempt_count += 1;
-        self.fetch_at = context.now + FETCH_TIMEOUT;
+        self.fetch_at = view.now + FETCH_TIMEOUT;
         // A holder that has advertised nothing is only a guess, and may be the failed origin.
         let is_large = last.min(self.target) - received > SMALL_GAP_ENTRY_COUNT;
-        if is_large && !context.is_local(supplier) && self.suppliers.iter().any(|known| known.0 == supplier) {
-            self.remote_fetch_at = context.now + REMOTE_FETCH_TIMEOUT;
+        if is_large && !view.is_local(supplier) && self.suppliers.iter().any(|known| known.0 == supplier) {
+            self.remote_fetch_at = view.now + REMOTE_FETCH_TIMEOUT;
         }
         true
     }
 
     /// Rotates through the peers that may have the next entry: local suppliers, remote ones, then the holders.
-    fn select_supplier(&self, context: &Context, stream: StreamId) -> Option<ReplicaId> {
+    fn select_supplier(&self, view: &ClusterView, stream: StreamId) -> Option<ReplicaId> {
         let may_cross_regions = self.is_relayed_here
             || !self.evictions.peers.is_empty()
-            || context.now >= self.progressed_at + RELAY_TIMEOUT
-            || context.rank_relays(stream.get_origin(), context.region).first() == Some(&context.replica);
+            || view.now >= self.progressed_at + RELAY_TIMEOUT
+            || view.rank_relays(stream.get_origin(), view.region).first() == Some(&view.replica);
         let advertised = self.suppliers.iter().rev().filter(|known| known.1 > self.received).map(|known| known.0);
-        let (local, remote): (Vec<_>, Vec<_>) = advertised.partition(|&peer| context.is_local(peer));
+        let (local, remote): (Vec<_>, Vec<_>) = advertised.partition(|&peer| view.is_local(peer));
         let holders =
             self.descriptor.map_or_else(|| vec![stream.get_origin()], |descriptor| descriptor.list_replicas());
         let mut candidates: Vec<ReplicaId> = Vec::new();
         // Once a cache in the stream's region lacks the entry, the others probably do too.
-        let remote = if self.evictions.has_home_peer && self.has_unheard_holder(context) { Vec::new() } else { remote };
+        let remote = if self.evictions.has_home_peer && self.has_unheard_holder(view) { Vec::new() } else { remote };
         for peer in local.into_iter().chain(remote).chain(holders) {
-            let is_allowed = peer != context.replica
-                && (context.is_local(peer) || (may_cross_regions && context.now >= self.remote_fetch_at));
-            if may_answer(context, peer) && is_allowed && !candidates.contains(&peer) {
+            let is_allowed = peer != view.replica
+                && (view.is_local(peer) || (may_cross_regions && view.now >= self.remote_fetch_at));
+            if may_answer(view, peer) && is_allowed && !candidates.contains(&peer) {
                 candidates.push(peer);
             }
         }
-        if self.evictions.peers.iter().any(|&peer| context.is_local(peer))
-            && candidates.iter().any(|&peer| !context.is_local(peer) && !self.evictions.peers.contains(&peer))
+        if self.evictions.peers.iter().any(|&peer| view.is_local(peer))
+            && candidates.iter().any(|&peer| !view.is_local(peer) && !self.evictions.peers.contains(&peer))
         {
-            candidates.retain(|&peer| !context.is_local(peer) || context.is_local(stream.get_origin()));
+            candidates.retain(|&peer| !view.is_local(peer) || view.is_local(stream.get_origin()));
         }
         if candidates.iter().any(|peer| !self.evictions.peers.contains(peer)) {
             candidates.retain(|peer| !self.evictions.peers.contains(peer));

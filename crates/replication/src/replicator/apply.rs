@@ -1,13 +1,13 @@
 //! Advances the stream table by committed entries.
 
 use latchdb_command::{RegionId, ReplicaId};
+use latchdb_stream::{Batch, Entry};
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
-use crate::entry::{Batch, Entry};
 
 /// How long a replica may apply without a break before it stops holding seals back, and before it sheds updates.
-const PROMISE_TIMEOUT: Micros = 100 * MILLISECOND;
+const FALLING_BEHIND_TIMEOUT: Micros = 100 * MILLISECOND;
 const BACKLOG_TIMEOUT: Micros = 500 * MILLISECOND;
 /// A replica that is always busy, but never this many entries behind on a stream, is keeping up.
 const BACKLOG_ENTRY_COUNT: u64 = 16;
@@ -22,21 +22,21 @@ impl Replicator {
     /// apply, so a third of the region must be backlogged with it.
     pub fn is_overloaded(&self) -> bool {
         let is_backlogged =
-            |&peer: &ReplicaId| self.context.get_live_status(peer).is_some_and(|status| status.is_backlogged);
+            |&peer: &ReplicaId| self.view.get_live_status(peer).is_some_and(|status| status.is_backlogged);
         self.is_backlogged()
-            && 3 * (1 + self.context.list_local_peers().filter(is_backlogged).count())
-                > self.context.list_local_peers().count()
+            && 3 * (1 + self.view.list_local_peers().filter(is_backlogged).count())
+                > self.view.list_local_peers().count()
     }
 
     /// Whether applying has had no break for long enough to delay answers.
     pub fn is_falling_behind(&self) -> bool {
-        self.backlogged_since.is_some_and(|since| self.context.now > since + PROMISE_TIMEOUT)
+        self.backlogged_since.is_some_and(|since| self.view.now > since + FALLING_BEHIND_TIMEOUT)
     }
 
     /// Whether this replica cannot apply batches as fast as the cluster commits them.
     pub fn is_backlogged(&self) -> bool {
-        self.backlogged_since.is_some_and(|since| self.context.now > since + BACKLOG_TIMEOUT)
-            && self.inbox.has_backlog(&self.context, &self.held, BACKLOG_ENTRY_COUNT)
+        self.backlogged_since.is_some_and(|since| self.view.now > since + BACKLOG_TIMEOUT)
+            && self.inbox.has_backlog(&self.view, &self.held, BACKLOG_ENTRY_COUNT)
     }
 
     /// Applies about `max_bytes` of entries to the stream table, and passes each to `visit` with its region. The caller
@@ -44,23 +44,23 @@ impl Replicator {
     pub fn apply_entries(&mut self, max_bytes: usize, mut visit: impl FnMut(RegionId, Entry)) {
         let mut byte_count = 0;
         while byte_count < max_bytes
-            && let Some(entry) = self.inbox.pop_applicable_entry(&self.context, &self.held)
+            && let Some(entry) = self.inbox.pop_applicable_entry(&self.view, &self.held)
         {
             byte_count += entry.get_size();
-            self.context.table.apply_entry(&entry, &self.context.membership);
-            let region = self.context.membership.get_stream_region(entry.get_stream());
+            self.view.table.apply_entry(&entry, &self.view.membership);
+            let region = self.view.membership.get_stream_region(entry.get_stream());
             match &entry {
                 Entry::Batch(batch) => self.cache_batch(region, batch),
                 Entry::Close(_) => self.counters.closed_streams += 1,
             }
             visit(region, entry);
         }
-        self.context.table.refresh_watermarks();
-        self.backlogged_since = self.inbox.has_work().then(|| self.backlogged_since.unwrap_or(self.context.now));
-        self.origin.is_behind = !self.inbox.get_paused_regions().is_empty() || self.is_falling_behind();
+        self.view.table.refresh_watermarks();
+        self.backlogged_since = self.inbox.has_work().then(|| self.backlogged_since.unwrap_or(self.view.now));
+        self.origin.set_behind(!self.inbox.get_paused_regions().is_empty() || self.is_falling_behind());
     }
 
     fn cache_batch(&mut self, region: RegionId, batch: &Batch) {
-        self.cache.insert_batch(region, batch.clone(), self.context.settings.cache_bytes_per_region);
+        self.cache.insert_batch(region, batch.clone(), self.view.settings.cache_bytes_per_region);
     }
 }

@@ -3,93 +3,63 @@
 use std::ops::RangeInclusive;
 
 use latchdb_command::{Frontier, ReplicaId, StreamId};
+use latchdb_stream::{Entry, StreamState};
 
 use super::Replicator;
-use crate::entry::{Close, Entry, Holder};
 use crate::gossip::build_gossip_reply;
+use crate::health::PeerStatus;
 use crate::message::{Gossip, Message};
 use crate::repair::FetchReply;
-use crate::table::StreamState;
-use crate::truncation::Truncator;
-
-/// Larger batches of this replica take turns with other streams. With priority they would starve those streams under
-/// overload, and hide the backlog from admission control.
-const MAX_PRIORITIZED_PAYLOAD_BYTES: usize = 8 << 10;
 
 impl Replicator {
     /// `source` has the same members as this replica, or fewer.
     pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
-        if !self.context.membership.is_valid_message(&message) {
+        if !message.is_valid(&self.view.membership) {
             tracing::warn!(source = source.0, "dropped an invalid peer message");
-        } else if self.context.membership.is_member(source) {
+        } else if self.view.membership.is_member(source) {
             self.dispatch_message(source, message);
             self.deliver_loopback();
         }
     }
 
     pub(super) fn deliver_loopback(&mut self) {
-        while let Some(message) = self.context.outbox.pop_loopback() {
-            self.dispatch_message(self.context.replica, message);
+        while let Some(message) = self.outbox.pop_loopback() {
+            self.dispatch_message(self.view.replica, message);
         }
     }
 
     fn dispatch_message(&mut self, source: ReplicaId, message: Message) {
-        let context = &mut self.context;
+        let (view, outbox) = (&self.view, &mut self.outbox);
+        let now = view.now;
         match message {
             Message::Probe { incarnation, sent_at } => {
-                context.detector.handle_probe(source, incarnation, context.now);
-                context
-                    .outbox
-                    .send_message(source, Message::ProbeReply { incarnation, sent_at, status: context.status });
+                let status = PeerStatus { active_generation: self.origin.get_active_generation(), ..view.status };
+                outbox.send_message(source, Message::ProbeReply { incarnation, sent_at, status });
+                self.view.detector.handle_probe(source, incarnation, now);
             }
             Message::ProbeReply { incarnation, sent_at, status } => {
-                if incarnation == context.status.incarnation {
-                    context.detector.handle_reply(source, sent_at, status, context.now);
+                if incarnation == view.status.incarnation {
+                    self.view.detector.handle_reply(source, sent_at, status, now);
                 }
             }
-            Message::Append { descriptor, committed, batch } => {
-                self.held.handle_append(context, descriptor, committed, batch);
-                self.inbox.schedule_stream(descriptor.stream);
-            }
-            Message::Appended { stream, sequence } => {
-                for batch in self.origin.handle_appended(context, source, stream, sequence) {
-                    self.held.raise_committed(stream, batch.sequence);
-                    if batch.payload.len() <= MAX_PRIORITIZED_PAYLOAD_BYTES {
-                        self.inbox.prioritize_stream(stream);
-                    } else {
-                        self.inbox.schedule_stream(stream);
-                    }
-                    if context.get_grid().has_rows() {
-                        self.gatherer.publish_batch(Entry::Batch(batch));
-                    } else {
-                        self.broadcaster.publish_entry(context, Entry::Batch(batch));
-                    }
-                }
-            }
-            Message::Fenced { stream, incarnation } => {
-                self.origin.handle_fenced(context, &self.held, stream, Holder { replica: source, incarnation });
-            }
+            Message::Request(request) => self.handle_request(source, request),
+            Message::Reply(reply) => self.handle_reply(source, reply),
             Message::Frame { entries, commit } => {
-                for entry in entries {
-                    if !self.context.get_grid().has_rows() {
-                        self.broadcaster.observe_entry(&entry);
-                    }
-                    self.receive_broadcast(source, entry);
-                }
+                self.handle_frame(source, entries);
                 if let Some((stream, sequence)) = commit {
                     self.held.raise_committed(stream, sequence);
                     self.inbox.schedule_stream(stream);
                     self.check_gap(source, stream, sequence);
                 }
             }
-            Message::Gather { entries, .. } if !context.get_grid().has_rows() => {
-                entries.into_iter().for_each(|entry| self.broadcaster.publish_entry(context, entry));
+            Message::Gather { entries, .. } if !view.get_grid().has_rows() => {
+                entries.into_iter().for_each(|entry| self.broadcaster.publish_entry(view, entry));
             }
             Message::Gather { entries, stage, route } => {
                 entries.into_iter().for_each(|entry| self.gatherer.collect_entry(stage, route, entry));
             }
-            Message::Forward { entries, duty } => {
-                self.broadcaster.perform_relay_duty(context, &entries, &duty);
+            Message::Forward { entries, assignment } => {
+                self.broadcaster.send_assigned_frame(view, outbox, &entries, &assignment);
                 for entry in entries {
                     self.broadcaster.forward_entry(&entry);
                     self.receive_broadcast(source, entry);
@@ -97,96 +67,72 @@ impl Replicator {
             }
             Message::Relay { entries, rank } => {
                 for entry in entries {
-                    self.broadcaster.relay_entry(&self.context, entry.clone(), rank);
+                    self.broadcaster.relay_entry(&self.view, entry.clone(), rank);
                     self.receive_broadcast(source, entry);
                 }
             }
-            Message::Prepare { descriptor, ballot, removed, is_last_vote } => {
-                self.remove_members(&removed);
-                self.held.handle_prepare(&mut self.context, descriptor, ballot, !removed.is_empty(), is_last_vote);
-                // A promise may freeze the stream until its `Close` is logged, and a queued one will not arrive again.
-                if let Some(close) = self.inbox.find_close(descriptor.stream) {
-                    self.held.record_close(&mut self.context, close);
-                    self.inbox.schedule_stream(descriptor.stream);
-                }
-                if self.origin.get_descriptor() == Some(descriptor) {
-                    self.origin.maintain_stream(&mut self.context, &self.held);
-                }
-            }
-            Message::Promise(promise) => self.closer.handle_promise(context, source, *promise),
-            Message::Accept { ballot, value, is_last_vote } => {
-                self.held.handle_accept(context, ballot, value, is_last_vote)
-            }
-            Message::Accepted { stream, ballot, is_certain } => {
-                if let Some(value) = self.closer.handle_accepted(context, source, stream, ballot, is_certain) {
-                    tracing::info!(origin = stream.get_origin().0, length = value.close.length, "closed a stream");
-                    for entry in value.tail.into_iter().map(Entry::Batch).chain([Entry::Close(Box::new(value.close))]) {
-                        self.broadcaster.publish_entry(&self.context, entry.clone());
-                        self.receive_entry(source, entry);
-                    }
-                }
-            }
-            Message::Rejected { stream, promised } => self.closer.handle_rejected(context, stream, promised),
             Message::RequestAdmission { descriptor, watermarks } => {
-                if self.closer.is_admissible(context, descriptor, watermarks) {
-                    self.origin.admit_stream(context, descriptor);
+                if self.closer.is_admissible(view, descriptor, watermarks) {
+                    self.origin.admit_stream(view, descriptor);
                 }
             }
             Message::Gossip(gossip) => self.handle_gossip(source, *gossip),
             Message::Fetch { stream, first, last, committed, max_bytes } => {
                 let reply = self.handle_fetch(stream, first..=last, committed, max_bytes as usize);
-                self.context.outbox.send_message(source, reply);
+                self.outbox.send_message(source, reply);
             }
             Message::Fetched { stream, first, entries, applied, descriptor } => {
                 let reply = FetchReply { source, stream, first, has_entries: !entries.is_empty(), applied, descriptor };
                 self.counters.fetched_batches += entries.len() as u64;
                 entries.into_iter().for_each(|entry| self.receive_entry(source, entry));
-                self.repairer.handle_fetched(&mut self.context, &mut self.inbox, &mut self.held, reply);
+                self.repairer.handle_fetched(&self.view, &mut self.outbox, &mut self.inbox, &mut self.held, reply);
             }
             Message::QueryCheckpoint { round, is_urgent } => {
                 if self.catch_up.is_voter() {
-                    Truncator::handle_query(context, source, round, is_urgent);
+                    if is_urgent {
+                        self.disk.request_checkpoint(view);
+                    }
+                    let frontier = view.select_local_streams(self.disk.get_checkpoint());
+                    outbox.send_message(source, Message::ReportCheckpoint { round, frontier });
                 }
             }
             Message::ReportCheckpoint { round, frontier } => self.truncator.handle_report(source, round, frontier),
         }
     }
 
+    pub(super) fn handle_frame(&mut self, source: ReplicaId, entries: Vec<Entry>) {
+        for entry in entries {
+            if !self.view.get_grid().has_rows() {
+                self.broadcaster.observe_entry(&entry);
+            }
+            self.receive_broadcast(source, entry);
+        }
+    }
+
     fn receive_broadcast(&mut self, source: ReplicaId, entry: Entry) {
         let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
-        self.context.grace.record_broadcast(self.context.now, stream, sequence);
-        self.gatherer.confirm_entry(&self.context, source, &entry);
+        self.gatherer.confirm_entry(&self.view, source, &entry);
         self.receive_entry(source, entry);
-        self.repairer.record_broadcast(self.context.now, stream, sequence, !self.context.is_local(source));
+        self.repairer.record_broadcast(self.view.now, stream, sequence, !self.view.is_local(source));
     }
 
-    fn receive_entry(&mut self, source: ReplicaId, entry: Entry) {
+    pub(super) fn receive_entry(&mut self, source: ReplicaId, entry: Entry) {
         let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
         match &entry {
-            Entry::Close(close) => self.record_close(close),
-            Entry::Batch(batch) if self.context.is_local(stream.get_origin()) => self.origin.observe_watermarks(batch),
+            Entry::Close(close) => self.receive_close(close),
+            Entry::Batch(batch) if self.view.is_local(stream.get_origin()) => self.origin.observe_watermarks(batch),
             Entry::Batch(_) => {}
         }
-        self.inbox.insert_entry(&self.context, entry);
+        self.inbox.insert_entry(&self.view, entry);
         self.check_gap(source, stream, sequence);
-    }
-
-    /// The last batches of a failed origin may have been lost with it, and other regions would take a second to fetch
-    /// them. Its mirrors therefore broadcast them with the `Close`.
-    fn record_close(&mut self, close: &Close) {
-        if self.held.record_close(&mut self.context, close) && !self.context.is_running(close.descriptor.holders[0]) {
-            for batch in self.held.list_last_batches(close) {
-                self.broadcaster.publish_entry(&self.context, Entry::Batch(batch));
-            }
-        }
     }
 
     /// Notes a gap if entries of `stream` up to `sequence`, which `source` has seen, are missing here.
     fn check_gap(&mut self, source: ReplicaId, stream: StreamId, sequence: u64) {
-        if sequence > self.context.table.get_sequence(stream)
-            && sequence > self.inbox.get_received_sequence(&self.context, &self.held, stream)
+        if sequence > self.view.table.get_sequence(stream)
+            && sequence > self.inbox.get_received_sequence(&self.view, &self.held, stream)
         {
-            self.repairer.record_supplier(&self.context, stream, sequence, source);
+            self.repairer.record_supplier(&self.view, stream, sequence, source);
         }
     }
 
@@ -200,19 +146,19 @@ impl Replicator {
     /// Asks the origin of `stream` for the entries up to `sequence`, for which a client is waiting. The client is not
     /// trusted, so this records no gap.
     pub fn request_entries(&mut self, stream: StreamId, sequence: u64) {
-        self.repairer.request_entries(&mut self.context, &mut self.inbox, &self.held, stream, sequence);
+        self.repairer.request_entries(&self.view, &mut self.outbox, &mut self.inbox, &self.held, stream, sequence);
     }
 
     fn handle_gossip(&mut self, source: ReplicaId, gossip: Gossip) {
         self.remove_members(&gossip.removed);
         self.handle_frontier(source, &gossip.frontier);
         if gossip.reply_request.is_some() || gossip.is_blocked {
-            let reply = build_gossip_reply(&self.context, &gossip);
-            self.context.outbox.send_message(source, Message::Gossip(reply));
+            let reply = build_gossip_reply(&self.view, &gossip);
+            self.outbox.send_message(source, Message::Gossip(reply));
         }
-        self.gossiper.record_progress(self.context.now, source, gossip.region_bytes);
-        if gossip.reply_to == Some(self.context.status.incarnation) {
-            self.catch_up.record_frontier(&self.context, source, gossip.frontier);
+        self.gossiper.record_progress(self.view.now, source, gossip.region_bytes);
+        if gossip.reply_to == Some(self.view.status.incarnation) {
+            self.catch_up.record_frontier(&self.view, source, gossip.frontier);
         }
     }
 
@@ -224,7 +170,7 @@ impl Replicator {
         committed: u64,
         max_bytes: usize,
     ) -> Message {
-        let (state, first) = (self.context.table.get_stream(stream), *range.start());
+        let (state, first) = (self.view.table.get_stream(stream), *range.start());
         let applied = state.map_or(0, StreamState::get_batch_count);
         // After a restart, the checkpoint may be the only record that a logged batch is committed.
         self.held.raise_committed(stream, committed.max(applied));
@@ -252,11 +198,10 @@ impl Replicator {
 #[cfg(test)]
 mod tests {
     use latchdb_command::{RegionId, RegionSet};
+    use latchdb_stream::{Ballot, Batch, Control, Descriptor, Holder, Membership, Promise, Record, Reply, Request};
 
     use super::*;
-    use crate::message::{Ballot, Promise};
-    use crate::proposal::{Proposal, Quorum};
-    use crate::{Batch, Control, Descriptor, Membership, Output, Record, ReplicatorOptions};
+    use crate::{Output, ReplicatorOptions};
 
     const PEER: ReplicaId = ReplicaId(2);
 
@@ -295,7 +240,7 @@ mod tests {
         while let Some(output) = replicator.poll_output() {
             match output {
                 Output::Write { ticket, .. } => replicator.handle_sync(ticket),
-                Output::Send { message: Message::Promise(promise), .. } => promises.push(*promise),
+                Output::Send { message: Message::Reply(Reply::Promise(promise)), .. } => promises.push(*promise),
                 _ => {}
             }
         }
@@ -304,7 +249,7 @@ mod tests {
 
     fn build_prepare(descriptor: Descriptor, removed: Vec<ReplicaId>, is_last_vote: bool) -> Message {
         let ballot = Ballot { round: 1, proposer: Holder { replica: PEER, incarnation: 1 } };
-        Message::Prepare { descriptor, ballot, removed, is_last_vote }
+        Message::Request(Request::Prepare { descriptor, ballot, removed, is_last_vote })
     }
 
     #[test]
@@ -315,46 +260,6 @@ mod tests {
             replicator.handle_message(PEER, build_prepare(descriptor, Vec::new(), is_last_vote));
             assert_eq!(collect_promises(&mut replicator).len(), expected_count);
         }
-    }
-
-    /// Returns the destinations and the `is_last_vote` flag of each pending `Prepare` and `Accept` to a peer.
-    fn collect_vote_requests(replicator: &mut Replicator) -> Vec<(Vec<ReplicaId>, bool)> {
-        let parse_request = |output| match output {
-            Output::Send {
-                destinations,
-                message: Message::Prepare { is_last_vote, .. } | Message::Accept { is_last_vote, .. },
-            } => Some((destinations, is_last_vote)),
-            _ => None,
-        };
-        std::iter::from_fn(|| replicator.poll_output()).filter_map(parse_request).collect()
-    }
-
-    #[test]
-    fn proposer_requests_the_last_vote_of_each_phase_only_after_two_holders_have_voted() {
-        let (mut replicator, descriptor) = build_holder();
-        let ballot = Ballot { round: 1, proposer: replicator.context.get_identity() };
-        let mut proposal = Proposal::new(ballot, Quorum::Holders, descriptor, None);
-        let promise =
-            Promise { stream: descriptor.stream, ballot, is_certain: false, length: 0, tail: vec![], accepted: None };
-        for is_accept_phase in [false, true] {
-            // The second vote is a duplicate of the first.
-            for (voter, is_last_vote) in [(0, false), (0, false), (1, true)] {
-                let (context, voter) = (&mut replicator.context, ReplicaId(voter));
-                if is_accept_phase {
-                    assert_eq!(proposal.handle_accepted(context, voter, ballot, false), None);
-                } else {
-                    proposal.handle_promise(context, voter, promise.clone());
-                }
-                proposal.send_requests(context);
-                let request_count = 1 + usize::from(is_last_vote);
-                assert_eq!(collect_vote_requests(&mut replicator), vec![(vec![PEER], is_last_vote); request_count]);
-            }
-            if !is_accept_phase {
-                proposal.handle_promise(&mut replicator.context, PEER, promise.clone());
-                assert_eq!(collect_vote_requests(&mut replicator), [(vec![ReplicaId(0), PEER], false)]);
-            }
-        }
-        assert!(proposal.handle_accepted(&mut replicator.context, PEER, ballot, false).is_some());
     }
 
     #[test]

@@ -1,40 +1,41 @@
-//! Connects the parts of the protocol. Each submodule adds the methods for one concern.
+//! Owns the parts of the protocol, and routes each input to them. Each submodule adds the methods for one concern.
+//!
+//! A part reads the `ClusterView`, and changes only its own fields and what it gets as a `&mut` argument.
 
 mod append;
 mod apply;
 mod durability;
+mod holding;
 mod messages;
 mod shutdown;
 mod state_delta;
 mod timers;
 
-use latchdb_command::{Frontier, RegionId, ReplicaId, Timestamp};
+use latchdb_command::{RegionId, ReplicaId, Timestamp};
+use latchdb_stream::{HeldStreams, Membership, StreamTable};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use self::append::Refusal;
 use crate::broadcast::Broadcaster;
 use crate::cache::BatchCache;
 use crate::catch_up::CatchUp;
 use crate::clock::{HybridClock, Micros};
 use crate::closer::Closer;
-use crate::context::Context;
 use crate::detector::FailureDetector;
-use crate::fitness::{Fitness, FitnessMeter};
+use crate::disk::DiskState;
 use crate::gather::Gatherer;
 use crate::gossip::Gossiper;
-use crate::grace::GraceEstimator;
-use crate::holder::HeldStreams;
+use crate::health::{Health, HealthMeter, PeerStatus};
 use crate::inbox::Inbox;
-use crate::membership::Membership;
-use crate::message::PeerStatus;
 use crate::origin::Origin;
-use crate::outbox::{Outbox, Output, SyncTicket};
+use crate::outbox::{Outbox, Output};
 use crate::overload::OverloadEstimate;
+use crate::prober::Prober;
 use crate::repair::Repairer;
-use crate::report::ReplicationCounters;
 use crate::settings::ReplicationSettings;
-use crate::table::StreamTable;
 use crate::truncation::Truncator;
+use crate::view::{ClusterView, Random};
 
 pub struct ReplicatorOptions {
     pub replica: ReplicaId,
@@ -47,11 +48,10 @@ pub struct ReplicatorOptions {
     pub wall_clock: Timestamp,
 }
 
-/// A log that cannot be written.
-struct LogFailure {
-    retry_at: Micros,
-    /// The record whose sync ends the failure.
-    probe_ticket: Option<SyncTicket>,
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReplicationCounters {
+    pub closed_streams: u64,
+    pub fetched_batches: u64,
 }
 
 /// The replication protocol of one process.
@@ -59,7 +59,11 @@ struct LogFailure {
 /// In each turn, call `set_time`, the `handle_*` methods, `apply_entries`, optionally `append_batch`, `run_timers`, and
 /// `poll_output` until `None`.
 pub struct Replicator {
-    context: Context,
+    view: ClusterView,
+    outbox: Outbox,
+    random: Random,
+    disk: DiskState,
+    prober: Prober,
     origin: Origin,
     held: HeldStreams,
     closer: Closer,
@@ -71,16 +75,13 @@ pub struct Replicator {
     repairer: Repairer,
     catch_up: CatchUp,
     truncator: Truncator,
-    log_failure: Option<LogFailure>,
     /// Heartbeats may exceed the log limit, so that seals continue, but only by half. The mirrors then close the stream.
     is_log_overfull: bool,
-    /// The record of the newest removal, until it is synced.
-    removal_ticket: Option<SyncTicket>,
     /// The applied bytes of this region when a majority of it was last reachable.
     majority_bytes: Option<u64>,
     /// Since when `apply_entries` has always left work.
     backlogged_since: Option<Micros>,
-    fitness: FitnessMeter,
+    health: HealthMeter,
     next_timer_at: Micros,
     next_retirement_at: Micros,
     counters: ReplicationCounters,
@@ -90,7 +91,7 @@ impl Replicator {
     pub fn new(options: ReplicatorOptions, now: Micros) -> Replicator {
         let mut random = ChaCha8Rng::from_seed(options.seed);
         let incarnation = random.random_range(1..=u64::MAX);
-        let mut context = Context {
+        let mut view = ClusterView {
             now,
             replica: options.replica,
             region: options.membership.get_region(options.replica),
@@ -102,25 +103,24 @@ impl Replicator {
                 is_leaving: false,
                 is_backlogged: false,
                 round_trip_us: 0,
-                fitness: Fitness::Normal,
+                health: Health::Normal,
             },
             settings: options.settings,
             table: StreamTable::new(&options.membership, options.initial_region_count),
             membership: options.membership,
             grids: Vec::new(),
             overload: OverloadEstimate::default(),
-            checkpoint: Frontier::default(),
-            checkpoint_urgent_until: 0,
             detector: FailureDetector::default(),
-            grace: GraceEstimator::default(),
+        };
+        view.update_grids();
+        let mut broadcaster = Broadcaster::default();
+        broadcaster.update_membership(&view);
+        Replicator {
+            view,
             outbox: Outbox::new(options.replica),
             random,
-        };
-        context.update_grids();
-        let mut broadcaster = Broadcaster::default();
-        broadcaster.update_membership(&context);
-        Replicator {
-            context,
+            disk: DiskState::default(),
+            prober: Prober::default(),
             origin: Origin::new(HybridClock::new(options.wall_clock, now)),
             held: HeldStreams::new(options.may_vote_on_genesis),
             closer: Closer::default(),
@@ -132,12 +132,10 @@ impl Replicator {
             repairer: Repairer::default(),
             catch_up: CatchUp::new(now),
             truncator: Truncator::default(),
-            log_failure: None,
             is_log_overfull: false,
-            removal_ticket: None,
             majority_bytes: None,
             backlogged_since: None,
-            fitness: FitnessMeter::default(),
+            health: HealthMeter::default(),
             next_timer_at: now,
             next_retirement_at: now,
             counters: ReplicationCounters::default(),
@@ -145,19 +143,19 @@ impl Replicator {
     }
 
     pub fn set_time(&mut self, now: Micros) {
-        self.context.now = self.context.now.max(now);
+        self.view.now = self.view.now.max(now);
     }
 
     pub fn get_table(&self) -> &StreamTable {
-        &self.context.table
+        &self.view.table
     }
 
     pub fn get_membership(&self) -> &Membership {
-        &self.context.membership
+        &self.view.membership
     }
 
     pub fn get_incarnation(&self) -> u64 {
-        self.context.status.incarnation
+        self.view.status.incarnation
     }
 
     pub fn get_counters(&self) -> ReplicationCounters {
@@ -176,13 +174,12 @@ impl Replicator {
 
     /// Returns `None` for a replica that is not probed.
     pub fn is_reachable(&self, replica: ReplicaId) -> Option<bool> {
-        (replica == self.context.replica || self.context.detector.is_probed(replica))
-            .then(|| self.context.is_live(replica))
+        (replica == self.view.replica || self.view.detector.is_probed(replica)).then(|| self.view.is_live(replica))
     }
 
     /// Returns the incarnation of `replica` if it is reachable.
     pub fn find_incarnation(&self, replica: ReplicaId) -> Option<u64> {
-        self.context.get_live_status(replica).map(|status| status.incarnation)
+        self.view.get_live_status(replica).map(|status| status.incarnation)
     }
 
     pub fn is_serving(&self) -> bool {
@@ -190,12 +187,12 @@ impl Replicator {
     }
 
     pub fn has_single_failure_group(&self) -> bool {
-        self.context.has_single_failure_group()
+        self.view.membership.has_single_failure_group(self.view.replica)
     }
 
     /// Whether this process has run long enough for `is_reachable` to be meaningful.
     pub fn has_probed_peers(&self) -> bool {
-        self.catch_up.has_waited_for_peers(self.context.now)
+        self.catch_up.has_waited_for_peers(self.view.now)
     }
 
     pub fn is_fetching(&self) -> bool {
@@ -205,34 +202,34 @@ impl Replicator {
     /// Adds replicas, each with its region and failure group. A new region comes with three failure groups at once.
     pub fn add_members<'a>(&mut self, members: impl IntoIterator<Item = (RegionId, &'a str)>) {
         for (region, failure_group) in members {
-            self.context.membership.add_member(region, failure_group);
+            self.view.membership.add_member(region, failure_group);
         }
-        self.context.table.add_regions(&self.context.membership);
-        self.context.update_grids();
-        self.broadcaster.update_membership(&self.context);
+        self.view.table.add_regions(&self.view.membership);
+        self.view.update_grids();
+        self.broadcaster.update_membership(&self.view);
     }
 
     /// Removes replicas for good. Streams that only they could have closed are closed by all remaining members.
     pub fn remove_members(&mut self, replicas: &[ReplicaId]) {
-        if replicas.iter().filter(|&&replica| self.context.membership.remove_member(replica)).count() > 0 {
-            self.context.update_grids();
-            self.broadcaster.update_membership(&self.context);
-            if !self.context.get_grid().has_rows() {
+        if replicas.iter().filter(|&&replica| self.view.membership.remove_member(replica)).count() > 0 {
+            self.view.update_grids();
+            self.broadcaster.update_membership(&self.view);
+            if !self.view.get_grid().has_rows() {
                 // The region has no hub any more. Repair delivers what was on its way to one.
                 self.gatherer = Gatherer::default();
             }
             // This replica may now have one of the last copies of what the removed ones stored.
-            self.context.request_checkpoint();
-            self.write_removals();
-            self.context.outbox.push_output(Output::MembershipChanged);
+            self.disk.request_checkpoint(&self.view);
+            self.disk.write_removals(&mut self.outbox, self.view.membership.list_removed());
+            self.outbox.push_output(Output::MembershipChanged);
         }
     }
 
     pub fn handle_disconnect(&mut self, peer: ReplicaId) {
-        self.context.detector.handle_disconnect(peer, self.context.now);
+        self.view.detector.handle_disconnect(peer, self.view.now);
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.context.outbox.pop_output()
+        self.outbox.pop_output()
     }
 }

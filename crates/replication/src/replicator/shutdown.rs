@@ -1,34 +1,34 @@
 //! Hands over this replica's stream before it stops.
 
 use latchdb_command::ReplicaId;
+use latchdb_stream::{Descriptor, Holder};
 
 use super::Replicator;
-use crate::entry::{Descriptor, Holder};
 
 impl Replicator {
     /// Stops accepting updates and new streams to mirror, and lets the mirrors close this replica's stream.
     pub fn begin_shutdown(&mut self) {
-        self.context.status.is_leaving = true;
-        self.context.status.can_mirror = false;
+        self.view.status.is_leaving = true;
+        self.view.status.can_mirror = false;
     }
 
     /// Whether a stream of this replica is open, and a mirror that is not leaving could close it now.
     pub fn is_handover_pending(&self) -> bool {
-        let context = &self.context;
-        let find_voter = |mirror: &Holder| context.get_live_status(mirror.replica).filter(|status| status.can_vote);
+        let view = &self.view;
+        let find_voter = |mirror: &Holder| view.get_live_status(mirror.replica).filter(|status| status.can_vote);
         let mut streams = self.closer.list_open_streams().copied().chain(self.origin.get_descriptor());
         streams.any(|Descriptor { holders: [origin, mirrors @ ..], .. }| {
-            let has_quorum = mirrors.iter().any(|&mirror| context.is_running(mirror))
+            let has_quorum = mirrors.iter().any(|&mirror| view.is_running(mirror))
                 || mirrors.iter().all(|mirror| find_voter(mirror).is_some());
             let has_proposer = mirrors.iter().filter_map(find_voter).any(|status| !status.is_leaving);
-            origin.replica == context.replica && has_quorum && has_proposer
+            origin.replica == view.replica && has_quorum && has_proposer
         })
     }
 
     /// Returns a holder whose state makes it unsafe to stop this replica: their stream could not be closed without it.
     pub fn find_restart_blocker(&self) -> Option<ReplicaId> {
-        let shared = self.closer.list_open_streams().filter(|open| open.find_holder(self.context.replica).is_some());
-        let mut others = shared.flat_map(|open| open.holders).filter(|holder| holder.replica != self.context.replica);
-        others.find(|&holder| !self.context.is_running(holder)).map(|holder| holder.replica)
+        let shared = self.closer.list_open_streams().filter(|open| open.find_holder(self.view.replica).is_some());
+        let mut others = shared.flat_map(|open| open.holders).filter(|holder| holder.replica != self.view.replica);
+        others.find(|&holder| !self.view.is_running(holder)).map(|holder| holder.replica)
     }
 }

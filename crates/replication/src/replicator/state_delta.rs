@@ -1,41 +1,41 @@
 //! What the receiver of a state delta needs from the protocol.
 
 use latchdb_command::{RegionSet, ReplicaId};
+use latchdb_stream::StreamState;
 
 use super::Replicator;
-use crate::fitness::Fitness;
 use crate::gossip::PeerProgress;
+use crate::health::Health;
 use crate::inbox::Pause;
-use crate::lag::{DeltaCost, LagRule};
-use crate::table::StreamState;
+use crate::lag::{LagRule, StateDeltaCost};
 
 impl Replicator {
-    fn build_lag_rule(&self, cost: DeltaCost) -> LagRule<'_> {
-        let (applied_bytes, queued_bytes) = (self.context.table.get_region_bytes(), self.inbox.get_region_bytes());
-        LagRule::new(&self.context.settings, applied_bytes, queued_bytes, cost, self.is_serving())
+    fn build_lag_rule(&self, cost: StateDeltaCost) -> LagRule<'_> {
+        let (applied_bytes, queued_bytes) = (self.view.table.get_region_bytes(), self.inbox.get_region_bytes());
+        LagRule::new(&self.view.settings, applied_bytes, queued_bytes, cost, self.is_serving())
     }
 
     /// Returns regions outside `excluded` in which this replica is so far behind that it needs a state delta.
     /// One source can supply them all; further regions may need another.
-    pub fn find_lagging_regions(&self, cost: DeltaCost, excluded: RegionSet) -> RegionSet {
+    pub fn find_lagging_regions(&self, cost: StateDeltaCost, excluded: RegionSet) -> RegionSet {
         let peers = self.list_peer_progress().map(|progress| &progress.region_bytes[..]);
-        let evicted = self.repairer.find_evicted_regions(&self.context);
+        let evicted = self.repairer.find_evicted_regions(&self.view);
         let mut rule = self.build_lag_rule(cost);
-        let local = self.list_peer_progress().filter(|progress| self.context.is_local(progress.peer));
-        let member_count = self.context.membership.get_region_members(self.context.region).len();
+        let local = self.list_peer_progress().filter(|progress| self.view.is_local(progress.peer));
+        let member_count = self.view.membership.get_region_members(self.view.region).len();
         rule.add_local_reports(member_count, local.map(|progress| &progress.region_bytes[..]).collect());
         rule.find_lagging_regions(peers, evicted, excluded)
     }
 
     /// Returns the regions in which the table `streams` of a snapshot is far enough ahead to be worth downloading.
-    pub fn find_adoptable_regions(&self, cost: DeltaCost, streams: &[StreamState]) -> RegionSet {
-        let mut snapshot_bytes = vec![0; self.context.membership.get_region_count()];
+    pub fn find_adoptable_regions(&self, cost: StateDeltaCost, streams: &[StreamState]) -> RegionSet {
+        let mut snapshot_bytes = vec![0; self.view.membership.get_region_count()];
         streams.iter().for_each(|state| snapshot_bytes[usize::from(state.region.0)] += state.get_byte_count());
         self.build_lag_rule(cost).find_adoptable_regions(&snapshot_bytes)
     }
 
     pub fn has_unreachable_region(&self) -> bool {
-        self.context.has_unreachable_region()
+        self.view.has_unreachable_region()
     }
 
     /// Returns the peers that gossiped recently.
@@ -44,8 +44,8 @@ impl Replicator {
     }
 
     /// Returns how promptly `replica`, a member of this region, runs.
-    pub fn rate_replica(&self, replica: ReplicaId) -> Fitness {
-        self.context.rate_peer(replica)
+    pub fn rate_replica(&self, replica: ReplicaId) -> Health {
+        self.view.rate_peer(replica)
     }
 
     /// Stops applying the streams of `pause.regions`, and resumes all others.
@@ -55,7 +55,7 @@ impl Replicator {
 
     /// Takes over the positions in `regions` from the table of a snapshot that is fully installed.
     pub fn adopt_streams(&mut self, streams: &[StreamState], regions: RegionSet) {
-        self.context.table.adopt_streams(streams, regions);
+        self.view.table.adopt_streams(streams, regions);
         self.inbox.schedule_all_streams(&self.held);
     }
 }

@@ -2,13 +2,11 @@
 
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
+use latchdb_stream::Descriptor;
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
-use crate::detector::send_probes;
-use crate::entry::Descriptor;
-use crate::holder::Record;
-use crate::overload::OverloadEstimate;
+use crate::message::Message;
 
 /// A longer interval between two timer runs means that this process was paused.
 const STALL_THRESHOLD: Micros = 300 * MILLISECOND;
@@ -18,97 +16,124 @@ const RETIREMENT_INTERVAL_PER_MEMBER: Micros = 500 * MILLISECOND;
 impl Replicator {
     fn get_heartbeat_time(&self) -> Option<Micros> {
         // The source of a state delta must dominate this region's streams, so this one holds still meanwhile.
-        let is_silent = self.is_own_region_paused() || self.context.status.is_leaving || self.is_log_overfull;
-        self.origin.get_heartbeat_time(&self.context).filter(|_| !is_silent)
+        let is_silent = self.is_own_region_paused() || self.view.status.is_leaving || self.is_log_overfull;
+        self.origin.get_heartbeat_time(&self.view).filter(|_| !is_silent)
     }
 
     pub fn run_timers(&mut self) {
-        if self.context.now >= self.next_timer_at {
+        if self.view.now >= self.next_timer_at {
             self.run_periodic_work();
         }
-        if self.get_heartbeat_time().is_some_and(|time| time <= self.context.now) {
-            self.origin.append_batch(&mut self.context, Bytes::new(), false);
+        if self.get_heartbeat_time().is_some_and(|time| time <= self.view.now) {
+            self.origin.append_batch(&self.view, &mut self.outbox, Bytes::new(), false);
         }
-        self.origin.hedge_batches(&mut self.context);
+        self.origin.hedge_batches(self.view.now, &mut self.outbox);
         self.deliver_loopback();
         self.flush_frames();
     }
 
     /// Sends the frames that are due.
     pub fn flush_frames(&mut self) {
-        self.gatherer.flush_frames(&mut self.context);
+        self.gatherer.flush_frames(&self.view, &mut self.outbox);
         self.deliver_loopback();
-        self.broadcaster.flush_frames(&mut self.context, self.origin.get_primary_mirror());
+        self.broadcaster.flush_frames(&self.view, &mut self.outbox, self.origin.get_primary_mirror());
     }
 
     fn run_periodic_work(&mut self) {
-        self.context.status.is_backlogged = self.is_backlogged();
-        self.fitness.update_rating(&mut self.context, self.catch_up.is_serving());
-        self.context.overload = OverloadEstimate::sample(&self.context);
+        let now = self.view.now;
+        self.update_load_estimates();
+        let stall = now - self.next_timer_at;
+        if stall > STALL_THRESHOLD {
+            self.view.detector.handle_local_stall(stall, now);
+        }
+        self.next_timer_at = now + self.view.settings.timer_interval_ms * MILLISECOND;
+        self.disk.retry_log(now, &mut self.outbox);
+        self.update_write_limits();
+        let relays = self.broadcaster.list_probed_relays();
+        self.send_probes(&relays);
+        self.gatherer.update_route_count(&self.view, self.get_own_region_bytes());
+        self.maintain_streams();
+
+        let (view, outbox, random) = (&self.view, &mut self.outbox, &mut self.random);
+        self.gossiper.run_timers(view, outbox, random, &relays, self.inbox.is_blocked());
+        self.repairer.run_timers(view, outbox, &mut self.inbox, &self.held);
+        let has_unclosed_streams = self.closer.list_open_streams().any(|open| !view.is_running(open.holders[0]));
+        self.catch_up.run_timers(view, outbox, &relays, has_unclosed_streams);
+        self.truncator.run_timers(view, outbox, random, &mut self.held, self.disk.get_checkpoint());
+    }
+
+    fn update_load_estimates(&mut self) {
+        self.view.status.is_backlogged = self.is_backlogged();
+        let view = &self.view;
+        let get_round_trip = |peer| view.detector.get_last_round_trip(peer);
+        let round_trips = view.list_local_peers().filter_map(get_round_trip).collect();
+        let live_round_trips =
+            view.list_local_peers().filter(|&peer| view.is_live(peer)).filter_map(get_round_trip).collect();
+        let mut statuses = Vec::from_iter(view.list_local_peers().filter_map(|peer| view.get_live_status(peer)));
+        let peer_delays = statuses.iter().map(|status| status.round_trip_us.into()).collect();
+        let (now, member_count) = (view.now, view.membership.get_region_members(view.region).len());
+        self.health.update_rating(
+            now,
+            &mut self.view.status,
+            live_round_trips,
+            peer_delays,
+            self.catch_up.is_serving(),
+        );
+        statuses.push(self.view.status);
+        self.view.overload.add_sample(now, round_trips, &statuses, member_count);
+    }
+
+    fn update_write_limits(&mut self) {
+        let (held_bytes, limit_bytes) = (self.held.get_byte_count(|_| true), self.view.settings.log_limit_bytes);
+        self.is_log_overfull = held_bytes > limit_bytes.saturating_add(limit_bytes / 2);
+        self.view.status.can_mirror = !self.view.status.is_leaving && held_bytes <= limit_bytes;
+        let has_majority = self.view.membership.is_majority(self.view.region, |member| self.view.is_live(member));
+        self.majority_bytes = (!has_majority && self.catch_up.is_serving())
+            .then(|| self.majority_bytes.unwrap_or(self.get_own_region_bytes()));
+    }
+
+    fn send_probes(&mut self, relays: &[ReplicaId]) {
+        let partners: Vec<ReplicaId> = self.closer.list_open_streams().flat_map(Descriptor::list_replicas).collect();
+        let neighbors =
+            [self.broadcaster.list_neighbors(&self.view), self.gatherer.list_neighbors(&self.view)].concat();
+        let plan = self.prober.plan_probes(&self.view, &partners, &neighbors, relays);
+        let (now, detector) = (self.view.now, &mut self.view.detector);
+        plan.suspects.into_iter().for_each(|suspect| detector.request_probe(suspect, now));
+        let due = plan.targets.iter().filter(|target| detector.poll_probe(target, now, &mut self.random));
+        let probe = Message::Probe { incarnation: self.view.status.incarnation, sent_at: now };
+        self.outbox.multicast_message(due.map(|target| target.replica).collect(), probe);
+    }
+
+    /// Opens, closes, admits and retires streams.
+    fn maintain_streams(&mut self) {
         let is_current =
             self.catch_up.is_caught_up() && self.inbox.get_paused_regions().is_empty() && !self.is_backlogged();
-        let own_region_bytes = self.get_own_region_bytes();
-        let context = &mut self.context;
-        let stall = context.now - self.next_timer_at;
-        if stall > STALL_THRESHOLD {
-            context.detector.handle_local_stall(stall, context.now);
-        }
-        self.next_timer_at = context.now + context.settings.timer_interval_ms * MILLISECOND;
-        if let Some(failure) = self
-            .log_failure
-            .as_mut()
-            .filter(|failure| failure.probe_ticket.is_none() && context.now >= failure.retry_at)
-        {
-            failure.probe_ticket = Some(context.outbox.write_record(Record::Probe));
-        }
-        let (held_bytes, limit_bytes) = (self.held.get_byte_count(|_| true), context.settings.log_limit_bytes);
-        let is_log_full = held_bytes > limit_bytes;
-        self.is_log_overfull = held_bytes > limit_bytes.saturating_add(limit_bytes / 2);
-        context.status.can_mirror = !context.status.is_leaving && !is_log_full;
-        if context.membership.is_majority(context.region, |member| context.is_live(member))
-            || !self.catch_up.is_serving()
-        {
-            self.majority_bytes = None;
-        } else {
-            self.majority_bytes.get_or_insert(own_region_bytes);
-        }
-
-        let relays = self.broadcaster.list_probed_relays();
-        let partners: Vec<ReplicaId> = self.closer.list_open_streams().flat_map(Descriptor::list_replicas).collect();
-        let neighbors = [self.broadcaster.list_neighbors(context), self.gatherer.list_neighbors(context)].concat();
-        send_probes(context, &partners, &neighbors, &relays);
-        self.gatherer.update_route_count(context, own_region_bytes);
-        if context.status.is_leaving && !self.origin.has_uncommitted_batches() {
-            self.origin.abandon_stream(context);
+        if self.view.status.is_leaving && !self.origin.has_uncommitted_batches() {
+            self.origin.abandon_stream();
         }
         if self.catch_up.is_caught_up() || self.origin.get_descriptor().is_some() {
-            self.origin.maintain_stream(context, &self.held);
+            self.maintain_own_stream();
         }
-        self.origin.retransmit_batches(context);
-        self.closer.run_timers(context, &self.held, &mut self.origin, is_current);
+        let (view, outbox, random) = (&self.view, &mut self.outbox, &mut self.random);
+        self.origin.retransmit_batches(view, outbox);
+        self.closer.run_timers(view, outbox, random, &self.held, &mut self.origin, is_current);
         if is_current {
-            self.origin.request_admission(context);
+            self.origin.request_admission(view, outbox, random);
         }
-        if context.now >= self.next_retirement_at {
-            let member_count = context.membership.get_region_members(context.region).len() as u64;
-            self.next_retirement_at = context.draw_deadline(RETIREMENT_INTERVAL_PER_MEMBER * member_count);
-            self.origin.retire_closed_streams(context);
-            self.broadcaster.prune_closed_streams(context);
+        if view.now >= self.next_retirement_at {
+            let member_count = view.membership.get_region_members(view.region).len() as u64;
+            self.next_retirement_at = view.draw_deadline(random, RETIREMENT_INTERVAL_PER_MEMBER * member_count);
+            self.origin.retire_closed_streams(view);
+            self.broadcaster.prune_closed_streams(view);
         }
-
-        self.gossiper.run_timers(context, &relays, self.inbox.is_blocked());
-        self.repairer.run_timers(context, &mut self.inbox, &self.held);
-        let has_unclosed_streams = self.closer.list_open_streams().any(|open| !context.is_running(open.holders[0]));
-        self.catch_up.run_timers(context, &relays, has_unclosed_streams);
-        self.truncator.run_timers(context, &mut self.held);
     }
 
     pub fn get_next_deadline(&self) -> Micros {
         let deadlines = [
             self.get_heartbeat_time(),
             self.origin.get_hedge_time(),
-            self.broadcaster.get_deadline(&self.context),
-            self.gatherer.get_deadline(&self.context),
+            self.broadcaster.get_deadline(&self.view),
+            self.gatherer.get_deadline(&self.view),
             self.inbox.has_work().then_some(0),
         ];
         deadlines.into_iter().flatten().fold(self.next_timer_at, Micros::min)

@@ -6,17 +6,17 @@ use bytes::Bytes;
 use latchdb_command::{ReplicaId, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::watermark::{Marks, Scope};
+use crate::watermark::{Scope, StreamBounds};
 
 /// One process of a replica. Incarnation 0 names a replica that the origin of a stream had not heard from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Holder {
     pub replica: ReplicaId,
     pub incarnation: u64,
 }
 
 /// What is fixed when a stream opens.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Descriptor {
     pub stream: StreamId,
     /// Less than the generation of the stream's successor, so that a chain of `Close` records ends in an open stream.
@@ -40,7 +40,7 @@ impl Descriptor {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Batch {
     pub stream: StreamId,
     /// Starts at 1.
@@ -58,14 +58,14 @@ impl Batch {
     /// The approximate size of a batch in memory, without its payload.
     const OVERHEAD_BYTES: usize = 128;
 
-    pub fn get_marks(&self, scope: Scope) -> Marks {
-        Marks {
+    pub fn get_bounds(&self, scope: Scope) -> StreamBounds {
+        StreamBounds {
             timestamp: self.timestamp,
             watermark: self.timestamp.saturating_sub(self.watermark_lags[scope.get_index()]),
         }
     }
 
-    pub(crate) fn clone_header(&self) -> Batch {
+    pub fn clone_header(&self) -> Batch {
         Batch { control: self.control.clone(), payload: Bytes::new(), ..*self }
     }
 
@@ -75,7 +75,7 @@ impl Batch {
 }
 
 /// Changes to the set of streams that a batch carries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Control {
     /// Present in the first batch of a stream.
     pub descriptor: Option<Descriptor>,
@@ -87,7 +87,7 @@ pub struct Control {
 }
 
 /// The last entry of a stream, at sequence `length + 1`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Close {
     pub descriptor: Descriptor,
     pub length: u64,
@@ -95,7 +95,7 @@ pub struct Close {
     pub successor: Option<Descriptor>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Entry {
     Batch(Batch),
     Close(Box<Close>),

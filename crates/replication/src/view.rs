@@ -1,29 +1,26 @@
-//! The state that every part of the protocol reads.
+//! What this replica knows about the cluster. The parts of the protocol read it, and only the `Replicator` changes it.
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, Timestamp};
+use latchdb_stream::{Holder, Membership, Scope, StreamTable};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::clock::{MILLISECOND, Micros};
+use crate::clock::Micros;
 use crate::detector::FailureDetector;
-use crate::entry::Holder;
-use crate::fitness::Fitness;
-use crate::grace::GraceEstimator;
 use crate::grid::Grid;
-use crate::membership::Membership;
-use crate::message::PeerStatus;
-use crate::outbox::Outbox;
+use crate::health::{Health, PeerStatus};
 use crate::overload::OverloadEstimate;
 use crate::settings::ReplicationSettings;
-use crate::table::StreamTable;
-use crate::watermark::Scope;
 
 /// The mean interval between two frames of one replica, in its region and to other regions. A tick is one per peer.
 const FRAME_INTERVAL: Micros = 1500;
 /// The same in a grid, where a member sends to its row or to its column, and only for one region.
 const GRID_FRAME_INTERVAL: Micros = 750;
 
-pub(crate) struct Context {
+/// The seeded generator that all parts share.
+pub(crate) type Random = ChaCha8Rng;
+
+pub(crate) struct ClusterView {
     pub now: Micros,
     pub replica: ReplicaId,
     pub region: RegionId,
@@ -34,18 +31,11 @@ pub(crate) struct Context {
     /// Indexed by region.
     pub grids: Vec<Grid>,
     pub table: StreamTable,
-    /// The frontier of this replica's checkpoint.
-    pub checkpoint: Frontier,
-    /// Until then, a peer is waiting for this replica's next checkpoint.
-    pub checkpoint_urgent_until: Micros,
     pub detector: FailureDetector,
-    pub grace: GraceEstimator,
-    pub outbox: Outbox,
     pub overload: OverloadEstimate,
-    pub random: ChaCha8Rng,
 }
 
-impl Context {
+impl ClusterView {
     pub fn get_identity(&self) -> Holder {
         Holder { replica: self.replica, incarnation: self.status.incarnation }
     }
@@ -59,10 +49,9 @@ impl Context {
         self.membership.get_region_members(self.region).iter().copied().filter(|&peer| peer != self.replica)
     }
 
-    /// Whether the other failure groups of this region are destroyed, so that no update can reach two of them.
-    pub fn has_single_failure_group(&self) -> bool {
-        let own_group = self.membership.get_failure_group(self.replica);
-        self.list_local_peers().all(|peer| self.membership.get_failure_group(peer) == own_group)
+    /// Returns the positions of `frontier` in the streams of this region.
+    pub fn select_local_streams(&self, frontier: &Frontier) -> Frontier {
+        frontier.get_positions().iter().copied().filter(|(stream, _)| self.is_local(stream.get_origin())).collect()
     }
 
     /// Returns the status of `replica` if messages flow both ways.
@@ -89,7 +78,7 @@ impl Context {
     }
 
     pub fn get_watermark(&self, scope: Scope) -> Timestamp {
-        self.table.get_lowest_marks(scope, self.region).timestamp
+        self.table.get_watermark(scope, self.region)
     }
 
     pub fn update_grids(&mut self) {
@@ -111,19 +100,19 @@ impl Context {
         self.settings.wide_area_copies.max(1)
     }
 
-    pub fn rate_peer(&self, replica: ReplicaId) -> Fitness {
+    pub fn rate_peer(&self, replica: ReplicaId) -> Health {
         match self.get_live_status(replica) {
-            None => Fitness::Unreachable,
-            Some(_) if self.detector.is_silent(replica, self.now) => Fitness::Unreachable,
-            Some(status) if status.is_leaving => Fitness::Congested,
-            Some(status) => status.fitness,
+            None => Health::Unreachable,
+            Some(_) if self.detector.is_silent(replica, self.now) => Health::Unreachable,
+            Some(status) if status.is_leaving => Health::Congested,
+            Some(status) => status.health,
         }
     }
 
     /// Rates `replica` as the sender or the receiver of frames between regions. What a failed one loses takes seconds to
     /// repair, so one overdue probe is enough to pass it over.
-    pub fn rate_carrier(&self, replica: ReplicaId) -> Fitness {
-        let best = if self.detector.is_overdue(replica, self.now) { Fitness::Congested } else { Fitness::Normal };
+    pub fn rate_carrier(&self, replica: ReplicaId) -> Health {
+        let best = if self.detector.is_overdue(replica, self.now) { Health::Congested } else { Health::Normal };
         self.rate_peer(replica).max(best)
     }
 
@@ -166,12 +155,8 @@ impl Context {
             .unwrap_or(self.overload.scale_interval((20 * cluster_size).clamp(minimum, 20_000)))
     }
 
-    pub fn request_checkpoint(&mut self) {
-        self.checkpoint_urgent_until = self.now + 2 * self.settings.timer_interval_ms * MILLISECOND;
-    }
-
     /// Returns a time between `delay` and twice `delay` from now.
-    pub fn draw_deadline(&mut self, delay: Micros) -> Micros {
-        self.now + self.random.random_range(delay..=2 * delay)
+    pub fn draw_deadline(&self, random: &mut Random, delay: Micros) -> Micros {
+        self.now + random.random_range(delay..=2 * delay)
     }
 }

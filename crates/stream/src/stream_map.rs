@@ -7,10 +7,10 @@ use latchdb_command::StreamId;
 
 /// Stream IDs are random and come from peers, so one multiplication is enough. With no random state, the order of
 /// iteration is the same in every run.
-pub(crate) type StreamMap<V> = HashMap<StreamId, V, BuildHasherDefault<StreamHasher>>;
+pub type StreamMap<V> = HashMap<StreamId, V, BuildHasherDefault<StreamHasher>>;
 
 #[derive(Default)]
-pub(crate) struct StreamHasher(u64);
+pub struct StreamHasher(u64);
 
 impl Hasher for StreamHasher {
     fn write(&mut self, bytes: &[u8]) {

@@ -1,7 +1,7 @@
-//! Which streams count, and the lowest marks over them.
+//! Which streams count, and the lowest bounds over them.
 //!
 //! The counted streams of a scope are the open streams that are reachable from its genesis streams through applied
-//! `Close` records and admissions. Each inherits the marks of its predecessors: the maximum along a path, and the
+//! `Close` records and admissions. Each inherits the bounds of its predecessors: the maximum along a path, and the
 //! minimum over paths. Both watermarks are therefore monotone functions of the frontier.
 //!
 //! Edges are only ever added, so an entry changes what the streams after it inherit, and nothing else. Streams are
@@ -11,25 +11,25 @@ use std::collections::VecDeque;
 
 use latchdb_command::RegionId;
 
-use crate::watermark::{Marks, Scope};
+use crate::watermark::{Scope, StreamBounds};
 
 #[derive(Debug)]
 struct Node {
     region: RegionId,
-    /// The admitted streams and the successor, each with this stream's marks at that entry.
-    edges: Vec<(usize, [Marks; 2])>,
+    /// The admitted streams and the successor, each with this stream's bounds at that entry.
+    edges: Vec<(usize, [StreamBounds; 2])>,
     /// By scope, and `None` while the stream is unreachable.
-    inherited: [Option<Marks>; 2],
+    inherited: [Option<StreamBounds>; 2],
 }
 
-/// The open streams of one region. Every turn reads their marks, so those are contiguous.
+/// The open streams of one region. Every turn reads their bounds, so those are contiguous.
 #[derive(Debug, Default)]
 struct OpenStreams {
     indexes: Vec<usize>,
-    /// By scope, parallel to `indexes`. Inherited marks are included, and a stream that does not count has `Marks::MAX`.
-    marks: Vec<[Marks; 2]>,
-    /// The minimum of `marks`, or `None` if they have changed since.
-    lowest: Option<[Marks; 2]>,
+    /// By scope, parallel to `indexes`. Inherited bounds are included, and a stream that does not count has `StreamBounds::MAX`.
+    bounds: Vec<[StreamBounds; 2]>,
+    /// The minimum of `bounds`, or `None` if they have changed since.
+    lowest: Option<[StreamBounds; 2]>,
 }
 
 #[derive(Debug, Default)]
@@ -48,7 +48,7 @@ impl CountedStreams {
         let open = &mut self.regions[region_index];
         self.slots.push(Some(open.indexes.len() as u32));
         open.indexes.push(self.nodes.len());
-        open.marks.push([Marks::MAX; 2]);
+        open.bounds.push([StreamBounds::MAX; 2]);
         self.nodes.push(Node { region, edges: Vec::new(), inherited: [None; 2] });
     }
 
@@ -56,51 +56,62 @@ impl CountedStreams {
         let Some(slot) = self.slots[index].take() else { return };
         let open = &mut self.regions[usize::from(self.nodes[index].region.0)];
         open.indexes.swap_remove(slot as usize);
-        open.marks.swap_remove(slot as usize);
+        open.bounds.swap_remove(slot as usize);
         open.lowest = None;
         if let Some(&moved) = open.indexes.get(slot as usize) {
             self.slots[moved] = Some(slot);
         }
     }
 
-    /// Records the `marks` of the next batch of the stream `index`, which are at least those of its previous batch.
-    pub fn raise_marks(&mut self, index: usize, region: RegionId, marks: [Marks; 2]) {
+    /// Records the `bounds` of the next batch of the stream `index`, which are at least those of its previous batch.
+    pub fn raise_bounds(&mut self, index: usize, region: RegionId, bounds: [StreamBounds; 2]) {
         let Some(slot) = self.slots[index] else { return };
         let open = &mut self.regions[usize::from(region.0)];
-        open.marks[slot as usize].iter_mut().zip(marks).for_each(|(known, shown)| *known = known.join(shown));
+        open.bounds[slot as usize].iter_mut().zip(bounds).for_each(|(known, shown)| *known = known.join(shown));
         open.lowest = None;
     }
 
-    /// Makes the stream `index` a root of `scope`. `get_marks` returns the marks of a stream's last applied batch.
-    pub fn add_root(&mut self, index: usize, scope: Scope, get_marks: impl Fn(usize) -> [Marks; 2]) {
-        self.offer_marks(index, scope, Marks::default(), get_marks);
+    /// Makes the stream `index` a root of `scope`. `get_bounds` returns the bounds of a stream's last applied batch.
+    pub fn add_root(&mut self, index: usize, scope: Scope, get_bounds: impl Fn(usize) -> [StreamBounds; 2]) {
+        self.offer_bounds(index, scope, StreamBounds::default(), get_bounds);
     }
 
-    /// Records that the stream `source` named `target` when it had `marks`.
+    /// Records that the stream `source` named `target` when it had `bounds`.
     pub fn add_edge(
         &mut self,
         source: usize,
         target: usize,
-        marks: [Marks; 2],
-        get_marks: impl Fn(usize) -> [Marks; 2],
+        bounds: [StreamBounds; 2],
+        get_bounds: impl Fn(usize) -> [StreamBounds; 2],
     ) {
-        self.nodes[source].edges.push((target, marks));
+        self.nodes[source].edges.push((target, bounds));
         for scope in Scope::BOTH {
-            if let Some(offered) = self.follow_edge(source, (target, marks), scope) {
-                self.offer_marks(target, scope, offered, &get_marks);
+            if let Some(offered) = self.follow_edge(source, (target, bounds), scope) {
+                self.offer_bounds(target, scope, offered, &get_bounds);
             }
         }
     }
 
     /// Returns what the target of an edge inherits through it, if the edge is reachable in `scope`.
-    fn follow_edge(&self, source: usize, (target, marks): (usize, [Marks; 2]), scope: Scope) -> Option<Marks> {
+    fn follow_edge(
+        &self,
+        source: usize,
+        (target, bounds): (usize, [StreamBounds; 2]),
+        scope: Scope,
+    ) -> Option<StreamBounds> {
         let source = &self.nodes[source];
         let is_in_scope = scope == Scope::Global || self.nodes[target].region == source.region;
-        Some(source.inherited[scope.get_index()].filter(|_| is_in_scope)?.join(marks[scope.get_index()]))
+        Some(source.inherited[scope.get_index()].filter(|_| is_in_scope)?.join(bounds[scope.get_index()]))
     }
 
     /// Lowers what the stream `index` inherits to at most `offered`, and likewise for the streams after it.
-    fn offer_marks(&mut self, index: usize, scope: Scope, offered: Marks, get_marks: impl Fn(usize) -> [Marks; 2]) {
+    fn offer_bounds(
+        &mut self,
+        index: usize,
+        scope: Scope,
+        offered: StreamBounds,
+        get_bounds: impl Fn(usize) -> [StreamBounds; 2],
+    ) {
         let mut worklist = VecDeque::from([(index, offered)]);
         while let Some((index, offered)) = worklist.pop_front() {
             let node = &mut self.nodes[index];
@@ -110,7 +121,7 @@ impl CountedStreams {
             }
             if let Some(slot) = self.slots[index] {
                 let open = &mut self.regions[usize::from(node.region.0)];
-                open.marks[slot as usize][scope.get_index()] = lowest.join(get_marks(index)[scope.get_index()]);
+                open.bounds[slot as usize][scope.get_index()] = lowest.join(get_bounds(index)[scope.get_index()]);
                 open.lowest = None;
             }
             let edges = self.nodes[index].edges.iter();
@@ -118,11 +129,12 @@ impl CountedStreams {
         }
     }
 
-    /// Returns the lowest marks of each region by scope, which are `Marks::MAX` if none of its streams counts.
-    pub fn compute_lowest_marks(&mut self) -> impl Iterator<Item = [Marks; 2]> {
-        let meet_scopes = |left: [Marks; 2], right: &[Marks; 2]| [left[0].meet(right[0]), left[1].meet(right[1])];
-        self.regions.iter_mut().map(move |OpenStreams { marks, lowest, .. }| {
-            *lowest.get_or_insert_with(|| marks.iter().fold([Marks::MAX; 2], meet_scopes))
+    /// Returns the lowest bounds of each region by scope, which are `StreamBounds::MAX` if none of its streams counts.
+    pub fn compute_lowest_bounds(&mut self) -> impl Iterator<Item = [StreamBounds; 2]> {
+        let meet_scopes =
+            |left: [StreamBounds; 2], right: &[StreamBounds; 2]| [left[0].meet(right[0]), left[1].meet(right[1])];
+        self.regions.iter_mut().map(move |OpenStreams { bounds, lowest, .. }| {
+            *lowest.get_or_insert_with(|| bounds.iter().fold([StreamBounds::MAX; 2], meet_scopes))
         })
     }
 
@@ -130,15 +142,15 @@ impl CountedStreams {
         &self.regions[usize::from(region.0)].indexes
     }
 
-    /// Returns the counted streams of `region`, each with its own marks or the inherited ones, whichever are greater.
-    pub fn list_counted_streams(&self, region: RegionId, scope: Scope) -> impl Iterator<Item = (usize, Marks)> {
+    /// Returns the counted streams of `region`, each with its own bounds or the inherited ones, whichever are greater.
+    pub fn list_counted_streams(&self, region: RegionId, scope: Scope) -> impl Iterator<Item = (usize, StreamBounds)> {
         let open = &self.regions[usize::from(region.0)];
-        let marks = open.marks.iter().map(move |marks| marks[scope.get_index()]);
-        open.indexes.iter().copied().zip(marks).filter(|&(_, marks)| marks != Marks::MAX)
+        let bounds = open.bounds.iter().map(move |bounds| bounds[scope.get_index()]);
+        open.indexes.iter().copied().zip(bounds).filter(|&(_, bounds)| bounds != StreamBounds::MAX)
     }
 
     /// Returns what the stream `index` inherits, or `None` if it is not counted.
-    pub fn get_inherited_marks(&self, index: usize, scope: Scope) -> Option<Marks> {
+    pub fn get_inherited_bounds(&self, index: usize, scope: Scope) -> Option<StreamBounds> {
         self.slots[index].and(self.nodes[index].inherited[scope.get_index()])
     }
 }

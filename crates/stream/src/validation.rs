@@ -6,19 +6,19 @@
 use latchdb_command::{Frontier, StreamId};
 
 use crate::entry::{Batch, Close, Descriptor, Entry};
-use crate::holder::Record;
 use crate::membership::Membership;
-use crate::message::{Ballot, CloseValue, Message};
+use crate::message::{Ballot, CloseValue, Reply, Request};
+use crate::record::Record;
 
 /// Leaves room to add to any sequence, timestamp, round or generation.
 const MAX_NUMBER: u64 = 1 << 62;
 
-pub(crate) fn are_in_range<const N: usize>(numbers: [u64; N]) -> bool {
+pub fn are_in_range<const N: usize>(numbers: [u64; N]) -> bool {
     numbers.iter().all(|&number| number < MAX_NUMBER)
 }
 
 impl Membership {
-    fn is_valid_stream(&self, stream: StreamId) -> bool {
+    pub fn is_valid_stream(&self, stream: StreamId) -> bool {
         self.is_known(stream.get_origin())
     }
 
@@ -26,7 +26,7 @@ impl Membership {
         frontier.get_positions().iter().all(|&(stream, sequence)| self.is_valid_stream(stream) && sequence < MAX_NUMBER)
     }
 
-    pub(crate) fn is_valid_descriptor(&self, descriptor: &Descriptor) -> bool {
+    pub fn is_valid_descriptor(&self, descriptor: &Descriptor) -> bool {
         descriptor.holders[0].replica == descriptor.stream.get_origin()
             && descriptor.holders.iter().all(|holder| self.is_known(holder.replica))
             && descriptor.generation < MAX_NUMBER
@@ -43,7 +43,7 @@ impl Membership {
             })
     }
 
-    pub(crate) fn is_valid_close(&self, close: &Close) -> bool {
+    pub fn is_valid_close(&self, close: &Close) -> bool {
         close.length < MAX_NUMBER
             && close.successor.iter().chain([&close.descriptor]).all(|descriptor| self.is_valid_descriptor(descriptor))
     }
@@ -60,61 +60,42 @@ impl Membership {
         tail.iter().all(|batch| batch.stream == stream && self.is_valid_batch(batch))
     }
 
-    fn are_valid_entries(&self, entries: &[Entry]) -> bool {
+    pub fn are_valid_entries(&self, entries: &[Entry]) -> bool {
         entries.iter().all(|entry| match entry {
             Entry::Batch(batch) => self.is_valid_batch(batch),
             Entry::Close(close) => self.is_valid_close(close),
         })
     }
 
-    pub(crate) fn is_valid_message(&self, message: &Message) -> bool {
-        match message {
-            Message::Probe { .. }
-            | Message::QueryCheckpoint { .. }
-            | Message::Fenced { .. }
-            | Message::Accepted { .. } => true,
-            Message::ProbeReply { sent_at, status, .. } => are_in_range([*sent_at, status.active_generation]),
-            Message::Append { descriptor, committed, batch } => {
+    pub fn is_valid_request(&self, request: &Request) -> bool {
+        match request {
+            Request::Append { descriptor, committed, batch } => {
                 self.is_valid_descriptor(descriptor)
                     && *committed < batch.sequence
                     && self.is_valid_tail(descriptor.stream, std::slice::from_ref(batch))
             }
-            Message::Appended { sequence, .. } => *sequence < MAX_NUMBER,
-            Message::Frame { entries, commit } => {
-                self.are_valid_entries(entries)
-                    && commit.is_none_or(|(stream, sequence)| self.is_valid_stream(stream) && sequence < MAX_NUMBER)
-            }
-            Message::Forward { entries, .. } | Message::Gather { entries, .. } | Message::Relay { entries, .. } => {
-                self.are_valid_entries(entries)
-            }
-            Message::Prepare { descriptor, ballot, .. } => {
+            Request::Prepare { descriptor, ballot, .. } => {
                 self.is_valid_descriptor(descriptor) && self.is_valid_vote(ballot, None)
             }
-            Message::Promise(promise) => {
+            Request::Accept { ballot, value, .. } => self.is_valid_vote(ballot, Some(value)),
+        }
+    }
+
+    pub fn is_valid_reply(&self, reply: &Reply) -> bool {
+        match reply {
+            Reply::Fenced { .. } | Reply::Accepted { .. } => true,
+            Reply::Appended { sequence, .. } => *sequence < MAX_NUMBER,
+            Reply::Promise(promise) => {
                 promise.length < MAX_NUMBER
                     && self.is_valid_tail(promise.stream, &promise.tail)
                     && promise.accepted.as_ref().is_none_or(|(ballot, value)| self.is_valid_vote(ballot, Some(value)))
             }
-            Message::Accept { ballot, value, .. } => self.is_valid_vote(ballot, Some(value)),
-            Message::Rejected { promised, .. } => self.is_valid_vote(promised, None),
-            Message::RequestAdmission { descriptor, .. } => self.is_valid_descriptor(descriptor),
-            Message::Gossip(gossip) => {
-                self.is_valid_frontier(&gossip.frontier) && gossip.region_bytes.iter().all(|&bytes| bytes < MAX_NUMBER)
-            }
-            Message::Fetch { stream, first, committed, .. } => {
-                self.is_valid_stream(*stream) && are_in_range([*first, *committed])
-            }
-            Message::Fetched { stream, entries, applied, descriptor, .. } => {
-                self.is_valid_stream(*stream)
-                    && self.are_valid_entries(entries)
-                    && *applied < MAX_NUMBER
-                    && descriptor.is_none_or(|descriptor| self.is_valid_descriptor(&descriptor))
-            }
-            Message::ReportCheckpoint { frontier, .. } => self.is_valid_frontier(frontier),
+            Reply::Rejected { promised, .. } => self.is_valid_vote(promised, None),
+            Reply::Closed(close) => self.is_valid_close(close),
         }
     }
 
-    pub(crate) fn is_valid_record(&self, record: &Record) -> bool {
+    pub fn is_valid_record(&self, record: &Record) -> bool {
         match record {
             Record::Batch { batch, committed, descriptor } => {
                 self.is_valid_batch(batch)

@@ -54,7 +54,7 @@ impl Membership {
     }
 
     /// Returns whether `replica` was a member.
-    pub(crate) fn remove_member(&mut self, replica: ReplicaId) -> bool {
+    pub fn remove_member(&mut self, replica: ReplicaId) -> bool {
         if !self.is_member(replica) {
             return false;
         }
@@ -123,8 +123,25 @@ impl Membership {
         groups
     }
 
+    /// Whether `left` and `right` can fail together.
+    pub fn is_same_failure_group(&self, left: ReplicaId, right: ReplicaId) -> bool {
+        self.get_region(left) == self.get_region(right) && self.get_failure_group(left) == self.get_failure_group(right)
+    }
+
+    /// Whether the other failure groups in the region of `replica` are destroyed, so that no update can reach two.
+    pub fn has_single_failure_group(&self, replica: ReplicaId) -> bool {
+        self.get_region_members(self.get_region(replica)).iter().all(|&peer| self.is_same_failure_group(replica, peer))
+    }
+
+    /// Whether a member of another failure group in the region of `replica` satisfies `is_included`, or none exists.
+    pub fn spans_failure_groups(&self, replica: ReplicaId, is_included: impl Fn(ReplicaId) -> bool) -> bool {
+        let mut members = self.get_region_members(self.get_region(replica)).iter();
+        self.has_single_failure_group(replica)
+            || members.any(|&peer| is_included(peer) && !self.is_same_failure_group(replica, peer))
+    }
+
     /// Returns the first member that each failure group of `region` had, removed or not.
-    pub(crate) fn get_founders(&self, region: RegionId) -> &[ReplicaId] {
+    pub fn get_founders(&self, region: RegionId) -> &[ReplicaId] {
         &self.regions[usize::from(region.0)].founders
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use latchdb_command::{Frontier, RegionId, RegionSet, StreamId, Timestamp};
+use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::counted::CountedStreams;
@@ -10,23 +10,23 @@ use crate::entry::{Batch, Close, Descriptor, Entry};
 use crate::membership::Membership;
 use crate::stream_map::StreamMap;
 use crate::validation::are_in_range;
-use crate::watermark::{Marks, Scope};
+use crate::watermark::{Scope, StreamBounds};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StreamState {
     pub descriptor: Descriptor,
     pub region: RegionId,
     /// The number of applied entries, `Close` included.
     pub sequence: u64,
     pub close: Option<Close>,
-    /// The marks of the last applied batch, by scope.
-    marks: [Marks; 2],
+    /// The bounds of the last applied batch, by scope.
+    bounds: [StreamBounds; 2],
     /// The timestamps of the last batch with any update, and of the last with a sealable one.
     update_timestamp: Timestamp,
     sealable_timestamp: Timestamp,
     byte_count: u64,
-    /// The streams that this one admitted, with its marks at that batch.
-    admissions: Vec<(StreamId, [Marks; 2])>,
+    /// The streams that this one admitted, with its bounds at that batch.
+    admissions: Vec<(StreamId, [StreamBounds; 2])>,
     /// The streams that this one retired, with the sequence of that batch.
     retirements: Vec<(u64, StreamId)>,
 }
@@ -38,7 +38,7 @@ impl StreamState {
             region,
             sequence: 0,
             close: None,
-            marks: Default::default(),
+            bounds: Default::default(),
             update_timestamp: 0,
             sealable_timestamp: 0,
             byte_count: 0,
@@ -52,7 +52,7 @@ impl StreamState {
     pub fn new_restored(membership: &Membership, region: RegionId, timestamp: Timestamp) -> StreamState {
         StreamState {
             sequence: 1,
-            marks: [Marks { timestamp, watermark: 0 }; 2],
+            bounds: [StreamBounds { timestamp, watermark: 0 }; 2],
             update_timestamp: timestamp,
             sealable_timestamp: timestamp,
             byte_count: 1,
@@ -60,9 +60,9 @@ impl StreamState {
         }
     }
 
-    /// Returns the admitted streams and the successor, each with this stream's marks at the entry that names it.
-    fn list_edges(&self) -> impl Iterator<Item = (StreamId, [Marks; 2])> {
-        let successor = self.close.and_then(|close| close.successor).map(|next| (next.stream, self.marks));
+    /// Returns the admitted streams and the successor, each with this stream's bounds at the entry that names it.
+    fn list_edges(&self) -> impl Iterator<Item = (StreamId, [StreamBounds; 2])> {
+        let successor = self.close.and_then(|close| close.successor).map(|next| (next.stream, self.bounds));
         self.admissions.iter().copied().chain(successor)
     }
 
@@ -81,12 +81,12 @@ impl StreamState {
     }
 
     pub fn get_timestamp(&self) -> Timestamp {
-        self.marks[0].timestamp
+        self.bounds[0].timestamp
     }
 
-    /// Returns the watermark that the last applied batch showed.
-    pub(crate) fn get_watermark(&self, scope: Scope) -> Timestamp {
-        self.marks[scope.get_index()].watermark
+    /// Returns the watermark that the last applied batch announced.
+    pub fn get_announced_watermark(&self, scope: Scope) -> Timestamp {
+        self.bounds[scope.get_index()].watermark
     }
 
     /// Returns the timestamp of the last applied batch that is not empty.
@@ -124,6 +124,19 @@ pub enum BatchOutcome {
     Discarded,
 }
 
+/// A counted stream that holds a finality watermark back.
+#[derive(Clone, Debug)]
+pub struct BlockingStream {
+    pub descriptor: Descriptor,
+    pub lag_us: u64,
+}
+
+impl BlockingStream {
+    pub fn get_origin(&self) -> ReplicaId {
+        self.descriptor.stream.get_origin()
+    }
+}
+
 /// Random bits of the first stream of a region. It is `UNKNOWN_HISTORY` until the `Close` that names it is applied.
 type HistoryId = [u8; 4];
 const UNKNOWN_HISTORY: HistoryId = [0; 4];
@@ -140,8 +153,8 @@ pub struct StreamTable {
     /// By region, identifies the `Close` of its genesis stream.
     history_ids: Vec<HistoryId>,
     counted: CountedStreams,
-    global_marks: Marks,
-    regional_marks: Vec<Marks>,
+    global_bounds: StreamBounds,
+    regional_bounds: Vec<StreamBounds>,
     region_bytes: Vec<u64>,
     max_timestamp: Timestamp,
     update_timestamp: Timestamp,
@@ -151,14 +164,14 @@ pub struct StreamTable {
 }
 
 impl StreamTable {
-    pub(crate) fn new(membership: &Membership, initial_region_count: usize) -> StreamTable {
+    pub fn new(membership: &Membership, initial_region_count: usize) -> StreamTable {
         let mut table = StreamTable { initial_region_count, ..StreamTable::default() };
         table.add_regions(membership);
         table
     }
 
     /// Adds the genesis streams of the regions that are new in `membership`.
-    pub(crate) fn add_regions(&mut self, membership: &Membership) {
+    pub fn add_regions(&mut self, membership: &Membership) {
         for region in membership.list_regions().skip(self.genesis_indexes.len()) {
             let index = self.insert_stream(membership.get_genesis_descriptor(region), region);
             self.genesis_indexes.push(index);
@@ -236,13 +249,13 @@ impl StreamTable {
     }
 
     /// Returns a stream that must be applied through its `Close` before `entry`.
-    pub(crate) fn find_missing_dependency(&self, entry: &Entry) -> Option<StreamId> {
+    pub fn find_missing_dependency(&self, entry: &Entry) -> Option<StreamId> {
         let Entry::Batch(Batch { control: Some(control), .. }) = entry else { return None };
         control.retired.iter().copied().find(|&stream| self.get_close(stream).is_none())
     }
 
     /// Applies the next entry of its stream. Call `refresh_watermarks` after a run of entries.
-    pub(crate) fn apply_entry(&mut self, entry: &Entry, membership: &Membership) {
+    pub fn apply_entry(&mut self, entry: &Entry, membership: &Membership) {
         let region = membership.get_stream_region(entry.get_stream());
         let index = match entry {
             Entry::Batch(batch) => self.apply_batch(batch, region, membership),
@@ -251,7 +264,7 @@ impl StreamTable {
                 self.streams[index].close = Some(**close);
                 self.counted.close_stream(index);
                 if let Some(successor) = close.successor {
-                    self.add_edge(index, successor, region, self.streams[index].marks);
+                    self.add_edge(index, successor, region, self.streams[index].bounds);
                 }
                 if close.descriptor.is_genesis() {
                     self.update_history_ids();
@@ -272,11 +285,11 @@ impl StreamTable {
             Some(descriptor) => self.insert_stream(descriptor, region),
             None => self.indexes[&batch.stream],
         };
-        let marks = Scope::BOTH.map(|scope| batch.get_marks(scope));
+        let bounds = Scope::BOTH.map(|scope| batch.get_bounds(scope));
         if let Some(control) = &batch.control {
             for admitted in &control.admitted {
-                self.add_edge(index, *admitted, membership.get_stream_region(admitted.stream), marks);
-                self.streams[index].admissions.push((admitted.stream, marks));
+                self.add_edge(index, *admitted, membership.get_stream_region(admitted.stream), bounds);
+                self.streams[index].admissions.push((admitted.stream, bounds));
             }
             for retired in &control.retired {
                 self.streams[index].retirements.push((batch.sequence, *retired));
@@ -285,8 +298,8 @@ impl StreamTable {
         }
         let state = &mut self.streams[index];
         assert!(state.close.is_none(), "batch {} follows the close of {:?}", batch.sequence, state.descriptor);
-        state.marks = marks;
-        self.counted.raise_marks(index, region, marks);
+        state.bounds = bounds;
+        self.counted.raise_bounds(index, region, bounds);
         if !batch.payload.is_empty() {
             state.update_timestamp = batch.timestamp;
         }
@@ -297,10 +310,10 @@ impl StreamTable {
         index
     }
 
-    /// Records that the stream at index `source` names `target`, a stream of `region`, when it has `marks`.
-    fn add_edge(&mut self, source: usize, target: Descriptor, region: RegionId, marks: [Marks; 2]) {
+    /// Records that the stream at index `source` names `target`, a stream of `region`, when it has `bounds`.
+    fn add_edge(&mut self, source: usize, target: Descriptor, region: RegionId, bounds: [StreamBounds; 2]) {
         let target = self.insert_stream(target, region);
-        self.counted.add_edge(source, target, marks, |index| self.streams[index].marks);
+        self.counted.add_edge(source, target, bounds, |index| self.streams[index].bounds);
     }
 
     fn observe_timestamps(&mut self, index: usize) {
@@ -318,7 +331,7 @@ impl StreamTable {
     }
 
     /// Replaces the streams of `regions` with those of a table that dominates this one there.
-    pub(crate) fn adopt_streams(&mut self, streams: &[StreamState], regions: RegionSet) {
+    pub fn adopt_streams(&mut self, streams: &[StreamState], regions: RegionSet) {
         let adopted = || streams.iter().filter(|state| regions.contains(state.region));
         for state in adopted() {
             let index = self.insert_stream(state.descriptor, state.region);
@@ -346,20 +359,20 @@ impl StreamTable {
     /// Derives the counted streams anew, after a change other than by `apply_entry`.
     fn recount_streams(&mut self) {
         let mut counted = CountedStreams::default();
-        let get_marks = |index: usize| self.streams[index].marks;
+        let get_bounds = |index: usize| self.streams[index].bounds;
         self.streams.iter().for_each(|state| counted.add_stream(state.region));
         for (index, state) in self.streams.iter().enumerate() {
             if state.close.is_some() {
                 counted.close_stream(index);
             }
-            for (target, marks) in state.list_edges() {
-                counted.add_edge(index, self.indexes[&target], marks, get_marks);
+            for (target, bounds) in state.list_edges() {
+                counted.add_edge(index, self.indexes[&target], bounds, get_bounds);
             }
         }
         for (region_index, &root) in self.genesis_indexes.iter().enumerate() {
-            counted.add_root(root, Scope::Regional, get_marks);
+            counted.add_root(root, Scope::Regional, get_bounds);
             if region_index < self.initial_region_count {
-                counted.add_root(root, Scope::Global, get_marks);
+                counted.add_root(root, Scope::Global, get_bounds);
             }
         }
         self.counted = counted;
@@ -372,56 +385,100 @@ impl StreamTable {
         self.history_ids = self.genesis_indexes.iter().map(|&index| self.streams[index].compute_history_id()).collect();
     }
 
-    pub(crate) fn refresh_watermarks(&mut self) {
+    pub fn refresh_watermarks(&mut self) {
         if std::mem::replace(&mut self.refreshed_version, self.version) == self.version {
             return;
         }
-        let mut global_marks = Marks::MAX;
-        self.regional_marks.clear();
-        for [global, regional] in self.counted.compute_lowest_marks() {
-            global_marks = global_marks.meet(global);
+        let mut global_bounds = StreamBounds::MAX;
+        self.regional_bounds.clear();
+        for [global, regional] in self.counted.compute_lowest_bounds() {
+            global_bounds = global_bounds.meet(global);
             // A region without counted streams is destroyed, and nothing can change its keys any more.
-            self.regional_marks.push(regional);
+            self.regional_bounds.push(regional);
         }
-        // Without any counted stream, a later one could start from any marks.
-        self.global_marks = if global_marks == Marks::MAX { Marks::default() } else { global_marks };
+        // Without any counted stream, a later one could start from any bounds.
+        self.global_bounds = if global_bounds == StreamBounds::MAX { StreamBounds::default() } else { global_bounds };
     }
 
     /// Returns the streams of `region` that have no applied `Close`.
-    pub(crate) fn list_open_streams(&self, region: RegionId) -> impl Iterator<Item = &StreamState> {
+    pub fn list_open_streams(&self, region: RegionId) -> impl Iterator<Item = &StreamState> {
         self.counted.get_open_streams(region).iter().map(|&index| &self.streams[index])
     }
 
-    /// Returns the counted streams of `region`, each with its own marks or the inherited ones, whichever are greater.
-    pub(crate) fn list_counted_streams(
+    /// Returns the counted streams of `region`, each with its own bounds or the inherited ones, whichever are greater.
+    pub fn list_counted_streams(
         &self,
         region: RegionId,
         scope: Scope,
-    ) -> impl Iterator<Item = (&StreamState, Marks)> {
-        self.counted.list_counted_streams(region, scope).map(|(index, marks)| (&self.streams[index], marks))
+    ) -> impl Iterator<Item = (&StreamState, StreamBounds)> {
+        self.counted.list_counted_streams(region, scope).map(|(index, bounds)| (&self.streams[index], bounds))
     }
 
     /// Returns the regions of which this table has streams.
-    pub(crate) fn list_regions(&self) -> impl Iterator<Item = RegionId> + use<> {
+    pub fn list_regions(&self) -> impl Iterator<Item = RegionId> + use<> {
         (0..self.genesis_indexes.len() as u8).map(RegionId)
     }
 
+    pub fn is_counted(&self, stream: StreamId, scope: Scope) -> bool {
+        self.get_inherited_bounds(stream, scope).is_some()
+    }
+
     /// Returns what `stream` inherits, or `None` if it is not counted.
-    pub(crate) fn get_inherited_marks(&self, stream: StreamId, scope: Scope) -> Option<Marks> {
-        self.counted.get_inherited_marks(*self.indexes.get(&stream)?, scope)
+    pub fn get_inherited_bounds(&self, stream: StreamId, scope: Scope) -> Option<StreamBounds> {
+        self.counted.get_inherited_bounds(*self.indexes.get(&stream)?, scope)
     }
 
-    /// Returns the marks of `stream` or the inherited ones, whichever are greater, or `None` if it is not counted.
-    pub(crate) fn get_counted_marks(&self, stream: StreamId, scope: Scope) -> Option<Marks> {
-        Some(self.get_inherited_marks(stream, scope)?.join(self.get_stream(stream)?.marks[scope.get_index()]))
+    /// Returns the bounds of `stream` or the inherited ones, whichever are greater, or `None` if it is not counted.
+    pub fn get_counted_bounds(&self, stream: StreamId, scope: Scope) -> Option<StreamBounds> {
+        Some(self.get_inherited_bounds(stream, scope)?.join(self.get_stream(stream)?.bounds[scope.get_index()]))
     }
 
-    /// Returns the watermark (`timestamp`) and the finality watermark (`watermark`) of `scope`, seen from `region`.
-    pub fn get_lowest_marks(&self, scope: Scope, region: RegionId) -> Marks {
+    /// Returns the timestamp up to which every batch of the counted streams of `scope` is applied. `region` selects the
+    /// streams of `Scope::Regional`.
+    pub fn get_watermark(&self, scope: Scope, region: RegionId) -> Timestamp {
+        self.get_lowest_marks(scope, region).timestamp
+    }
+
+    /// Returns the close timestamp up to which the keys of `scope` are final.
+    pub fn get_finality_watermark(&self, scope: Scope, region: RegionId) -> Timestamp {
+        self.get_lowest_marks(scope, region).watermark
+    }
+
+    /// Returns the watermark and the finality watermark together.
+    pub fn get_lowest_marks(&self, scope: Scope, region: RegionId) -> StreamBounds {
         match scope {
-            Scope::Global => self.global_marks,
-            Scope::Regional => self.regional_marks[usize::from(region.0)],
+            Scope::Global => self.global_bounds,
+            Scope::Regional => self.regional_bounds[usize::from(region.0)],
         }
+    }
+
+    /// Returns the streams that keep a key with `close_timestamp` from being final, most lagging first.
+    ///
+    /// A stream whose timestamp is behind holds back the watermark of every origin, so if there are any such streams,
+    /// only they are returned.
+    pub fn list_blocking_streams(
+        &self,
+        close_timestamp: Timestamp,
+        home_region: Option<RegionId>,
+    ) -> Vec<BlockingStream> {
+        let scope = if home_region.is_some() { Scope::Regional } else { Scope::Global };
+        let counted = || {
+            let regions = self.list_regions().filter(|&region| home_region.is_none_or(|home| home == region));
+            regions.flat_map(|region| self.list_counted_streams(region, scope))
+        };
+        let is_timestamp_behind = counted().any(|(_, bounds)| bounds.timestamp < close_timestamp);
+        let mut blocking: Vec<BlockingStream> = counted()
+            .map(|(state, bounds)| {
+                (state.descriptor, if is_timestamp_behind { bounds.timestamp } else { bounds.watermark })
+            })
+            .filter(|&(_, bound)| bound < close_timestamp)
+            .map(|(descriptor, bound)| BlockingStream {
+                descriptor,
+                lag_us: self.get_max_timestamp().saturating_sub(bound),
+            })
+            .collect();
+        blocking.sort_by_key(|stream| std::cmp::Reverse(stream.lag_us));
+        blocking
     }
 
     /// Returns the argument for a peer's `find_diverged_region`.
@@ -501,7 +558,7 @@ mod tests {
             stream: state.descriptor.stream,
             sequence: state.sequence + 1,
             timestamp,
-            watermark_lags: state.marks.map(|marks| random.random_range(0..=timestamp - marks.watermark)),
+            watermark_lags: state.bounds.map(|bounds| random.random_range(0..=timestamp - bounds.watermark)),
             has_sealable_update: false,
             control: Some(Control { admitted, ..Control::default() }.into()),
             payload: Default::default(),
@@ -509,25 +566,25 @@ mod tests {
     }
 
     /// Applies the definition: relaxes every edge until nothing changes.
-    fn compute_counted_marks(table: &StreamTable, scope: Scope) -> BTreeMap<StreamId, Marks> {
+    fn compute_counted_bounds(table: &StreamTable, scope: Scope) -> BTreeMap<StreamId, StreamBounds> {
         let root_count = if scope == Scope::Global { table.initial_region_count } else { table.genesis_indexes.len() };
         let roots = table.genesis_indexes[..root_count].iter().map(|&index| table.streams[index].descriptor.stream);
-        let mut inherited = BTreeMap::from_iter(roots.map(|root| (root, Marks::default())));
+        let mut inherited = BTreeMap::from_iter(roots.map(|root| (root, StreamBounds::default())));
         let get_state = |stream| table.get_stream(stream).unwrap();
         let mut previous = BTreeMap::new();
         while previous != inherited {
             previous = inherited.clone();
             for (state, known) in previous.iter().map(|(&stream, &known)| (get_state(stream), known)) {
-                for (target, marks) in state.list_edges() {
+                for (target, bounds) in state.list_edges() {
                     if scope == Scope::Global || get_state(target).region == state.region {
-                        let offered = known.join(marks[scope.get_index()]);
+                        let offered = known.join(bounds[scope.get_index()]);
                         inherited.entry(target).and_modify(|lowest| *lowest = lowest.meet(offered)).or_insert(offered);
                     }
                 }
             }
         }
         let open = inherited.into_iter().filter(|&(stream, _)| get_state(stream).close.is_none());
-        open.map(|(stream, marks)| (stream, marks.join(get_state(stream).marks[scope.get_index()]))).collect()
+        open.map(|(stream, bounds)| (stream, bounds.join(get_state(stream).bounds[scope.get_index()]))).collect()
     }
 
     #[test]
@@ -558,14 +615,18 @@ mod tests {
                 for (table, scope) in
                     [&table, &adopter, &follower].into_iter().flat_map(|table| Scope::BOTH.map(|scope| (table, scope)))
                 {
-                    let expected = compute_counted_marks(table, scope);
+                    let expected = compute_counted_bounds(table, scope);
                     let counted = table.list_regions().flat_map(|region| table.list_counted_streams(region, scope));
                     assert_eq!(
-                        BTreeMap::from_iter(counted.map(|(state, marks)| (state.descriptor.stream, marks))),
+                        BTreeMap::from_iter(counted.map(|(state, bounds)| (state.descriptor.stream, bounds))),
                         expected
                     );
                     let lowest = table.list_regions().map(|region| table.get_lowest_marks(scope, region));
-                    assert_eq!(lowest.reduce(Marks::meet), expected.into_values().reduce(Marks::meet), "seed {seed}");
+                    assert_eq!(
+                        lowest.reduce(StreamBounds::meet),
+                        expected.into_values().reduce(StreamBounds::meet),
+                        "seed {seed}"
+                    );
                 }
             }
         }

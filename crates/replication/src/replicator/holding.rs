@@ -1,0 +1,162 @@
+//! Passes requests and replies to the safety rules of `latchdb-stream`, and carries out their effects.
+
+use latchdb_command::{ReplicaId, StreamId};
+use latchdb_stream::{Batch, Close, CloseValue, Effect, Entry, Holder, HolderState, Reply, Request};
+
+use super::Replicator;
+use crate::message::Message;
+
+/// Larger batches of this replica take turns with other streams. With priority they would starve those streams under
+/// overload, and hide the backlog from admission control.
+const MAX_PRIORITIZED_PAYLOAD_BYTES: usize = 8 << 10;
+/// These cover the batches that an origin has committed, and that may still be on their way out of its region.
+const MAX_LAST_BATCH_COUNT: u64 = 16;
+const MAX_LAST_BATCH_BYTES: usize = 64 << 10;
+
+impl Replicator {
+    pub(super) fn handle_request(&mut self, source: ReplicaId, request: Request) {
+        let descriptor = request.get_descriptor();
+        match &request {
+            Request::Append { .. } => {
+                self.execute_request(source, request);
+                self.inbox.schedule_stream(descriptor.stream);
+            }
+            Request::Prepare { removed, .. } => {
+                self.remove_members(removed);
+                self.execute_request(source, request);
+                // A promise may freeze the stream until its `Close` is logged, and a queued one will not arrive again.
+                if let Some(&close) = self.inbox.find_close(descriptor.stream) {
+                    self.log_close(&close);
+                    self.inbox.schedule_stream(descriptor.stream);
+                }
+                if self.origin.get_descriptor() == Some(descriptor) {
+                    self.maintain_own_stream();
+                }
+            }
+            Request::Accept { .. } => self.execute_request(source, request),
+        }
+    }
+
+    fn execute_request(&mut self, source: ReplicaId, request: Request) {
+        let stream = request.get_descriptor().stream;
+        let state = HolderState {
+            identity: self.view.get_identity(),
+            is_log_working: self.disk.is_log_working(),
+            is_log_full: self.get_held_bytes() > self.view.settings.log_limit_bytes,
+            table: &self.view.table,
+            checkpoint: self.disk.get_checkpoint(),
+        };
+        let effect = self.held.handle_request(state, request);
+        if is_ballot_granted(&effect) {
+            self.closer.record_vote(self.view.now, stream);
+        }
+        match effect {
+            Effect::None => {}
+            Effect::Reply(reply) => self.outbox.send_message(source, Message::Reply(reply)),
+            Effect::ReplyAfterSync { record, reply } => {
+                if let Some(record) = record {
+                    self.outbox.write_record(record);
+                }
+                self.outbox.send_after_sync(source, Message::Reply(reply));
+            }
+            Effect::Checkpoint { record } => {
+                self.outbox.write_record(record);
+                self.disk.request_checkpoint(&self.view);
+            }
+        }
+    }
+
+    pub(super) fn handle_reply(&mut self, source: ReplicaId, reply: Reply) {
+        match reply {
+            Reply::Appended { stream, sequence } => {
+                for batch in self.origin.handle_appended(&self.view, &mut self.outbox, source, stream, sequence) {
+                    self.publish_own_batch(batch);
+                }
+            }
+            Reply::Fenced { stream, incarnation } => {
+                self.handle_fenced(stream, Holder { replica: source, incarnation })
+            }
+            Reply::Promise(_) | Reply::Accepted { .. } => {
+                if let Some(value) = self.closer.handle_vote(&self.view, &mut self.outbox, source, reply) {
+                    self.publish_close(source, value);
+                }
+            }
+            Reply::Rejected { stream, promised } => {
+                self.closer.handle_rejected(&self.view, &mut self.random, stream, promised)
+            }
+            Reply::Closed(close) => self.handle_frame(source, vec![Entry::Close(close)]),
+        }
+    }
+
+    fn publish_own_batch(&mut self, batch: Batch) {
+        self.held.raise_committed(batch.stream, batch.sequence);
+        if batch.payload.len() <= MAX_PRIORITIZED_PAYLOAD_BYTES {
+            self.inbox.prioritize_stream(batch.stream);
+        } else {
+            self.inbox.schedule_stream(batch.stream);
+        }
+        if self.view.get_grid().has_rows() {
+            self.gatherer.publish_batch(Entry::Batch(batch));
+        } else {
+            self.broadcaster.publish_entry(&self.view, Entry::Batch(batch));
+        }
+    }
+
+    fn publish_close(&mut self, last_voter: ReplicaId, CloseValue { close, tail }: CloseValue) {
+        tracing::info!(origin = close.descriptor.stream.get_origin().0, length = close.length, "closed a stream");
+        for entry in tail.into_iter().map(Entry::Batch).chain([Entry::Close(Box::new(close))]) {
+            self.broadcaster.publish_entry(&self.view, entry.clone());
+            self.receive_entry(last_voter, entry);
+        }
+    }
+
+    pub(super) fn maintain_own_stream(&mut self) {
+        if let Some(mirror) = self.origin.maintain_stream(&self.view, &mut self.random, &self.held) {
+            self.view.detector.request_probe(mirror, self.view.now);
+        }
+    }
+
+    /// Handles the refusal of the process `sender` to store a batch of `stream`.
+    fn handle_fenced(&mut self, stream: StreamId, sender: Holder) {
+        let Some(holder) = self.origin.find_holder(stream, sender.replica) else { return };
+        if holder == sender {
+            self.origin.abandon_stream();
+            self.maintain_own_stream();
+        } else if self.view.is_running(holder) {
+            // A stream opened now would name the old process again, and be refused in turn.
+            self.view.detector.handle_restart(sender.replica, self.view.now);
+        }
+    }
+
+    /// Returns whether this replica holds the stream, and lacked `close`.
+    fn log_close(&mut self, close: &Close) -> bool {
+        self.held.store_close(close).map(|record| self.outbox.write_record(record)).is_some()
+    }
+
+    /// The last batches of a failed origin may have been lost with it, and other regions would take a second to fetch
+    /// them. Its mirrors therefore broadcast them with the `Close`.
+    pub(super) fn receive_close(&mut self, close: &Close) {
+        if !self.log_close(close) || self.view.is_running(close.descriptor.holders[0]) {
+            return;
+        }
+        let sequences = close.length.saturating_sub(MAX_LAST_BATCH_COUNT - 1)..=close.length;
+        let mut byte_count = 0;
+        let newest_first = self.held.list_batches(close.descriptor.stream, sequences).rev().take_while(|batch| {
+            byte_count += batch.get_size();
+            byte_count <= MAX_LAST_BATCH_BYTES
+        });
+        for batch in Vec::from_iter(newest_first).into_iter().rev() {
+            self.broadcaster.publish_entry(&self.view, Entry::Batch(batch.clone()));
+        }
+    }
+}
+
+fn is_ballot_granted(effect: &Effect) -> bool {
+    match effect {
+        Effect::None => false,
+        Effect::Reply(reply) | Effect::ReplyAfterSync { reply, .. } => {
+            matches!(reply, Reply::Promise(_) | Reply::Accepted { .. })
+        }
+        Effect::Checkpoint { .. } => true,
+    }
+}

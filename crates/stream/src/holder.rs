@@ -1,0 +1,345 @@
+//! The streams that this replica holds: their batches, and its votes on their `Close`.
+//!
+//! Memory mirrors the log. A reply that vouches for a record is sent only after the record is synced. The one
+//! exception is the last of three votes; see `Quorum::Holders`.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use latchdb_command::{Frontier, ReplicaId, StreamId};
+
+use crate::entry::{Batch, Close, Descriptor, Entry, Holder};
+use crate::message::{Ballot, CloseValue, Promise, Reply, Request};
+use crate::record::Record;
+use crate::table::StreamTable;
+
+/// What a holder reads about its own process.
+#[derive(Clone, Copy)]
+pub struct HolderState<'a> {
+    pub identity: Holder,
+    pub is_log_working: bool,
+    /// Whether it stores no more batches of other origins.
+    pub is_log_full: bool,
+    pub table: &'a StreamTable,
+    /// The frontier of its synced checkpoint.
+    pub checkpoint: &'a Frontier,
+}
+
+/// What the caller must do for a request. A reply goes to the sender of the request.
+#[must_use]
+#[derive(Debug, PartialEq, Eq)]
+pub enum Effect {
+    None,
+    /// The reply depends on no record, and may be sent at once.
+    Reply(Reply),
+    /// Append `record`, if any, and send `reply` once every record so far is synced.
+    ReplyAfterSync {
+        record: Option<Record>,
+        reply: Reply,
+    },
+    /// Append `record`, and write a checkpoint. Only then can a repetition of the request be answered.
+    Checkpoint {
+        record: Record,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct HeldStream {
+    /// Unknown after a restart if the first batch was truncated; the stream table has it then.
+    descriptor: Option<Descriptor>,
+    batches: BTreeMap<u64, Batch>,
+    /// The number of batches that are known to be committed.
+    committed: u64,
+    promised: Ballot,
+
+    accepted: Option<(Ballot, CloseValue)>,
+    close: Option<Close>,
+    /// Set by a forced close, whose length is the longest applied prefix: no batch may be applied until it is decided.
+    is_frozen: bool,
+    byte_count: usize,
+}
+
+impl HeldStream {
+    fn is_fenced(&self) -> bool {
+        self.promised.round > 0 || self.close.is_some()
+    }
+
+    /// Returns the consecutive stored batches that follow `sequence`.
+    fn list_batches_after(&self, sequence: u64) -> impl Iterator<Item = &Batch> {
+        let stored = self.batches.range(sequence + 1..).zip(sequence + 1..);
+        stored.take_while(|((sequence, _), expected)| **sequence == *expected).map(|((_, batch), _)| batch)
+    }
+
+    fn get_length(&self) -> u64 {
+        self.committed + self.list_batches_after(self.committed).count() as u64
+    }
+
+    fn insert_batch(&mut self, batch: Batch) {
+        self.byte_count += batch.get_size();
+        self.byte_count -= self.batches.insert(batch.sequence, batch).map_or(0, |replaced| replaced.get_size());
+    }
+
+    fn raise_committed(&mut self, committed: u64) {
+        self.committed = self.committed.max(committed);
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct HeldStreams {
+    streams: BTreeMap<StreamId, HeldStream>,
+    /// Whether the data directory comes from the initialization of its region. Without this rule, wiping three
+    /// directories would let their replicas close a genesis stream a second time.
+    may_vote_on_genesis: bool,
+}
+
+impl HeldStreams {
+    pub fn new(may_vote_on_genesis: bool) -> HeldStreams {
+        HeldStreams { streams: BTreeMap::new(), may_vote_on_genesis }
+    }
+
+    pub fn list_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.streams.keys().copied()
+    }
+
+    pub fn list_descriptors(&self) -> impl Iterator<Item = Descriptor> {
+        self.streams.values().filter_map(|held| held.descriptor)
+    }
+
+    /// Returns the size of the stored batches whose origin satisfies `is_included`.
+    pub fn get_byte_count(&self, is_included: impl Fn(ReplicaId) -> bool) -> usize {
+        self.streams
+            .iter()
+            .filter(|(stream, _)| is_included(stream.get_origin()))
+            .map(|(_, held)| held.byte_count)
+            .sum()
+    }
+
+    /// Returns the number of batches of `stream` that are known to be committed, or are stored and follow those.
+    pub fn get_length(&self, stream: StreamId) -> u64 {
+        self.streams.get(&stream).map_or(0, HeldStream::get_length)
+    }
+
+    pub fn get_promised_ballot(&self, stream: StreamId) -> Ballot {
+        self.streams.get(&stream).map(|held| held.promised).unwrap_or_default()
+    }
+
+    /// Whether this holder stores no more batches from the origin of `stream`.
+    pub fn is_fenced(&self, stream: StreamId) -> bool {
+        self.streams.get(&stream).is_some_and(HeldStream::is_fenced)
+    }
+
+    pub fn is_acceptor(&self, descriptor: &Descriptor, is_forced: bool) -> bool {
+        is_forced || self.may_vote_on_genesis || !descriptor.is_genesis()
+    }
+
+    /// Whether a forced close forbids applying entries of `stream`.
+    pub fn is_frozen(&self, stream: StreamId) -> bool {
+        self.streams.get(&stream).is_some_and(|held| held.is_frozen && held.close.is_none())
+    }
+
+    /// Returns the entry at `sequence` if it is stored and known to be committed.
+    pub fn get_committed_entry(&self, stream: StreamId, sequence: u64) -> Option<Entry> {
+        let held = self.streams.get(&stream)?;
+        match held.close {
+            Some(close) if sequence == close.length + 1 => Some(Entry::Close(Box::new(close))),
+            _ if sequence <= held.committed => held.batches.get(&sequence).cloned().map(Entry::Batch),
+            _ => None,
+        }
+    }
+
+    /// Returns the stored batches of `stream` within `sequences`, committed or not.
+    pub fn list_batches(
+        &self,
+        stream: StreamId,
+        sequences: RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = &Batch> {
+        let held = self.streams.get(&stream).filter(|_| !sequences.is_empty());
+        held.map(|held| held.batches.range(sequences)).into_iter().flatten().map(|(_, batch)| batch)
+    }
+
+    pub fn raise_committed(&mut self, stream: StreamId, committed: u64) {
+        if let Some(held) = self.streams.get_mut(&stream) {
+            held.raise_committed(committed);
+        }
+    }
+
+    /// Updates memory from a record that is being written or replayed.
+    pub fn apply_record(&mut self, record: Record) {
+        if matches!(record, Record::Removed(_) | Record::Probe) {
+            return;
+        }
+        let held = self.streams.entry(record.get_position().0).or_default();
+        match record {
+            Record::Batch { batch, committed, descriptor } => {
+                held.descriptor = held.descriptor.or(descriptor.as_deref().copied());
+                held.insert_batch(batch);
+                held.raise_committed(committed);
+            }
+            Record::Promise { descriptor, ballot, is_forced } => {
+                held.descriptor = Some(descriptor);
+                held.promised = held.promised.max(ballot);
+                held.is_frozen |= is_forced;
+            }
+            Record::Accept { ballot, value } => {
+                held.descriptor = Some(value.close.descriptor);
+                held.promised = held.promised.max(ballot);
+                value.tail.iter().for_each(|batch| held.insert_batch(batch.clone()));
+                held.accepted = Some((ballot, *value));
+            }
+            Record::Close(close) => {
+                held.descriptor = Some(close.descriptor);
+                held.committed = close.length;
+                held.close = Some(*close);
+            }
+            Record::Removed(_) | Record::Probe => {}
+        }
+    }
+
+    pub fn find_close(&self, table: &StreamTable, stream: StreamId) -> Option<Close> {
+        table.get_close(stream).or_else(|| self.streams.get(&stream)?.close)
+    }
+
+    /// Stores a decided `close`. Returns the record to log, if this replica holds the stream and lacked its `Close`.
+    #[must_use]
+    pub fn store_close(&mut self, close: &Close) -> Option<Record> {
+        self.streams.get(&close.descriptor.stream).filter(|held| held.close.is_none())?;
+        Some(self.store_record(Record::Close(Box::new(*close))))
+    }
+
+    fn store_record(&mut self, record: Record) -> Record {
+        self.apply_record(record.clone());
+        record
+    }
+
+    /// The caller has removed the members that a `Prepare` names.
+    pub fn handle_request(&mut self, state: HolderState<'_>, request: Request) -> Effect {
+        match request {
+            Request::Append { descriptor, committed, batch } => self.handle_append(state, descriptor, committed, batch),
+            Request::Prepare { descriptor, ballot, removed, is_last_vote } => {
+                let is_forced = !removed.is_empty();
+                self.find_ballot_refusal(state, &descriptor, ballot, is_forced, is_last_vote)
+                    .unwrap_or_else(|| self.promise_ballot(state, descriptor, ballot, is_forced))
+            }
+            Request::Accept { ballot, value, is_last_vote } => {
+                let descriptor = value.close.descriptor;
+                self.find_ballot_refusal(state, &descriptor, ballot, self.is_frozen(descriptor.stream), is_last_vote)
+                    .unwrap_or_else(|| self.accept_value(state, ballot, value))
+            }
+        }
+    }
+
+    fn handle_append(
+        &mut self,
+        state: HolderState<'_>,
+        descriptor: Descriptor,
+        committed: u64,
+        batch: Batch,
+    ) -> Effect {
+        let stream = descriptor.stream;
+        // A later incarnation cannot know what an earlier one promised.
+        if !descriptor.holders.contains(&state.identity)
+            || state.table.get_close(stream).is_some()
+            || self.is_fenced(stream)
+        {
+            return Effect::Reply(Reply::Fenced { stream, incarnation: state.identity.incarnation });
+        }
+        if !state.is_log_working || (state.is_log_full && stream.get_origin() != state.identity.replica) {
+            return Effect::None;
+        }
+        let held = self.streams.entry(stream).or_default();
+        held.descriptor = Some(descriptor);
+        held.raise_committed(committed);
+        // A committed batch is still stored, since this replica applies it from here.
+        let is_storable = batch.sequence <= held.get_length() + 1 && !held.batches.contains_key(&batch.sequence);
+        let committed = held.committed;
+        let descriptor = (committed == 0).then(|| Box::new(descriptor));
+        let record = is_storable.then(|| self.store_record(Record::Batch { batch, committed, descriptor }));
+        Effect::ReplyAfterSync { record, reply: Reply::Appended { stream, sequence: self.get_length(stream) } }
+    }
+
+    /// Returns the effect of a `ballot` that cannot be granted.
+    fn find_ballot_refusal(
+        &self,
+        state: HolderState<'_>,
+        descriptor: &Descriptor,
+        ballot: Ballot,
+        is_forced: bool,
+        is_last_vote: bool,
+    ) -> Option<Effect> {
+        let stream = descriptor.stream;
+        if let Some(close) = self.find_close(state.table, stream) {
+            return Some(Effect::Reply(Reply::Closed(Box::new(close))));
+        }
+        if !(self.is_acceptor(descriptor, is_forced) && (state.is_log_working || (is_last_vote && !is_forced))) {
+            return Some(Effect::None);
+        }
+        let promised = self.get_promised_ballot(stream);
+        (ballot < promised).then_some(Effect::Reply(Reply::Rejected { stream, promised }))
+    }
+
+    fn promise_ballot(
+        &mut self,
+        state: HolderState<'_>,
+        descriptor: Descriptor,
+        ballot: Ballot,
+        is_forced: bool,
+    ) -> Effect {
+        let stream = descriptor.stream;
+        let record = self.store_record(Record::Promise { descriptor, ballot, is_forced });
+        let applied = state.table.get_sequence(stream);
+        self.raise_committed(stream, applied);
+        let held = &self.streams[&stream];
+        let (length, tail) = if is_forced {
+            // No other copy may exist, so the promise covers only what this disk could supply after a restart.
+            let checkpointed = state.checkpoint.get_sequence(stream);
+            let length = checkpointed + held.list_batches_after(checkpointed).count() as u64;
+            if length < applied {
+                return Effect::Checkpoint { record };
+            }
+            // Committed batches are fetched from this log. After a restart they could exceed the size of a message.
+            let first = applied.max(held.committed.min(length)) + 1;
+            (length, self.list_batches(stream, first..=u64::MAX).cloned().collect())
+        } else {
+            (held.get_length(), held.list_batches_after(held.committed).cloned().collect())
+        };
+        let is_original_incarnation = descriptor.holders.contains(&state.identity);
+        let promise =
+            Promise { stream, ballot, is_original_incarnation, length, tail, accepted: held.accepted.clone() };
+        build_vote(state, record, Reply::Promise(Box::new(promise)))
+    }
+
+    fn accept_value(&mut self, state: HolderState<'_>, ballot: Ballot, value: Box<CloseValue>) -> Effect {
+        let Descriptor { stream, holders, .. } = value.close.descriptor;
+        let record = self.store_record(Record::Accept { ballot, value });
+        build_vote(
+            state,
+            record,
+            Reply::Accepted { stream, ballot, is_original_incarnation: holders.contains(&state.identity) },
+        )
+    }
+
+    /// Frees what `frontier` covers. A position of `u64::MAX` covers the stream's `Close` and the votes on it.
+    pub(crate) fn truncate_records(&mut self, frontier: &Frontier) {
+        self.streams.retain(|&stream, held| {
+            let position = frontier.get_sequence(stream);
+            while let Some(entry) = held.batches.first_entry().filter(|entry| *entry.key() <= position) {
+                held.byte_count -= entry.remove().get_size();
+            }
+            position != u64::MAX
+        });
+    }
+
+    /// Whether `truncate_records` would free anything if this replica's own `checkpoint` were the only limit.
+    pub fn has_truncatable_records(&self, table: &StreamTable, checkpoint: &Frontier) -> bool {
+        self.streams.iter().any(|(&stream, held)| {
+            let position = checkpoint.get_sequence(stream);
+            held.batches.first_key_value().is_some_and(|(&first, _)| first <= position)
+                || table.get_close(stream).is_some_and(|close| close.length < position)
+        })
+    }
+}
+
+/// While the log has failed, only memory has the vote.
+fn build_vote(state: HolderState<'_>, record: Record, reply: Reply) -> Effect {
+    if state.is_log_working { Effect::ReplyAfterSync { record: Some(record), reply } } else { Effect::Reply(reply) }
+}

@@ -1,0 +1,52 @@
+//! The safety rules of replicated streams.
+//!
+//! This crate decides what *may* happen, and `latchdb-replication` decides when. It has no timer, load estimate,
+//! randomness or I/O: each function gets what it reads as arguments, and returns what must be logged or sent. Any
+//! message may be lost, duplicated, reordered or delayed. `docs/architecture.md` describes the protocol.
+//!
+//! | Module, in reading order | Rule |
+//! |---|---|
+//! | `entry`, `membership`, `message`, `record` | What streams, clusters, messages and logs consist of |
+//! | `origin` | A batch commits once its origin and one mirror have synced it |
+//! | `holder`, `proposal` | A stream has one `Close`, whose length covers every committed batch |
+//! | `table`, `counted`, `watermark` | A key is final only when no counted stream can change it |
+//! | `truncation` | Some checkpoint dominates every truncated batch of a region |
+//! | `validation` | Decoded input names only known replicas, and no number in it can overflow |
+//!
+//! # Obligations of the caller
+//!
+//! 1. Carry out each [`Effect`]: log its record, and send its reply only once the log is synced through that record.
+//! 2. Use a new [`Holder::incarnation`] after every start and after every failed write, and drop the [`OwnStream`] and
+//!    the replies that wait for a sync.
+//! 3. Pass every record of the log to [`HeldStreams::apply_record`] before the first request.
+//! 4. Apply and publish only committed entries: the results of [`OwnStream::commit_batches`],
+//!    [`Proposal::handle_reply`] and [`HeldStreams::get_committed_entry`]. Apply none while [`HeldStreams::is_frozen`].
+//! 5. Validate updates, check [`OwnStream::is_admitted`] and append, with no change to the table in between.
+//! 6. Report a checkpoint only once it is synced, and only if [`may_report_checkpoint`].
+
+mod counted;
+mod entry;
+mod holder;
+mod membership;
+mod message;
+mod origin;
+mod proposal;
+mod record;
+mod stream_map;
+mod table;
+mod truncation;
+mod validation;
+mod watermark;
+
+pub use entry::{Batch, Close, Control, Descriptor, Entry, Holder};
+pub use holder::{Effect, HeldStreams, HolderState};
+pub use membership::Membership;
+pub use message::{Ballot, CloseValue, Promise, Reply, Request};
+pub use origin::{BatchContent, OwnStream};
+pub use proposal::{Proposal, ProposalStep, Quorum};
+pub use record::Record;
+pub use stream_map::StreamMap;
+pub use table::{BatchOutcome, BlockingStream, StreamState, StreamTable, are_valid_streams};
+pub use truncation::{CheckpointRound, Truncation, may_report_checkpoint};
+pub use validation::are_in_range;
+pub use watermark::{Scope, StreamBounds};

@@ -1,0 +1,93 @@
+//! What origins and proposers ask of holders, and what holders answer.
+
+use latchdb_command::{ReplicaId, StreamId};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{Batch, Close, Descriptor, Holder};
+
+/// Orders the attempts to close a stream. Round 0 is below every real ballot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u64,
+    pub proposer: Holder,
+}
+
+/// A proposed `Close`, with the batches below its length that may be on one disk only.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CloseValue {
+    pub close: Close,
+    pub tail: Vec<Batch>,
+}
+
+/// An acceptor's reply to `Prepare`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Promise {
+    pub stream: StreamId,
+    pub ballot: Ballot,
+    /// Whether the acceptor has not restarted since the stream opened, so that it cannot have lost a record.
+    pub is_original_incarnation: bool,
+    pub length: u64,
+    /// The stored batches that the acceptor does not know to be committed. In a forced close, also those beyond a gap
+    /// that another acceptor may fill.
+    pub tail: Vec<Batch>,
+    pub accepted: Option<(Ballot, CloseValue)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Request {
+    /// From an origin to each holder, itself included.
+    Append { descriptor: Descriptor, committed: u64, batch: Batch },
+    /// With a non-empty `removed`, the close is *forced*: every member of the cluster is an acceptor. `is_last_vote`
+    /// says that the two other holders have logged their votes, so that one whose log has failed may vote from memory.
+    Prepare { descriptor: Descriptor, ballot: Ballot, removed: Vec<ReplicaId>, is_last_vote: bool },
+    /// Follows the promises of a quorum.
+    Accept { ballot: Ballot, value: Box<CloseValue>, is_last_vote: bool },
+}
+
+impl Request {
+    pub fn get_descriptor(&self) -> Descriptor {
+        match self {
+            Request::Append { descriptor, .. } | Request::Prepare { descriptor, .. } => *descriptor,
+            Request::Accept { value, .. } => value.close.descriptor,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reply {
+    /// The holder has on disk every batch up to `sequence` that was not committed without it.
+    Appended {
+        stream: StreamId,
+        sequence: u64,
+    },
+    /// The holder, whose process is `incarnation`, stores no more batches of `stream`.
+    Fenced {
+        stream: StreamId,
+        incarnation: u64,
+    },
+    Promise(Box<Promise>),
+    Accepted {
+        stream: StreamId,
+        ballot: Ballot,
+        is_original_incarnation: bool,
+    },
+    Rejected {
+        stream: StreamId,
+        promised: Ballot,
+    },
+    /// Answers a ballot for a stream whose `Close` is decided.
+    Closed(Box<Close>),
+}
+
+impl Reply {
+    pub fn get_stream(&self) -> StreamId {
+        match self {
+            Reply::Appended { stream, .. }
+            | Reply::Fenced { stream, .. }
+            | Reply::Accepted { stream, .. }
+            | Reply::Rejected { stream, .. } => *stream,
+            Reply::Promise(promise) => promise.stream,
+            Reply::Closed(close) => close.descriptor.stream,
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! One ballot of the single-decree Paxos that decides a stream's `Close`.
+
+use std::collections::BTreeMap;
+
+use latchdb_command::ReplicaId;
+
+use crate::entry::{Batch, Close, Descriptor};
+use crate::membership::Membership;
+use crate::message::{Ballot, CloseValue, Promise, Reply, Request};
+
+/// Who must vote in each phase.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Quorum {
+    /// Two holders that have not restarted since the stream opened, or all three. A restarted holder may have an old
+    /// disk, so it cannot stand for a holder that is absent.
+    ///
+    /// The third vote of three need not be logged, if it is cast after the other two are. Of two such quorums, one
+    /// then has both logged votes before the other has its third, and only one disk may lose a vote.
+    Holders,
+    /// Every member of the cluster, when removed holders make a quorum of holders impossible. Any member may have
+    /// applied a batch that only the removed holders stored.
+    AllMembers,
+}
+
+impl Quorum {
+    pub fn list_acceptors(&self, membership: &Membership, descriptor: &Descriptor) -> Vec<ReplicaId> {
+        match self {
+            Quorum::Holders => descriptor.list_replicas(),
+            Quorum::AllMembers => membership.list_members().collect(),
+        }
+    }
+
+    /// `votes` maps each voter to whether it is the incarnation that `descriptor` names.
+    pub fn is_reached(
+        &self,
+        membership: &Membership,
+        descriptor: &Descriptor,
+        votes: &BTreeMap<ReplicaId, bool>,
+    ) -> bool {
+        let original_count = votes.values().filter(|&&is_original_incarnation| is_original_incarnation).count();
+        (*self == Quorum::Holders && original_count >= 2)
+            || self.list_acceptors(membership, descriptor).iter().all(|acceptor| votes.contains_key(acceptor))
+    }
+}
+
+/// What a proposer does after a reply.
+#[must_use]
+#[derive(Debug, PartialEq, Eq)]
+pub enum ProposalStep {
+    Wait,
+    /// `Proposal::build_request` has a new result.
+    SendRequest,
+    /// The `Close` and its tail are committed.
+    Decided(Box<CloseValue>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Proposal {
+    ballot: Ballot,
+    quorum: Quorum,
+    /// The longest reported log, until the accept phase fixes the value.
+    value: CloseValue,
+    reported_batches: BTreeMap<u64, Batch>,
+    highest_accepted: Option<(Ballot, CloseValue)>,
+    is_in_accept_phase: bool,
+    votes: BTreeMap<ReplicaId, bool>,
+}
+
+impl Proposal {
+    /// No other proposal for `descriptor` has used `ballot`.
+    pub fn new(ballot: Ballot, quorum: Quorum, descriptor: Descriptor, successor: Option<Descriptor>) -> Proposal {
+        assert!(
+            successor.is_none_or(|next| next.generation > descriptor.generation),
+            "{successor:?} cannot succeed {descriptor:?}: expected a greater generation"
+        );
+        let value = CloseValue { close: Close { descriptor, length: 0, successor }, tail: Vec::new() };
+        Proposal {
+            ballot,
+            quorum,
+            value,
+            reported_batches: BTreeMap::new(),
+            highest_accepted: None,
+            is_in_accept_phase: false,
+            votes: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_ballot(&self) -> Ballot {
+        self.ballot
+    }
+
+    pub fn get_quorum(&self) -> Quorum {
+        self.quorum
+    }
+
+    /// Returns the acceptors that have not answered the current phase, and its request.
+    pub fn build_request(&self, membership: &Membership) -> (Vec<ReplicaId>, Request) {
+        let (descriptor, ballot) = (self.value.close.descriptor, self.ballot);
+        let mut destinations = self.quorum.list_acceptors(membership, &descriptor);
+        destinations.retain(|acceptor| !self.votes.contains_key(acceptor));
+        let is_last_vote = self.needs_last_vote();
+        let request = if self.is_in_accept_phase {
+            Request::Accept { ballot, value: Box::new(self.value.clone()), is_last_vote }
+        } else {
+            let removed = if self.quorum == Quorum::AllMembers { membership.list_removed() } else { Vec::new() };
+            Request::Prepare { descriptor, ballot, removed, is_last_vote }
+        };
+        (destinations, request)
+    }
+
+    fn needs_last_vote(&self) -> bool {
+        self.quorum == Quorum::Holders && self.votes.len() == 2
+    }
+
+    /// Ignores every reply but a vote for the current phase of this ballot.
+    pub fn handle_reply(&mut self, membership: &Membership, source: ReplicaId, reply: Reply) -> ProposalStep {
+        let is_original_incarnation = match reply {
+            Reply::Promise(promise) if promise.ballot == self.ballot && !self.is_in_accept_phase => {
+                let is_original_incarnation = promise.is_original_incarnation;
+                self.merge_promise(*promise);
+                is_original_incarnation
+            }
+            Reply::Accepted { ballot, is_original_incarnation, .. }
+                if ballot == self.ballot && self.is_in_accept_phase =>
+            {
+                is_original_incarnation
+            }
+            _ => return ProposalStep::Wait,
+        };
+        let is_new = self.votes.insert(source, is_original_incarnation).is_none();
+        if !self.quorum.is_reached(membership, &self.value.close.descriptor, &self.votes) {
+            return if is_new && self.needs_last_vote() { ProposalStep::SendRequest } else { ProposalStep::Wait };
+        }
+        if self.is_in_accept_phase {
+            return ProposalStep::Decided(Box::new(self.value.clone()));
+        }
+        match self.highest_accepted.take() {
+            Some((_, value)) => self.value = value,
+            None => self.merge_reported_batches(),
+        }
+        self.is_in_accept_phase = true;
+        self.votes.clear();
+        ProposalStep::SendRequest
+    }
+
+    fn merge_promise(&mut self, promise: Promise) {
+        self.value.close.length = self.value.close.length.max(promise.length);
+        self.reported_batches.extend(promise.tail.into_iter().map(|batch| (batch.sequence, batch)));
+        if promise.accepted.as_ref().map(|accepted| accepted.0)
+            > self.highest_accepted.as_ref().map(|accepted| accepted.0)
+        {
+            self.highest_accepted = promise.accepted;
+        }
+    }
+
+    /// Extends the longest reported log by the batches that follow it, which two mirrors may have stored by turns.
+    fn merge_reported_batches(&mut self) {
+        let length = &mut self.value.close.length;
+        while self.reported_batches.contains_key(&(*length + 1)) {
+            *length += 1;
+        }
+        let batches = std::mem::take(&mut self.reported_batches).into_values();
+        self.value.tail = batches.filter(|batch| batch.sequence <= *length).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_command::RegionId;
+
+    use super::*;
+
+    #[test]
+    fn requests_the_last_vote_of_each_phase_only_after_two_holders_have_voted() {
+        let mut membership = Membership::default();
+        let [first, second, third] = ["a", "b", "c"].map(|group| membership.add_member(RegionId(0), group));
+        let descriptor = membership.get_genesis_descriptor(RegionId(0));
+        let (stream, ballot) = (descriptor.stream, Ballot { round: 1, ..Ballot::default() });
+        let mut proposal = Proposal::new(ballot, Quorum::Holders, descriptor, None);
+        let promise =
+            Promise { stream, ballot, is_original_incarnation: false, length: 0, tail: vec![], accepted: None };
+        let accepted = Reply::Accepted { stream, ballot, is_original_incarnation: false };
+        let decision = ProposalStep::Decided(Box::new(proposal.value.clone()));
+        let describe_request = |proposal: &Proposal| match proposal.build_request(&membership) {
+            (destinations, Request::Prepare { is_last_vote, .. } | Request::Accept { is_last_vote, .. }) => {
+                (destinations, is_last_vote)
+            }
+            (_, request) => panic!("unexpected {request:?}"),
+        };
+        for (vote, last_step) in [(Reply::Promise(Box::new(promise)), ProposalStep::SendRequest), (accepted, decision)]
+        {
+            assert_eq!(describe_request(&proposal), (vec![first, second, third], false));
+            // The second vote is a duplicate.
+            for _ in 0..2 {
+                assert_eq!(proposal.handle_reply(&membership, first, vote.clone()), ProposalStep::Wait);
+                assert_eq!(describe_request(&proposal), (vec![second, third], false));
+            }
+            assert_eq!(proposal.handle_reply(&membership, second, vote.clone()), ProposalStep::SendRequest);
+            assert_eq!(describe_request(&proposal), (vec![third], true));
+            assert_eq!(proposal.handle_reply(&membership, third, vote), last_step);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Decides which log records no replica can need any more.
+//!
+//! Two states of a region's counter column can be merged only by replaying batches, unless one dominates the other.
+//! So some checkpoint must always dominate *every* truncated batch of the region. That a majority has checkpointed
+//! each batch is not enough, since three majorities need not share a member. Truncation takes three steps:
+//!
+//! 1. Find a frontier that a majority has checkpointed.
+//! 2. Afterwards, read the checkpoints of a majority. Their join covers every frontier that passed step 1 before.
+//! 3. Wait until a majority has checkpointed that join, then truncate to the frontier of step 1.
+//!
+//! The majority of whichever truncation passed step 1 last therefore dominates them all.
+
+use std::collections::BTreeMap;
+
+use latchdb_command::{Frontier, ReplicaId};
+
+use crate::holder::HeldStreams;
+use crate::membership::Membership;
+use crate::record::Record;
+use crate::table::StreamTable;
+
+/// Whether `replica`, whose disk may be old or empty, counts toward the majorities of truncation. `is_matched` selects
+/// the peers whose frontier it has read since its start, and then reached. They must include a member of every majority
+/// that one of its lost checkpoints could have been part of.
+pub fn may_report_checkpoint(
+    membership: &Membership,
+    replica: ReplicaId,
+    is_matched: impl Fn(ReplicaId) -> bool,
+) -> bool {
+    let region = membership.get_region(replica);
+    membership.get_region_members(region).iter().all(|&member| member == replica || is_matched(member))
+        || !membership.is_majority(region, |member| !is_matched(member))
+}
+
+/// The answers to one query of the holder `replica`, which it sent after its previous round had ended.
+pub struct CheckpointRound<'a> {
+    pub replica: ReplicaId,
+    pub membership: &'a Membership,
+    pub table: &'a StreamTable,
+    /// The frontiers of synced checkpoints, over the streams of the region.
+    pub reports: &'a BTreeMap<ReplicaId, Frontier>,
+    /// Whether to truncate what a quorum has checkpointed, even if another reporter has not.
+    pub is_urgent: bool,
+}
+
+impl CheckpointRound<'_> {
+    /// A quorum is a majority that includes this replica and spans two failure groups, if the region still has two.
+    fn is_quorum(&self, is_included: impl Fn(ReplicaId) -> bool) -> bool {
+        is_included(self.replica)
+            && self.membership.spans_failure_groups(self.replica, &is_included)
+            && self.membership.is_majority(self.membership.get_region(self.replica), is_included)
+    }
+
+    /// Returns, over the held streams, what every reporter has checkpointed. A replica that is slightly behind can then
+    /// still replay batches instead of taking a state delta. In an urgent round, a quorum is enough.
+    fn find_checkpointed_frontier(&self, held: &HeldStreams, expanded: &BTreeMap<ReplicaId, Frontier>) -> Frontier {
+        let mut included: Vec<ReplicaId> = expanded.keys().copied().collect();
+        if self.is_urgent {
+            let sum_positions = |member: &ReplicaId| {
+                held.list_streams().map(|stream| expanded[member].get_sequence(stream)).sum::<u64>()
+            };
+            included.sort_by_key(|member| std::cmp::Reverse(sum_positions(member)));
+            let quorum_size =
+                (1..included.len()).find(|&size| self.is_quorum(|member| included[..size].contains(&member)));
+            included.truncate(quorum_size.unwrap_or(included.len()));
+        }
+        let positions = held.list_streams().map(|stream| {
+            let position = included.iter().map(|member| expanded[member].get_sequence(stream)).min().unwrap_or(0);
+            let is_close_covered = self.table.get_close(stream).is_some_and(|close| close.length < position);
+            (stream, if is_close_covered { u64::MAX } else { position })
+        });
+        let superseded_removals =
+            (Record::REMOVED_STREAM, self.membership.list_removed().len().saturating_sub(1) as u64);
+        positions.chain([superseded_removals]).collect()
+    }
+}
+
+/// A frontier that has passed step 1.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Pending {
+    frontier: Frontier,
+    /// The result of step 2, and the replicas that it came from.
+    required: Option<(Frontier, Vec<ReplicaId>)>,
+}
+
+/// One holder's progress through the three steps.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Truncation {
+    pending: Option<Pending>,
+}
+
+impl Truncation {
+    /// Frees the records of `held` that have passed step 3, and returns their frontier. The caller may delete the
+    /// records whose `Record::get_position` is within it.
+    #[must_use]
+    pub fn finish_round(&mut self, round: &CheckpointRound<'_>, held: &mut HeldStreams) -> Option<Frontier> {
+        let reports = round.reports;
+        if !round.is_quorum(|member| reports.contains_key(&member)) {
+            return None;
+        }
+        let expanded: BTreeMap<ReplicaId, Frontier> =
+            reports.iter().map(|(&member, frontier)| (member, round.table.expand_frontier(frontier))).collect();
+        if let Some(pending) = &mut self.pending {
+            // What only an absent replica has applied may never reach a majority, so step 2 is then repeated.
+            pending.required.take_if(|(_, sources)| sources.iter().any(|source| !reports.contains_key(source)));
+            let (required, _) = pending.required.get_or_insert_with(|| {
+                let joined = reports.values().flat_map(Frontier::get_positions).copied().collect();
+                (joined, reports.keys().copied().collect())
+            });
+            if !round.is_quorum(|member| expanded.get(&member).is_some_and(|frontier| frontier.dominates(required))) {
+                return None;
+            }
+            held.truncate_records(&pending.frontier);
+        }
+        let next = Some(Pending { frontier: round.find_checkpointed_frontier(held, &expanded), required: None })
+            .filter(|next| held.has_truncatable_records(round.table, &next.frontier));
+        std::mem::replace(&mut self.pending, next).map(|truncated| truncated.frontier)
+    }
+}
