@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::ReplicaId;
-use latchdb_replication::{Fitness, MILLISECOND, Micros, SECOND};
+use latchdb_replication::{Health, MILLISECOND, Micros, SECOND};
 
 use crate::compression::EncodedChunk;
 use crate::host::Host;
@@ -47,7 +47,7 @@ impl Download {
         let suppliers = if host.is_local(source) { vec![source] } else { members.to_vec() };
         // In a small region, every connection to the source is needed for its bandwidth.
         let mut owners = suppliers.clone();
-        owners.retain(|&member| host.get_replicator().rate_replica(member) <= Fitness::Normal);
+        owners.retain(|&member| host.get_replicator().rate_replica(member) <= Health::Normal);
         Download {
             offer,
             byte_count: 0,

@@ -1,8 +1,9 @@
 //! What state deltas need from their replica.
 
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
-use latchdb_replication::{Membership, Micros, Pause, Replicator, StreamTable};
+use latchdb_replication::{Micros, Pause, Replicator};
 use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotStep, Store};
+use latchdb_stream::{Membership, StreamTable};
 
 use crate::message::{DeltaMessage, SnapshotPosition};
 

@@ -1,7 +1,8 @@
 //! The messages of a state delta.
 
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
-use latchdb_replication::{Membership, Micros, SECOND, StreamState, are_valid_streams};
+use latchdb_replication::{Micros, SECOND};
+use latchdb_stream::{Membership, StreamState, are_valid_streams};
 use serde::{Deserialize, Serialize};
 
 use crate::compression::EncodedChunk;

@@ -3,7 +3,7 @@
 //! Each transfer pauses its own regions, so several can download at once. They are installed one after another.
 
 use latchdb_command::{RegionId, RegionSet, ReplicaId};
-use latchdb_replication::{DeltaCost, MILLISECOND, Micros, Pause, SECOND};
+use latchdb_replication::{MILLISECOND, Micros, Pause, SECOND, StateDeltaCost};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -118,9 +118,12 @@ impl DeltaReceiver {
         });
     }
 
-    fn estimate_cost(&self, host: &impl Host) -> DeltaCost {
+    fn estimate_cost(&self, host: &impl Host) -> StateDeltaCost {
         let recent = self.last_installation.filter(|&(time, _)| host.get_time() < time + PREDICTION_PERIOD);
-        DeltaCost { key_count: host.get_store().get_key_count(), previous_bytes: recent.map_or(0, |(_, size)| size) }
+        StateDeltaCost {
+            key_count: host.get_store().get_key_count(),
+            previous_bytes: recent.map_or(0, |(_, size)| size),
+        }
     }
 
     /// A replica that does not serve yet may be empty, and each of its deltas would then have every key.

@@ -197,7 +197,7 @@ impl DeltaSource {
             (REMOTE_SHARING_PERIOD, REMOTE_BASE_MARGIN)
         };
         let is_shareable = |snapshot: &Snapshot| {
-            let is_newer = |state: &latchdb_replication::StreamState| {
+            let is_newer = |state: &latchdb_stream::StreamState| {
                 state.region == request.region
                     && state.sequence > request.frontier.get_sequence(state.descriptor.stream)
             };

@@ -9,9 +9,9 @@ use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{
     Answer, CommandError, ErrorCode, FinalValue, Frontier, Path, Query, QueryPacker, RegionId, ReplicaId,
 };
-use latchdb_replication::Membership;
 use latchdb_schema::{Schema, SchemaChange};
 use latchdb_store::{CATALOG_KEYSPACE, Store};
+use latchdb_stream::Membership;
 use serde::{Deserialize, Serialize};
 
 use crate::genesis::{Genesis, StartError};

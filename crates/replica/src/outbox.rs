@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{CommandError, Frontier, ReplicaId, Response, ResponseBody};
-use latchdb_replication::{self as replication, Record, SyncTicket};
+use latchdb_replication::{self as replication, SyncTicket};
+use latchdb_stream::Record;
 
 use crate::catalog::Catalog;
 use crate::disk::{CATALOG_STREAM, CheckpointAction, CheckpointCommand, LogAction, LogCommand, LogPayload};

@@ -2,8 +2,9 @@
 
 use latchdb_command::admin::{Explanation, MemberStatus, SealBlocker, Status};
 use latchdb_command::{CommandError, RegionId, ReplicaId, Timestamp};
-use latchdb_replication::{MILLISECOND, SECOND, Scope};
+use latchdb_replication::{MILLISECOND, SECOND};
 use latchdb_store::KeyState;
+use latchdb_stream::Scope;
 
 use crate::state::ReplicatedState;
 
@@ -17,7 +18,7 @@ fn list_seal_blockers(
     home_region: Option<RegionId>,
 ) -> Vec<SealBlocker> {
     let blocking = state.get_table().list_blocking_streams(close_timestamp, home_region);
-    let describe = |stream: &latchdb_replication::BlockingStream| SealBlocker {
+    let describe = |stream: &latchdb_stream::BlockingStream| SealBlocker {
         replica: state.get_member_name(stream.get_origin()).to_owned(),
         holders: stream
             .descriptor
@@ -61,7 +62,7 @@ pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Sta
     let member = state.get_catalog().get_member(state.get_id());
     let statistics = state.get_store().get_statistics();
     let refusal = replicator.find_refusal();
-    let is_region_destroyed = table.get_lowest_marks(Scope::Regional, state.get_region()).timestamp == Timestamp::MAX;
+    let is_region_destroyed = table.get_watermark(Scope::Regional, state.get_region()) == Timestamp::MAX;
     let is_admitted =
         replicator.is_admitted(Scope::Global) && (replicator.is_admitted(Scope::Regional) || is_region_destroyed);
     let blocked_timestamp =

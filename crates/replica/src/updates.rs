@@ -4,8 +4,9 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{CommandError, ErrorCode, PackedUpdates, RegionId, StreamId};
-use latchdb_replication::{BatchOutcome, MILLISECOND, Micros, Refusal, SECOND, Scope};
+use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
 use latchdb_store::Exception;
+use latchdb_stream::{BatchOutcome, Scope};
 use rand_chacha::ChaCha8Rng;
 
 use crate::forward::Forwarder;
@@ -103,7 +104,7 @@ impl UpdatePipeline {
                 &part,
                 &CommandError::new(ErrorCode::Overloaded, "the update queue has reached update_queue_bytes"),
             );
-        } else if state.get_replicator().is_overloaded() {
+        } else if state.get_replicator().is_region_backlogged() {
             self.open.fail_part(
                 state,
                 outbox,
@@ -270,7 +271,7 @@ impl UpdatePipeline {
         let now = state.get_time();
         let is_admitted = Scope::BOTH.into_iter().all(|scope| state.get_replicator().is_admitted(scope));
         self.behind_watermark_since =
-            state.get_replicator().is_behind_promise().then(|| self.behind_watermark_since.unwrap_or(now));
+            state.get_replicator().is_behind_announced_watermark().then(|| self.behind_watermark_since.unwrap_or(now));
         let (timeout, error) = if self.behind_watermark_since.is_some_and(|since| now >= since + WATERMARK_WAIT_TIMEOUT)
         {
             (

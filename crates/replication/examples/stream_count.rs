@@ -3,9 +3,8 @@
 use std::time::Instant;
 
 use latchdb_command::{RegionId, ReplicaId, StreamId};
-use latchdb_replication::{
-    Batch, Close, Control, Descriptor, Entry, Holder, MILLISECOND, Membership, Message, Replicator, ReplicatorOptions,
-};
+use latchdb_replication::{MILLISECOND, Message, Replicator, ReplicatorOptions};
+use latchdb_stream::{Batch, Close, Control, Descriptor, Entry, Holder, Membership};
 
 const REGION_COUNT: u16 = 5;
 /// The number of times that each stream is closed.

@@ -49,13 +49,10 @@ mod view;
 
 pub use clock::{MILLISECOND, Micros, SECOND};
 pub use gossip::PeerProgress;
-pub use health::{Health, Health as Fitness};
+pub use health::Health;
 pub use inbox::Pause;
-pub use lag::{StateDeltaCost, StateDeltaCost as DeltaCost};
-pub use latchdb_stream::{
-    Batch, BatchOutcome, BlockingStream, Close, Control, Descriptor, Entry, Holder, Membership, Record, Scope,
-    StreamBounds as Marks, StreamState, StreamTable, are_valid_streams,
-};
+pub use lag::StateDeltaCost;
+pub use latchdb_stream::Record;
 pub use message::{Lane, Message};
 pub use outbox::{Output, SyncTicket};
 pub use replicator::{Refusal, ReplicationCounters, Replicator, ReplicatorOptions};

@@ -436,16 +436,15 @@ impl StreamTable {
     /// Returns the timestamp up to which every batch of the counted streams of `scope` is applied. `region` selects the
     /// streams of `Scope::Regional`.
     pub fn get_watermark(&self, scope: Scope, region: RegionId) -> Timestamp {
-        self.get_lowest_marks(scope, region).timestamp
+        self.get_lowest_bounds(scope, region).timestamp
     }
 
     /// Returns the close timestamp up to which the keys of `scope` are final.
     pub fn get_finality_watermark(&self, scope: Scope, region: RegionId) -> Timestamp {
-        self.get_lowest_marks(scope, region).watermark
+        self.get_lowest_bounds(scope, region).watermark
     }
 
-    /// Returns the watermark and the finality watermark together.
-    pub fn get_lowest_marks(&self, scope: Scope, region: RegionId) -> StreamBounds {
+    fn get_lowest_bounds(&self, scope: Scope, region: RegionId) -> StreamBounds {
         match scope {
             Scope::Global => self.global_bounds,
             Scope::Regional => self.regional_bounds[usize::from(region.0)],
@@ -621,7 +620,7 @@ mod tests {
                         BTreeMap::from_iter(counted.map(|(state, bounds)| (state.descriptor.stream, bounds))),
                         expected
                     );
-                    let lowest = table.list_regions().map(|region| table.get_lowest_marks(scope, region));
+                    let lowest = table.list_regions().map(|region| table.get_lowest_bounds(scope, region));
                     assert_eq!(
                         lowest.reduce(StreamBounds::meet),
                         expected.into_values().reduce(StreamBounds::meet),

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use latchdb_command::{Frontier, SessionToken, StreamId};
 use latchdb_replica::{DiskEvent, LogCommand, Replica, Settings};
-use latchdb_replication::{Batch, BatchOutcome, Close, Marks, Record, Scope, StreamState, StreamTable};
+use latchdb_stream::{Batch, BatchOutcome, Close, Record, Scope, StreamBounds, StreamState, StreamTable};
 
 use crate::cluster::{Node, NodeIndex};
 use crate::coverage::Coverage;
@@ -23,7 +23,7 @@ pub struct ProcessView {
     /// Indexed like `StreamTable::get_streams`.
     sequences: Vec<u64>,
     /// By scope.
-    lowest_marks: [Marks; 2],
+    lowest_bounds: [StreamBounds; 2],
     digested_position: Option<Position>,
     held_bytes: usize,
     /// A log is truncated by whole segments, so a process may start with more than its predecessor held.
@@ -142,11 +142,14 @@ impl Invariants {
             }
         }
         let region = replica.get_replicator().get_membership().get_region(replica.get_id());
-        for (scope, previous) in Scope::BOTH.into_iter().zip(&mut view.lowest_marks) {
-            let marks = table.get_lowest_marks(scope, region);
-            let is_monotone = marks.timestamp >= previous.timestamp && marks.watermark >= previous.watermark;
-            ensure!(is_monotone, "watermark_regressed", "n{node}, {scope:?}: {previous:?} became {marks:?}");
-            *previous = marks;
+        for (scope, previous) in Scope::BOTH.into_iter().zip(&mut view.lowest_bounds) {
+            let bounds = StreamBounds {
+                timestamp: table.get_watermark(scope, region),
+                watermark: table.get_finality_watermark(scope, region),
+            };
+            let is_monotone = bounds.timestamp >= previous.timestamp && bounds.watermark >= previous.watermark;
+            ensure!(is_monotone, "watermark_regressed", "n{node}, {scope:?}: {previous:?} became {bounds:?}");
+            *previous = bounds;
         }
         Ok(())
     }
@@ -201,7 +204,7 @@ impl Invariants {
                 "unbounded_inbox",
                 "n{node} queues {inbox_bytes} bytes"
             );
-            if replicator.is_behind_promise() {
+            if replicator.is_behind_announced_watermark() {
                 coverage.count_event("protocol.watermark_promised_ahead");
             }
             if held_bytes < std::mem::replace(&mut process.view.held_bytes, held_bytes) {

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, Frontier, ReplicaId, Timestamp};
 use latchdb_repair::SnapshotPosition;
-use latchdb_replication::StreamState;
 use latchdb_store::Store;
+use latchdb_stream::StreamState;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, CatalogChange};

@@ -2,8 +2,8 @@
 
 use latchdb_command::RegionSet;
 use latchdb_repair::SnapshotPosition;
-use latchdb_replication::Entry;
 use latchdb_store::{DecodeError, Delta};
+use latchdb_stream::Entry;
 
 use super::ReplicatedState;
 use crate::catalog::{CatalogChange, read_final_change};

@@ -5,8 +5,8 @@
 
 use bytes::Bytes;
 use latchdb_command::{PackedUpdates, StreamId};
-use latchdb_replication::Scope;
 use latchdb_store::{DeltaBuilder, Exception, OriginContext, Store};
+use latchdb_stream::Scope;
 
 use super::ReplicatedState;
 

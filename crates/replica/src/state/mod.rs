@@ -18,8 +18,9 @@ mod read;
 use std::sync::Arc;
 
 use latchdb_command::{ClusterId, Frontier, RegionId, ReplicaId, SessionToken, Timestamp};
-use latchdb_replication::{Membership, Micros, Replicator, ReplicatorOptions, Scope, StreamTable};
+use latchdb_replication::{Micros, Replicator, ReplicatorOptions};
 use latchdb_store::{DeltaBuilder, Store};
+use latchdb_stream::{Membership, Scope, StreamTable};
 
 pub(crate) use self::append::UpdatePermissions;
 use crate::catalog::Catalog;
@@ -147,7 +148,7 @@ impl ReplicatedState {
     pub fn get_finality_watermarks(&self) -> (Timestamp, Vec<Timestamp>) {
         let table = self.get_table();
         let regions = self.get_membership().list_regions();
-        let regional = regions.map(|region| table.get_lowest_marks(Scope::Regional, region).watermark);
-        (table.get_lowest_marks(Scope::Global, self.region).watermark, regional.collect())
+        let regional = regions.map(|region| table.get_finality_watermark(Scope::Regional, region));
+        (table.get_finality_watermark(Scope::Global, self.region), regional.collect())
     }
 }

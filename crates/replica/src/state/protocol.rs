@@ -1,7 +1,8 @@
 //! The methods of the `Replicator` that leave the frontier unchanged, and so need no matching change to the store.
 
 use latchdb_command::{Frontier, ReplicaId, StreamId};
-use latchdb_replication::{Message, Micros, Output, Pause, Record, SyncTicket};
+use latchdb_replication::{Message, Micros, Output, Pause, SyncTicket};
+use latchdb_stream::Record;
 
 use super::ReplicatedState;
 

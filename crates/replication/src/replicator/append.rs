@@ -68,7 +68,7 @@ impl Replicator {
     }
 
     /// Whether this replica has announced a watermark that it has not reached, and therefore accepts no sealable update.
-    pub fn is_behind_promise(&self) -> bool {
+    pub fn is_behind_announced_watermark(&self) -> bool {
         let Some(own) = self.origin.get_stream() else { return false };
         Scope::BOTH.into_iter().any(|scope| own.is_behind_announced_watermark(&self.view.table, scope))
     }

@@ -20,7 +20,7 @@ impl Replicator {
 
     /// Whether updates should be shed. One slow machine gains nothing by refusing its own small share of what it must
     /// apply, so a third of the region must be backlogged with it.
-    pub fn is_overloaded(&self) -> bool {
+    pub fn is_region_backlogged(&self) -> bool {
         let is_backlogged =
             |&peer: &ReplicaId| self.view.get_live_status(peer).is_some_and(|status| status.is_backlogged);
         self.is_backlogged()
