@@ -17,6 +17,7 @@ pub enum SchemaChange {
         trigger: String,
         definition: TriggerDefinition,
     },
+    /// The group is active if its keyspace is new, and inactive if it is added without backfill.
     AddGroup {
         trigger: String,
         group: String,
@@ -30,6 +31,19 @@ pub enum SchemaChange {
     RetireKeyspace {
         keyspace: String,
     },
+    /// Refuses updates to a keyspace, so that its unacknowledged events can be counted. `RetireKeyspace` follows if there
+    /// are none, and `CancelRetirement` otherwise.
+    BeginRetirement {
+        keyspace: String,
+    },
+    CancelRetirement {
+        keyspace: String,
+    },
+    /// Adds an active group to a keyspace that may have old events.
+    AddGroupWithBackfill {
+        trigger: String,
+        group: String,
+    },
 }
 
 /// Reports the change after it has taken effect.
@@ -42,11 +56,15 @@ impl fmt::Display for SchemaChange {
             Self::AddTrigger { keyspace, trigger, .. } => {
                 write!(formatter, "added trigger {trigger} to keyspace {keyspace}")
             }
-            Self::AddGroup { trigger, group, .. } => write!(formatter, "added group {group} to trigger {trigger}"),
+            Self::AddGroup { trigger, group, .. } | Self::AddGroupWithBackfill { trigger, group } => {
+                write!(formatter, "added group {group} to trigger {trigger}")
+            }
             Self::ActivateGroup { trigger, group } => {
                 write!(formatter, "activated group {group} of trigger {trigger} without backfill")
             }
             Self::RetireKeyspace { keyspace } => write!(formatter, "retired keyspace {keyspace}"),
+            Self::BeginRetirement { keyspace } => write!(formatter, "stopped updates to keyspace {keyspace}"),
+            Self::CancelRetirement { keyspace } => write!(formatter, "resumed updates to keyspace {keyspace}"),
         }
     }
 }

@@ -25,6 +25,12 @@ pub enum SchemaError {
          backfill option whether it receives events for the keys that already meet the condition"
     )]
     BackfillRequired { keyspace: String, trigger: String, group: String },
-    #[error("cannot add {kind} {name:?}: a cluster has at most {limit} {kind}s, including retired ones")]
+    #[error(
+        "group {group:?} of trigger {trigger:?} has already been added {} backfill, which cannot change: add a group \
+         with another name",
+        if *has_backfill { "with" } else { "without" }
+    )]
+    BackfillMismatch { trigger: String, group: String, has_backfill: bool },
+    #[error("cannot add {kind} {name:?}: a cluster has at most {limit} {kind}s that are not retired")]
     LimitReached { kind: &'static str, name: String, limit: usize },
 }

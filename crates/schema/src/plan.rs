@@ -33,21 +33,16 @@ impl Schema {
     }
 
     fn build_plan(&self, text: &str, regions: &[String], backfill: Option<bool>) -> Result<Planner, SchemaError> {
-        let mut planner = Planner { planned: self.clone(), changes: Vec::new() };
+        let mut planner = Planner { planned: self.clone(), changes: Vec::new(), existing_group_indexes: Vec::new() };
         for (name, table) in &SchemaFile::parse(text)?.keyspaces {
             let is_new = self.find_keyspace(name.as_bytes()).is_none();
             planner.plan_keyspace(name, table, regions)?;
             for (trigger, trigger_table) in &table.triggers {
                 planner.plan_trigger(name, trigger, trigger_table)?;
-                // A new keyspace has no past events, so its groups start active whatever the choice.
-                planner.plan_groups(
-                    name,
-                    trigger,
-                    &trigger_table.groups,
-                    if is_new { Some(true) } else { backfill },
-                )?;
+                planner.plan_groups(name, trigger, &trigger_table.groups, is_new, backfill)?;
             }
         }
+        backfill.map_or(Ok(()), |backfill| planner.check_backfill(self.get_groups().len(), backfill))?;
         Ok(planner)
     }
 }
@@ -56,9 +51,28 @@ impl Schema {
 struct Planner {
     planned: Schema,
     changes: Vec<SchemaChange>,
+    /// The groups that both the file and the schema have.
+    existing_group_indexes: Vec<u32>,
 }
 
 impl Planner {
+    /// Rejects a `backfill` that contradicts an earlier attempt at the same change, which may have taken effect although
+    /// it failed. The choice refers to the file's newest group that needed one, and to its inactive groups.
+    fn check_backfill(&self, existing_group_count: usize, backfill: bool) -> Result<(), SchemaError> {
+        let groups = self.planned.get_groups();
+        let existing = self.existing_group_indexes.iter().map(|&index| &groups[index as usize]);
+        let chosen = existing.chain(&groups[existing_group_count..]).filter(|group| group.backfill.is_some());
+        let newest = chosen.clone().max_by_key(|group| group.index);
+        match chosen.filter(|group| !group.is_active).chain(newest).find(|group| group.backfill != Some(backfill)) {
+            None => Ok(()),
+            Some(group) => Err(SchemaError::BackfillMismatch {
+                trigger: self.planned.get_triggers()[group.trigger_index as usize].name.clone(),
+                group: group.name.clone(),
+                has_backfill: !backfill,
+            }),
+        }
+    }
+
     fn add_change(&mut self, change: SchemaChange) -> Result<(), SchemaError> {
         self.planned.apply_change(&change)?;
         self.changes.push(change);
@@ -119,17 +133,22 @@ impl Planner {
         keyspace: &str,
         trigger: &str,
         groups: &[String],
+        is_new_keyspace: bool,
         backfill: Option<bool>,
     ) -> Result<(), SchemaError> {
         for group in groups {
-            if self.planned.find_group(trigger, group).is_some() {
+            if let Some(existing) = self.planned.find_group(trigger, group) {
+                self.existing_group_indexes.push(existing.index);
                 continue;
             }
             let (trigger, group) = (trigger.to_owned(), group.clone());
-            let Some(is_active) = backfill else {
-                return Err(SchemaError::BackfillRequired { keyspace: keyspace.to_owned(), trigger, group });
-            };
-            self.add_change(SchemaChange::AddGroup { trigger, group, is_active })?;
+            self.add_change(match backfill {
+                // A new keyspace has no old events, so its groups start active whatever the choice.
+                _ if is_new_keyspace => SchemaChange::AddGroup { trigger, group, is_active: true },
+                Some(false) => SchemaChange::AddGroup { trigger, group, is_active: false },
+                Some(true) => SchemaChange::AddGroupWithBackfill { trigger, group },
+                None => return Err(SchemaError::BackfillRequired { keyspace: keyspace.to_owned(), trigger, group }),
+            })?;
         }
         Ok(())
     }

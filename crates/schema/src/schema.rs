@@ -15,6 +15,15 @@ pub struct Schema {
     groups: Vec<Group>,
     keyspace_indexes: BTreeMap<Box<[u8]>, u32>,
     trigger_indexes: BTreeMap<String, u32>,
+    retired_counts: RetiredCounts,
+}
+
+/// The definitions in retired keyspaces, which do not count toward `Schema::DEFINITION_LIMIT`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct RetiredCounts {
+    keyspace_count: usize,
+    trigger_count: usize,
+    group_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +36,8 @@ pub struct Keyspace {
     pub is_sealable: bool,
     pub home_region: Option<String>,
     pub progress_cap: Option<u64>,
+    /// Whether updates are refused until a retirement is completed or cancelled.
+    pub is_retiring: bool,
     pub is_retired: bool,
     pub trigger_indexes: Vec<u32>,
 }
@@ -49,6 +60,8 @@ pub struct Group {
     pub index: u32,
     pub name: String,
     pub trigger_index: u32,
+    /// Whether the group receives the events that fired before it was added, or `None` if its keyspace was new.
+    pub backfill: Option<bool>,
     pub is_active: bool,
 }
 
@@ -58,17 +71,17 @@ impl Trigger {
     }
 }
 
-/// Returns the index for a new definition after `count` others.
-fn allocate_index(kind: &'static str, name: &str, count: usize) -> Result<u32, SchemaError> {
+/// Returns the index for a new definition after `count` others, of which `retired_count` are retired.
+fn allocate_index(kind: &'static str, name: &str, count: usize, retired_count: usize) -> Result<u32, SchemaError> {
     check_name(kind, name)?;
-    if count >= Schema::DEFINITION_LIMIT {
+    if count - retired_count >= Schema::DEFINITION_LIMIT {
         return Err(SchemaError::LimitReached { kind, name: name.to_owned(), limit: Schema::DEFINITION_LIMIT });
     }
     Ok(count as u32)
 }
 
 impl Schema {
-    /// The greatest number of keyspaces, of triggers and of groups.
+    /// The greatest number of keyspaces, of triggers and of groups that are not retired.
     pub const DEFINITION_LIMIT: usize = 4096;
 
     pub fn get_keyspaces(&self) -> &[Keyspace] {
@@ -123,7 +136,10 @@ impl Schema {
             SchemaChange::AddTrigger { keyspace, trigger, definition } => {
                 self.add_trigger(keyspace, trigger, definition)
             }
-            SchemaChange::AddGroup { trigger, group, is_active } => self.add_group(trigger, group, *is_active),
+            SchemaChange::AddGroup { trigger, group, is_active } => {
+                self.add_group(trigger, group, (!is_active).then_some(false))
+            }
+            SchemaChange::AddGroupWithBackfill { trigger, group } => self.add_group(trigger, group, Some(true)),
             SchemaChange::ActivateGroup { trigger, group } => {
                 let not_found = || SchemaError::NotFound { kind: "group", name: format!("{trigger}/{group}") };
                 let index = self.find_group(trigger, group).ok_or_else(not_found)?.index;
@@ -131,8 +147,23 @@ impl Schema {
                 Ok(())
             }
             SchemaChange::RetireKeyspace { keyspace } => {
-                let index = self.require_keyspace(keyspace)?.index;
-                self.keyspaces[index as usize].is_retired = true;
+                let index = self.require_keyspace(keyspace)?.index as usize;
+                let keyspace = &mut self.keyspaces[index];
+                keyspace.is_retiring = false;
+                if !std::mem::replace(&mut keyspace.is_retired, true) {
+                    self.retired_counts.keyspace_count += 1;
+                    for &trigger_index in &keyspace.trigger_indexes {
+                        self.retired_counts.trigger_count += 1;
+                        self.retired_counts.group_count += self.triggers[trigger_index as usize].group_indexes.len();
+                    }
+                }
+                Ok(())
+            }
+            SchemaChange::BeginRetirement { keyspace } | SchemaChange::CancelRetirement { keyspace } => {
+                let keyspace = self.require_keyspace(keyspace)?;
+                keyspace.check_not_retired()?;
+                let index = keyspace.index as usize;
+                self.keyspaces[index].is_retiring = matches!(change, SchemaChange::BeginRetirement { .. });
                 Ok(())
             }
         }
@@ -153,7 +184,7 @@ impl Schema {
             existing.check_not_retired()?;
             return Err(SchemaError::Duplicate { kind: "keyspace", name: name.to_owned() });
         }
-        let index = allocate_index("keyspace", name, self.keyspaces.len())?;
+        let index = allocate_index("keyspace", name, self.keyspaces.len(), self.retired_counts.keyspace_count)?;
         self.keyspaces.push(resolve_keyspace(index, name, definition)?);
         self.keyspace_indexes.insert(name.as_bytes().into(), index);
         Ok(())
@@ -166,7 +197,7 @@ impl Schema {
             let keyspace = self.keyspaces[existing.keyspace_index as usize].name.clone();
             return Err(SchemaError::TriggerNameInUse { trigger: name.to_owned(), keyspace });
         }
-        let index = allocate_index("trigger", name, self.triggers.len())?;
+        let index = allocate_index("trigger", name, self.triggers.len(), self.retired_counts.trigger_count)?;
         let (keyspace_index, TriggerDefinition { path, condition }) = (keyspace.index, definition.clone());
         let trigger = Trigger { index, name: name.into(), keyspace_index, path, condition, group_indexes: Vec::new() };
         check_trigger(keyspace, &trigger)?;
@@ -176,15 +207,22 @@ impl Schema {
         Ok(())
     }
 
-    fn add_group(&mut self, trigger_name: &str, name: &str, is_active: bool) -> Result<(), SchemaError> {
+    fn add_group(&mut self, trigger_name: &str, name: &str, backfill: Option<bool>) -> Result<(), SchemaError> {
         let not_found = || SchemaError::NotFound { kind: "trigger", name: trigger_name.to_owned() };
         let trigger = self.find_trigger(trigger_name).ok_or_else(not_found)?;
         self.keyspaces[trigger.keyspace_index as usize].check_not_retired()?;
         if self.find_group(trigger_name, name).is_some() {
             return Err(SchemaError::Duplicate { kind: "group", name: format!("{trigger_name}/{name}") });
         }
-        let (index, trigger_index) = (allocate_index("group", name, self.groups.len())?, trigger.index);
-        self.groups.push(Group { index, name: name.to_owned(), trigger_index, is_active });
+        let index = allocate_index("group", name, self.groups.len(), self.retired_counts.group_count)?;
+        let trigger_index = trigger.index;
+        self.groups.push(Group {
+            index,
+            name: name.to_owned(),
+            trigger_index,
+            backfill,
+            is_active: backfill != Some(false),
+        });
         self.triggers[trigger_index as usize].group_indexes.push(index);
         Ok(())
     }

@@ -39,6 +39,7 @@ pub fn resolve_keyspace(index: u32, name: &str, definition: &KeyspaceDefinition)
         lattice_type,
         home_region,
         progress_cap,
+        is_retiring: false,
         is_retired: false,
         trigger_indexes: Vec::new(),
     })

@@ -82,6 +82,37 @@ fn group_on_existing_keyspace_requires_backfill_choice() {
 }
 
 #[test]
+fn repeated_file_cannot_change_the_backfill_choice() {
+    let [second_text, third_text] =
+        ["'payer', 'audit'", "'payer', 'audit', 'mail'"].map(|x| WINS.replace("'payer'", x));
+    for backfill in [true, false] {
+        let mut schema = parse_schema(WINS).unwrap();
+        assert_eq!(schema.plan_changes(WINS, &[], Some(backfill)), Ok(Vec::new()));
+        apply_file(&mut schema, &second_text, Some(backfill));
+        assert_eq!(schema.plan_changes(&third_text, &[], Some(!backfill)).is_ok(), backfill);
+        schema.apply_change(&SchemaChange::ActivateGroup { trigger: "prize".into(), group: "audit".into() }).unwrap();
+        let error = schema.plan_changes(&second_text, &[], Some(!backfill)).unwrap_err().to_string();
+        assert!(error.contains(if backfill { "added with backfill" } else { "added without backfill" }), "{error}");
+        apply_file(&mut schema, &third_text, Some(!backfill));
+        assert_eq!(schema.plan_changes(&third_text, &[], Some(!backfill)), Ok(Vec::new()));
+    }
+}
+
+#[test]
+fn retired_definitions_do_not_count_toward_the_limit() {
+    let groups: Vec<String> = (0..64).map(|index| format!("group{index}")).collect();
+    let format_schema = |keyspace: &str| {
+        let triggers = (0..Schema::DEFINITION_LIMIT / groups.len())
+            .map(|index| format!("triggers.{keyspace}{index} = {{ at_least = 1, groups = {groups:?} }}\n"));
+        format!("[keyspaces.{keyspace}]\ntype = 'tally'\n{}", triggers.collect::<String>())
+    };
+    let mut schema = parse_schema(&format_schema("monday")).unwrap();
+    assert_rejected(&schema, &format_schema("tuesday"), "at most 4096 groups");
+    schema.apply_change(&SchemaChange::RetireKeyspace { keyspace: "monday".into() }).unwrap();
+    apply_file(&mut schema, &format_schema("tuesday"), None);
+}
+
+#[test]
 fn rejects_changed_definition() {
     let schema = parse_schema(WINS).unwrap();
     assert_rejected(&schema, &WINS.replace("(100)", "(200)"), "cannot change to type = \"tally(200)\"");

@@ -7,6 +7,7 @@ use latchdb_lattice::{DotSet, Lattice};
 use crate::codec::DecodeError;
 use crate::codec::chunk::{ChunkReader, ChunkRecord};
 use crate::codec::name::NameDecoder;
+use crate::feed::MARK_PAYLOAD;
 use crate::keyspace::{Access, Target};
 use crate::store::get_dots_mut;
 use crate::table::PrefetchQueue;
@@ -59,10 +60,11 @@ impl Store {
                     targets.push(self.keyspaces.locate_name(index, name));
                     payloads.push(record.payload);
                 }
-                TableId::Group(index) if (index as usize) < self.observers.feeds.len() => {
-                    let (feed, key) = (&self.observers.feeds[index as usize], self.keyspaces.hash_name(name));
-                    if !self.keyspaces[feed.get_keyspace_index()].is_retired() {
-                        queue.push_address(feed.get_table().get_bucket_address(key));
+                TableId::Group(index) if record.payload == MARK_PAYLOAD => self.mark_key(index, name),
+                TableId::Group(index) if (index as usize) < self.observers.feeds.get_group_count() => {
+                    let (feed, key) = (self.observers.feeds.get_feed(index), self.keyspaces.hash_name(name));
+                    if !self.keyspaces[feed.keyspace_index].is_retired() {
+                        queue.push_address(feed.events.get_table().get_bucket_address(key));
                         acknowledgements.push((index, key));
                     }
                 }

@@ -34,7 +34,7 @@ pub use codec::delta::{Delta, DeltaBuilder};
 pub use export::StoredKey;
 pub use keyspace::CATALOG_KEYSPACE;
 pub use prepare::{Exception, OriginContext};
-pub use query::{KeyReport, KeyState};
+pub use query::{Backlog, KeyReport, KeyState};
 pub use scan::{ScanId, SnapshotStep};
 pub use store::{Epoch, Store, StoreStatistics};
 use store::{GROUP_LENGTH, STEP_BUDGET};

@@ -1,14 +1,13 @@
 //! Finality, and the work that is deferred so that no call stalls: freezing, backfilling, ranking and freeing.
 
 use std::collections::VecDeque;
-use std::mem::{replace, take};
 
 use latchdb_command::Timestamp;
-use latchdb_lattice::{FreezeCursor, Releaser};
+use latchdb_lattice::{FreezeCursor, Releaser, Value};
 
 use crate::cell::{Cell, RELEASE_COST};
-use crate::feed::Feed;
-use crate::keyspace::get_cell_index;
+use crate::feed::Events;
+use crate::keyspace::{Keyspace, Keyspaces, get_cell_index};
 use crate::table::{EntryId, KeyTable, Slab};
 use crate::{Epoch, STEP_BUDGET, Store};
 
@@ -25,9 +24,9 @@ struct Freeze {
     cursor: FreezeCursor,
 }
 
-/// The evaluation of a new group's trigger on existing keys. A key that changes meanwhile is evaluated by its writer.
+/// The evaluation of a new trigger on existing keys. A key that changes meanwhile is evaluated by its writer.
 struct Backfill {
-    group_index: u32,
+    trigger_index: u32,
     cursor: EntryId,
 }
 
@@ -35,7 +34,7 @@ struct Backfill {
 struct Garbage {
     table: KeyTable,
     cells: Slab<Cell>,
-    feeds: Vec<Feed>,
+    events: Vec<Events>,
 }
 
 #[derive(Default)]
@@ -49,16 +48,20 @@ pub struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn add_backfill(&mut self, group_index: u32) {
-        self.backfills.push_back(Backfill { group_index, cursor: 0 });
+    pub fn add_backfill(&mut self, trigger_index: u32) {
+        self.backfills.push_back(Backfill { trigger_index, cursor: 0 });
+    }
+
+    pub fn release_value(&mut self, value: Value) {
+        self.releaser.push(value);
     }
 
     pub fn add_retired_keyspace(&mut self, keyspace_index: usize) {
         self.retired_keyspaces.push(keyspace_index);
     }
 
-    pub fn is_backfilling(&self, group_index: u32) -> bool {
-        self.backfills.iter().any(|backfill| backfill.group_index == group_index)
+    pub fn is_backfilling(&self, trigger_index: u32) -> bool {
+        self.backfills.iter().any(|backfill| backfill.trigger_index == trigger_index)
     }
 }
 
@@ -94,7 +97,8 @@ impl Store {
     }
 
     fn finalize_keys(&mut self, budget: &mut usize) {
-        for keyspace_index in 0..self.keyspaces.len() {
+        for resident_index in 0..self.keyspaces.get_resident_indexes().len() {
+            let keyspace_index = self.keyspaces.get_resident_indexes()[resident_index];
             while *budget > 0
                 && !self.keyspaces[keyspace_index].is_retired()
                 && let Some(id) = self.keyspaces[keyspace_index].find_unprocessed_key()
@@ -135,17 +139,16 @@ impl Store {
     }
 
     fn backfill_feed(&mut self) -> Option<usize> {
-        let Backfill { group_index, cursor } = self.maintenance.backfills.front_mut()?;
-        let trigger_index = self.schema.get_groups()[*group_index as usize].trigger_index;
-        let trigger = &self.schema.get_triggers()[trigger_index as usize];
-        let keyspace = &self.keyspaces[self.observers.feeds[*group_index as usize].get_keyspace_index()];
+        let Backfill { trigger_index, cursor } = self.maintenance.backfills.front_mut()?;
+        let trigger = &self.schema.get_triggers()[*trigger_index as usize];
+        let keyspace = &self.keyspaces[Keyspaces::convert_schema_index(trigger.keyspace_index)];
         let mut budget = LARGE_STEP_COST;
         let is_finished = keyspace.is_retired()
             || keyspace.table.visit_entries(cursor, 0..Epoch::MAX, &mut budget, |_, entry| {
                 if !keyspace.has_fired(trigger, &keyspace.read_entry(entry)) {
                     return BACKFILL_COST;
                 }
-                self.observers.add_event(*group_index, self.keyspaces.hash_name(entry.name));
+                self.observers.add_event(trigger.index, self.keyspaces.hash_name(entry.name));
                 EVENT_COST
             });
         self.maintenance.backfills.pop_front_if(|_| is_finished);
@@ -162,7 +165,7 @@ impl Store {
             self.maintenance.releaser.push(cell.value);
             return Some(CELL_RELEASE_COST);
         }
-        if !(garbage.table.release_block() || garbage.feeds.iter_mut().any(Feed::release_part)) {
+        if !(garbage.table.release_block() || garbage.events.iter_mut().any(Events::release_part)) {
             self.maintenance.garbage.pop();
         }
         Some(LARGE_STEP_COST)
@@ -171,16 +174,12 @@ impl Store {
     /// Turns the retired keyspaces that no scan needs into garbage.
     fn collect_retired_keyspaces(&mut self) {
         self.maintenance.retired_keyspaces.retain(|&keyspace_index| {
-            let keyspace = &mut self.keyspaces[keyspace_index];
-            if self.observers.scans.is_keyspace_needed(keyspace) {
+            if self.observers.scans.is_keyspace_needed(&self.keyspaces[keyspace_index]) {
                 return true;
             }
-            let feeds = self.observers.feeds.iter_mut().filter(|feed| feed.get_keyspace_index() == keyspace_index);
-            let feeds = feeds.map(|feed| replace(feed, Feed::new(keyspace_index))).collect();
-            let (table, cells) = (take(&mut keyspace.table), take(&mut keyspace.cells));
-            self.maintenance.garbage.push(Garbage { table, cells, feeds });
-            keyspace.heap_bytes = 0;
-            keyspace.closed_keys.clear();
+            let Keyspace { table, cells, triggers, .. } = self.keyspaces.evict_keyspace(keyspace_index);
+            let events = triggers.iter().map(|trigger| self.observers.feeds.take_events(trigger.index)).collect();
+            self.maintenance.garbage.push(Garbage { table, cells, events });
             false
         });
     }

@@ -170,12 +170,15 @@ impl Preparation<'_> {
         }
         // An increment of 0 changes no key. It is sent only so that its writer's sequence has no gap.
         let is_changing_key = !matches!(lattice_update, lattice::Update::Increment { amount: 0, .. });
-        if is_changing_key && (keyspace.definition.is_sealable || self.context.is_memory_exhausted) {
+        if is_changing_key
+            && (keyspace.definition.is_sealable || keyspace.definition.is_retiring || self.context.is_memory_exhausted)
+        {
             self.admit_update(update, keyspace, &keyspace.read_key(target))?;
         }
         if self.context.is_baseline {
             self.acknowledge_baseline(update, &lattice_update, keyspace, target, false);
         }
+        self.store.put_marks(keyspace.index, target.key.name, self.delta);
         self.delta.put_record(keyspace.index, target.key.name, update.path, &Change::Update(lattice_update), dot);
         Ok(())
     }
@@ -197,7 +200,7 @@ impl Preparation<'_> {
         let _ = cell.value.apply_update(keyspace.get_type(), update.path.iter(), lattice_update);
         let fired = keyspace.triggers.iter().filter(|trigger| keyspace.has_fired(trigger, &cell));
         for &group_index in fired.flat_map(|trigger| &trigger.group_indexes) {
-            let state = self.store.observers.feeds[group_index as usize].get_event_state(target.key);
+            let state = self.store.observers.feeds.get_feed(group_index).get_event_state(target.key);
             if !is_contained || state != EventState::Acknowledged {
                 let change = Change::FeedAck { group_index };
                 self.delta.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
@@ -250,6 +253,9 @@ impl Preparation<'_> {
             let problem = "can no longer change: its home region was declared destroyed";
             return Err(reject_update(ErrorCode::Refused, update.key, problem));
         }
+        if keyspace.definition.is_retiring {
+            return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace that is being retired"));
+        }
         let is_admitted =
             if keyspace.home_region.is_some() { context.is_admitted_regionally } else { context.is_admitted_globally };
         // Another origin may have accepted a copy of an update to a closed key, so only the final value can answer it.
@@ -280,6 +286,7 @@ impl Preparation<'_> {
         let cell = keyspace.read_key(target);
         if cell.get_close_timestamp().is_none() {
             self.admit_update(update, keyspace, &cell)?;
+            self.store.put_marks(keyspace.index, target.key.name, self.delta);
             self.delta.put_record(keyspace.index, target.key.name, update.path, &Change::Seal { timestamp: 0 }, None);
         }
         Ok(())
@@ -300,7 +307,7 @@ impl Preparation<'_> {
             let problem = format!("is not in keyspace {:?} of trigger {trigger_name:?}", keyspace.definition.name);
             return Err(reject_update(ErrorCode::Malformed, update.key, &problem));
         }
-        match self.store.observers.feeds[group.index as usize].get_event_state(target.key) {
+        match self.store.observers.feeds.get_feed(group.index).get_event_state(target.key) {
             EventState::Acknowledged => return Ok(()),
             EventState::Pending => {}
             EventState::Absent => {
@@ -329,15 +336,16 @@ impl Preparation<'_> {
     }
 }
 
-/// Returns whether `update` creates a key, a member or an event, rather than changing a number that exists. The
-/// empty slots of an existing key count as allocated, so that a round that has started can become final.
+/// Returns whether `update` creates a key, a member or an event, rather than changing a number that exists. An
+/// existing key counts as having two values in each slot, so that a started round can become final, and in conflict if
+/// a slot is disputed.
 fn is_allocating(update: &Update<'_>, lattice_type: &LatticeType, cell: &Cell) -> bool {
     match update.operation {
         Operation::Increment { .. } | Operation::Max(_) | Operation::Min(_) | Operation::Seal => {
             cell.value.get_path(lattice_type, update.path.iter()).is_bottom()
         }
         Operation::Fill { index, .. } => {
-            !matches!(&cell.value, lattice::Value::Slots(slots) if !slots.is_filled(index))
+            !matches!(&cell.value, lattice::Value::Slots(slots) if !slots.is_disputed(index))
         }
         _ => true,
     }

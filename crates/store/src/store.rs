@@ -1,15 +1,14 @@
 //! The store, its schema and its statistics. The modules for updates, queries and scans add its other methods.
 
 use latchdb_command::{ClusterId, CommandError, ErrorCode, RegionId, Timestamp, quote_bytes};
-use latchdb_lattice::{DotSet, Lattice, TypeError};
+use latchdb_lattice::{DotSet, Lattice, Set, TypeError};
 use latchdb_schema::{Group, Schema, SchemaChange, SchemaError};
 
 use crate::apply::Scratch;
-use crate::feed::Feed;
+use crate::feed::InactiveGroup;
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Observers};
 use crate::maintenance::Maintenance;
 use crate::query::Rankings;
-use crate::table_id::TableId;
 use crate::watch::WatchId;
 
 /// A local, increasing change stamp. Each key records the epoch of its last change. The first epoch is 1.
@@ -38,12 +37,14 @@ pub struct Store {
     /// The dots of the applied increments, indexed by the region of their origin.
     pub(crate) dots: Vec<DotSet>,
     pub(crate) observers: Observers,
+    pub(crate) inactive_groups: Vec<InactiveGroup>,
     pub(crate) rankings: Rankings,
     pub(crate) maintenance: Maintenance,
     /// `None` until the first use, and during each use.
     pub(crate) scratch: Option<Box<Scratch>>,
     pub(crate) event_seed: u64,
     pub(crate) applied_update_count: u64,
+    pub(crate) wall_clock: Timestamp,
     pub(crate) global_watermark: Timestamp,
     /// Indexed by region.
     pub(crate) regional_watermarks: Vec<Timestamp>,
@@ -81,15 +82,22 @@ impl Store {
             keyspaces: Keyspaces::new(cluster_id.0),
             dots: Vec::new(),
             observers: Observers { epoch: 1, version: 0, scans, watches, feeds },
+            inactive_groups: Vec::new(),
             rankings: Rankings::default(),
             maintenance: Maintenance::default(),
             scratch: None,
             event_seed,
             applied_update_count: 0,
+            wall_clock: 0,
             global_watermark: 0,
             regional_watermarks: Vec::new(),
             region_names: Vec::new(),
         }
+    }
+
+    /// Sets the time that feed cursors record. It decides only when an unacknowledged event is delivered again.
+    pub fn set_wall_clock(&mut self, wall_clock: Timestamp) {
+        self.wall_clock = wall_clock;
     }
 
     /// Names the next `RegionId`, for keyspaces with a home region.
@@ -99,22 +107,22 @@ impl Store {
     }
 
     fn resolve_home_regions(&mut self) {
-        for keyspace in self.keyspaces.iter_mut() {
+        self.keyspaces.modify_resident(|keyspace| {
             let is_home = |name: &String| keyspace.definition.home_region.as_ref() == Some(name);
             keyspace.home_region = self.region_names.iter().position(is_home).map(|index| RegionId(index as u8));
-        }
+        });
         self.assign_watermarks();
     }
 
     /// Gives each keyspace the finality watermark of its scope.
     pub(crate) fn assign_watermarks(&mut self) {
-        for keyspace in self.keyspaces.iter_mut() {
+        self.keyspaces.modify_resident(|keyspace| {
             let regional = keyspace.home_region.and_then(|region| self.regional_watermarks.get(usize::from(region.0)));
             keyspace.watermark = match keyspace.definition.home_region {
                 Some(_) => regional.copied().unwrap_or(0),
                 None => self.global_watermark,
             };
-        }
+        });
     }
 
     pub fn get_schema(&self) -> &Schema {
@@ -129,31 +137,57 @@ impl Store {
                 self.keyspaces.add_keyspace(self.schema.get_keyspaces().last().expect("a keyspace was added").clone());
                 self.resolve_home_regions();
             }
-            // A trigger has no effect until it has a group.
-            SchemaChange::AddTrigger { .. } => {}
-            SchemaChange::AddGroup { .. } => self.add_feed(),
-            SchemaChange::ActivateGroup { trigger, group } => {
-                let group = self.schema.find_group(trigger, group).expect("the group was activated");
-                self.observers.watches.trigger_table(TableId::Group(group.index));
+            SchemaChange::AddTrigger { .. } => {
+                let trigger = self.schema.get_triggers().last().expect("a trigger was added");
+                self.observers.feeds.add_trigger(Keyspaces::convert_schema_index(trigger.keyspace_index));
             }
-            SchemaChange::RetireKeyspace { keyspace } => {
-                let definition = self.schema.find_keyspace(keyspace.as_bytes()).expect("the keyspace was retired");
-                self.retire_keyspace(Keyspaces::convert_schema_index(definition.index));
+            SchemaChange::AddGroup { .. } | SchemaChange::AddGroupWithBackfill { .. } => self.add_feed(),
+            SchemaChange::ActivateGroup { trigger, group } => {
+                let &Group { index, trigger_index, .. } =
+                    self.schema.find_group(trigger, group).expect("the group was activated");
+                self.observers.watches.trigger_watch(WatchId::for_trigger(trigger_index));
+                self.remove_inactive_groups(|group| group.group_index == index);
+            }
+            SchemaChange::BeginRetirement { keyspace }
+            | SchemaChange::CancelRetirement { keyspace }
+            | SchemaChange::RetireKeyspace { keyspace } => {
+                let definition = self.schema.find_keyspace(keyspace.as_bytes()).expect("the keyspace was changed");
+                let index = Keyspaces::convert_schema_index(definition.index);
+                self.keyspaces[index].definition = definition.clone();
+                if definition.is_retired {
+                    self.retire_keyspace(index);
+                }
             }
         }
         Ok(())
     }
 
-    /// Creates the feed of the schema's last group.
+    /// Creates the feed of the schema's last group. A trigger has no effect until it has a group.
     fn add_feed(&mut self) {
         let group = self.schema.get_groups().last().expect("a group was added");
-        let schema_index = self.schema.get_triggers()[group.trigger_index as usize].keyspace_index;
-        let keyspace = &mut self.keyspaces[Keyspaces::convert_schema_index(schema_index)];
-        keyspace.definition = self.schema.get_keyspaces()[schema_index as usize].clone();
-        keyspace.triggers = self.schema.iter_triggers(&keyspace.definition).cloned().collect();
-        self.observers.feeds.push(Feed::new(keyspace.index as usize));
-        if keyspace.table.get_key_count() > 0 {
-            self.maintenance.add_backfill(group.index);
+        let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
+        let keyspace = &mut self.keyspaces[Keyspaces::convert_schema_index(trigger.keyspace_index)];
+        keyspace.definition = self.schema.get_keyspaces()[trigger.keyspace_index as usize].clone();
+        let triggers = self.schema.iter_triggers(&keyspace.definition);
+        keyspace.triggers = triggers.filter(|trigger| !trigger.group_indexes.is_empty()).cloned().collect();
+        self.observers.feeds.add_group(trigger.index);
+        if trigger.group_indexes.len() == 1 && keyspace.table.get_key_count() > 0 {
+            self.maintenance.add_backfill(trigger.index);
+        }
+        if !group.is_active {
+            self.inactive_groups.push(InactiveGroup {
+                group_index: group.index,
+                trigger_index: trigger.index,
+                keyspace_index: keyspace.index,
+                marked_keys: Set::default(),
+                checked_sequence: 0,
+            });
+        }
+    }
+
+    fn remove_inactive_groups(&mut self, is_selected: impl FnMut(&mut InactiveGroup) -> bool) {
+        for group in self.inactive_groups.extract_if(.., is_selected) {
+            self.maintenance.release_value(group.marked_keys.into());
         }
     }
 
@@ -165,11 +199,12 @@ impl Store {
         keyspace.retirement_epoch = Some(self.observers.epoch);
         self.observers.version += 1;
         self.observers.watches.trigger_table(keyspace.get_table_id());
-        for &group_index in keyspace.triggers.iter().flat_map(|trigger| &trigger.group_indexes) {
-            self.observers.watches.trigger_table(TableId::Group(group_index));
+        for trigger in &keyspace.triggers {
+            self.observers.watches.trigger_watch(WatchId::for_trigger(trigger.index));
         }
         self.rankings.remove_keyspace(keyspace.index);
         self.maintenance.add_retired_keyspace(index);
+        self.remove_inactive_groups(|group| group.keyspace_index as usize == index);
     }
 
     /// Returns a group of a keyspace that is not retired. Without `is_privileged`, the group must be active.
@@ -185,10 +220,12 @@ impl Store {
                 None => format!("trigger {trigger:?} is not in the schema"),
             }));
         };
-        let keyspace = &self.keyspaces[self.observers.feeds[definition.index as usize].get_keyspace_index()];
+        let keyspace = &self.keyspaces[self.observers.feeds.get_feed(definition.index).keyspace_index];
         keyspace.check_not_retired()?;
         if !definition.is_active && !is_privileged {
-            let message = format!("group {group:?} of trigger {trigger:?} is not active yet");
+            let message = format!(
+                "group {group:?} of trigger {trigger:?} is not active yet: its activation waits for every replica"
+            );
             return Err(CommandError::new(ErrorCode::Lagging, message));
         }
         Ok((definition, keyspace))
@@ -215,9 +252,11 @@ impl Store {
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {
-        let live_keyspaces = || self.keyspaces.iter().filter(|keyspace| !keyspace.is_retired());
-        let memory_bytes = self.keyspaces.iter().map(Keyspace::get_memory_bytes).sum::<usize>()
-            + self.observers.feeds.iter().map(Feed::get_memory_bytes).sum::<usize>()
+        let live_keyspaces = || self.keyspaces.iter_resident().filter(|keyspace| !keyspace.is_retired());
+        let triggers = self.keyspaces.iter_resident().flat_map(|keyspace| &keyspace.triggers);
+        let memory_bytes = self.keyspaces.iter_resident().map(Keyspace::get_memory_bytes).sum::<usize>()
+            + triggers.map(|trigger| self.observers.feeds.get_memory_bytes(trigger.index)).sum::<usize>()
+            + self.inactive_groups.iter().map(|group| group.marked_keys.get_heap_size()).sum::<usize>()
             + self.dots.iter().map(DotSet::get_heap_size).sum::<usize>()
             + self.observers.scans.get_memory_bytes()
             + self.rankings.get_memory_bytes();
@@ -233,7 +272,7 @@ impl Store {
     /// Returns the number of keys outside the catalog and retired keyspaces.
     pub fn get_key_count(&self) -> u64 {
         let keyspaces =
-            self.keyspaces.iter().filter(|keyspace| !keyspace.is_retired() && keyspace.index != CATALOG_INDEX);
+            self.keyspaces.iter_resident().filter(|keyspace| !keyspace.is_retired() && keyspace.index != CATALOG_INDEX);
         keyspaces.map(|keyspace| keyspace.table.get_key_count()).sum()
     }
 }

@@ -7,7 +7,7 @@ pub enum TableId {
     Dots,
     /// The keys of the keyspace with this index. The catalog is 0, and user keyspaces follow in order of creation.
     Keyspace(u32),
-    /// The events of the consumer group with this index, in order of creation over all triggers.
+    /// The acknowledgements of the consumer group with this index, in order of creation over all triggers.
     Group(u32),
 }
 

@@ -15,10 +15,16 @@ const HASH_BITS: u32 = 40;
 pub struct WatchId(pub u64);
 
 impl WatchId {
-    /// `hash` is that of a key's name, or 0 for a feed.
+    /// `hash` is that of a key's name.
     #[inline(always)]
     pub(crate) fn new(table: TableId, hash: u64) -> WatchId {
         WatchId(u64::from(table.get_ordinal()) << HASH_BITS | hash >> (u64::BITS - HASH_BITS))
+    }
+
+    /// Returns the watch that all groups of a trigger share. Group tables have no other watches, so it uses their IDs.
+    #[inline(always)]
+    pub(crate) fn for_trigger(trigger_index: u32) -> WatchId {
+        WatchId::new(TableId::Group(trigger_index), 0)
     }
 
     #[inline(always)]

@@ -34,7 +34,7 @@ fn get_access<'a>(record: &CellRecord<'a>) -> Access<'a> {
     let root_access = match record.change {
         Change::Update(Update::Add { member }) => Access::Member(member),
         Change::Update(_) => Access::Content,
-        Change::Seal { .. } | Change::FeedAck { .. } => Access::Summary,
+        Change::Seal { .. } | Change::FeedAck { .. } | Change::Mark { .. } => Access::Summary,
     };
     Access::from_path(record.path, root_access)
 }
@@ -64,6 +64,12 @@ impl Store {
     }
 
     fn join_deltas(&mut self, deltas: &[Delta<'_>], scratch: &mut Scratch) -> Result<(), DecodeError> {
+        if !self.inactive_groups.is_empty() {
+            deltas
+                .iter()
+                .try_for_each(|delta| self.apply_marks(delta, &mut scratch.names))
+                .ok_or_else(reject_payload)?;
+        }
         let mut cell_records = CellRecords::new();
         scratch.add_number_lists(&self.keyspaces);
         scratch.dots.reset();
@@ -167,9 +173,10 @@ impl Store {
                 _ if keyspace.is_retired() => continue,
                 Change::Update(ref update) => keyspace.join_cell_update(target, record.path, update, observers),
                 Change::Seal { timestamp } => keyspace.join_seal(target, timestamp, observers),
-                Change::FeedAck { group_index } => (observers.feeds.get(group_index as usize))
-                    .is_some_and(|feed| feed.get_keyspace_index() == target.keyspace_index as usize)
+                Change::FeedAck { group_index } => (observers.feeds.find_feed(group_index))
+                    .is_some_and(|feed| feed.keyspace_index == target.keyspace_index as usize)
                     .then(|| observers.acknowledge_event(group_index, target.key)),
+                Change::Mark { .. } => continue,
             };
             if outcome.is_none() {
                 let name = &keyspace.definition.name;

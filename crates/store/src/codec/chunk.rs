@@ -37,6 +37,22 @@ impl ChunkWriter {
     /// `write_payload` appends the payload to its argument. Returns the size of the payload.
     #[inline(always)]
     pub fn put_record_with(&mut self, table: TableId, name: &[u8], write_payload: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let payload_size = self.append_record(table, name, write_payload);
+        if self.chunk.len() >= CHUNK_BYTES {
+            self.complete_chunk();
+            self.chunk.reserve(CHUNK_BYTES + CHUNK_BYTES / 64);
+        }
+        payload_size
+    }
+
+    /// Adds a record that is in the same chunk as the next one.
+    #[cold]
+    pub fn put_prefix_record(&mut self, table: TableId, name: &[u8], payload: &[u8]) {
+        self.append_record(table, name, |output| output.extend_from_slice(payload));
+    }
+
+    #[inline(always)]
+    fn append_record(&mut self, table: TableId, name: &[u8], write_payload: impl FnOnce(&mut Vec<u8>)) -> usize {
         let has_ordinal = self.table != Some(table);
         if has_ordinal && self.table.replace(table).is_none() {
             self.chunk.push(CHUNK_VERSION);
@@ -54,10 +70,6 @@ impl ChunkWriter {
         match 2 * payload_size as u64 + u64::from(has_ordinal) {
             header @ 0..0x80 => self.chunk[header_offset] = header as u8,
             header => self.write_long_header(header_offset, header),
-        }
-        if self.chunk.len() >= CHUNK_BYTES {
-            self.complete_chunk();
-            self.chunk.reserve(CHUNK_BYTES + CHUNK_BYTES / 64);
         }
         payload_size
     }

@@ -22,6 +22,7 @@ const SCORE: u8 = 7;
 const FILL: u8 = 8;
 const SEAL: u8 = 9;
 const FEED_ACK: u8 = 10;
+const MARK: u8 = 14;
 
 const KIND_MASK: u8 = 0x0f;
 const PATH_FLAG: u8 = 0x10;
@@ -42,8 +43,16 @@ pub struct Delta<'a> {
 #[derive(Clone, Copy, Debug)]
 pub enum Change<'a> {
     Update(Update<'a>),
-    Seal { timestamp: Timestamp },
-    FeedAck { group_index: u32 },
+    Seal {
+        timestamp: Timestamp,
+    },
+    FeedAck {
+        group_index: u32,
+    },
+    /// The delta changes the key, and its origin knew of this inactive group. See `feed/activation.rs`.
+    Mark {
+        group_index: u32,
+    },
 }
 
 /// Accumulates the payload of one batch.
@@ -151,6 +160,10 @@ impl DeltaBuilder {
                 put_varint(output, group_index.into());
                 FEED_ACK
             }
+            Change::Mark { group_index } => {
+                put_varint(output, group_index.into());
+                MARK
+            }
         };
         output[header_offset] |= kind;
     }
@@ -219,6 +232,7 @@ impl RecordHead {
             FILL => Change::Update(Update::Fill { index: reader.read_u32()?, value: reader.read_bytes()?, timestamp }),
             SEAL => Change::Seal { timestamp },
             FEED_ACK => Change::FeedAck { group_index: reader.read_u32()? },
+            MARK => Change::Mark { group_index: reader.read_u32()? },
             _ => return None,
         };
         Some((path, change, dot))

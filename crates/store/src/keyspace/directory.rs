@@ -57,13 +57,16 @@ impl NamePrefix {
 pub struct Keyspaces {
     keyspaces: Vec<Keyspace>,
     indexes: HashTable<(NamePrefix, u32)>,
+    /// The keyspaces that have not been retired and freed. Recurring work visits only these.
+    resident_indexes: Vec<usize>,
     hash_seed: u64,
 }
 
 impl Keyspaces {
     /// Creates the catalog keyspace.
     pub fn new(hash_seed: u64) -> Keyspaces {
-        let mut keyspaces = Keyspaces { keyspaces: Vec::new(), indexes: HashTable::new(), hash_seed };
+        let mut keyspaces =
+            Keyspaces { keyspaces: Vec::new(), indexes: HashTable::new(), resident_indexes: Vec::new(), hash_seed };
         keyspaces.add_keyspace(Definition {
             // The catalog is not part of the schema.
             index: u32::MAX,
@@ -72,6 +75,7 @@ impl Keyspaces {
             is_sealable: true,
             home_region: None,
             progress_cap: None,
+            is_retiring: false,
             is_retired: false,
             trigger_indexes: Vec::new(),
         });
@@ -82,6 +86,27 @@ impl Keyspaces {
         let (prefix, index) = (NamePrefix::new(definition.name.as_bytes()), self.keyspaces.len() as u32);
         self.indexes.insert_unique(prefix.compute_hash(), (prefix, index), |(prefix, _)| prefix.compute_hash());
         self.keyspaces.push(Keyspace::new(index, definition));
+        self.resident_indexes.push(index as usize);
+    }
+
+    pub fn get_resident_indexes(&self) -> &[usize] {
+        &self.resident_indexes
+    }
+
+    pub fn iter_resident(&self) -> impl Iterator<Item = &Keyspace> {
+        self.resident_indexes.iter().map(|&index| &self.keyspaces[index])
+    }
+
+    pub fn modify_resident(&mut self, mut modify_keyspace: impl FnMut(&mut Keyspace)) {
+        self.resident_indexes.iter().for_each(|&index| modify_keyspace(&mut self.keyspaces[index]));
+    }
+
+    /// Replaces a retired keyspace with one that has only its definition, and returns it.
+    pub fn evict_keyspace(&mut self, index: usize) -> Keyspace {
+        self.resident_indexes.retain(|&other| other != index);
+        let keyspace = &mut self.keyspaces[index];
+        let empty = Keyspace::new(keyspace.index, keyspace.definition.clone());
+        std::mem::replace(keyspace, Keyspace { retirement_epoch: keyspace.retirement_epoch, ..empty })
     }
 
     /// Converts an index of the schema, which does not count the catalog.

@@ -11,11 +11,10 @@ use latchdb_schema::Keyspace as Definition;
 use super::{Keyspace, Layout, Target, get_cell_index, get_inline_number};
 use crate::Epoch;
 use crate::cell::Cell;
-use crate::feed::Feed;
+use crate::feed::Feeds;
 use crate::scan::Scans;
 use crate::short_slice::copy_short_slice;
 use crate::table::{Entry, EntryId, HashedName};
-use crate::table_id::TableId;
 use crate::watch::{WatchId, Watches};
 
 /// Holds five columns of a typical counter, so that few entries are ever relocated.
@@ -29,19 +28,18 @@ pub struct Observers {
     pub version: u64,
     pub scans: Scans,
     pub watches: Watches,
-    /// Indexed by group.
-    pub feeds: Vec<Feed>,
+    pub feeds: Feeds,
 }
 
 impl Observers {
-    pub fn add_event(&mut self, group_index: u32, key: HashedName<'_>) {
-        if self.feeds[group_index as usize].add_event(key, self.epoch) {
-            self.watches.trigger_watch(WatchId::new(TableId::Group(group_index), 0));
+    pub fn add_event(&mut self, trigger_index: u32, key: HashedName<'_>) {
+        if self.feeds.add_event(trigger_index, key, self.epoch) {
+            self.watches.trigger_watch(WatchId::for_trigger(trigger_index));
         }
     }
 
     pub fn acknowledge_event(&mut self, group_index: u32, key: HashedName<'_>) {
-        self.version += u64::from(self.feeds[group_index as usize].acknowledge_event(key, self.epoch));
+        self.version += u64::from(self.feeds.acknowledge_event(group_index, key, self.epoch));
     }
 }
 
@@ -326,7 +324,7 @@ impl Keyspace {
         observers.watches.trigger_watch(WatchId::new(self.get_table_id(), key.hash));
         for trigger in &self.triggers {
             if self.has_fired(trigger, cell) {
-                trigger.group_indexes.iter().for_each(|&group_index| observers.add_event(group_index, *key));
+                observers.add_event(trigger.index, *key);
             }
         }
     }

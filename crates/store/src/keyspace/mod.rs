@@ -46,6 +46,7 @@ pub struct Keyspace {
     /// The index in deltas and snapshots, which counts the catalog.
     pub index: u32,
     pub definition: Definition,
+    /// The triggers that have a group.
     pub triggers: Vec<Trigger>,
     /// `None` if the definition names no home region, or one that has not been added.
     pub home_region: Option<RegionId>,

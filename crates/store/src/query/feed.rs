@@ -1,16 +1,25 @@
-//! Pages of feed events.
+//! Pages of feed events, and their number.
 
 use latchdb_command::{Answer, CommandError, FeedEvent};
+use latchdb_schema::Trigger;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{ELEMENT_BYTES, Evaluation};
 use crate::Store;
-use crate::feed::Shard;
-use crate::table_id::TableId;
+use crate::feed::{Cursor, PARTITION_COUNT, Shard};
+use crate::keyspace::{Keyspace, Keyspaces};
 use crate::watch::WatchId;
 
 /// Bounds the work of one page, whatever its `COUNT`.
 const MAX_PAGE_EVENTS: usize = 4096;
+
+/// The number of events that have fired here and that a group has not acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Backlog<'a> {
+    pub trigger: &'a str,
+    pub group: &'a str,
+    pub event_count: u64,
+}
 
 impl Evaluation<'_> {
     pub(super) fn evaluate_feed(
@@ -22,38 +31,65 @@ impl Evaluation<'_> {
         count: u32,
     ) -> Result<Answer, CommandError> {
         let store = self.store;
-        // Even the replica itself reads an inactive group only through `list_unacknowledged_keys`.
+        // Even the replica itself reads an inactive group only through `list_old_events`.
         let (group, keyspace) = store.find_group(trigger, group, false)?;
         self.check_reply_size()?;
-        let feed = &store.observers.feeds[group.index as usize];
-        // Counting the merge as output bounds the work of a request with many short pages.
-        self.reply_bytes += feed.get_partition_count() * size_of::<u64>();
-        let limit = MAX_PAGE_EVENTS.min(count as usize);
-        let (mut events, mut last_sequence) = (Vec::new(), None);
-        for (sequence, name) in feed.list_events(shard, feed.parse_cursor(cursor, shard)?).take(limit) {
+        let feed = store.observers.feeds.get_feed(group.index);
+        // Counting the merge of partitions as output bounds the work of a request with many short pages.
+        self.reply_bytes += PARTITION_COUNT.min(feed.get_pending_count() as usize) * size_of::<u64>();
+        let (mut cursor, mut events) = (Cursor::parse(cursor, feed, shard)?, Vec::new());
+        for name in cursor.read_page(MAX_PAGE_EVENTS.min(count as usize), store.wall_clock) {
             let key = keyspace.format_key(name);
             // A trigger's name has no slash, so no two events have the same input.
             let hash = xxh3_128_with_seed(&[trigger.as_bytes(), b"/", &key].concat(), store.event_seed);
             self.reply_bytes += key.len() + 2 * ELEMENT_BYTES;
             events.push(FeedEvent { key, event_id: format!("{hash:032x}") });
-            last_sequence = Some(sequence);
         }
         if events.is_empty() {
-            self.add_watch(WatchId::new(TableId::Group(group.index), 0));
+            self.add_watch(WatchId::for_trigger(group.trigger_index));
         }
-        Ok(Answer::Feed { cursor: feed.format_cursor(last_sequence.filter(|_| events.len() == limit), shard), events })
+        Ok(Answer::Feed { cursor: cursor.format_text(), events })
     }
 }
 
 impl Store {
+    fn iter_backlogs<'a>(&'a self, keyspace: &'a Keyspace) -> impl Iterator<Item = Backlog<'a>> {
+        keyspace.triggers.iter().flat_map(move |trigger| {
+            self.schema.iter_groups(trigger).filter(|group| group.is_active).map(move |group| Backlog {
+                trigger: &trigger.name,
+                group: &group.name,
+                event_count: self.observers.feeds.get_feed(group.index).get_pending_count(),
+            })
+        })
+    }
+
+    /// Returns the backlog of every active group, except in retired keyspaces.
+    pub fn list_backlogs(&self) -> impl Iterator<Item = Backlog<'_>> {
+        let keyspaces = self.keyspaces.iter_resident().filter(|keyspace| !keyspace.is_retired());
+        keyspaces.flat_map(|keyspace| self.iter_backlogs(keyspace))
+    }
+
+    /// Returns the non-empty backlogs of the keyspace with `schema_index`, or `None` while the applied updates can still
+    /// add an event: a group is inactive, a trigger is being evaluated, or an outcome is not final.
+    pub fn find_complete_backlogs(&self, schema_index: u32) -> Option<Vec<Backlog<'_>>> {
+        let keyspace = &self.keyspaces[Keyspaces::convert_schema_index(schema_index)];
+        let is_complete = |trigger: &Trigger| {
+            self.schema.iter_groups(trigger).all(|group| group.is_active)
+                && !self.maintenance.is_backfilling(trigger.index)
+                && (trigger.condition.as_threshold().is_some() || keyspace.closed_keys.is_empty())
+        };
+        let backlogs = self.iter_backlogs(keyspace).filter(|backlog| backlog.event_count > 0);
+        keyspace.triggers.iter().all(is_complete).then(|| backlogs.collect())
+    }
+
     /// Returns up to `limit` fired and unacknowledged keys of a group, active or not, or `None` while maintenance has
     /// yet to add some of them. A group that is unknown or retired has none.
     pub fn list_unacknowledged_keys(&self, trigger: &str, group: &str, limit: usize) -> Option<Vec<Vec<u8>>> {
         let Ok((group, keyspace)) = self.find_group(trigger, group, true) else { return Some(Vec::new()) };
-        if self.maintenance.is_backfilling(group.index) || keyspace.find_unprocessed_key().is_some() {
+        if self.maintenance.is_backfilling(group.trigger_index) || keyspace.find_unprocessed_key().is_some() {
             return None;
         }
-        let events = self.observers.feeds[group.index as usize].list_events(Shard::ALL, 0);
+        let events = self.observers.feeds.get_feed(group.index).list_events(Shard::ALL, 0);
         Some(events.take(limit).map(|(_, name)| keyspace.format_key(name)).collect())
     }
 }

@@ -7,6 +7,7 @@ mod rankings;
 mod report;
 
 use arrayvec::ArrayVec;
+pub use feed::Backlog;
 use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries, Query, Threshold};
 pub use rankings::Rankings;
 pub use report::{KeyReport, KeyState};

@@ -15,7 +15,7 @@ use snapshot::SnapshotSink;
 pub use snapshot::SnapshotStep;
 
 use crate::cell::Cell;
-use crate::feed::{Feed, is_acknowledged};
+use crate::feed::Feeds;
 use crate::keyspace::{Keyspace, Keyspaces, Layout, get_cell_index};
 use crate::table::{Entry, EntryId, PrefetchQueue};
 use crate::table_id::TableId;
@@ -108,23 +108,24 @@ fn walk_cells(keyspace: &Keyspace, walk: &mut Walk, sink: &mut impl Sink, budget
 
 impl<S: Sink> Scan<S> {
     /// Does one step. Returns whether the sink has received and processed everything.
-    fn advance(&mut self, keyspaces: &Keyspaces, feeds: &[Feed]) -> bool {
+    fn advance(&mut self, keyspaces: &Keyspaces, feeds: &Feeds) -> bool {
         let mut budget = STEP_BUDGET;
         while budget > 0 {
             if let Some(cost) = self.sink.process_large_value() {
                 budget = budget.saturating_sub(cost);
-            } else if self.walk.ordinal as usize > 2 * keyspaces.len().max(feeds.len()) {
+            } else if self.walk.ordinal as usize > 2 * keyspaces.len().max(feeds.get_group_count()) {
                 self.walk.ordinal = END_ORDINAL;
                 return true;
             } else if self.walk_table(keyspaces, feeds, &mut budget) {
                 (self.walk.ordinal, self.walk.cursor) = (self.walk.ordinal + 1, 0);
+                budget = budget.saturating_sub(1);
             }
         }
         false
     }
 
     /// Returns whether the end of the current table was reached.
-    fn walk_table(&mut self, keyspaces: &Keyspaces, feeds: &[Feed], budget: &mut usize) -> bool {
+    fn walk_table(&mut self, keyspaces: &Keyspaces, feeds: &Feeds, budget: &mut usize) -> bool {
         let Scan { walk, sink, .. } = self;
         let epochs = walk.since..walk.start_epoch;
         match TableId::from_ordinal(walk.ordinal) {
@@ -140,10 +141,10 @@ impl<S: Sink> Scan<S> {
                 }
                 _ => true,
             },
-            TableId::Group(index) => match feeds.get(index as usize) {
-                Some(feed) if walk.includes_keyspace(&keyspaces[feed.get_keyspace_index()]) => {
-                    feed.get_table().visit_entries(&mut walk.cursor, epochs, budget, |_, entry| {
-                        if is_acknowledged(entry) { sink.put_acknowledgement(index, entry.name) } else { 0 }
+            TableId::Group(index) => match feeds.find_feed(index) {
+                Some(feed) if walk.includes_keyspace(&keyspaces[feed.keyspace_index]) => {
+                    feed.visit_acknowledgements(&mut walk.cursor, epochs, budget, |name| {
+                        sink.put_acknowledgement(index, name)
                     })
                 }
                 _ => true,
@@ -214,7 +215,7 @@ impl Store {
     /// Starts a point-in-time snapshot of the dot tables, and of the keys and feed acknowledgements that changed in
     /// `since` or later; 0 selects everything. Updates continue meanwhile, and several scans may run at once.
     pub fn begin_snapshot(&mut self, since: Epoch) -> ScanId {
-        let scan = self.create_scan(since, SnapshotSink::new(&self.dots));
+        let scan = self.create_scan(since, SnapshotSink::new(&self.dots, self.inactive_groups.clone()));
         self.observers.scans.snapshots.push_mut(scan).id
     }
 

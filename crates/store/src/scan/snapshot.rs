@@ -7,6 +7,7 @@ use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, inline_counter};
 use super::Sink;
 use crate::cell::{Cell, RELEASE_COST};
 use crate::codec::chunk::ChunkWriter;
+use crate::feed::{InactiveGroup, MARK_PAYLOAD};
 use crate::keyspace::{Keyspace, Layout, get_inline_number};
 use crate::table::Entry;
 use crate::table_id::TableId;
@@ -34,19 +35,31 @@ enum LargeValue {
 pub struct SnapshotSink {
     writer: ChunkWriter,
     large_values: Vec<LargeValue>,
+    inactive_groups: Vec<InactiveGroup>,
     payload: Vec<u8>,
     releaser: Releaser,
 }
 
+/// Writes the marks of the key `name`. Every record of the key directly follows them, in the same chunk.
+#[inline(always)]
+fn put_marks(writer: &mut ChunkWriter, groups: &[InactiveGroup], table: TableId, name: &[u8]) {
+    for group in groups {
+        if table == TableId::Keyspace(group.keyspace_index) && group.marked_keys.contains(name) {
+            writer.put_prefix_record(TableId::Group(group.group_index), name, MARK_PAYLOAD);
+        }
+    }
+}
+
 impl SnapshotSink {
     /// `dots` is indexed by region.
-    pub fn new(dots: &[DotSet]) -> SnapshotSink {
+    pub fn new(dots: &[DotSet], inactive_groups: Vec<InactiveGroup>) -> SnapshotSink {
         let regions = (0..).zip(dots).filter(|(_, dots)| !dots.is_bottom());
         let large_values =
             regions.map(|(region, dots)| LargeValue::Dots { region, pieces: Splitter::new(dots.clone()) }).collect();
         SnapshotSink {
             writer: ChunkWriter::default(),
             large_values,
+            inactive_groups,
             payload: Vec::new(),
             releaser: Releaser::default(),
         }
@@ -72,6 +85,7 @@ impl Sink for SnapshotSink {
 
     #[inline(always)]
     fn put_inline_entry(&mut self, keyspace: &Keyspace, entry: Entry<'_>) -> usize {
+        put_marks(&mut self.writer, &self.inactive_groups, keyspace.get_table_id(), entry.name);
         self.writer.put_record_with(keyspace.get_table_id(), entry.name, |output| {
             if keyspace.layout == Layout::Counter {
                 inline_counter::append_columns(entry.value, output);
@@ -90,6 +104,7 @@ impl Sink for SnapshotSink {
             self.large_values.push(LargeValue::Cell { table, name: name.to_vec(), close_timestamp, pieces });
             return CELL_COST + PIECE_BYTES;
         }
+        put_marks(&mut self.writer, &self.inactive_groups, table, name);
         let payload_size = self.writer.put_record_with(table, name, |output| {
             Cell::put_header(close_timestamp, output);
             cell.value.encode(output);
@@ -116,6 +131,7 @@ impl Sink for SnapshotSink {
             LargeValue::Cell { table, name, close_timestamp, pieces } => {
                 Cell::put_header(*close_timestamp, &mut self.payload);
                 pieces.write_next_piece(&mut self.payload, PIECE_BYTES);
+                put_marks(&mut self.writer, &self.inactive_groups, *table, name);
                 self.writer.put_record(*table, name, &self.payload);
                 pieces.is_finished()
             }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use latchdb_command::{ErrorCode, Operation, Query};
+use latchdb_command::{ErrorCode, Operation, Query, RegionSet};
 use latchdb_schema::SchemaChange;
+use latchdb_store::Backlog;
 
 use crate::harness::{Batch, Outcome, Replica, create_feed_query, create_increment, create_tally, create_update};
 
@@ -91,6 +92,72 @@ fn cursor_skips_nothing_at_a_replica_with_another_order() {
 }
 
 #[test]
+fn cursor_of_another_group_skips_nothing() {
+    let mut replica = Replica::new(0);
+    ["a", "b"].into_iter().for_each(|name| _ = fire_prize(&mut replica, name));
+    let (cursor, _) = read_prizes(&mut replica, b"", 9);
+    assert_eq!(replica.read_page(&create_feed_query("prize", "auditor", &cursor, 9)).1.len(), 2);
+}
+
+#[test]
+fn cursor_redelivers_unacknowledged_events_after_new_ones() {
+    let (mut replica, mut cursor) = (Replica::new(0), Vec::new());
+    let mut read_at = |replica: &mut Replica, seconds: u64, count| {
+        replica.set_wall_clock((1000 + seconds) * 1_000_000);
+        let (next_cursor, keys) = read_prizes(replica, &cursor, count);
+        cursor = next_cursor;
+        keys.join(" ")
+    };
+    ["a", "b", "c"].into_iter().for_each(|name| _ = fire_prize(&mut replica, name));
+    assert_eq!(read_at(&mut replica, 0, 9), "wins:a wins:b wins:c");
+    replica.commit_update("wins:b", ACKNOWLEDGEMENT, 2);
+    fire_prize(&mut replica, "d");
+    assert_eq!(read_at(&mut replica, 9, 9), "wins:d");
+    fire_prize(&mut replica, "e");
+    assert_eq!(read_at(&mut replica, 10, 2), "wins:e wins:a");
+    assert_eq!(read_at(&mut replica, 10, 2), "wins:c");
+    assert_eq!(read_at(&mut replica, 19, 9), "");
+    replica.commit_update("wins:a", ACKNOWLEDGEMENT, 2);
+    assert_eq!(read_at(&mut replica, 20, 9), "wins:c wins:d wins:e");
+}
+
+#[test]
+fn pages_and_backlogs_omit_acknowledged_events_in_either_order() {
+    const KEY_COUNT: u64 = 150_000;
+    let (mut origin, mut replica, format_key) = (Replica::new(0), Replica::new(1), |index| format!("shots:{index:06}"));
+    let (acknowledgement, mut batches) = (Operation::FeedAck { trigger: "veteran", group: "badges" }, Vec::new());
+    for indexes in (0..KEY_COUNT).step_by(50_000).map(|start| start..start + 50_000) {
+        let increments =
+            indexes.clone().map(|index| create_update(format_key(index), create_increment(0, index + 1, 500)));
+        batches.push(origin.commit_updates(&Vec::from_iter(increments), 1));
+        let acknowledged = indexes.filter(|index| index % 101 != 0);
+        let acknowledgements = acknowledged.map(|index| create_update(format_key(index), acknowledgement));
+        batches.push(origin.commit_updates(&Vec::from_iter(acknowledgements), 1));
+    }
+    replica.apply_batches(batches.iter().rev());
+    for mut store in [origin, replica] {
+        assert!(store.read_feed("veteran", "badges").into_iter().eq((0..KEY_COUNT).step_by(101).map(format_key)));
+        let backlogs: Vec<_> = store.list_backlogs().filter(|backlog| backlog.event_count > 0).collect();
+        assert_eq!(backlogs, [Backlog { trigger: "veteran", group: "badges", event_count: KEY_COUNT.div_ceil(101) }]);
+    }
+}
+
+#[test]
+fn event_memory_does_not_grow_with_groups() {
+    let measure_memory = |group_count| {
+        let groups: Vec<String> = (0..group_count).map(|index| format!("group{index}")).collect();
+        let mut replica = Replica::new(0);
+        let schema =
+            format!("keyspaces.levels = {{ type = 'max', triggers.top = {{ at_least = 1, groups = {groups:?} }} }}");
+        replica.extend_schema(&schema, None);
+        (0..100).for_each(|index| _ = replica.commit_update(&format!("levels:{index}"), Operation::Max(1), 1));
+        assert!(groups.iter().all(|group| replica.read_feed("top", group).len() == 100));
+        replica.get_statistics().memory_bytes
+    };
+    assert_eq!(measure_memory(1), measure_memory(50));
+}
+
+#[test]
 fn shards_partition_the_events_and_do_not_share_cursors() {
     let mut replica = Replica::new(0);
     (0..300).for_each(|name| _ = fire_prize(&mut replica, name));
@@ -138,7 +205,7 @@ fn backfill_finds_every_key_while_entries_are_relocated() {
         triggers.ten = { at_least = 10, groups = ['new'] }";
     replica.extend_schema(schema, Some(true));
     assert!(replica.run_maintenance());
-    assert_eq!(replica.list_unacknowledged_keys("ten", "new", 1), None);
+    assert_eq!(replica.find_complete_backlogs(replica.get_schema().find_keyspace(b"shots").unwrap().index), None);
     let acknowledgement = Operation::FeedAck { trigger: "ten", group: "new" };
     replica.commit_update(&format_key(KEY_COUNT - 1), acknowledgement, 2);
     for region in [1, 2] {
@@ -150,22 +217,77 @@ fn backfill_finds_every_key_while_entries_are_relocated() {
     assert!(replica.read_feed("ten", "new").into_iter().eq((1..KEY_COUNT - 1).step_by(2).map(format_key)));
 }
 
-#[test]
-fn group_without_backfill_is_readable_only_after_activation() {
-    let mut replica = Replica::new(0);
-    fire_prize(&mut replica, "old");
-    let schema = "[keyspaces.wins]
-        type = 'tally(3)'
-        triggers.prize = { at_least = 3, groups = ['payer', 'auditor', 'new'] }";
+fn add_inactive_group(replica: &mut Replica) {
+    let schema = "[keyspaces.best]
+        type = 'max'
+        progress_cap = 100
+        triggers.ten = { at_least = 10, groups = ['new'] }";
     replica.extend_schema(schema, Some(false));
+}
+
+fn list_old_keys(replica: &mut Replica) -> Vec<String> {
     replica.finish_maintenance();
-    assert_eq!(replica.run_query(&create_feed_query("prize", "new", b"", 1)), Err(ErrorCode::Lagging));
-    assert_eq!(replica.list_unacknowledged_keys("prize", "new", 10), Some(vec![b"wins:old".to_vec()]));
-    let acknowledgement = create_update("wins:old", Operation::FeedAck { trigger: "prize", group: "new" });
+    let updates = std::iter::repeat_with(|| replica.list_old_events(|_| true)).flatten().next().unwrap();
+    updates.iter().map(|update| String::from_utf8(update.key.to_vec()).unwrap()).collect()
+}
+
+#[test]
+fn group_without_backfill_receives_the_events_that_fire_before_its_activation() {
+    let mut replica = Replica::new(0);
+    replica.commit_update("best:old", Operation::Max(10), 1);
+    replica.commit_update("best:new", Operation::Max(9), 1);
+    add_inactive_group(&mut replica);
+    replica.commit_update("best:new", Operation::Max(10), 2);
+    assert!(replica.list_old_events(|_| true).is_none());
+    assert_eq!(list_old_keys(&mut replica), ["best:old"]);
+    assert_eq!(replica.run_query(&create_feed_query("ten", "new", b"", 1)), Err(ErrorCode::Lagging));
+    let acknowledgement = create_update("best:old", Operation::FeedAck { trigger: "ten", group: "new" });
     assert_eq!(replica.validate_update(acknowledgement.clone()), Outcome::Rejected(ErrorCode::Lagging));
     replica.context.is_privileged = true;
-    replica.commit_updates(&[acknowledgement], 2);
-    replica.apply_schema_change(&SchemaChange::ActivateGroup { trigger: "prize".into(), group: "new".into() }).unwrap();
-    fire_prize(&mut replica, "fresh");
-    assert_eq!(replica.read_feed("prize", "new"), ["wins:fresh"]);
+    replica.commit_updates(&[acknowledgement], 3);
+    assert!(list_old_keys(&mut replica).is_empty());
+    replica.apply_schema_change(&SchemaChange::ActivateGroup { trigger: "ten".into(), group: "new".into() }).unwrap();
+    assert_eq!(replica.read_feed("ten", "new"), ["best:new"]);
+}
+
+#[test]
+fn old_event_stays_old_at_a_replica_that_applies_a_later_update_first() {
+    let (mut origin, mut replica) = (Replica::new(0), Replica::new(1));
+    let old_batch = origin.commit_update("best:old", Operation::Max(10), 1);
+    [&mut origin, &mut replica].into_iter().for_each(add_inactive_group);
+    replica.apply_batches([&origin.commit_update("best:old", Operation::Max(11), 2), &old_batch]);
+    replica.apply_schema_change(&SchemaChange::ActivateGroup { trigger: "ten".into(), group: "new".into() }).unwrap();
+    assert!(replica.read_feed("ten", "new").is_empty());
+}
+
+#[test]
+fn no_part_of_a_snapshot_makes_a_new_event_old() {
+    let (mut origin, mut chunks) = (Replica::new(0), Vec::new());
+    origin.commit_update("best:old", Operation::Max(10), 1);
+    add_inactive_group(&mut origin);
+    let updates = (0..40_000).map(|index| create_update(format!("best:{index}"), Operation::Max(10 + index)));
+    origin.commit_updates(&Vec::from_iter(updates), 2);
+    let scan = origin.begin_snapshot(0);
+    origin.apply_schema_change(&SchemaChange::ActivateGroup { trigger: "ten".into(), group: "new".into() }).unwrap();
+    origin.finish_snapshot(scan, &mut chunks);
+    assert!(chunks.len() > 2);
+    let old_keys = chunks.chunks(1).flat_map(|chunk| {
+        let mut replica = Replica::new(1);
+        add_inactive_group(&mut replica);
+        replica.install_snapshot(chunk, RegionSet::ALL);
+        list_old_keys(&mut replica)
+    });
+    assert_eq!(Vec::from_iter(old_keys), ["best:old"]);
+}
+
+#[test]
+fn keyspace_that_is_being_retired_accepts_only_acknowledgements() {
+    let mut replica = Replica::new(0);
+    fire_prize(&mut replica, "a");
+    replica.apply_schema_change(&SchemaChange::BeginRetirement { keyspace: "wins".into() }).unwrap();
+    let update = create_update("wins:b", create_tally("e1"));
+    assert_eq!(replica.validate_update(update.clone()), Outcome::Rejected(ErrorCode::Refused));
+    assert_eq!(replica.validate_update(create_update("wins:a", ACKNOWLEDGEMENT)), Outcome::Added);
+    replica.apply_schema_change(&SchemaChange::CancelRetirement { keyspace: "wins".into() }).unwrap();
+    assert_eq!(replica.validate_update(update), Outcome::Added);
 }

@@ -197,7 +197,9 @@ fn retired_keyspace_answers_retired_and_frees_its_memory() {
     let version = replica.get_version();
     for keyspace in ["wins", "board", "wins"] {
         replica.retire_keyspace(keyspace);
+        empty.retire_keyspace(keyspace);
     }
+    empty.finish_maintenance();
     assert_eq!(replica.take_triggered_watches(), watches);
     assert!(replica.get_version() > version);
     assert!(queries.iter().all(|query| replica.run_query(query) == Err(ErrorCode::Retired)));

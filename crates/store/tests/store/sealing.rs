@@ -97,6 +97,9 @@ fn retried_increment_is_acknowledged_after_the_seal() {
 #[test]
 fn freezing_frees_events_and_keeps_digest_and_total() {
     let mut replica = Replica::new(0);
+    // The first event of a trigger allocates its partitions.
+    replica.commit_update("prizes:first", Operation::Seal, 0);
+    replica.finalize_keys(0);
     let create_event = |index: u32| create_update("prizes:a", create_tally(index.to_string().leak()));
     let events = replica.commit_updates(&(0..20_000).map(create_event).collect::<Vec<_>>(), 1);
     let seal = replica.commit_update("prizes:a", Operation::Seal, 2);

@@ -77,6 +77,9 @@ fn memory_limit_refuses_only_growth() {
         create_update("shots:a", create_increment(0, 1, 1)),
         create_update("wins:a", create_tally("e1")),
         board_update("ada", 1),
+        create_update("rounds:a", create_fill(0, "x")),
+        create_update("rounds:disputed", create_fill(0, "x")),
+        create_update("rounds:disputed", create_fill(0, "y")),
     ];
     replica.commit_updates(&updates, 1);
     replica.context.is_memory_exhausted = true;
@@ -89,6 +92,9 @@ fn memory_limit_refuses_only_growth() {
         (board_update("ada", 2), Outcome::Added),
         (board_update("bob", 2), overloaded),
         (create_update("board:a", Operation::Seal), Outcome::Added),
+        (create_update("rounds:a", create_fill(0, "y")), Outcome::Added),
+        (create_update("rounds:disputed", create_fill(0, "z")), overloaded),
+        (create_update("rounds:disputed", create_fill(1, "z")), Outcome::Added),
     ] {
         assert_eq!(replica.validate_update(update.clone()), expected, "{update:?}");
     }

@@ -115,6 +115,10 @@ impl IndexedSlots {
         self.values.get(hash_value(index, value), value).is_some()
     }
 
+    pub fn is_disputed(&self, index: u32) -> bool {
+        self.values.iter_from_hash(get_first_hash(index)).nth(1).is_some_and(|second| second.get_index() == index)
+    }
+
     pub fn is_filled(&self, index: u32) -> bool {
         match &self.timestamps {
             Timestamps::PerSlot(timestamps) => timestamps.binary_search_by_key(&index, |entry| entry.0).is_ok(),

@@ -100,6 +100,11 @@ impl Slots {
         }
     }
 
+    /// Returns whether slot `index` holds at least two values.
+    pub fn is_disputed(&self, index: u32) -> bool {
+        matches!(&self.0, State::Indexed(indexed) if index < Self::SLOT_LIMIT && indexed.is_disputed(index))
+    }
+
     /// Returns the memory of a packed array.
     #[inline]
     pub(crate) fn get_search_range(&self) -> Range<*const u8> {

@@ -1,0 +1,97 @@
+//! The acknowledgements of one consumer group, by the locations of their keys.
+
+use super::events::{Location, PARTITION_COUNT};
+use crate::Epoch;
+
+/// No change is stamped with it.
+const UNACKNOWLEDGED: Epoch = 0;
+const WORD_BITS: usize = u64::BITS as usize;
+
+#[derive(Default)]
+struct Partition {
+    /// The epoch of each key's acknowledgement, by `Location::key_index`.
+    epochs: Vec<Epoch>,
+    /// The acknowledged events, by `Location::event_index`, and their number.
+    bitmap: Vec<u64>,
+    event_count: usize,
+}
+
+#[derive(Default)]
+pub struct Acknowledgements {
+    /// Empty until the first acknowledgement.
+    partitions: Vec<Partition>,
+    event_count: u64,
+    last_epoch: Option<Epoch>,
+    element_bytes: usize,
+}
+
+/// Returns `elements[index]` after extending `elements` with zeros, whose size it adds to `element_bytes`.
+fn extend_to_index<'a, T: Default>(elements: &'a mut Vec<T>, index: usize, element_bytes: &mut usize) -> &'a mut T {
+    if index >= elements.len() {
+        *element_bytes += (index + 1 - elements.len()) * size_of::<T>();
+        elements.resize_with(index + 1, T::default);
+    }
+    &mut elements[index]
+}
+
+impl Acknowledgements {
+    /// Returns the epoch in which the key at `location` was acknowledged, if it was.
+    pub fn find_epoch(&self, location: Location) -> Option<Epoch> {
+        let epoch = *self.partitions.get(location.partition)?.epochs.get(location.key_index)?;
+        (epoch != UNACKNOWLEDGED).then_some(epoch)
+    }
+
+    pub fn get_last_epoch(&self) -> Option<Epoch> {
+        self.last_epoch
+    }
+
+    /// Returns the number of acknowledged keys that have fired here.
+    pub fn get_event_count(&self) -> u64 {
+        self.event_count
+    }
+
+    pub fn count_partition_events(&self, partition: usize) -> usize {
+        self.partitions.get(partition).map_or(0, |partition| partition.event_count)
+    }
+
+    /// Returns whether the key at `location` was unacknowledged.
+    pub fn add_acknowledgement(&mut self, location: Location, epoch: Epoch) -> bool {
+        if self.find_epoch(location).is_some() {
+            return false;
+        }
+        self.partitions.resize_with(PARTITION_COUNT, Partition::default);
+        let epochs = &mut self.partitions[location.partition].epochs;
+        *extend_to_index(epochs, location.key_index, &mut self.element_bytes) = epoch;
+        self.last_epoch = Some(epoch);
+        self.exclude_if_acknowledged(location);
+        true
+    }
+
+    /// Excludes a key that has both fired and been acknowledged from the pending events. Call it once after each.
+    pub fn exclude_if_acknowledged(&mut self, location: Location) {
+        if let Some(index) = location.event_index.filter(|_| self.find_epoch(location).is_some()) {
+            let partition = &mut self.partitions[location.partition];
+            let word = extend_to_index(&mut partition.bitmap, index / WORD_BITS, &mut self.element_bytes);
+            *word |= 1 << (index % WORD_BITS);
+            partition.event_count += 1;
+            self.event_count += 1;
+        }
+    }
+
+    /// Returns the lowest unacknowledged event index of `partition` from `first_index` on. It may have no event yet.
+    pub fn find_pending_index(&self, partition: usize, first_index: usize) -> usize {
+        let bitmap = self.partitions.get(partition).map_or(&[][..], |partition| &partition.bitmap);
+        let mut index = first_index;
+        while let Some(word) = bitmap.get(index / WORD_BITS) {
+            match !word >> (index % WORD_BITS) {
+                0 => index += WORD_BITS - index % WORD_BITS,
+                pending_bits => return index + pending_bits.trailing_zeros() as usize,
+            }
+        }
+        index
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(self.partitions.as_slice()) + self.element_bytes
+    }
+}

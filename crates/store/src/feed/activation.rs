@@ -1,0 +1,118 @@
+//! Separates the old events of a group without backfill from its new ones, while the group is inactive.
+//!
+//! An origin that knows of the group logs a **mark** with each update, and a replica records the mark before it joins
+//! the update, unless the key has already fired. Snapshots carry a key's marks directly before the key. So at any
+//! replica and any time, **a key that has fired and is not marked has fired from updates that precede the group**. Its
+//! event is old, and any replica may acknowledge it. Marks are local, and are dropped when the group is activated.
+//!
+//! See `journal/backfill.md` for the alternatives.
+
+use latchdb_command::encoding::Reader;
+use latchdb_command::{Operation, PackedUpdates, Path, Update, UpdatePacker};
+use latchdb_lattice::Set;
+
+use super::Shard;
+use crate::Store;
+use crate::codec::delta::{Change, Delta, DeltaBuilder, RecordHead};
+use crate::codec::name::NameDecoder;
+
+/// The payload of a mark in a snapshot. An acknowledgement is in the same table, with an empty payload.
+pub const MARK_PAYLOAD: &[u8] = &[1];
+/// The number of events that one call of `list_old_events` inspects, which takes about a millisecond.
+const EVENTS_PER_STEP: usize = 8192;
+
+/// A clone shares the memory of `marked_keys`.
+#[derive(Clone)]
+pub struct InactiveGroup {
+    pub group_index: u32,
+    pub trigger_index: u32,
+    pub keyspace_index: u32,
+    pub marked_keys: Set,
+    /// No pending event up to this sequence number is old.
+    pub checked_sequence: u32,
+}
+
+impl Store {
+    fn is_old_event(&self, group: &InactiveGroup, name: &[u8]) -> bool {
+        let keyspace = &self.keyspaces[group.keyspace_index as usize];
+        let cell = keyspace.read_key(&self.keyspaces.locate_name(keyspace.index, name));
+        let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
+        keyspace.has_fired(trigger, &cell) && !group.marked_keys.contains(name)
+    }
+
+    /// Adds the records that must be in the same delta as any change to the value of the key `name`. A replica that
+    /// lacks the key's earlier updates cannot tell that its event is old, so that is acknowledged instead of marked.
+    #[inline(always)]
+    pub(crate) fn put_marks(&self, keyspace_index: u32, name: &[u8], delta: &mut DeltaBuilder) {
+        for group in self.inactive_groups.iter().filter(|group| group.keyspace_index == keyspace_index) {
+            self.put_mark(group, name, delta);
+        }
+    }
+
+    #[cold]
+    fn put_mark(&self, group: &InactiveGroup, name: &[u8], delta: &mut DeltaBuilder) {
+        let group_index = group.group_index;
+        let change =
+            if self.is_old_event(group, name) { Change::FeedAck { group_index } } else { Change::Mark { group_index } };
+        delta.put_record(group.keyspace_index, name, Path::ROOT, &change, None);
+    }
+
+    /// Records the marks in `delta`. Call it before any update of `delta` is joined. Returns `None` if it is corrupt.
+    #[cold]
+    pub(crate) fn apply_marks(&mut self, delta: &Delta<'_>, names: &mut NameDecoder) -> Option<()> {
+        let mut reader = Reader::new(delta.payload);
+        names.reset();
+        while !reader.is_empty() {
+            let head = RecordHead::read(&mut reader, names)?;
+            if let (_, Change::Mark { group_index }, _) = head.read_body(&mut reader, delta)? {
+                self.mark_key(group_index, names.get_name(head.name));
+            }
+            names.begin_group();
+        }
+        Some(())
+    }
+
+    /// Has no effect if the group is active.
+    #[cold]
+    pub(crate) fn mark_key(&mut self, group_index: u32, name: &[u8]) {
+        if let Some(index) = self.inactive_groups.iter().position(|group| group.group_index == group_index)
+            && !self.is_old_event(&self.inactive_groups[index], name)
+        {
+            self.inactive_groups[index].marked_keys.insert(name);
+        }
+    }
+
+    /// Returns the acknowledgements of some old events of the inactive groups that `is_selected` accepts by index. They
+    /// are empty if there is no such event, and `None` if a later call may find one.
+    pub fn list_old_events(&mut self, is_selected: impl Fn(u32) -> bool) -> Option<PackedUpdates> {
+        let mut packer = UpdatePacker::default();
+        for group in self.inactive_groups.iter_mut().filter(|group| is_selected(group.group_index)) {
+            let keyspace = &self.keyspaces[group.keyspace_index as usize];
+            let operation = Operation::FeedAck {
+                trigger: &self.schema.get_triggers()[group.trigger_index as usize].name,
+                group: &self.schema.get_groups()[group.group_index as usize].name,
+            };
+            let feed = self.observers.feeds.get_feed(group.group_index);
+            let mut events = feed.list_events(Shard::ALL, group.checked_sequence);
+            for (sequence, name) in events.by_ref().take(EVENTS_PER_STEP) {
+                if !group.marked_keys.contains(name) {
+                    if packer.push(&Update { key: &keyspace.format_key(name), path: Path::ROOT, operation }).is_err() {
+                        break;
+                    }
+                } else if packer.get_count() == 0 {
+                    group.checked_sequence = sequence;
+                }
+            }
+            if packer.get_count() > 0 {
+                break;
+            }
+            if events.next().is_some()
+                || self.maintenance.is_backfilling(group.trigger_index)
+                || keyspace.find_unprocessed_key().is_some()
+            {
+                return None;
+            }
+        }
+        Some(packer.finish())
+    }
+}

@@ -1,0 +1,181 @@
+//! The events of each trigger, and the acknowledgements of each consumer group.
+//!
+//! Acknowledgements are replicated state. The order of events is local: each gets its trigger's next sequence number
+//! when it fires. A trigger's groups share its events, so firing costs the same for any number of groups.
+
+mod acknowledgements;
+mod activation;
+mod cursor;
+mod events;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::mem::take;
+use std::ops::Range;
+
+use acknowledgements::Acknowledgements;
+pub use activation::{InactiveGroup, MARK_PAYLOAD};
+pub use cursor::Cursor;
+use events::Location;
+pub use events::{Events, PARTITION_COUNT};
+
+use crate::Epoch;
+use crate::table::{EntryId, HashedName};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EventState {
+    Absent,
+    Pending,
+    Acknowledged,
+}
+
+/// The partitions whose index is `index` modulo `count`.
+#[derive(Clone, Copy, Debug)]
+pub struct Shard {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Shard {
+    pub const ALL: Shard = Shard { index: 0, count: 1 };
+}
+
+struct TriggerState {
+    keyspace_index: usize,
+    group_indexes: Vec<u32>,
+    events: Events,
+}
+
+struct GroupState {
+    trigger_index: u32,
+    acknowledgements: Acknowledgements,
+}
+
+/// Triggers and groups have the indexes of the schema.
+#[derive(Default)]
+pub struct Feeds {
+    triggers: Vec<TriggerState>,
+    groups: Vec<GroupState>,
+}
+
+/// The events of a trigger as one group sees them.
+#[derive(Clone, Copy)]
+pub struct Feed<'a> {
+    pub keyspace_index: usize,
+    pub group_index: u32,
+    pub events: &'a Events,
+    acknowledgements: &'a Acknowledgements,
+}
+
+impl Feeds {
+    pub fn add_trigger(&mut self, keyspace_index: usize) {
+        self.triggers.push(TriggerState { keyspace_index, group_indexes: Vec::new(), events: Events::default() });
+    }
+
+    pub fn add_group(&mut self, trigger_index: u32) {
+        self.triggers[trigger_index as usize].group_indexes.push(self.groups.len() as u32);
+        self.groups.push(GroupState { trigger_index, acknowledgements: Acknowledgements::default() });
+    }
+
+    pub fn get_group_count(&self) -> usize {
+        self.groups.len()
+    }
+
+    pub fn find_feed(&self, group_index: u32) -> Option<Feed<'_>> {
+        let GroupState { trigger_index, acknowledgements } = self.groups.get(group_index as usize)?;
+        let TriggerState { keyspace_index, events, .. } = &self.triggers[*trigger_index as usize];
+        Some(Feed { keyspace_index: *keyspace_index, group_index, events, acknowledgements })
+    }
+
+    pub fn get_feed(&self, group_index: u32) -> Feed<'_> {
+        self.find_feed(group_index).expect("every group of the schema has a feed")
+    }
+
+    /// Records that the trigger has fired for `key`. Returns whether the event is new.
+    pub fn add_event(&mut self, trigger_index: u32, key: HashedName<'_>, epoch: Epoch) -> bool {
+        let trigger = &mut self.triggers[trigger_index as usize];
+        let Some((location, was_stored)) = trigger.events.add_event(key, epoch) else { return false };
+        // Only an acknowledgement stores a key that has not fired.
+        if was_stored {
+            for &group_index in &trigger.group_indexes {
+                self.groups[group_index as usize].acknowledgements.exclude_if_acknowledged(location);
+            }
+        }
+        true
+    }
+
+    /// Acknowledges `key`, whether or not it has fired here. Returns whether it was unacknowledged.
+    pub fn acknowledge_event(&mut self, group_index: u32, key: HashedName<'_>, epoch: Epoch) -> bool {
+        let group = &mut self.groups[group_index as usize];
+        let location = self.triggers[group.trigger_index as usize].events.stamp_key(key, epoch);
+        group.acknowledgements.add_acknowledgement(location, epoch)
+    }
+
+    pub fn get_memory_bytes(&self, trigger_index: u32) -> usize {
+        let trigger = &self.triggers[trigger_index as usize];
+        let groups = trigger.group_indexes.iter().map(|&index| &self.groups[index as usize]);
+        trigger.events.get_memory_bytes() + groups.map(|group| group.acknowledgements.get_memory_bytes()).sum::<usize>()
+    }
+
+    /// Frees the acknowledgements of a retired trigger, and returns its events for the caller to free in steps.
+    pub fn take_events(&mut self, trigger_index: u32) -> Events {
+        let trigger = &mut self.triggers[trigger_index as usize];
+        for group_index in take(&mut trigger.group_indexes) {
+            self.groups[group_index as usize].acknowledgements = Acknowledgements::default();
+        }
+        take(&mut trigger.events)
+    }
+}
+
+impl<'a> Feed<'a> {
+    pub fn get_event_state(self, key: HashedName<'_>) -> EventState {
+        match self.events.find_location(key) {
+            Some(location) if self.acknowledgements.find_epoch(location).is_some() => EventState::Acknowledged,
+            Some(Location { event_index: Some(_), .. }) => EventState::Pending,
+            _ => EventState::Absent,
+        }
+    }
+
+    pub fn get_pending_count(self) -> u64 {
+        u64::from(self.events.get_last_sequence()) - self.acknowledgements.get_event_count()
+    }
+
+    /// Returns the sequence numbers and names of the pending events of `shard` after `sequence`, in order.
+    pub fn list_events(self, shard: Shard, sequence: u32) -> impl Iterator<Item = (u32, &'a [u8])> {
+        let find_head = move |partition: usize, first_index: usize| {
+            let event_index = self.acknowledgements.find_pending_index(partition, first_index);
+            let event = self.events.get_partition(partition).get(event_index)?;
+            Some(Reverse((event.sequence, event.id, partition, event_index)))
+        };
+        let partition_count = if self.get_pending_count() == 0 { 0 } else { PARTITION_COUNT };
+        let partitions = (shard.index as usize..partition_count).step_by(shard.count as usize);
+        let mut heads: BinaryHeap<_> = partitions
+            .map(|partition| (partition, self.events.get_partition(partition)))
+            .filter(|(partition, events)| events.len() > self.acknowledgements.count_partition_events(*partition))
+            .filter_map(|(partition, events)| {
+                find_head(partition, events.partition_point(|event| event.sequence <= sequence))
+            })
+            .collect();
+        std::iter::from_fn(move || {
+            let Reverse((sequence, id, partition, event_index)) = heads.pop()?;
+            heads.extend(find_head(partition, event_index + 1));
+            Some((sequence, self.events.get_table().get_entry(id).name))
+        })
+    }
+
+    /// Calls `visit` with the keys from `*cursor` on that were acknowledged in `epochs`, as `KeyTable::visit_entries`
+    /// does. An acknowledgement never changes, so a scan needs no copy of an earlier state.
+    pub fn visit_acknowledgements(
+        self,
+        cursor: &mut EntryId,
+        epochs: Range<Epoch>,
+        budget: &mut usize,
+        mut visit: impl FnMut(&[u8]) -> usize,
+    ) -> bool {
+        self.acknowledgements.get_last_epoch().is_none_or(|epoch| epoch < epochs.start)
+            || self.events.get_table().visit_entries(cursor, epochs.start..Epoch::MAX, budget, |_, entry| {
+                let epoch = self.acknowledgements.find_epoch(Location::decode(entry.value));
+                if epoch.is_some_and(|epoch| epochs.contains(&epoch)) { visit(entry.name) } else { 1 }
+            })
+    }
+}
