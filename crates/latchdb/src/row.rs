@@ -23,6 +23,8 @@ impl Format {
     }
 }
 
+/// The `state` of the first row of an export that may lack acknowledged updates. That row has an empty key.
+pub const INCOMPLETE_STATE: &str = "incomplete";
 /// The `encoding` of a row whose key, path, member or slot value has no plain form. All of those are then in base64.
 pub const BASE64_ENCODING: &str = "base64";
 /// The empty text in a base64 row of a CSV file, where an empty cell is an absent field.

@@ -91,7 +91,7 @@ const TYPES: [(&str, &[&[&str]]); 9] = [
 ];
 
 #[tokio::test]
-async fn imports_its_export_of_every_type_in_every_state() {
+async fn imports_its_export_of_every_type_but_tallies_in_every_state() {
     let define_keyspace =
         |(index, (lattice_type, _))| format!("k{index} = {{ type = '{lattice_type}', sealable = true }}\n");
     let keyspaces: String = TYPES.into_iter().enumerate().map(define_keyspace).collect();
@@ -121,12 +121,19 @@ async fn imports_its_export_of_every_type_in_every_state() {
     // An import seals nothing, so a key that was sealed without a value stays absent.
     let has_value = |row: &&str| (row.contains("\"value\"") || row.contains("\"member\"")) && !row.contains("\"0\"");
     let reopen_row = |row: &str| if row.contains("rounds:") { row.to_owned() } else { row.replace("final", "open") };
-    let expected: Vec<_> = exported.lines().filter(has_value).map(reopen_row).collect();
+    // The keyspaces with a tally, and the base64 of their prefixes.
+    let tally_prefixes = ["k2:", "k3:", "k7:", "k8:", "azI6", "azM6", "azc6", "azg6"];
+    let has_no_tally = |row: &&str| !tally_prefixes.iter().any(|prefix| row.contains(prefix));
+    let expected: Vec<_> = exported.lines().filter(has_no_tally).filter(has_value).map(reopen_row).collect();
     for format in ["jsonl", "csv"] {
         let content = run_against_cluster(&source, &format!("export --format {format}")).unwrap();
         let copy = source.start_sibling(BINARY, &options).await;
-        let output = import_file(&copy, &format!("rows.{format} --event-id copy"), content).unwrap();
-        assert_contains(&output, "Skipped 14 rows of keys without a value");
+        let error = import_file(&copy, &format!("rows.{format} --event-id copy"), &content).unwrap_err();
+        assert_contains(&error, "a redelivered event would count twice");
+        assert_eq!(export_sorted_rows(&copy), "");
+        let content = Vec::from_iter(content.lines().filter(has_no_tally)).join("\n");
+        let output = import_file(&copy, &format!("rows.{format}"), content).unwrap();
+        assert_contains(&output, "Skipped 10 rows of keys without a value");
         wait_until_final(&copy).await;
         assert_eq!(Vec::from_iter(export_sorted_rows(&copy).lines()), expected, "{format}");
     }
@@ -219,6 +226,12 @@ async fn writes_nothing_from_file_with_one_bad_row() {
     ] {
         let content = format!("key,member,value\nfriends:ada,bob,\n{row}\n");
         assert_contains(&import_file(&cluster, arguments, content).unwrap_err(), expected);
+    }
+    for (row, expected) in
+        [("badges:ada,gold,open", "lacks acknowledgements"), (",,incomplete", "marked as incomplete")]
+    {
+        let content = format!("key,member,state\nfriends:ada,bob,open\n{row}\n");
+        assert_contains(&import_file(&cluster, "bad.csv --deliver-events", content).unwrap_err(), expected);
     }
     assert_contains(&import_file(&cluster, "bad.csv", "key,wins\n").unwrap_err(), "has the column \"wins\"");
     assert_eq!(cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap().key_count, 0);

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::Interpretation;
 use super::reader::Row;
-use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL};
+use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL, INCOMPLETE_STATE};
 
 /// Converts the rows of one pass over a file.
 pub struct Converter<'a> {
@@ -76,6 +76,10 @@ impl<'a> Converter<'a> {
         mut row: Row,
         visit: impl FnOnce(&Update<'_>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        ensure!(
+            row.state.as_deref() != Some(INCOMPLETE_STATE),
+            "the export is marked as incomplete, so a round could seal without one of its values"
+        );
         let (encoding, segments) = (row.encoding.take(), std::mem::take(&mut row.path));
         if let Some(encoding) = encoding.as_ref().filter(|encoding| *encoding != BASE64_ENCODING) {
             bail!("encoding is {encoding:?}: expected {BASE64_ENCODING:?} or none");
@@ -92,6 +96,9 @@ impl<'a> Converter<'a> {
             key = [prefix, key].concat();
         }
         let keyspace = self.find_keyspace(&key)?;
+        if fields.row.state.is_some() {
+            check_export_row(keyspace)?;
+        }
         if segments.is_empty() && fields.is_empty_export_row() && may_be_exported_without_value(keyspace) {
             return Ok(());
         }
@@ -183,13 +190,21 @@ impl<'a> Converter<'a> {
     }
 }
 
-/// Slots are never sealed without a value, and an empty `tally` or `counter` is exported as 0.
+/// Rejects a row of an export if `keyspace` needs what an export lacks.
+fn check_export_row(keyspace: &Keyspace) -> anyhow::Result<()> {
+    let problem = if keyspace.lattice_type.has_leaf(&|leaf| matches!(leaf, LatticeType::Tally { .. })) {
+        "has a tally, and an export lacks event IDs, so a redelivered event would count twice"
+    } else if !keyspace.trigger_indexes.is_empty() {
+        "has a trigger, and an export lacks acknowledgements, so an event would be delivered twice or never"
+    } else {
+        return Ok(());
+    };
+    bail!("keyspace {:?} {problem}: use `latchdb schema move`, or a backup for another cluster", keyspace.name)
+}
+
+/// Slots are never sealed without a value, and an empty `counter` is exported as 0.
 fn may_be_exported_without_value(keyspace: &Keyspace) -> bool {
-    keyspace.is_sealable
-        && !matches!(
-            keyspace.lattice_type,
-            LatticeType::Slots { .. } | LatticeType::Tally { .. } | LatticeType::Counter
-        )
+    keyspace.is_sealable && !matches!(keyspace.lattice_type, LatticeType::Slots { .. } | LatticeType::Counter)
 }
 
 fn needs_several_rows(keyspace: &Keyspace, trigger: &Trigger) -> bool {
