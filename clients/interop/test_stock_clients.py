@@ -19,7 +19,7 @@ DIRECTORY = Path(__file__).parent
 WAIT_MS = 60_000
 
 RunCommand = Callable[..., Any]
-"""Returns the reply with strings as `str`, or raises `redis.ResponseError`."""
+"""Returns the reply with strings as `str`, or raises `redis.ResponseError`. Lists are sent as a transaction."""
 
 
 @contextlib.contextmanager
@@ -29,9 +29,18 @@ def open_redis_py(port: int) -> Iterator[RunCommand]:
             return [decode_reply(element) for element in reply]
         return reply.decode() if isinstance(reply, bytes) else reply
 
+    def run_command(*arguments: object) -> object:
+        if not isinstance(arguments[0], list):
+            return decode_reply(client.execute_command(*arguments))
+        pipeline = client.pipeline()
+        for command in arguments:
+            assert isinstance(command, list)
+            pipeline.execute_command(*command)
+        return decode_reply(pipeline.execute())
+
+    client: Any
     with redis.Redis(host="127.0.0.1", port=port) as client:
-        execute_command: RunCommand = client.execute_command
-        yield lambda *arguments: decode_reply(execute_command(*arguments))
+        yield run_command
 
 
 @contextlib.contextmanager
@@ -121,6 +130,48 @@ def test_increments_of_different_writers_all_count(run_command: RunCommand, name
 def test_increment_without_a_dot_is_rejected(run_command: RunCommand, name: str) -> None:
     with pytest.raises(redis.ResponseError, match="missing DOT"):
         run_command("INCRBY", f"shots:{name}", 5)
+
+
+def test_transaction_raises_an_error_and_has_no_effect(run_command: RunCommand, name: str) -> None:
+    key = f"wins:{name}"
+    with pytest.raises(redis.ResponseError, match="transactions are not supported"):
+        run_command(["TALLY", key, "match-1"], ["ATLEAST", key, 0, "AFTER", "new"])
+    assert run_command("ATLEAST", key, 1, "AFTER", "new") is None
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "EXEC",
+        "DISCARD",
+        "WATCH wins:a",
+        "SELECT 1",
+        "SUBSCRIBE a b",
+        "PSUBSCRIBE a b",
+        "UNSUBSCRIBE a b",
+        "MONITOR",
+        "HELLO 4",
+        "CLIENT TRACKING ON",
+        "CLIENT REPLY OFF",
+        "CLIENT REPLY SKIP",
+    ],
+)
+def test_refused_command_does_not_shift_later_replies(run_command: RunCommand, command: str, name: str) -> None:
+    with pytest.raises(redis.ResponseError):
+        run_command(*command.split())
+    assert run_command("ECHO", name) == name
+
+
+def test_reset_ends_the_session(run_command: RunCommand, name: str) -> None:
+    assert [run_command("SESSION", "NEW"), run_command("RESET")] == ["OK", "RESET"]
+    with pytest.raises(redis.ResponseError, match=r"^NOSESSION .*AFTER"):
+        run_command("ATLEAST", f"wins:{name}", 1)
+    assert run_command("ATLEAST", f"wins:{name}", 1, "AFTER", "new") is None
+
+
+def test_set_addition_does_not_claim_that_its_member_is_new(run_command: RunCommand, name: str) -> None:
+    assert [run_command("SADD", f"badges:{name}", "gold") for _ in range(2)] == [0, 0]
+    assert run_command("CONTAINS", f"badges:{name}", "gold", "AFTER", "new")[0] == 1
 
 
 def test_silent_reconnect_to_a_lagging_replica_gives_no_older_answer(

@@ -40,7 +40,7 @@ def _convert_reply(step: Step, reply: Any) -> object:  # noqa: ANN401 (its shape
     if reply is None:
         return "not_yet_known"
     if command in UPDATE_COMMANDS:
-        return {"OK": "ok"}[reply]
+        return {0 if command == "sadd" else "OK": "ok"}[reply]
     if command == "feed":
         return {"cursor": reply[0], "events": reply[1]}
     if command == "final" and "cursor" in step:
@@ -78,7 +78,7 @@ class _RespDriver(Driver):
             if has_after and words[0] in _CODES_WITH_TOKEN:
                 self._session = words[-1]
             return {"error": words[0]}
-        if has_after:
+        if has_after and reply is not None:
             reply, self._session = reply[0], reply[1].decode()
         return decode_byte_strings(_convert_reply(step, reply))
 

@@ -87,6 +87,14 @@ pub enum Operation<'a> {
     FeedAck { trigger: &'a str, group: &'a str },
 }
 
+impl Operation<'_> {
+    /// Whether it can close its key. Every other operation has the same effect in any order.
+    #[inline]
+    pub fn can_close_key(&self) -> bool {
+        matches!(self, Operation::Seal | Operation::Fill { .. })
+    }
+}
+
 /// A monotone predicate: once it holds, it holds for every larger value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Threshold<'a> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use latchdb_command::admin::AdminRequest;
+use latchdb_command::limits::MAX_TOKEN_STREAMS;
 use latchdb_command::{CommandError, Query, SessionToken, Update};
 
 use crate::ConnectionCommand;
@@ -12,7 +13,7 @@ pub const DEFAULT_FEED_COUNT: u32 = 100;
 
 /// A command with valid syntax. The limits of an `Update` or a `Query` are checked when it is packed.
 ///
-/// A command with `after` is answered with `[result, token]`, and does not use the connection's session.
+/// A command with `after` is answered with `[result, token]` unless it is undecided, and does not use the connection's session.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Command<'a> {
     Update {
@@ -31,7 +32,7 @@ pub enum Command<'a> {
     },
     /// The payload for `BatchRequestDecoder`.
     Batch(&'a [u8]),
-    /// Starts a session on the connection, or with `None` returns its token.
+    /// Starts or extends the session of the connection, or with `None` returns its token.
     Session(Option<SessionStart>),
     Writer,
     /// `ADMIN` or `EXPLAIN`.
@@ -53,6 +54,24 @@ impl SessionStart {
             return Ok(SessionStart::New);
         }
         SessionToken::parse_text(text).map(|token| SessionStart::After(Arc::new(token)))
+    }
+
+    /// Returns a session that covers both `self` and `other`.
+    pub fn join_session(self, other: SessionStart) -> Result<SessionStart, CommandError> {
+        let (mut token, other) = match (self, other) {
+            (SessionStart::New, session) | (session, SessionStart::New) => return Ok(session),
+            (SessionStart::After(token), SessionStart::After(other)) => (token, other),
+        };
+        if token.cluster_id != other.cluster_id {
+            let message = format!("session tokens belong to clusters {} and {}", token.cluster_id, other.cluster_id);
+            return Err(CommandError::new_malformed(message));
+        }
+        Arc::make_mut(&mut token).join(&other);
+        if token.frontier.get_positions().len() > MAX_TOKEN_STREAMS {
+            let message = format!("the joined session tokens exceed the limit of {MAX_TOKEN_STREAMS} streams");
+            return Err(CommandError::new_malformed(message));
+        }
+        Ok(SessionStart::After(token))
     }
 
     /// Returns the `after` field of a `Request`.

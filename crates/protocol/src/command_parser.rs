@@ -63,6 +63,9 @@ impl CommandParser {
     }
 }
 
+/// Bounds the work of joining the tokens of one command.
+const MAX_AFTER_COUNT: u32 = 128;
+
 // The options that a command accepts besides `AFTER`.
 const AT: u8 = 1;
 const WAIT: u8 = 2;
@@ -92,7 +95,7 @@ impl<'a> Options<'a> {
         accepted: u8,
         path_buffer: &'a mut PathBuffer,
     ) -> Result<Options<'a>, CommandError> {
-        let mut options = Options::default();
+        let (mut options, mut after_count) = (Options::default(), 0);
         path_buffer.clear();
         while !arguments.is_empty() {
             if accepted & DOT != 0 && options.dot.is_none() && arguments.take_keyword("DOT") {
@@ -102,8 +105,9 @@ impl<'a> Options<'a> {
                 path_buffer.push(arguments.take_bytes("segment")?);
             } else if accepted & WAIT != 0 && options.wait_ms.is_none() && arguments.take_keyword("WAIT") {
                 options.wait_ms = Some(validate_wait_ms(arguments.take_u64("wait_ms")?)?);
-            } else if options.after.is_none() && arguments.take_keyword("AFTER") {
-                options.after = Some(SessionStart::parse_text(arguments.take_bytes("token")?)?);
+            } else if arguments.take_keyword("AFTER") {
+                after_count += 1;
+                options.after = Some(parse_after(arguments, options.after.take(), after_count)?);
             } else if accepted & CURSOR != 0 && options.cursor.is_none() && arguments.take_keyword("CURSOR") {
                 options.cursor = Some(arguments.clone());
                 arguments.take_bytes("cursor")?;
@@ -123,6 +127,18 @@ impl<'a> Options<'a> {
     fn build_query<'b>(self, query: Query<'b>) -> Command<'b> {
         Command::Query { query, wait_ms: self.wait_ms.unwrap_or(0), after: self.after }
     }
+}
+
+/// Parses the token of `AFTER` option number `after_count`, and joins it with the `previous` ones.
+fn parse_after(
+    arguments: &mut Arguments<'_>,
+    previous: Option<SessionStart>,
+    after_count: u32,
+) -> Result<SessionStart, CommandError> {
+    if after_count > MAX_AFTER_COUNT {
+        return Err(CommandError::new_malformed(format!("AFTER count exceeds the limit of {MAX_AFTER_COUNT}")));
+    }
+    previous.unwrap_or(SessionStart::New).join_session(SessionStart::parse_text(arguments.take_bytes("token")?)?)
 }
 
 #[inline(always)]

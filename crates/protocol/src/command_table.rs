@@ -107,7 +107,7 @@ const ALTERNATIVES: &[(&str, &str)] = &[
         "DEL UNLINK GETDEL EXPIRE PEXPIRE EXPIREAT SREM SPOP HDEL ZREM LPOP RPOP RENAME FLUSHDB FLUSHALL",
         "values only grow. Use SEAL key to close a key, or retire its keyspace with latchdb schema",
     ),
-    ("MULTI EXEC DISCARD WATCH UNWATCH", "updates take effect one by one. Use a pipeline without a transaction"),
+    ("WATCH", "updates take effect one by one. Use a pipeline without a transaction"),
     (
         "SUBSCRIBE PSUBSCRIBE PUBLISH XREAD XREADGROUP BLPOP BRPOP",
         "it has no equivalent. Use FEED trigger group WAIT ms",

@@ -32,8 +32,13 @@ pub enum ConnectionCommand<'a> {
     SetName(&'a [u8]),
     GetName,
     GetId,
-    /// `CLIENT SETINFO` or `SELECT 0`, which reply `OK` and have no effect.
+    /// `CLIENT SETINFO`, `CLIENT REPLY ON`, `SELECT 0` or `UNWATCH`, which reply `OK` and have no effect.
     Ignored,
+    /// `CLIENT REPLY OFF` or `SKIP`, after which the client expects fewer replies than it sends commands.
+    SuppressReplies,
+    Multi,
+    Exec,
+    Discard,
     Ping(Option<&'a [u8]>),
     Echo(&'a [u8]),
     Info,
@@ -74,6 +79,10 @@ pub(crate) fn parse_connection_command<'a>(
             b"0" => ConnectionCommand::Ignored,
             index => return Err(build_value_error("index", index, "0, because keyspaces replace databases")),
         },
+        b"MULTI" => ConnectionCommand::Multi,
+        b"EXEC" => ConnectionCommand::Exec,
+        b"DISCARD" => ConnectionCommand::Discard,
+        b"UNWATCH" => ConnectionCommand::Ignored,
         b"QUIT" => ConnectionCommand::Quit,
         b"RESET" => ConnectionCommand::Reset,
         _ => return Ok(None),
@@ -115,6 +124,10 @@ fn parse_client<'a>(arguments: &mut Arguments<'a>) -> Result<ConnectionCommand<'
         b"SETNAME" => take_connection_name(arguments).map(ConnectionCommand::SetName),
         b"GETNAME" => Ok(ConnectionCommand::GetName),
         b"ID" => Ok(ConnectionCommand::GetId),
+        b"REPLY" if arguments.take_keyword("ON") => Ok(ConnectionCommand::Ignored),
+        b"REPLY" if arguments.take_keyword("OFF") || arguments.take_keyword("SKIP") => {
+            Ok(ConnectionCommand::SuppressReplies)
+        }
         b"SETINFO" => {
             arguments.take_bytes("attribute")?;
             arguments.take_bytes("value").map(|_| ConnectionCommand::Ignored)

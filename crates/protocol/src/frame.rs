@@ -29,6 +29,8 @@ pub enum FrameError {
     UnbalancedQuotes,
     #[error("protocol error: received an HTTP request on the RESP port")]
     HttpRequest,
+    #[error("protocol error: received a PROXY protocol header: disable it in the load balancer")]
+    ProxyHeader,
     #[error("protocol error: BATCH payload has an invalid {field}")]
     InvalidBatch { field: &'static str },
 }

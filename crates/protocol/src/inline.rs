@@ -6,10 +6,7 @@ use crate::arguments::Span;
 /// Replaces `bytes` with the unquoted arguments of `line`, and `spans` with their positions in `bytes`.
 pub(crate) fn split_inline(line: &[u8], bytes: &mut Vec<u8>, spans: &mut Vec<Span>) -> Result<(), FrameError> {
     let mut remainder = line.trim_ascii();
-    // A web page can make a browser send an HTTP request to this port, and its body would be read as commands.
-    if remainder.ends_with(b" HTTP/1.1") || remainder.ends_with(b" HTTP/1.0") {
-        return Err(FrameError::HttpRequest);
-    }
+    reject_other_protocols(remainder)?;
     bytes.clear();
     spans.clear();
     while let Some(&first_byte) = remainder.first() {
@@ -23,6 +20,19 @@ pub(crate) fn split_inline(line: &[u8], bytes: &mut Vec<u8>, spans: &mut Vec<Spa
         }
         spans.push(start..bytes.len() as u32);
         remainder = remainder.trim_ascii_start();
+    }
+    Ok(())
+}
+
+/// Recognizes the start of another protocol. Its lines would run as commands, and their replies would shift all others.
+fn reject_other_protocols(line: &[u8]) -> Result<(), FrameError> {
+    // A web page can make a browser send an HTTP request to this port.
+    if [b" HTTP/1.0", b" HTTP/1.1", b" HTTP/2.0"].iter().any(|suffix| line.ends_with(*suffix)) {
+        return Err(FrameError::HttpRequest);
+    }
+    // The signature of version 2 is two empty lines, a line with a zero byte, and the line `QUIT`.
+    if line.starts_with(b"PROXY ") || line == b"\0" {
+        return Err(FrameError::ProxyHeader);
     }
     Ok(())
 }

@@ -32,6 +32,11 @@ impl<'a> ReplyWriter<'a> {
         self.write_line(b'-', &[error.code.as_str(), " ", &error.message]);
     }
 
+    /// Writes the reply to an `EXEC` whose transaction ran no command.
+    pub fn write_transaction_abort(&mut self, reason: &str) {
+        self.write_line(b'-', &["EXECABORT no command was executed: ", reason]);
+    }
+
     /// Replaces control characters with spaces, so that text from a client cannot end the line and forge a reply.
     fn write_line(&mut self, type_byte: u8, parts: &[&str]) {
         self.output.push(type_byte);
@@ -76,8 +81,8 @@ impl<'a> ReplyWriter<'a> {
 
     /// Writes the result of a query, or with `Ok(None)` of an acknowledged update. Pass `token` for `AFTER`.
     ///
-    /// An error is never nested in `[result, token]`: stock clients return a nested error as a truthy value instead
-    /// of raising it. An error that reveals a final state carries the token as its last word instead.
+    /// Neither nil nor an error is nested in `[result, token]`, which stock clients would return as a truthy value. Nil
+    /// reveals nothing, so it needs no token. An error that reveals a final state carries the token as its last word.
     #[inline]
     pub fn write_result(&mut self, result: Result<Option<&Answer>, &CommandError>, token: Option<&SessionToken>) {
         match (result, token) {
@@ -90,6 +95,7 @@ impl<'a> ReplyWriter<'a> {
 
     fn write_result_with_token(&mut self, result: Result<Option<&Answer>, &CommandError>, token: &SessionToken) {
         match result {
+            Ok(Some(Answer::Pending)) => self.write_null(),
             Ok(_) => {
                 self.write_array_header(2);
                 self.write_result(result, None);

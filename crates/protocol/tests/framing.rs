@@ -121,11 +121,12 @@ fn answers_have_the_documented_shapes() {
 }
 
 #[test]
-fn error_with_after_is_never_nested_in_an_array() {
+fn nil_or_error_with_after_is_never_nested_in_an_array() {
     let token = SessionToken::default();
     let text = token.format_text();
     let format_result =
         |result: Result<_, &_>| format_reply(RespVersion::Resp3, |writer| writer.write_result(result, Some(&token)));
+    assert_eq!(format_result(Ok(Some(&Answer::Pending))), "_");
     assert_eq!(format_result(Ok(None)), format!("*2 +OK ${} {text}", text.len()));
     assert_eq!(
         format_result(Err(&CommandError::new(ErrorCode::Never, "below"))),

@@ -282,7 +282,18 @@ fn insert_errors<T>(
     merged
 }
 
-/// Returns the error that stands for several updates: the first `UNKNOWN`, which demands a retry, else the first.
-pub(crate) fn select_combined_error<'a>(errors: impl Iterator<Item = &'a CommandError>) -> Option<&'a CommandError> {
-    errors.min_by_key(|error| error.code != ErrorCode::Unknown)
+/// Returns the error that stands for `update_count` updates: the first `UNKNOWN`, which demands a retry, else the first.
+/// Its code speaks for one update only, so its message says how many others took effect.
+pub(crate) fn combine_errors<'a>(
+    errors: impl Iterator<Item = &'a CommandError> + Clone,
+    update_count: usize,
+) -> Option<CommandError> {
+    let error = errors.clone().min_by_key(|error| error.code != ErrorCode::Unknown)?;
+    Some(match update_count - errors.count() {
+        0 => error.clone(),
+        count => CommandError::new(
+            error.code,
+            format!("{}; {count} of the {update_count} updates took effect", error.message),
+        ),
+    })
 }

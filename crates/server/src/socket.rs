@@ -20,9 +20,27 @@ pub(crate) const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_PROBE_COUNT: u32 = 4;
 
-pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {
+    fn get_socket(&self) -> &TcpStream;
+}
 
-impl<S: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for S {}
+impl ByteStream for TcpStream {
+    fn get_socket(&self) -> &TcpStream {
+        self
+    }
+}
+
+impl ByteStream for tokio_rustls::client::TlsStream<TcpStream> {
+    fn get_socket(&self) -> &TcpStream {
+        self.get_ref().0
+    }
+}
+
+impl ByteStream for tokio_rustls::server::TlsStream<TcpStream> {
+    fn get_socket(&self) -> &TcpStream {
+        self.get_ref().0
+    }
+}
 
 /// A TCP stream, or TLS over one. A writer must flush it.
 pub(crate) type Stream = Box<dyn ByteStream>;

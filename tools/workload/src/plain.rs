@@ -44,7 +44,7 @@ impl PlainConnections {
         let uses_after = self.uses_after.fetch_xor(true, Ordering::Relaxed);
         let mut pipeline = redis::pipe();
         if !uses_after {
-            pipeline.cmd("SESSION").arg(token);
+            pipeline.cmd("SESSION").arg("NEW").cmd("SESSION").arg(token);
         }
         for command in commands {
             pipeline.add_command(command);
@@ -79,7 +79,7 @@ fn split_error(reply: Value) -> Result<Value, String> {
 }
 
 fn split_session_replies(mut replies: Vec<Value>) -> PipelineReply {
-    assert_eq!(replies.remove(0), Value::Okay, "SESSION must accept a token of its cluster");
+    assert!(replies.drain(..2).all(|reply| reply == Value::Okay), "SESSION must accept a token of its cluster");
     let token = replies.pop().and_then(decode_value).expect("SESSION must return a token");
     PipelineReply { results: replies.into_iter().map(split_error).collect(), tokens: vec![token] }
 }
@@ -91,6 +91,9 @@ fn split_after_replies(replies: Vec<Value>) -> PipelineReply {
             && REVEALING_CODES.contains(&error.code())
         {
             tokens.extend(error.details().and_then(|message| message.rsplit(' ').next()).map(str::to_owned));
+        }
+        if reply == Value::Nil {
+            return Ok(reply);
         }
         let (result, token) = decode_value(split_error(reply)?).expect("a reply to AFTER must be [result, token]");
         tokens.push(token);

@@ -1,6 +1,8 @@
 //! RESP connections.
 
+use std::io::Write;
 use std::net::Shutdown;
+use std::time::Duration;
 
 use latchdb_cluster::{ClusterOptions, TestCluster, wait_until};
 use rand::{RngExt, SeedableRng};
@@ -35,6 +37,11 @@ async fn serves_stock_clients_in_both_protocol_versions() {
             pipeline.cmd("ATLEAST").arg(&key).arg(10);
         }
         assert_eq!(pipeline.query::<Vec<Option<i64>>>(&mut connection).unwrap(), [None, None, Some(1)]);
+
+        let error = redis::pipe().atomic().cmd("MAX").arg(("best:atomic", 1)).exec(&mut connection).unwrap_err();
+        assert_contains(&error.to_string(), "transactions are not supported");
+        let reply = redis::cmd("ATLEAST").arg(("best:atomic", 1, "AFTER", "new")).query(&mut connection);
+        assert_eq!(reply, Ok(redis::Value::Nil));
     }
 }
 
@@ -55,7 +62,7 @@ async fn cancels_a_waiting_query_when_its_client_disconnects() {
     connection.send_bytes("ATLEAST best:a 1 WAIT 3600000 AFTER new\r\nSESSION NEW\r\n");
     let client = cluster.connect_pinned_client("eu-1").await.unwrap();
     let waiting_batch =
-        tokio::spawn(async move { client.check_at_least("best:a", 1, std::time::Duration::from_secs(3600)).await });
+        tokio::spawn(async move { client.check_at_least("best:a", 1, Duration::from_secs(3600)).await });
     wait_for_waiting_requests(&cluster, "eu-1", 2).await;
     drop(connection);
     wait_for_waiting_requests(&cluster, "eu-1", 1).await;
@@ -64,14 +71,60 @@ async fn cancels_a_waiting_query_when_its_client_disconnects() {
 }
 
 #[tokio::test]
+async fn releases_a_connection_that_is_reset_behind_a_full_pipeline() {
+    let cluster = start_cluster().await;
+    let mut connection = RawConnection::open(&cluster, "eu-1");
+    connection.send_bytes("SESSION NEW\r\nATLEAST best:a 1 WAIT 3600000\r\nSESSION\r\n");
+    wait_for_waiting_requests(&cluster, "eu-1", 1).await;
+    let mut socket = connection.0.into_inner();
+    socket.set_write_timeout(Some(Duration::from_millis(200))).unwrap();
+    while socket.write_all("PING\r\n".repeat(10_000).as_bytes()).is_ok() {}
+    // The first reply is unread, so closing the socket resets the connection.
+    drop(socket);
+    wait_for_waiting_requests(&cluster, "eu-1", 0).await;
+}
+
+#[tokio::test]
+async fn closes_a_connection_that_suppresses_replies() {
+    let cluster = start_cluster().await;
+    for mode in ["OFF", "SKIP"] {
+        let mut connection = RawConnection::open(&cluster, "eu-1");
+        connection.send_bytes(format!("CLIENT REPLY ON\r\nCLIENT REPLY {mode}\r\nPING\r\n"));
+        let replies = connection.read_until_closed();
+        assert!(replies.starts_with("+OK\r\n-ERR CLIENT REPLY") && replies.lines().count() == 2, "{replies:?}");
+    }
+}
+
+#[tokio::test]
+async fn isolated_replica_closes_the_connections_whose_updates_it_keeps_refusing() {
+    let cluster = start_cluster().await;
+    cluster.partition_network(&["eu-1", "eu-2,eu-3"]).await.unwrap();
+    let mut connection = RawConnection::open(&cluster, "eu-1");
+    let mut last_reply = String::new();
+    wait_until("the connection is closed", async || match connection.run_command("TALLY wins:a match") {
+        reply if reply.is_empty() => Ok(()),
+        reply => Err(std::mem::replace(&mut last_reply, reply)),
+    })
+    .await;
+    assert!(last_reply.starts_with("-REFUSED"), "{last_reply}");
+
+    let client = HttpClient::new(&cluster, "eu-1").with_header("content-type", "application/json");
+    let response = client.send_request("POST", "/v1/updates", r#"{"updates": [{"command": "seal", "key": "best:a"}]}"#);
+    assert_eq!((response.status().as_u16(), response.headers()["connection"].as_bytes()), (503, &b"close"[..]));
+}
+
+#[tokio::test]
 async fn rejects_malformed_input_and_keeps_serving() {
     let cluster = start_cluster().await;
-    let fatal_inputs: [&[u8]; 6] = [
+    let fatal_inputs: [&[u8]; 9] = [
         b"*1\r\n$999999999\r\n",
         b"*999999999\r\n",
         b"*1\r\n*1\r\n",
         b"MAX \"best:a 1\r\n",
         b"BATCH x\r\n",
+        b"PROXY TCP4 127.0.0.1 127.0.0.1 50000 7000\r\n",
+        b"\r\n\r\n\0\r\nQUIT\n\x20\0\0\0",
+        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n",
         b"POST / HTTP/1.1\r\nHost: localhost\r\n\r\nMAX best:posted 1\r\n",
     ];
     for input in fatal_inputs {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
 use latchdb_command::{CommandError, Dot, ErrorCode, Operation, Request, Update, UpdatePacker, WriterId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -12,7 +13,7 @@ use utoipa::ToSchema;
 use super::error::{ApiError, ErrorDetail, ErrorReply, add_item_context, get_status_code};
 use super::guard::JsonBody;
 use super::scalars::{ByteString, Integer, pack_path, parse_session};
-use crate::gateway::{Gateway, join_tokens, list_update_results, select_combined_error};
+use crate::gateway::{Gateway, combine_errors, join_tokens, list_update_results};
 use crate::security::Identity;
 
 #[derive(Deserialize, ToSchema)]
@@ -103,7 +104,7 @@ pub(super) async fn apply_updates(
     State(gateway): State<Arc<Gateway>>,
     identity: Identity,
     JsonBody(request, _): JsonBody<UpdatesRequest>,
-) -> Result<(StatusCode, Json<UpdatesReply>), ApiError> {
+) -> Result<impl IntoResponse, ApiError> {
     let after = parse_session(&gateway, request.after.as_deref().or(Some("new")))?;
     let (mut packer, mut path_buffer) = (UpdatePacker::default(), Vec::new());
     for (index, item) in request.updates.into_iter().enumerate() {
@@ -113,7 +114,7 @@ pub(super) async fn apply_updates(
     let response = gateway.execute_request(&identity.rights, Request::Updates(packer.finish())).await?;
 
     let results = list_update_results(response.body, update_count);
-    let error = select_combined_error(results.iter().filter_map(|result| result.as_ref().err()));
+    let error = combine_errors(results.iter().filter_map(|result| result.as_ref().err()), update_count);
     let convert_result = |result: &Result<(), CommandError>| match result {
         Ok(()) => UpdateResult::Acknowledged,
         Err(error) if error.code == ErrorCode::Unknown => UpdateResult::Unknown { error: error.into() },
@@ -122,7 +123,10 @@ pub(super) async fn apply_updates(
     let reply = UpdatesReply {
         results: results.iter().map(convert_result).collect(),
         token: join_tokens(after.as_deref(), response.token).format_text(),
-        error: error.map(ErrorDetail::from),
+        error: error.as_ref().map(ErrorDetail::from),
     };
-    Ok((error.map_or(StatusCode::OK, |error| get_status_code(error.code)), Json(reply)))
+    let code = error.map(|error| error.code);
+    // A TCP load balancer moves a client to another replica only when it reconnects.
+    let headers = (code == Some(ErrorCode::Refused)).then_some([(header::CONNECTION, "close")]);
+    Ok((code.map_or(StatusCode::OK, get_status_code), headers, Json(reply)))
 }

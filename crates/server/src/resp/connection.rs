@@ -3,12 +3,12 @@
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{self, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, BytesMut};
 use latchdb_command::{CommandError, ErrorCode};
 use latchdb_replica::RequestId;
-use tokio::io::AsyncWrite;
+use tokio::io::{AsyncWrite, Interest};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio::time::{Sleep, sleep};
 use tokio_util::io::poll_read_buf;
@@ -90,6 +90,15 @@ impl Connection<'_> {
                 // A client that always has input must not delay other clients.
                 tokio::task::yield_now().await;
             }
+            if self.is_socket_unused() {
+                // No read or write would report that the connection is reset.
+                tokio::select! {
+                    _ = self.stream.get_socket().ready(Interest::ERROR) => return Err(io::ErrorKind::ConnectionReset.into()),
+                    Some((id, completion)) = self.completions.recv() => self.handler.handle_completion(id, completion),
+                    () = &mut draining => self.stop = Stop::Closing,
+                }
+                continue;
+            }
             std::future::poll_fn(|task| {
                 if self.stop != Stop::Closing && draining.as_mut().poll(task).is_ready() {
                     self.stop = Stop::Closing;
@@ -104,6 +113,9 @@ impl Connection<'_> {
     /// Returns the size of the commands that it executed.
     fn execute_commands(&mut self, gateway: &Gateway) -> usize {
         let input_length = self.input.len();
+        if self.handler.should_reconnect() {
+            self.stop = Stop::Closing;
+        }
         loop {
             let input = if self.stop == Stop::Closing { &[][..] } else { &self.input };
             let (byte_count, stop) = self.handler.handle_input(&mut self.parsers, input);
@@ -151,6 +163,24 @@ impl Connection<'_> {
             && !self.needs_flush
     }
 
+    /// A blocked connection reads ahead a little, so that it notices the end of its input.
+    fn has_input_room(&self) -> bool {
+        match self.stop {
+            Stop::NeedsInput => true,
+            Stop::Blocked => self.input.len() < MAX_READ_BYTES,
+            Stop::Closing => false,
+        }
+    }
+
+    /// Whether the connection can neither read nor write until the next response, and has no timer.
+    fn is_socket_unused(&self) -> bool {
+        self.stop == Stop::Blocked
+            && !self.has_input_room()
+            && self.handler.context.output.is_empty()
+            && !self.needs_flush
+            && self.authentication_timer.is_none()
+    }
+
     /// Is ready when `execute_commands` has work.
     fn poll_events(&mut self, task: &mut task::Context<'_>) -> Poll<io::Result<()>> {
         let output_length = self.handler.context.output.len();
@@ -159,7 +189,7 @@ impl Connection<'_> {
         // A large output holds a reservation, and may hold queries back.
         let depends_on_output =
             self.stop != Stop::NeedsInput || self.handler.context.output.capacity() > MAX_RETAINED_BYTES;
-        let mut has_work = has_made_room && depends_on_output || self.is_finished();
+        let mut has_work = has_made_room && depends_on_output || self.is_finished() || self.is_socket_unused();
 
         while let Poll::Ready(Some((id, completion))) = self.completions.poll_recv(task) {
             self.handler.handle_completion(id, completion);
@@ -174,14 +204,8 @@ impl Connection<'_> {
         if has_work { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
-    /// A blocked connection reads ahead a little, so that it notices a disconnect.
     fn poll_input(&mut self, task: &mut task::Context<'_>) -> Poll<io::Result<()>> {
-        let has_room = match self.stop {
-            Stop::NeedsInput => true,
-            Stop::Blocked => self.input.len() < MAX_READ_BYTES,
-            Stop::Closing => false,
-        };
-        if !has_room || self.is_input_closed {
+        if !self.has_input_room() || self.is_input_closed {
             return Poll::Pending;
         }
         self.input.reserve(self.read_bytes);
@@ -190,6 +214,7 @@ impl Connection<'_> {
             self.read_bytes = MAX_READ_BYTES.min(self.read_bytes * 4);
         }
         self.is_input_closed = byte_count == 0;
+        self.handler.context.input_received_at = Instant::now();
         Poll::Ready(Ok(()))
     }
 

@@ -1,6 +1,7 @@
 //! The state that all commands of a connection share.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, Request, Response, SessionToken};
@@ -19,6 +20,8 @@ pub(super) struct Context<'a> {
     pub identity: Result<Identity, CommandError>,
     pub session: Session,
     pub version: RespVersion,
+    /// When the newest input arrived. The `WAIT` of a command starts no later.
+    pub input_received_at: Instant,
     /// Replies that are ready to be written.
     pub output: Vec<u8>,
 }

@@ -2,14 +2,18 @@
 
 use std::sync::Arc;
 
-use latchdb_command::{CommandError, Response, ResponseBody, SessionToken};
+use latchdb_command::{Answer, CommandError, ErrorCode, Response, ResponseBody, SessionToken};
 use latchdb_protocol::{ReplyWriter, SessionStart};
 
 use super::context::{Context, Submission};
-use crate::gateway::{join_tokens, select_combined_error};
+use crate::gateway::{combine_errors, join_tokens};
 
 /// Numbers the groups of a connection in order of creation.
 pub(super) type GroupIndex = usize;
+
+/// Stock clients decode the reply to `SADD` as the number of new members. Two replicas can each find a member new, so
+/// only this lower bound is safe to act on.
+static NEW_MEMBER_COUNT: Answer = Answer::Progress(0);
 
 pub(super) struct Group {
     /// The `AFTER` argument of every command in the group.
@@ -39,6 +43,18 @@ impl Group {
         self.is_answered() && self.replied_count == self.item_count
     }
 
+    /// Whether every item was answered with `REFUSED`.
+    pub fn is_refused(&self) -> bool {
+        match &self.state {
+            GroupState::Answered(ResponseBody::Failed(error), _) => error.code == ErrorCode::Refused,
+            GroupState::Answered(ResponseBody::Updates { failures }, _) => {
+                failures.iter().filter(|failure| failure.1.code == ErrorCode::Refused).count()
+                    == self.item_count as usize
+            }
+            _ => false,
+        }
+    }
+
     pub fn complete_request(&mut self, context: &mut Context<'_>, response: Response) {
         let GroupState::Submitted(submission) = std::mem::replace(&mut self.state, GroupState::Unsubmitted) else {
             unreachable!("only a submitted group gets a response");
@@ -53,7 +69,7 @@ impl Group {
     }
 
     /// Writes a reply for each of the next `count` items. Returns `false` if the group is not answered.
-    pub fn write_items(&mut self, writer: &mut ReplyWriter<'_>, count: u32) -> bool {
+    pub fn write_items(&mut self, writer: &mut ReplyWriter<'_>, count: u32, is_set_addition: bool) -> bool {
         let GroupState::Answered(body, token) = &self.state else { return false };
         let (indexes, token) = (self.replied_count..self.replied_count + count, token.as_deref());
         match body {
@@ -64,9 +80,10 @@ impl Group {
             }
             ResponseBody::Updates { failures } => {
                 let mut failures = select_failures(failures, self.replied_count, count).iter().peekable();
+                let acknowledgement = is_set_addition.then_some(&NEW_MEMBER_COUNT);
                 for index in indexes {
                     let failure = failures.next_if(|failure| failure.0 == index);
-                    writer.write_result(failure.map_or(Ok(None), |failure| Err(&failure.1)), token);
+                    writer.write_result(failure.map_or(Ok(acknowledgement), |failure| Err(&failure.1)), token);
                 }
             }
             ResponseBody::Failed(error) => indexes.for_each(|_| writer.write_result(Err(error), token)),
@@ -79,13 +96,14 @@ impl Group {
     pub fn write_combined(&mut self, writer: &mut ReplyWriter<'_>, count: u32) -> bool {
         let GroupState::Answered(body, token) = &self.state else { return false };
         let error = match body {
-            ResponseBody::Updates { failures } => select_combined_error(
+            ResponseBody::Updates { failures } => combine_errors(
                 select_failures(failures, self.replied_count, count).iter().map(|failure| &failure.1),
+                count as usize,
             ),
-            ResponseBody::Failed(error) => Some(error),
+            ResponseBody::Failed(error) => Some(error.clone()),
             ResponseBody::Queries(_) => unreachable!("updates got the response to queries"),
         };
-        writer.write_result(error.map_or(Ok(None), Err), token.as_deref());
+        writer.write_result(error.as_ref().map_or(Ok(None), Err), token.as_deref());
         self.replied_count += count;
         true
     }

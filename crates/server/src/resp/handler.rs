@@ -1,5 +1,7 @@
 //! Interprets the commands of one connection, without I/O.
 
+use std::time::{Duration, Instant};
+
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::{CommandError, ErrorCode};
 use latchdb_protocol::{
@@ -22,6 +24,12 @@ const MAX_UNANSWERED_BYTES: usize = 8 << 20;
 const MAX_OUTPUT_BYTES: usize = 32 << 20;
 /// Limits both a request and the output until the client has authenticated.
 const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
+
+/// A load balancer moves a client to another replica only when it reconnects. This outlasts the replacement of a stream.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(3);
+
+const NO_TRANSACTIONS: &str = "transactions are not supported, because updates take effect one by one. Use a pipeline \
+    without a transaction, such as pipeline(transaction=False) in redis-py";
 
 /// The parsers are apart from the handler, because a command borrows from them.
 #[derive(Default)]
@@ -56,6 +64,9 @@ pub(super) struct Handler<'a> {
     batches: Batches,
     /// An admin request runs alone: after all earlier plain commands, and before all later ones.
     pending_admin: Option<AdminFormat>,
+    /// Between `MULTI` and `EXEC`. Clients send a whole transaction before they read a reply, and some stop reading
+    /// if `MULTI` fails. So `MULTI` succeeds, and the rest is refused in the way that Redis aborts a transaction.
+    is_in_transaction: bool,
 }
 
 impl<'a> Handler<'a> {
@@ -63,12 +74,21 @@ impl<'a> Handler<'a> {
         let identity = gateway.authenticate_client(None);
         let (session, version) = (Session::default(), RespVersion::default());
         Handler {
-            context: Context { gateway, sender, identity, session, version, output: Vec::new() },
+            context: Context {
+                gateway,
+                sender,
+                identity,
+                session,
+                version,
+                input_received_at: Instant::now(),
+                output: Vec::new(),
+            },
             connection_id,
             name: None,
             pipeline: Pipeline::default(),
             batches: Batches::default(),
             pending_admin: None,
+            is_in_transaction: false,
         }
     }
 
@@ -80,6 +100,11 @@ impl<'a> Handler<'a> {
     /// Returns the memory of plain commands that have no reply yet.
     pub fn get_pipeline_bytes(&self) -> usize {
         self.pipeline.get_charged_bytes()
+    }
+
+    /// Whether the replica has refused this connection's plain updates for so long that the client should reconnect.
+    pub fn should_reconnect(&self) -> bool {
+        self.pipeline.get_refusal_duration() >= MAX_REFUSAL_DURATION
     }
 
     /// Executes the commands at the start of `input`, and returns their size in bytes.
@@ -189,13 +214,17 @@ impl<'a> Handler<'a> {
     /// An error is the command's reply. With `Stop::Blocked`, the command had no effect and must be repeated.
     #[inline]
     fn execute_command(&mut self, command: Command<'_>, byte_count: usize) -> Result<Option<Stop>, CommandError> {
-        use ConnectionCommand::{Auth, Hello, Info, Quit, Reset};
-        if !matches!(command, Command::Batch(_) | Command::Connection(Hello { .. } | Auth(_) | Quit | Reset)) {
-            self.context.get_rights()?;
+        use ConnectionCommand::{Auth, Discard, Exec, Hello, Info, Multi, Quit, Reset, SuppressReplies};
+        match command {
+            // These decide how the client reads later replies, whether or not it is authenticated.
+            Command::Connection(Multi | Exec | Discard | SuppressReplies | Quit | Reset) => {}
+            _ if self.is_in_transaction => return Err(CommandError::new_malformed(NO_TRANSACTIONS)),
+            Command::Batch(_) | Command::Connection(Hello { .. } | Auth(_)) => {}
+            _ => _ = self.context.get_rights()?,
         }
         let is_blocked = match &command {
-            Command::Update { update, .. } => self.pipeline.is_read_pending(update.key),
-            Command::FeedAck { updates, .. } => updates.iter().any(|update| self.pipeline.is_read_pending(update.key)),
+            Command::Update { update, after } => self.pipeline.is_update_blocked(update, after),
+            Command::FeedAck { updates, .. } => self.pipeline.are_combined_updates_blocked(updates),
             // These commands read or change state that the replies to earlier commands depend on.
             Command::Session(_)
             | Command::Writer
@@ -235,7 +264,10 @@ impl<'a> Handler<'a> {
     fn execute_session(&mut self, start: Option<SessionStart>) -> Result<(), CommandError> {
         let context = &mut self.context;
         if let Some(start) = start {
-            context.session.start_after(context.gateway.accept_session(start)?);
+            match context.gateway.accept_session(start)? {
+                Some(token) => context.session.join_token(token)?,
+                None => context.session.start_new_session(),
+            }
             context.get_writer().write_ok();
         } else {
             context.session.require_started()?;
@@ -269,6 +301,22 @@ impl<'a> Handler<'a> {
             }),
             ConnectionCommand::GetId => self.push_reply(|writer| writer.write_integer(connection_id as i64)),
             ConnectionCommand::Ignored => self.push_reply(|writer| writer.write_ok()),
+            ConnectionCommand::SuppressReplies => {
+                let message = "CLIENT REPLY OFF and SKIP are not supported: only its reply tells an update's outcome";
+                return Ok(Some(self.close_with_error(CommandError::new_malformed(message))));
+            }
+            ConnectionCommand::Multi => {
+                self.is_in_transaction = true;
+                self.push_reply(|writer| writer.write_ok());
+            }
+            ConnectionCommand::Exec => {
+                self.end_transaction("EXEC")?;
+                self.push_reply(|writer| writer.write_transaction_abort(NO_TRANSACTIONS));
+            }
+            ConnectionCommand::Discard => {
+                self.end_transaction("DISCARD")?;
+                self.push_reply(|writer| writer.write_ok());
+            }
             ConnectionCommand::Ping(None) => self.push_reply(|writer| writer.write_status("PONG")),
             ConnectionCommand::Ping(Some(message)) | ConnectionCommand::Echo(message) => {
                 self.push_reply(|writer| writer.write_bulk(message));
@@ -283,12 +331,19 @@ impl<'a> Handler<'a> {
             }
             ConnectionCommand::Reset => {
                 self.context.identity = gateway.authenticate_client(None);
-                self.context.session.end_session();
-                (self.context.version, self.name) = (RespVersion::default(), None);
+                self.context.session = Session::default();
+                (self.context.version, self.name, self.is_in_transaction) = (RespVersion::default(), None, false);
                 self.push_reply(|writer| writer.write_status("RESET"));
             }
         }
         Ok(None)
+    }
+
+    fn end_transaction(&mut self, command_name: &str) -> Result<(), CommandError> {
+        match std::mem::take(&mut self.is_in_transaction) {
+            true => Ok(()),
+            false => Err(CommandError::new_malformed(format!("{command_name} without MULTI"))),
+        }
     }
 
     /// A failed attempt leaves the connection's identity unchanged, as in Redis.

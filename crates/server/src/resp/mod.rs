@@ -14,6 +14,7 @@ mod read_set;
 mod session;
 #[cfg(test)]
 mod tests;
+mod update_order;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

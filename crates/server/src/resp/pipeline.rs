@@ -2,17 +2,19 @@
 //!
 //! A pipeline behaves as if its commands ran one at a time, while it shares commits between them:
 //!
-//! - Updates are submitted at once and in order.
+//! - The replica keeps the order of each key's updates within a request. A group of updates is submitted at once,
+//!   unless it conflicts with a group in flight. It is then held, and collects later updates, until none is in flight.
 //! - A group of queries is submitted when every group with an earlier command is answered. Reads therefore include
 //!   earlier writes and never move backward.
 //! - An update may overtake earlier queries that are not submitted yet, but only if they do not read its key.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
 use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_REQUEST_ITEMS};
 use latchdb_command::{
-    CommandError, PackedQueries, Query, QueryPacker, Request, Response, ResponseBody, Update, UpdatePacker,
+    CommandError, Operation, PackedQueries, Query, QueryPacker, Request, Response, ResponseBody, Update, UpdatePacker,
 };
 use latchdb_protocol::{ReplyWriter, RespVersion, SessionStart};
 use latchdb_replica::RequestId;
@@ -20,6 +22,7 @@ use latchdb_replica::RequestId;
 use super::context::Context;
 use super::group::{Group, GroupIndex, GroupState};
 use super::read_set::ReadSet;
+use super::update_order::UpdatesInFlight;
 use crate::engine::RequestKind;
 
 /// Bounds the memory of a response whose answers may each be a page.
@@ -32,8 +35,17 @@ struct QueryGroup {
     index: GroupIndex,
     /// Every other group below this index must be answered first.
     dependency_end: GroupIndex,
-    wait_ms: u32,
+    /// The end of `WAIT`, which includes the time behind earlier commands.
+    wait_deadline: Option<Instant>,
     large_answer_count: u32,
+}
+
+#[derive(Clone, Copy)]
+struct UpdateGroup {
+    index: GroupIndex,
+    can_close_key: bool,
+    /// Whether it conflicts with a group in flight.
+    is_held: bool,
 }
 
 enum PendingReply {
@@ -41,6 +53,7 @@ enum PendingReply {
     Items {
         group: GroupIndex,
         count: u32,
+        is_set_addition: bool,
     },
     /// One reply for the next `count` updates of `group`.
     Combined {
@@ -59,7 +72,10 @@ pub(super) struct Pipeline {
     replies: VecDeque<(PendingReply, usize)>,
     charged_bytes: usize,
     updates: UpdatePacker,
-    open_updates: Option<GroupIndex>,
+    open_updates: Option<UpdateGroup>,
+    updates_in_flight: UpdatesInFlight,
+    /// When the first and the last of the latest consecutive groups of updates were refused.
+    refusal_period: Option<(Instant, Instant)>,
     queries: QueryPacker,
     open_queries: Option<QueryGroup>,
     deferred_queries: VecDeque<(QueryGroup, PackedQueries)>,
@@ -77,6 +93,11 @@ impl Pipeline {
         self.charged_bytes
     }
 
+    /// Returns for how long every update has been refused.
+    pub fn get_refusal_duration(&self) -> Duration {
+        self.refusal_period.map_or(Duration::ZERO, |(start, end)| end - start)
+    }
+
     /// Writes a reply that needs no request, after the replies to all earlier commands.
     pub fn push_literal(&mut self, context: &mut Context<'_>, write_reply: impl FnOnce(&mut ReplyWriter<'_>)) {
         if self.replies.is_empty() {
@@ -88,9 +109,22 @@ impl Pipeline {
         self.push_reply(PendingReply::Literal(bytes), byte_count);
     }
 
+    /// Whether `push_update` has to wait for a response.
+    #[inline]
+    pub fn is_update_blocked(&mut self, update: &Update<'_>, after: &Option<SessionStart>) -> bool {
+        self.open_updates.is_some_and(|open| open.is_held && !self.can_extend_group(open, after))
+            || self.is_read_pending(update.key)
+    }
+
+    /// Whether `push_combined_updates` has to wait for a response.
+    pub fn are_combined_updates_blocked(&mut self, updates: &[Update<'_>]) -> bool {
+        self.open_updates.is_some_and(|open| open.is_held)
+            || updates.iter().any(|update| self.is_read_pending(update.key))
+    }
+
     /// Whether an update to `key` has to wait, because an earlier query that is not submitted would see it.
     #[inline]
-    pub fn is_read_pending(&mut self, key: &[u8]) -> bool {
+    fn is_read_pending(&mut self, key: &[u8]) -> bool {
         let Some(first_unsubmitted) = self.deferred_queries.front().map(|front| front.0).or(self.open_queries) else {
             return false;
         };
@@ -107,7 +141,7 @@ impl Pipeline {
         reads.is_read_from(key, first_unsubmitted.index)
     }
 
-    /// `is_read_pending` must be `false` for its key. `byte_count` is the size of the command.
+    /// `is_update_blocked` must be `false`. `byte_count` is the size of the command.
     #[inline]
     pub fn push_update(
         &mut self,
@@ -116,9 +150,12 @@ impl Pipeline {
         after: Option<SessionStart>,
         byte_count: usize,
     ) -> Result<(), CommandError> {
-        let group = self.open_update_group(context, after)?;
+        let mut open = self.open_update_group(context, after)?;
         self.updates.push(update)?;
-        self.push_item_reply(group, byte_count);
+        open.can_close_key |= update.operation.can_close_key();
+        open.is_held = open.is_held || self.updates_in_flight.conflicts_with(update);
+        self.open_updates = Some(open);
+        self.push_item_reply(open.index, matches!(update.operation, Operation::Add { .. }), byte_count);
         Ok(())
     }
 
@@ -136,7 +173,7 @@ impl Pipeline {
         if self.updates.get_count() + count > MAX_REQUEST_ITEMS || packer.get_byte_count() > MAX_ITEM_BYTES {
             self.submit_updates(context);
         }
-        let group = self.open_update_group(context, after)?;
+        let group = self.open_update_group(context, after)?.index;
         for update in updates {
             self.updates.push(update).expect("the updates fit an empty packer, and this one has room for them");
         }
@@ -161,7 +198,7 @@ impl Pipeline {
             // A request waits for all of its queries, so a query with `WAIT` is alone in its group.
             Some(open)
                 if wait_ms == 0
-                    && open.wait_ms == 0
+                    && open.wait_deadline.is_none()
                     && open.large_answer_count < MAX_LARGE_ANSWERS_PER_GROUP
                     && !self.queries.is_full()
                     && self.groups[open.index - self.first_group].after == after =>
@@ -171,7 +208,14 @@ impl Pipeline {
             _ => {
                 self.defer_queries();
                 let index = self.create_group(context, after)?;
-                *self.open_queries.insert(QueryGroup { index, dependency_end: index, wait_ms, large_answer_count: 0 })
+                let wait_deadline =
+                    (wait_ms > 0).then(|| context.input_received_at + Duration::from_millis(wait_ms.into()));
+                *self.open_queries.insert(QueryGroup {
+                    index,
+                    dependency_end: index,
+                    wait_deadline,
+                    large_answer_count: 0,
+                })
             }
         };
         self.queries.push(query)?;
@@ -181,13 +225,15 @@ impl Pipeline {
         if let Some(reads) = &mut self.unsubmitted_reads {
             reads.insert_query(query, open.index);
         }
-        self.push_item_reply(open.index, byte_count);
+        self.push_item_reply(open.index, false, byte_count);
         Ok(())
     }
 
-    /// Ends the open groups, and submits what may be submitted. Without `may_submit_queries`, queries stay deferred.
+    /// Submits the groups that may be submitted. Without `may_submit_queries`, queries stay deferred.
     pub fn submit_groups(&mut self, context: &Context<'_>, may_submit_queries: bool) {
-        self.submit_updates(context);
+        if self.open_updates.is_some_and(|open| !open.is_held || self.updates_in_flight.is_empty()) {
+            self.submit_updates(context);
+        }
         self.defer_queries();
         while let Some(&(next, _)) = self.deferred_queries.front().filter(|_| may_submit_queries) {
             let mut dependencies = (self.first_group..next.dependency_end).zip(&self.groups);
@@ -199,7 +245,10 @@ impl Pipeline {
                 Some(session) => session.clone().into_token(),
                 None => context.session.get_required_token(),
             };
-            self.submit_group(context, next.index, Request::Queries { queries, after, wait_ms: next.wait_ms });
+            let wait_ms = next.wait_deadline.map_or(0, |deadline| {
+                deadline.saturating_duration_since(Instant::now()).as_micros().div_ceil(1000) as u32
+            });
+            self.submit_group(context, next.index, Request::Queries { queries, after, wait_ms });
         }
         match (self.deferred_queries.front(), &mut self.unsubmitted_reads) {
             (None, reads) => *reads = None,
@@ -213,8 +262,13 @@ impl Pipeline {
 
     /// Ignores the response to a request that was cancelled.
     pub fn complete_request(&mut self, context: &mut Context<'_>, id: RequestId, response: Response) {
-        if let Some(index) = self.group_by_request.remove(&id) {
-            self.get_group(index).complete_request(context, response);
+        let Some(index) = self.group_by_request.remove(&id) else { return };
+        self.get_group(index).complete_request(context, response);
+        if self.updates_in_flight.remove_group(index) {
+            self.refusal_period = self.get_group(index).is_refused().then(|| {
+                let now = Instant::now();
+                (self.refusal_period.map_or(now, |(start, _)| start), now)
+            });
         }
     }
 
@@ -238,8 +292,8 @@ impl Pipeline {
         while let Some((reply, byte_count)) = self.replies.front() {
             let writer = &mut ReplyWriter::new(output, version);
             let is_written = match *reply {
-                PendingReply::Items { group, count } => {
-                    self.groups[group - self.first_group].write_items(writer, count)
+                PendingReply::Items { group, count, is_set_addition } => {
+                    self.groups[group - self.first_group].write_items(writer, count, is_set_addition)
                 }
                 PendingReply::Combined { group, count } => {
                     self.groups[group - self.first_group].write_combined(writer, count)
@@ -271,25 +325,33 @@ impl Pipeline {
     }
 
     #[inline]
+    fn can_extend_group(&self, open: UpdateGroup, after: &Option<SessionStart>) -> bool {
+        !self.updates.is_full() && self.groups[open.index - self.first_group].after == *after
+    }
+
+    #[inline]
     fn open_update_group(
         &mut self,
         context: &Context<'_>,
         after: Option<SessionStart>,
-    ) -> Result<GroupIndex, CommandError> {
+    ) -> Result<UpdateGroup, CommandError> {
         match self.open_updates {
-            Some(index) if !self.updates.is_full() && self.groups[index - self.first_group].after == after => Ok(index),
+            Some(open) if self.can_extend_group(open, &after) => Ok(open),
             _ => {
                 self.submit_updates(context);
                 let index = self.create_group(context, after)?;
-                Ok(*self.open_updates.insert(index))
+                Ok(*self.open_updates.insert(UpdateGroup { index, can_close_key: false, is_held: false }))
             }
         }
     }
 
     fn submit_updates(&mut self, context: &Context<'_>) {
-        if let Some(index) = self.open_updates.take() {
-            let request = Request::Updates(self.updates.finish());
-            self.submit_group(context, index, request);
+        let Some(open) = self.open_updates.take() else { return };
+        assert!(!open.is_held || self.updates_in_flight.is_empty(), "a held group would overtake a group in flight");
+        let updates = self.updates.finish();
+        self.submit_group(context, open.index, Request::Updates(updates.clone()));
+        if !self.get_group(open.index).is_answered() {
+            self.updates_in_flight.insert_group(open.index, updates, open.can_close_key);
         }
     }
 
@@ -313,15 +375,18 @@ impl Pipeline {
     }
 
     #[inline]
-    fn push_item_reply(&mut self, group: GroupIndex, byte_count: usize) {
+    fn push_item_reply(&mut self, group: GroupIndex, is_set_addition: bool, byte_count: usize) {
         self.get_group(group).item_count += 1;
         match self.replies.back_mut() {
-            Some((PendingReply::Items { group: last_group, count }, charged_bytes)) if *last_group == group => {
+            Some((
+                PendingReply::Items { group: last_group, count, is_set_addition: is_last_set_addition },
+                charged_bytes,
+            )) if (*last_group, *is_last_set_addition) == (group, is_set_addition) => {
                 *count += 1;
                 *charged_bytes += byte_count + COMMAND_OVERHEAD_BYTES;
                 self.charged_bytes += byte_count + COMMAND_OVERHEAD_BYTES;
             }
-            _ => self.push_reply(PendingReply::Items { group, count: 1 }, byte_count),
+            _ => self.push_reply(PendingReply::Items { group, count: 1, is_set_addition }, byte_count),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use latchdb_command::{ClusterId, CommandError, ErrorCode, Response, ResponseBody, SessionToken};
+use latchdb_protocol::SessionStart;
 
 /// Covers every response on its connection, including those from before `SESSION`.
 ///
@@ -13,23 +14,31 @@ pub(super) struct Session {
     is_started: bool,
     /// The token of the newest response.
     local: Option<Arc<SessionToken>>,
-    /// The token that the client gave, until this process has answered a query after it.
+    /// The join of the tokens that the client gave, until this process has answered a query after it.
     imported: Option<Arc<SessionToken>>,
 }
 
 impl Session {
-    pub fn start_after(&mut self, token: Option<Arc<SessionToken>>) {
-        (self.is_started, self.imported) = (true, token);
+    /// Forgets the imported tokens.
+    pub fn start_new_session(&mut self) {
+        (self.is_started, self.imported) = (true, None);
     }
 
-    /// Makes later queries fail until the next `start_after`.
+    /// Adds `token` to the session. Replacing the earlier tokens would move other users of the connection backward.
+    pub fn join_token(&mut self, token: Arc<SessionToken>) -> Result<(), CommandError> {
+        let imported = self.imported.clone().map_or(SessionStart::New, SessionStart::After);
+        (self.is_started, self.imported) = (true, imported.join_session(SessionStart::After(token))?.into_token());
+        Ok(())
+    }
+
+    /// Makes later queries fail until the next `start_new_session` or `join_token`.
     pub fn end_session(&mut self) {
         self.is_started = false;
     }
 
     pub fn require_started(&self) -> Result<(), CommandError> {
-        const MESSAGE: &str =
-            "a query needs a session: send SESSION NEW or SESSION token, or add AFTER new or AFTER token";
+        const MESSAGE: &str = "a query needs a session: add AFTER token with the token of your last reply, or AFTER \
+            new at first. Use SESSION only on a dedicated connection: in a pool, reads would miss earlier writes";
         if self.is_started { Ok(()) } else { Err(CommandError::new(ErrorCode::NoSession, MESSAGE)) }
     }
 

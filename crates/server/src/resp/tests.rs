@@ -1,6 +1,7 @@
 //! A connection's handler against a model engine that answers its requests in any order.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
 use latchdb_command::{
     Answer, ClusterId, ErrorCode, Frontier, Operation, Query, Request, Response, ResponseBody, SessionToken, StreamId,
@@ -19,7 +20,7 @@ use crate::testing::TestDeployment;
 const CLUSTER_ID: ClusterId = ClusterId(1);
 const ISSUER: u64 = 5;
 
-/// A connection to a store of `max` values. An update with a negative value is refused.
+/// A connection to a store of sealable `max` values. An update with a negative value is refused.
 struct Harness<'a> {
     handler: Handler<'a>,
     parsers: Parsers,
@@ -28,6 +29,7 @@ struct Harness<'a> {
     cancelled: Vec<RequestId>,
     request_count: usize,
     values: HashMap<Vec<u8>, i64>,
+    sealed_keys: HashSet<Vec<u8>>,
 }
 
 fn create_gateway() -> Gateway {
@@ -51,6 +53,7 @@ impl Harness<'_> {
             cancelled: Vec::new(),
             request_count: 0,
             values: HashMap::new(),
+            sealed_keys: HashSet::new(),
         }
     }
 
@@ -81,6 +84,11 @@ impl Harness<'_> {
                 let mut failures = Vec::new();
                 for (index, update) in (0..).zip(updates.iter()) {
                     match update.operation {
+                        Operation::Seal => _ = self.sealed_keys.insert(update.key.to_vec()),
+                        _ if self.sealed_keys.contains(update.key) => {
+                            failures.push((index, CommandError::new(ErrorCode::Sealed, "model")));
+                        }
+                        Operation::Add { .. } => {}
                         Operation::Max(value @ 0..) => {
                             let entry = self.values.entry(update.key.to_vec()).or_default();
                             *entry = value.max(*entry);
@@ -131,10 +139,13 @@ fn generate_command() -> impl Strategy<Value = String> {
     prop_oneof![
         8 => (0..4, -5..100, after()).prop_map(|(key, value, after)| format!("MAX k{key} {value}{after}\r\n")),
         8 => (0..4, after()).prop_map(|(key, after)| format!("PROGRESS k{key}{after}\r\n")),
+        1 => (0..4, after()).prop_map(|(key, after)| format!("SEAL k{key}{after}\r\n")),
         3 => prop::sample::select(vec![
             "PING\r\n",
             "\r\n",
             "GET k0\r\n",
+            "SADD k0 member\r\n",
+            "MULTI\r\nMAX k0 999\r\nEXEC\r\n",
             "SESSION NEW\r\n",
             "SESSION damaged\r\n",
             "HELLO 3\r\n",
@@ -193,6 +204,79 @@ fn coalesces_alternating_updates_and_queries_into_two_requests() {
     let expected: String = (0..500).map(|index| format!("+OK\r\n:{index}\r\n")).collect();
     assert_eq!(harness.take_replies(), format!("+OK\r\n{expected}"));
     assert_eq!(harness.request_count, 2);
+}
+
+#[test]
+fn holds_only_updates_that_conflict_with_a_request_in_flight() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    for command in ["MAX a 1", "MAX a 2", "SEAL b", "MAX c 1"] {
+        harness.send_input(&format!("{command}\r\n"));
+    }
+    assert_eq!(harness.request_count, 4);
+    for command in ["SEAL a", "MAX d 1", "MAX b 1"] {
+        assert_eq!(harness.send_input(&format!("{command}\r\n")), Stop::NeedsInput);
+    }
+    assert_eq!(harness.request_count, 4);
+    assert_eq!(harness.take_replies(), format!("{}-SEALED model\r\n", "+OK\r\n".repeat(6)));
+    assert_eq!(harness.request_count, 5, "the held updates share one request");
+}
+
+#[test]
+fn replies_once_to_each_command_of_a_transaction_and_executes_none() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    for (script, expected) in [
+        ("MULTI,MAX k 1,PROGRESS k AFTER new,BATCH x,EXEC,PING", "+OK -ERR -ERR -ERR -EXECABORT +PONG"),
+        ("MULTI,SEAL k,DISCARD,DISCARD,EXEC,PING", "+OK -ERR +OK -ERR -ERR +PONG"),
+        ("WATCH k,UNWATCH,MULTI,RESET,PING", "-ERR +OK +OK +RESET +PONG"),
+    ] {
+        harness.send_input(&format!("{script},").replace(',', "\r\n"));
+        let replies = harness.take_replies();
+        assert_eq!(Vec::from_iter(replies.lines().filter_map(|line| line.split(' ').next())).join(" "), expected);
+    }
+    assert_eq!(harness.request_count, 0);
+}
+
+#[test]
+fn error_of_a_feed_acknowledgement_counts_the_keys_that_took_effect() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    harness.send_input("FEEDACK t g fired refused fired\r\nFEEDACK t g refused\r\n");
+    assert_eq!(harness.take_replies(), "-REFUSED model; 2 of the 3 updates took effect\r\n-REFUSED model\r\n");
+}
+
+#[test]
+fn wait_includes_the_time_behind_earlier_queries() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    harness.handler.context.input_received_at -= Duration::from_secs(2);
+    harness.send_input("ATLEAST k 1 WAIT 2000 AFTER new\r\nATLEAST k 1 WAIT 3600000 AFTER new\r\n");
+    assert!(matches!(harness.unanswered[..], [(_, Request::Queries { wait_ms: 0, .. })]));
+    harness.answer_request(0);
+    assert!(matches!(harness.unanswered[..], [(_, Request::Queries { wait_ms: 1..=3_598_000, .. })]));
+}
+
+#[test]
+fn joins_repeated_tokens_until_a_new_session_starts() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    let [first, second] = [build_token(6, 2), build_token(7, 3)].map(|token| token.format_text());
+    let mut joined = build_token(6, 2);
+    joined.join(&build_token(7, 3));
+    for (script, expected) in [
+        (format!("PROGRESS k AFTER {first} AFTER new AFTER {second}"), Some(&joined)),
+        (format!("SESSION {first},SESSION {second},PROGRESS k"), Some(&joined)),
+        (format!("SESSION {first},SESSION damaged,SESSION {second},PROGRESS k"), Some(&joined)),
+        (format!("SESSION {first},SESSION NEW,PROGRESS k"), None),
+    ] {
+        harness.send_input(&format!("{script},").replace(',', "\r\n"));
+        assert_eq!(harness.get_required_token().as_ref(), expected, "{script}");
+        harness.take_replies();
+    }
+    let foreign = SessionToken { cluster_id: ClusterId(2), ..joined }.format_text();
+    harness.send_input(&format!("MAX k 1 AFTER {first} AFTER {foreign}\r\nMAX k 1{}\r\n", " AFTER new".repeat(129)));
+    assert_eq!(harness.take_replies().matches("-ERR").count(), 2);
 }
 
 #[test]

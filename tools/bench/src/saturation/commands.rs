@@ -27,7 +27,7 @@ const CASES: &[(&str, &str)] = &[
     ("MAX best:# 7", "OK"),
     ("MAX board:# 7 AT alice", "OK"),
     ("MIN fastest:# 7", "OK"),
-    ("SADD badges:# gold", "OK"),
+    ("SADD badges:# gold", "0"),
     ("SCORE podium:# alice 7", "OK"),
     ("SEAL podium:#", "OK"),
     ("FILL duels:# 0 alice", "OK"),
@@ -163,7 +163,8 @@ async fn send_through_client(connection: &Connection, lines: &[String]) -> anyho
             other => bail!("{other:?} is neither an update nor a query"),
         }
     }
-    let (mut replies, start) = (vec!["OK".to_owned(); lines.len()], Instant::now());
+    let describe_acknowledgement = |line: &String| if line.starts_with("SADD") { "0" } else { "OK" }.to_owned();
+    let (mut replies, start) = (Vec::from_iter(lines.iter().map(describe_acknowledgement)), Instant::now());
     let failures = connection.send_updates(batch).await;
     let answers = connection.send_queries(packer.finish(), wait).await;
     let duration = start.elapsed();
