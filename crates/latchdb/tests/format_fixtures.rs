@@ -8,9 +8,10 @@ mod common;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use common::{BINARY, RespConnection, WAIT_MS, run_against_cluster, run_latchdb};
+use common::{BINARY, RespConnection, WAIT_MS, assert_start_fails, run_against_cluster, run_latchdb};
 use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_until};
-use latchdb_command::{ReplicaId, WriterId};
+use latchdb_command::{ClusterId, ReplicaId, WriterId};
+use latchdb_replica::Genesis;
 use latchdb_server::read_genesis;
 
 const NAMES: [&str; 3] = ["eu-1", "eu-2", "eu-3"];
@@ -114,14 +115,30 @@ async fn serves_data_directories_of_version_1() {
     // The members keep the free ports of this run.
     let mut genesis = read_genesis(&get_fixture_path("genesis.json")).unwrap();
     genesis.members = deployment.get_genesis().members.clone();
+    let write_genesis = |name, genesis| {
+        let path = deployment.get_replica_directory(name).join("genesis.json");
+        fs::write(path, serde_json::to_vec(genesis).unwrap()).unwrap();
+    };
+    let other_cluster = Genesis { cluster_id: ClusterId(7), ..genesis.clone() };
+    let edited = Genesis { schema: genesis.schema.replace("slots(2)", "set"), ..genesis.clone() };
     for name in NAMES {
-        let genesis_path = deployment.get_replica_directory(name).join("genesis.json");
-        fs::write(genesis_path, serde_json::to_vec(&genesis).unwrap()).unwrap();
         fs::remove_dir_all(deployment.get_data_directory(name)).unwrap();
         copy_data_directory(&get_fixture_path(name), &deployment.get_data_directory(name));
+        // A refused start must not assign the files to the wrong genesis.
+        for (wrong_genesis, expected) in
+            [(&other_cluster, "belongs to cluster"), (&edited, "does not fit genesis_file")]
+        {
+            write_genesis(name, wrong_genesis);
+            assert_start_fails(&cluster, name, expected).await;
+        }
+        write_genesis(name, &genesis);
     }
-    cluster.restart_replicas(&NAMES).await.unwrap();
-    assert_content(&cluster).await;
+    // The first start converts the directories.
+    for _ in 0..2 {
+        cluster.kill_replicas(&NAMES).unwrap();
+        cluster.restart_replicas(&NAMES).await.unwrap();
+        assert_content(&cluster).await;
+    }
 }
 
 #[tokio::test]

@@ -23,7 +23,7 @@ async fn replicas_with_different_histories_refuse_each_other_and_raise_an_alarm(
     for (name, directory) in EU_NAMES.iter().zip(&data_directories) {
         std::fs::remove_dir_all(directory).unwrap();
         let file_system = Arc::new(DiskFileSystem::open(directory).unwrap());
-        initialize_data_directory(file_system, deployment.get_genesis().cluster_id, name).unwrap();
+        initialize_data_directory(file_system, deployment.get_genesis(), name, true).unwrap();
     }
     cluster.spawn_replicas(&["eu"]).await.unwrap();
     cluster.wait_until_responding(&["eu"], WAIT_TIMEOUT).await.unwrap();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use latchdb_command::{Frontier, StreamId};
 use latchdb_replication::{Record, SyncTicket};
-use latchdb_storage::{CheckpointWriter, FileSystem, Log, LogRecord};
+use latchdb_storage::{CheckpointWriter, DataDirectory, Log, LogRecord};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::CatalogChange;
@@ -138,14 +138,19 @@ impl LogWorker {
 }
 
 pub struct CheckpointWorker {
-    file_system: Arc<dyn FileSystem>,
+    directory: Arc<DataDirectory>,
     /// `None` after an error, which fails the rest of that checkpoint.
     writer: Option<CheckpointWriter>,
 }
 
 impl CheckpointWorker {
-    pub(crate) fn new(file_system: Arc<dyn FileSystem>) -> CheckpointWorker {
-        CheckpointWorker { file_system, writer: None }
+    pub(crate) fn new(directory: Arc<DataDirectory>) -> CheckpointWorker {
+        CheckpointWorker { directory, writer: None }
+    }
+
+    /// The driver must stop the replica once `DataDirectory::verify_files` fails.
+    pub fn get_directory(&self) -> Arc<DataDirectory> {
+        self.directory.clone()
     }
 
     pub fn execute(&mut self, command: CheckpointCommand) -> DiskEvent {
@@ -157,7 +162,7 @@ impl CheckpointWorker {
         self.writer = match action {
             CheckpointAction::Begin => {
                 drop(writer);
-                Some(CheckpointWriter::create(self.file_system.clone())?)
+                Some(CheckpointWriter::create(self.directory.clone())?)
             }
             CheckpointAction::Write(chunk) => {
                 let mut writer = writer?;

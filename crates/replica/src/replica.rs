@@ -81,7 +81,7 @@ impl Replica {
         now: Micros,
     ) -> Result<(Replica, LogWorker, CheckpointWorker), StartError> {
         let (mut alarms, mut outbox) = (Alarms::default(), Outbox::default());
-        let (state, log) = load_state(&options, file_system.clone(), &mut alarms, now)?;
+        let (state, log, directory) = load_state(&options, file_system, &mut alarms, now)?;
         if !state.get_membership().is_member(state.get_id()) {
             return Err(StartError(format!("replica {:?} has been removed from the cluster", options.name)));
         }
@@ -113,7 +113,7 @@ impl Replica {
             outbox,
             alarms,
         };
-        Ok((replica, LogWorker::new(log), CheckpointWorker::new(file_system)))
+        Ok((replica, LogWorker::new(log), CheckpointWorker::new(directory)))
     }
 
     pub fn get_id(&self) -> ReplicaId {

@@ -1,79 +1,38 @@
 //! Loads a data directory.
 
-use std::io::ErrorKind;
+use std::fmt::Display;
 use std::sync::Arc;
 
-use latchdb_command::{ClusterId, RegionSet, ReplicaId};
+use latchdb_command::{RegionSet, ReplicaId};
 use latchdb_replication::{Micros, Record, ReplicatorOptions};
 use latchdb_storage::{
-    CheckpointError, CheckpointReader, FileSystem, Log, LogOptions, discard_checkpoint, read_small_file,
-    write_small_file,
+    CheckpointError, CheckpointReader, DataDirectory, FileSystem, Log, LogOptions, Migration, Owner, discard_checkpoint,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
 
 use crate::alarms::Alarms;
 use crate::catalog::{Catalog, CatalogChange};
 use crate::checkpoint::CheckpointHeader;
 use crate::disk::LogPayload;
 use crate::genesis::{Genesis, StartError};
+use crate::identity::{derive_owner, read_identity, update_identity};
 use crate::settings::Settings;
 use crate::state::ReplicatedState;
-use crate::wire::encode_value;
-
-const IDENTITY_FILE: &str = "identity";
 
 pub struct StartOptions {
     pub genesis: Genesis,
     pub name: String,
     /// The encoded catalog at the time when this replica was added. Empty for an initial member.
     pub join_catalog: Vec<u8>,
+    /// Allows this replica to vote on the genesis stream of its region, until its data directory is lost. Set it only
+    /// at the first start of a replica that was created together with its region.
+    pub is_founder: bool,
     pub settings: Settings,
     /// Fresh entropy for every process start.
     pub seed: [u8; 32],
     /// Microseconds since the Unix epoch. It only initializes the hybrid logical clock.
     pub wall_clock: u64,
-}
-
-/// Whose data a directory holds.
-#[derive(Serialize, Deserialize)]
-struct Identity {
-    cluster_id: ClusterId,
-    name: String,
-    may_vote_on_genesis: bool,
-}
-
-/// Marks an empty data directory as allowed to vote on the genesis stream of its region. Call it only when a cluster or
-/// a region is created. A replica whose directory was wiped starts without the mark.
-pub fn initialize_data_directory(
-    file_system: Arc<dyn FileSystem>,
-    cluster_id: ClusterId,
-    name: &str,
-) -> Result<(), StartError> {
-    let identity = Identity { cluster_id, name: name.to_owned(), may_vote_on_genesis: true };
-    Ok(write_small_file(&*file_system, IDENTITY_FILE, &encode_value(&identity))?)
-}
-
-/// Rejects the directory of another replica. Returns whether this one may vote on its region's genesis.
-fn check_identity(file_system: &dyn FileSystem, options: &StartOptions) -> Result<bool, StartError> {
-    let stored = match read_small_file(file_system, IDENTITY_FILE) {
-        Err(error) if error.kind() == ErrorKind::InvalidData => None,
-        result => result?.and_then(|bytes| postcard::from_bytes::<Identity>(&bytes).ok()),
-    };
-    let Some(identity) = stored else {
-        let identity =
-            Identity { cluster_id: options.genesis.cluster_id, name: options.name.clone(), may_vote_on_genesis: false };
-        write_small_file(file_system, IDENTITY_FILE, &encode_value(&identity))?;
-        return Ok(false);
-    };
-    if identity.cluster_id != options.genesis.cluster_id || identity.name != options.name {
-        return Err(StartError(format!(
-            "the data directory belongs to replica {:?} of cluster {:016x}; expected replica {:?} of cluster {:016x}",
-            identity.name, identity.cluster_id.0, options.name, options.genesis.cluster_id.0
-        )));
-    }
-    Ok(identity.may_vote_on_genesis)
 }
 
 /// Everything that a process needs before it loads the checkpoint.
@@ -115,21 +74,44 @@ impl Loader<'_> {
     /// Returns a state only if the whole checkpoint is intact, so that no part of a corrupt one is ever served.
     fn load_checkpoint(&self, file_system: Arc<dyn FileSystem>) -> Result<Option<ReplicatedState>, CheckpointError> {
         let Some(mut reader) = CheckpointReader::open(file_system)? else { return Ok(None) };
-        let header: CheckpointHeader = postcard::from_bytes(&reader.read_chunk()?.unwrap_or_default())
-            .map_err(|error| CheckpointError::Corrupt(format!("the checkpoint header is malformed: {error}")))?;
+        let header: CheckpointHeader =
+            postcard::from_bytes(&reader.read_chunk()?.unwrap_or_default()).map_err(build_mismatch_error)?;
         let mut state = self.create_state(&header.catalog).map_err(std::io::Error::other)?;
         if !header.position.is_valid(state.get_membership()) {
-            return Err(CheckpointError::Corrupt("the checkpoint names unknown replicas or streams".to_owned()));
+            return Err(build_mismatch_error("it names unknown replicas or streams"));
         }
         state.remove_members(&header.removed);
         state.begin_install(&header.position);
         while let Some(chunk) = reader.read_chunk()? {
-            state.install_chunk(&chunk, RegionSet::ALL).map_err(|error| CheckpointError::Corrupt(error.to_string()))?;
+            state.install_chunk(&chunk, RegionSet::ALL).map_err(build_mismatch_error)?;
         }
         state.finish_install(&header.position, RegionSet::ALL);
         state.handle_checkpoint(state.get_table().get_frontier());
         Ok(Some(state))
     }
+}
+
+/// Valid checksums rule out damage, so the checkpoint is kept: every replica may have the same problem.
+fn build_mismatch_error(reason: impl Display) -> CheckpointError {
+    std::io::Error::other(format!("the checkpoint is intact, but does not fit genesis_file: {reason}")).into()
+}
+
+/// Converts a directory of storage version 1, unless its identity file or its checkpoint contradicts `owner`.
+fn migrate_directory(
+    options: &StartOptions,
+    file_system: &Arc<dyn FileSystem>,
+    owner: &Owner,
+) -> Result<(), StartError> {
+    let Some(migration) = Migration::find(&**file_system, owner)? else { return Ok(()) };
+    read_identity(&**file_system, owner)?;
+    let loader = Loader { options, may_vote_on_genesis: false, catalog: Vec::new(), now: 0 };
+    if migration.includes_checkpoint()
+        && let Err(CheckpointError::Io(error)) = loader.load_checkpoint(file_system.clone())
+    {
+        return Err(error.into());
+    }
+    tracing::info!("converting the data directory from storage version 1");
+    Ok(migration.convert_files()?)
 }
 
 /// Whatever is corrupt is left out, with an alarm. The protocol treats every restarted replica as if its disk were old.
@@ -138,8 +120,18 @@ pub(crate) fn load_state(
     file_system: Arc<dyn FileSystem>,
     alarms: &mut Alarms,
     now: Micros,
-) -> Result<(ReplicatedState, Log), StartError> {
-    let may_vote_on_genesis = check_identity(&*file_system, options)?;
+) -> Result<(ReplicatedState, Log, Arc<DataDirectory>), StartError> {
+    let owner = derive_owner(&options.genesis, &options.name);
+    migrate_directory(options, &file_system, &owner)?;
+    let (directory, damage) = DataDirectory::open(file_system, &owner)?;
+    if !damage.is_empty() {
+        alarms.raise_alarm(
+            "files_damaged",
+            format!("found damaged files and repaired from peers: {}", damage.join("; ")),
+        );
+    }
+    let directory = Arc::new(directory);
+    let may_vote_on_genesis = update_identity(&directory, &owner, options.is_founder)?;
     let mut catalog: Vec<CatalogChange> = match options.join_catalog.as_slice() {
         [] => Vec::new(),
         bytes => postcard::from_bytes(bytes)
@@ -149,7 +141,7 @@ pub(crate) fn load_state(
     let mut malformed_count = 0;
     let log_options = LogOptions { segment_bytes: options.settings.log_segment_bytes };
     let (log, mut corruptions) =
-        Log::open(file_system.clone(), log_options, |record| match postcard::from_bytes(&record.payload) {
+        Log::open(directory.clone(), log_options, |record| match postcard::from_bytes(&record.payload) {
             Ok(LogPayload::Replication { catalog_version, record }) => records.push((catalog_version, record)),
             Ok(LogPayload::Catalog(changes)) if changes.len() > catalog.len() => catalog = changes,
             Ok(LogPayload::Catalog(_)) => {}
@@ -157,12 +149,12 @@ pub(crate) fn load_state(
         })?;
 
     let loader = Loader { options, may_vote_on_genesis, catalog, now };
-    let mut state = match loader.load_checkpoint(file_system.clone()) {
+    let mut state = match loader.load_checkpoint(directory.clone()) {
         Ok(Some(state)) => state,
         Ok(None) => loader.create_state(&[])?,
         Err(CheckpointError::Io(error)) => return Err(error.into()),
         Err(CheckpointError::Corrupt(description)) => {
-            discard_checkpoint(&*file_system)?;
+            discard_checkpoint(&*directory)?;
             alarms.raise_alarm(
                 "checkpoint_corrupt",
                 format!("discarded a corrupt checkpoint and repaired from peers: {description}"),
@@ -184,5 +176,5 @@ pub(crate) fn load_state(
             format!("skipped corrupt log records and repaired from peers: {}", corruptions.join("; ")),
         );
     }
-    Ok((state, log))
+    Ok((state, log, directory))
 }

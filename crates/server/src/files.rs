@@ -6,7 +6,6 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
-use latchdb_replica::Genesis;
 use latchdb_storage::{DiskFileSystem, FileSystem};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -40,11 +39,6 @@ pub(crate) fn read_sensitive_toml<T: DeserializeOwned>(path: &Path, expected: &s
     })
 }
 
-/// Reads a `genesis.json` that `initialize_cluster` wrote.
-pub fn read_genesis(path: &Path) -> Result<Genesis, ServerError> {
-    serde_json::from_str(&read_text(path)?).map_err(|error| ServerError::from_file(path, error))
-}
-
 /// Creates and syncs a file. It never overwrites one.
 pub(crate) fn create_file(path: &Path, content: impl AsRef<[u8]>, mode: u32) -> Result<(), ServerError> {
     let create = || {
@@ -66,11 +60,6 @@ pub(crate) fn replace_file(directory: &Path, name: &str, content: &[u8]) -> Resu
 
 pub(crate) fn create_toml_file(path: &Path, value: &impl Serialize) -> Result<(), ServerError> {
     create_file(path, toml::to_string(value).map_err(|error| ServerError::from_file(path, error))?, PUBLIC_MODE)
-}
-
-pub(crate) fn create_genesis_file(path: &Path, genesis: &Genesis) -> Result<(), ServerError> {
-    let text = serde_json::to_string_pretty(genesis).map_err(|error| ServerError::from_file(path, error))?;
-    create_file(path, text + "\n", PUBLIC_MODE)
 }
 
 /// Creates a directory that only its owner can read, or accepts an existing empty one.

@@ -5,6 +5,7 @@
 
 mod budget;
 mod client_listener;
+mod cluster_files;
 mod config;
 mod engine;
 mod error;
@@ -24,9 +25,9 @@ mod system;
 #[cfg(test)]
 mod testing;
 
+pub use cluster_files::read_genesis;
 pub use config::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, ListenConfig, PeerTlsConfig};
 pub use error::ServerError;
-pub use files::read_genesis;
 pub use peer::WIRE_VERSION;
 pub use security::{ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile, add_token};
 pub use server::{ServeOptions, run_server};

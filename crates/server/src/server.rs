@@ -6,12 +6,14 @@ use std::time::{Duration, Instant, SystemTime};
 
 use latchdb_protocol::ReplicaIdentity;
 use latchdb_replica::{Input, Replica, StartOptions};
+use latchdb_storage::DataDirectory;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::client_listener::{MAX_CONCURRENT_REJECTIONS, serve_clients};
+use crate::cluster_files::GenesisFile;
 use crate::engine::{EngineHandle, Event, refill_caller_budget, start_engine};
 use crate::gateway::Gateway;
 use crate::http::HttpProtocol;
@@ -25,6 +27,8 @@ use crate::{Config, ServerError, files, memory, system};
 /// How long clients get to receive their last replies, and then peers their last messages.
 const CLIENT_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const PEER_DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// Each append verifies its own log segment. The other data files are verified at this interval.
+const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Descriptors for files, listeners and members that are added later.
 const RESERVED_DESCRIPTOR_COUNT: usize = 256 + 2 * MAX_CONCURRENT_REJECTIONS;
 
@@ -36,8 +40,8 @@ pub struct ServeOptions {
     pub expected_repair_bytes: Arc<AtomicU64>,
 }
 
-/// Runs a replica until SIGTERM or SIGINT. The caller must then exit the process, which ends the replica's threads and
-/// unlocks its data directory. The caller must also make a panic on any thread abort the process.
+/// Runs a replica until SIGTERM, SIGINT or the loss of a data file. The caller must then exit the process, which ends the
+/// replica's threads and unlocks its data directory. The caller must also make a panic on any thread abort the process.
 pub fn run_server(config: &Config, options: ServeOptions) -> Result<(), ServerError> {
     match config.check_listener_security() {
         Err(error) if !options.allow_insecure => return Err(error),
@@ -49,8 +53,7 @@ pub fn run_server(config: &Config, options: ServeOptions) -> Result<(), ServerEr
     // Tasks run in order of arrival, so on a shared runtime each peer message would wait for every runnable client.
     let peer_runtime = start_runtime("peer", thread_count.div_ceil(2))?;
     let result = client_runtime.block_on(async {
-        Server::start(config, peer_runtime.handle(), options.expected_repair_bytes)?.run_until_signal(config).await;
-        Ok(())
+        Server::start(config, peer_runtime.handle(), options.expected_repair_bytes)?.run_until_signal(config).await
     });
     // The engine thread may still spawn tasks, and a name lookup may block, so the runtimes must not be waited for.
     client_runtime.shutdown_background();
@@ -73,6 +76,7 @@ struct Server {
     transport: Arc<Transport>,
     client_listeners: [JoinHandle<()>; 2],
     signals: Signals,
+    data_directory: Arc<DataDirectory>,
 }
 
 struct Signals {
@@ -105,8 +109,10 @@ impl Server {
         drop(register_signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?);
         let open_file_limit = system::raise_open_file_limit();
         let security = Arc::new(Security::load(config)?);
-        let genesis = files::read_genesis(&config.genesis_file)?;
-        let join_catalog = config.join_catalog_file.as_deref().map(files::read_bytes).transpose()?.unwrap_or_default();
+        let genesis_file = GenesisFile::load(&config.genesis_file)?;
+        let join_catalog =
+            config.join_catalog_file.as_ref().map_or(Ok(Vec::new()), |path| genesis_file.read_join_catalog(path))?;
+        let genesis = genesis_file.genesis;
         let file_system = files::open_data_directory(&config.data_directory)?;
         let resp_socket = BoundSocket::bind("resp", config.listen.resp)?;
         let http_socket = BoundSocket::bind("http", config.listen.http)?;
@@ -118,11 +124,14 @@ impl Server {
             genesis: genesis.clone(),
             name: config.name.clone(),
             join_catalog,
+            is_founder: false,
             settings: memory::fit_settings(config.settings.clone(), memory::find_usable_bytes()),
             seed: rand::random(),
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_micros() as u64),
         };
-        let parts = Replica::start(options, file_system, 0)?;
+        let parts = Replica::start(options, file_system, 0)
+            .map_err(|error| ServerError::from_file(&config.data_directory, error))?;
+        let data_directory = parts.2.get_directory();
         let signals = Signals {
             terminate: register_signal(SignalKind::terminate())?,
             interrupt: register_signal(SignalKind::interrupt())?,
@@ -168,12 +177,21 @@ impl Server {
             load_ms = started_at.elapsed().as_millis() as u64,
             "replica started"
         );
-        Ok(Server { gateway, transport, client_listeners, signals })
+        Ok(Server { gateway, transport, client_listeners, signals, data_directory })
     }
 
-    async fn run_until_signal(self, config: &Config) {
-        let Server { gateway, transport, client_listeners: [resp_listener, http_listener], mut signals } = self;
-        signals.wait_for_termination().await;
+    async fn run_until_signal(self, config: &Config) -> Result<(), ServerError> {
+        let Server {
+            gateway,
+            transport,
+            client_listeners: [resp_listener, http_listener],
+            mut signals,
+            data_directory,
+        } = self;
+        tokio::select! {
+            () = signals.wait_for_termination() => {}
+            error = wait_for_file_loss(data_directory) => return Err(ServerError::from_file(&config.data_directory, error)),
+        }
         tracing::info!("shutting down: handing over streams");
         let shut_down = async {
             gateway.shutdown_started.cancel();
@@ -189,6 +207,18 @@ impl Server {
         tokio::select! {
             () = shut_down => tracing::info!("replica stopped"),
             () = signals.wait_for_termination() => tracing::warn!("second signal: stopping at once"),
+        }
+        Ok(())
+    }
+}
+
+/// The replica's memory would go on vouching for the lost files. A restart makes the loss an ordinary disk fault.
+async fn wait_for_file_loss(data_directory: Arc<DataDirectory>) -> std::io::Error {
+    loop {
+        sleep(FILE_CHECK_INTERVAL).await;
+        let data_directory = data_directory.clone();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || data_directory.verify_files()).await {
+            return error;
         }
     }
 }

@@ -7,8 +7,8 @@ use crate::file_system::{WRITEBACK_BYTES, install_file};
 use crate::header::{HEADER_BYTES, Magic, compute_checksum, decode_header, encode_header, read_u32};
 use crate::{File, FileSystem};
 
-const MAGIC: &Magic = b"LTCHCKPT";
-const NAME: &str = "checkpoint";
+pub(crate) const MAGIC: &Magic = b"LTCHCKPT";
+pub(crate) const NAME: &str = "checkpoint";
 
 /// The maximum uncompressed size of a chunk.
 pub const MAX_CHUNK_BYTES: usize = 1 << 30;
@@ -119,10 +119,10 @@ impl Drop for CheckpointWriter {
 
 #[derive(Debug, thiserror::Error)]
 pub enum CheckpointError {
-    /// The replica discards the checkpoint and repairs itself from its peers.
+    /// Bytes are wrong or unreadable. The replica discards the checkpoint and repairs itself from its peers.
     #[error("{0}")]
     Corrupt(String),
-    /// The replica must not start: an I/O error, or a format version from a later release.
+    /// The replica must not start: the file cannot be opened, or has a format version from a later release.
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -189,7 +189,8 @@ impl CheckpointReader {
             return Err(self.describe_corruption(offset, &format!("{length} bytes extend past the end of the file")));
         }
         let mut bytes = vec![0; length];
-        self.file.read_exact_at(&mut bytes, offset)?;
+        let result = self.file.read_exact_at(&mut bytes, offset);
+        result.map_err(|error| self.describe_corruption(offset, &error.to_string()))?;
         Ok(bytes)
     }
 }

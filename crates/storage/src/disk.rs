@@ -87,7 +87,8 @@ impl FileSystem for DiskFileSystem {
         let entries = fs::read_dir(&self.path)
             .and_then(|entries| entries.collect::<io::Result<Vec<_>>>())
             .map_err(|error| add_context(error, "list", &self.path))?;
-        let mut names: Vec<_> = entries.iter().filter_map(|entry| entry.file_name().into_string().ok()).collect();
+        let files = entries.iter().filter(|entry| !entry.path().is_dir());
+        let mut names: Vec<_> = files.filter_map(|entry| entry.file_name().into_string().ok()).collect();
         names.sort();
         Ok(names)
     }
@@ -120,7 +121,7 @@ impl FileSystem for DiskFileSystem {
 
 struct DiskFile {
     file: fs::File,
-    /// The path at the time of opening, for error messages.
+    /// The path at the time of opening.
     path: PathBuf,
 }
 
@@ -153,5 +154,13 @@ impl File for DiskFile {
         rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)
             .map_err(|error| add_context(error.into(), "evict the cache of", &self.path))?;
         Ok(())
+    }
+
+    fn has_original_name(&self) -> io::Result<bool> {
+        let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        match fs::metadata(&self.path).and_then(|named| Ok(get_inode(named) == get_inode(self.file.metadata()?))) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            result => result.map_err(|error| add_context(error, "stat", &self.path)),
+        }
     }
 }

@@ -13,7 +13,7 @@ pub trait FileSystem: Send + Sync {
     /// Opens a file for reading and writing. Returns `None` if it does not exist.
     fn open_file(&self, name: &str) -> io::Result<Option<Box<dyn File>>>;
 
-    /// Returns the file names in ascending order.
+    /// Returns the file names in ascending order, without subdirectories.
     fn list_files(&self) -> io::Result<Vec<String>>;
 
     /// Atomically replaces `destination`. Open files stay valid.
@@ -46,6 +46,9 @@ pub trait File: Send {
 
     /// Evicts the clean pages of the file from the page cache, so that later reads return what the disk holds.
     fn evict_cache(&self) -> io::Result<()>;
+
+    /// Whether the name under which the file was opened still leads to it.
+    fn has_original_name(&self) -> io::Result<bool>;
 
     fn read_all(&self) -> io::Result<Vec<u8>> {
         let mut contents = vec![0; self.get_size()? as usize];

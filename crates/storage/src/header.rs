@@ -1,9 +1,9 @@
-//! The header that starts every file, and the checksum that binds a record to its file and offset.
+//! The header that starts the contents of every file, and the checksum that binds a record to its file and offset.
 
 use std::io;
 
-/// The format that this release writes. The header layout is the same in every version.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of the layouts that follow a header. Storage version 2 adds a label before them, and changes none.
+pub(crate) const LAYOUT_VERSION: u32 = 1;
 
 const COPY_BYTES: usize = 24;
 
@@ -12,25 +12,45 @@ pub(crate) const HEADER_BYTES: usize = 2 * COPY_BYTES;
 
 pub(crate) type Magic = [u8; 8];
 
-pub(crate) fn encode_header(magic: &Magic, salt: u64) -> Vec<u8> {
-    let mut copy = [&magic[..], &salt.to_le_bytes(), &FORMAT_VERSION.to_le_bytes()].concat();
-    copy.extend(crc32fast::hash(&copy).to_le_bytes());
-    copy.repeat(2)
+/// Its encoding is the same in every version.
+pub(crate) struct Header {
+    pub magic: Magic,
+    pub salt: u64,
+    pub version: u32,
 }
 
-/// Returns the salt, or `None` if both copies are corrupt. Fails if the file has another format version.
-pub(crate) fn decode_header(magic: &Magic, name: &str, contents: &[u8]) -> io::Result<Option<u64>> {
-    let is_intact = |copy: &&[u8]| copy.starts_with(magic) && crc32fast::hash(&copy[..20]) == read_u32(copy, 20);
-    let Some(copy) = contents.get(..HEADER_BYTES).and_then(|header| header.chunks(COPY_BYTES).find(is_intact)) else {
-        return Ok(None);
-    };
-    match read_u32(copy, 16) {
-        FORMAT_VERSION => Ok(Some(read_u64(copy, 8))),
-        version => Err(io::Error::new(
-            io::ErrorKind::Unsupported,
-            format!("file {name:?} has format version {version}, but this release reads version {FORMAT_VERSION}"),
-        )),
+impl Header {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut copy = [&self.magic[..], &self.salt.to_le_bytes(), &self.version.to_le_bytes()].concat();
+        copy.extend(crc32fast::hash(&copy).to_le_bytes());
+        copy.repeat(2)
     }
+
+    /// Returns `None` if both copies are corrupt.
+    pub fn decode(contents: &[u8]) -> Option<Header> {
+        let is_intact = |copy: &&[u8]| crc32fast::hash(&copy[..20]) == read_u32(copy, 20);
+        let copy = contents.get(..HEADER_BYTES)?.chunks(COPY_BYTES).find(is_intact)?;
+        Some(Header { magic: *copy.first_chunk()?, salt: read_u64(copy, 8), version: read_u32(copy, 16) })
+    }
+}
+
+pub(crate) fn encode_header(magic: &Magic, salt: u64) -> Vec<u8> {
+    Header { magic: *magic, salt, version: LAYOUT_VERSION }.encode()
+}
+
+/// Returns the salt, or `None` if the header is corrupt or has another magic. Fails if it has another version.
+pub(crate) fn decode_header(magic: &Magic, name: &str, contents: &[u8]) -> io::Result<Option<u64>> {
+    match Header::decode(contents).filter(|header| header.magic == *magic) {
+        Some(Header { version, .. }) if version != LAYOUT_VERSION => {
+            Err(build_version_error(name, version, LAYOUT_VERSION))
+        }
+        header => Ok(header.map(|header| header.salt)),
+    }
+}
+
+pub(crate) fn build_version_error(name: &str, version: u32, expected: u32) -> io::Error {
+    let message = format!("file {name:?} has format version {version}, but this release reads version {expected}");
+    io::Error::new(io::ErrorKind::Unsupported, message)
 }
 
 /// A record that is copied to another file or offset, or left over in a recycled file, fails this checksum.

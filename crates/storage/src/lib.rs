@@ -1,25 +1,32 @@
 //! The write-ahead log and checkpoint files.
 //!
 //! All I/O goes through [`FileSystem`], so the same code runs on a disk ([`DiskFileSystem`]) and under simulated faults
-//! ([`MemoryFileSystem`]). `docs/storage-format.md` specifies the formats.
+//! ([`MemoryFileSystem`]). A replica uses either through a [`DataDirectory`].
+//! `docs/storage-format.md` specifies the formats.
 
 mod backup;
 mod checkpoint;
+mod data_directory;
 mod disk;
 mod file_system;
 mod header;
+mod label;
 mod log;
+mod manifest;
 mod memory;
+mod migration;
 mod segment;
 mod segment_pool;
 mod small_file;
 
 pub use backup::{create_backup_file, open_backup_file};
 pub use checkpoint::{CheckpointError, CheckpointReader, CheckpointWriter, MAX_CHUNK_BYTES, discard_checkpoint};
+pub use data_directory::DataDirectory;
 pub use disk::DiskFileSystem;
 pub use file_system::{File, FileSystem};
-pub use header::FORMAT_VERSION;
+pub use label::{FORMAT_VERSION, LABEL_BYTES, Owner};
 pub use log::{Log, LogOptions};
 pub use memory::MemoryFileSystem;
+pub use migration::{IDENTITY_FILE, Migration};
 pub use segment::{LogRecord, MAX_PAYLOAD_BYTES};
 pub use small_file::{read_small_file, write_small_file};

@@ -23,6 +23,7 @@ struct Inode {
     unsynced_writes: Vec<(usize, Vec<u8>)>,
     /// Whether `cached` holds writes that a failed sync has dropped.
     has_lost_writes: bool,
+    unreadable_offset: Option<usize>,
     handle_count: usize,
 }
 
@@ -198,6 +199,18 @@ impl MemoryFileSystem {
         lock_state(&self.state).is_full = is_full;
     }
 
+    /// Makes every read of the byte at `offset` of the existing file `name` fail, as a bad sector does.
+    pub fn set_unreadable_offset(&self, name: &str, offset: usize) {
+        let state = &mut *lock_state(&self.state);
+        state.inodes.entry(state.entries[name]).and_modify(|inode| inode.unreadable_offset = Some(offset));
+    }
+
+    /// Passes the name and the contents of each file that is certain to survive a power loss to `visit`.
+    pub fn visit_durable_files(&self, mut visit: impl FnMut(&str, &[u8])) {
+        let state = lock_state(&self.state);
+        state.durable_entries.iter().for_each(|(name, number)| visit(name, &state.inodes[number].durable));
+    }
+
     /// Flips one bit of a file on the disk. Returns `false` if the file has no durable byte at `offset`.
     pub fn flip_bit(&self, name: &str, offset: usize, bit_index: u32) -> bool {
         let state = &mut *lock_state(&self.state);
@@ -223,9 +236,9 @@ impl MemoryFileSystem {
         self.flip_bit(&name, offset, bit_index).then_some(name)
     }
 
-    fn open_inode(&self, state: &mut State, number: InodeNumber) -> Box<dyn File> {
+    fn open_inode(&self, state: &mut State, name: &str, number: InodeNumber) -> Box<dyn File> {
         state.inodes.entry(number).or_default().handle_count += 1;
-        Box::new(MemoryFile { state: self.state.clone(), number, boot_count: state.boot_count })
+        Box::new(MemoryFile { state: self.state.clone(), name: name.into(), number, boot_count: state.boot_count })
     }
 }
 
@@ -237,12 +250,12 @@ impl FileSystem for MemoryFileSystem {
         let number = state.next_inode_number;
         state.next_inode_number += 1;
         state.change_directory(DirectoryChange { removed: None, added: Some((name.into(), number)) });
-        Ok(self.open_inode(state, number))
+        Ok(self.open_inode(state, name, number))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
         let state = &mut *lock_state(&self.state);
-        Ok(state.entries.get(name).copied().map(|number| self.open_inode(state, number)))
+        Ok(state.entries.get(name).copied().map(|number| self.open_inode(state, name, number)))
     }
 
     fn list_files(&self) -> io::Result<Vec<String>> {
@@ -289,6 +302,7 @@ impl FileSystem for MemoryFileSystem {
 
 struct MemoryFile {
     state: Arc<Mutex<State>>,
+    name: String,
     number: InodeNumber,
     boot_count: u64,
 }
@@ -315,7 +329,11 @@ impl File for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         let state = self.lock_valid_state()?;
         let range = offset as usize..offset as usize + buffer.len();
-        buffer.copy_from_slice(state.inodes[&self.number].cached.get(range).ok_or(ErrorKind::UnexpectedEof)?);
+        let inode = &state.inodes[&self.number];
+        if inode.unreadable_offset.is_some_and(|unreadable| range.contains(&unreadable)) {
+            return Err(io::Error::other("simulated read error"));
+        }
+        buffer.copy_from_slice(inode.cached.get(range).ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 
@@ -358,6 +376,10 @@ impl File for MemoryFile {
             inode.reload_cache();
         }
         Ok(())
+    }
+
+    fn has_original_name(&self) -> io::Result<bool> {
+        Ok(self.lock_valid_state()?.entries.get(&self.name) == Some(&self.number))
     }
 }
 

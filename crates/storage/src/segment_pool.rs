@@ -18,7 +18,7 @@ const GROWTH_FACTOR: u64 = 4;
 /// The maximum number of retired segments that are kept for reuse, which saves writing zeros.
 const MAX_SPARE_COUNT: usize = 4;
 
-const SPARE_PREFIX: &str = "spare-";
+pub(crate) const SPARE_PREFIX: &str = "spare-";
 
 pub(crate) fn format_segment_name(number: u64) -> String {
     format!("log-{number:012}")
@@ -79,8 +79,8 @@ impl Preparer {
         file.write_all_at(&encode_header(segment::MAGIC, salt), 0)?;
         let name = format_segment_name(number);
         install_file(file_system, &*file, spare_name, &name)?;
-        // Reopening gives error messages the final name.
-        let file = file_system.open_file(&name)?.unwrap_or(file);
+        // A sync verifies the name under which its file was opened.
+        let file = file_system.open_file(&name)?.ok_or(io::ErrorKind::NotFound)?;
         Ok(PreparedSegment { number, file, salt, capacity: capacity.min(self.segment_bytes) })
     }
 

@@ -6,7 +6,7 @@ use crate::FileSystem;
 use crate::file_system::replace_file;
 use crate::header::{HEADER_BYTES, Magic, compute_checksum, decode_header, encode_header, read_u32};
 
-const MAGIC: &Magic = b"LTCHFILE";
+pub(crate) const MAGIC: &Magic = b"LTCHFILE";
 
 /// Durably replaces the file `name`. A crash leaves the old or the new contents.
 pub fn write_small_file(file_system: &dyn FileSystem, name: &str, contents: &[u8]) -> io::Result<()> {

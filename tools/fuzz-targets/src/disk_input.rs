@@ -12,7 +12,7 @@ use latchdb_storage::{
 
 use crate::assertions::catch_invariant_violation;
 use crate::parts::{join_parts, split_parts};
-use crate::recording::{Process, RECORDING, create_disk};
+use crate::recording::{Process, RECORDING, create_disk, open_data_directory};
 
 const SEGMENT_NAME: &str = "log-000000000001";
 const CHECKPOINT_NAME: &str = "checkpoint";
@@ -38,7 +38,7 @@ fn repair_checksum(file: &mut [u8], start: usize, checksum_offset: usize, end: u
     Some(())
 }
 
-fn write_log(disk: Arc<MemoryFileSystem>, payloads: &[&[u8]]) {
+fn write_log(disk: Arc<dyn FileSystem>, payloads: &[&[u8]]) {
     let build_record = |(sequence, payload): (u64, &&[u8])| LogRecord {
         stream: 1,
         sequence,
@@ -49,19 +49,19 @@ fn write_log(disk: Arc<MemoryFileSystem>, payloads: &[&[u8]]) {
 }
 
 /// Returns the payloads, and whether the log is free of corruption.
-fn read_log(disk: Arc<MemoryFileSystem>) -> (Vec<Bytes>, bool) {
+fn read_log(disk: Arc<dyn FileSystem>) -> (Vec<Bytes>, bool) {
     let mut payloads = Vec::new();
     let result = Log::open(disk, LogOptions::default(), |record| payloads.push(record.payload));
     (payloads, result.is_ok_and(|(_, corruptions)| corruptions.is_empty()))
 }
 
-fn write_checkpoint(disk: Arc<MemoryFileSystem>, chunks: &[&[u8]]) {
+fn write_checkpoint(disk: Arc<dyn FileSystem>, chunks: &[&[u8]]) {
     let mut writer = CheckpointWriter::create(disk).unwrap();
     chunks.iter().for_each(|chunk| writer.write_chunk(chunk).unwrap());
     writer.finish().unwrap();
 }
 
-fn read_checkpoint(disk: Arc<MemoryFileSystem>) -> Result<Vec<Vec<u8>>, CheckpointError> {
+fn read_checkpoint(disk: Arc<dyn FileSystem>) -> Result<Vec<Vec<u8>>, CheckpointError> {
     let mut reader = CheckpointReader::open(disk)?.expect("the disk has a checkpoint");
     std::iter::from_fn(|| reader.read_chunk().transpose()).collect()
 }
@@ -108,9 +108,9 @@ pub(crate) fn build_file_seeds() -> Vec<Vec<u8>> {
 }
 
 /// A replica starts from the parts, which `write_parts` stores. It reports malformed ones as an alarm.
-fn check_startup(input: &[u8], write_parts: fn(Arc<MemoryFileSystem>, &[&[u8]])) -> bool {
+fn check_startup(input: &[u8], write_parts: fn(Arc<dyn FileSystem>, &[&[u8]])) -> bool {
     let disk = create_disk(0);
-    write_parts(disk.clone(), &split_parts(input));
+    write_parts(open_data_directory(0, disk.clone()), &split_parts(input));
     catch_invariant_violation(|| {
         // A checkpoint may state that this replica has been removed.
         let Ok(mut process) = Process::start(0, disk) else { return false };
@@ -129,12 +129,12 @@ pub(crate) fn check_checkpoint_chunks(input: &[u8]) -> bool {
 }
 
 pub(crate) fn build_record_seeds() -> Vec<Vec<u8>> {
-    let (payloads, _) = read_log(Arc::new(RECORDING.disk.clone_disk()));
+    let (payloads, _) = read_log(open_data_directory(0, Arc::new(RECORDING.disk.clone_disk())));
     // A record is valid only after the catalog record that it needs, so every seed is a prefix of the log.
     [4, 16, payloads.len()].map(|count| join_parts(payloads.iter().take(count))).into()
 }
 
 pub(crate) fn build_chunk_seeds() -> Vec<Vec<u8>> {
-    let chunks = read_checkpoint(Arc::new(RECORDING.disk.clone_disk())).unwrap();
+    let chunks = read_checkpoint(open_data_directory(0, Arc::new(RECORDING.disk.clone_disk()))).unwrap();
     vec![chunks[0].clone(), join_parts(chunks)]
 }

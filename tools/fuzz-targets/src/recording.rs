@@ -9,9 +9,9 @@ use latchdb_command::admin::{AdminRequest, MemberDefinition};
 use latchdb_command::{ClusterId, ReplicaId, Request};
 use latchdb_replica::{
     CheckpointWorker, Genesis, Input, LogWorker, Micros, Output, Replica, ReplicationSettings, Settings, StartError,
-    StartOptions, initialize_data_directory,
+    StartOptions, derive_owner,
 };
-use latchdb_storage::MemoryFileSystem;
+use latchdb_storage::{DataDirectory, MemoryFileSystem};
 
 use crate::samples::{QUERIES, REGIONS, SCHEMA, UPDATES, pack_commands};
 
@@ -47,15 +47,21 @@ fn describe_member(index: u16) -> MemberDefinition {
     }
 }
 
+fn build_genesis() -> Genesis {
+    let members = (0..REPLICA_COUNT).map(describe_member).collect();
+    Genesis { cluster_id: CLUSTER_ID, event_seed: 22, members, schema: SCHEMA.to_owned() }
+}
+
 pub(crate) fn create_disk(index: u16) -> Arc<MemoryFileSystem> {
-    let disk = Arc::new(MemoryFileSystem::new(index.into()));
-    initialize_data_directory(disk.clone(), CLUSTER_ID, &describe_member(index).name).unwrap();
-    disk
+    Arc::new(MemoryFileSystem::new(index.into()))
+}
+
+pub(crate) fn open_data_directory(index: u16, disk: Arc<MemoryFileSystem>) -> Arc<DataDirectory> {
+    Arc::new(DataDirectory::open(disk, &derive_owner(&build_genesis(), &describe_member(index).name)).unwrap().0)
 }
 
 impl Process {
     pub fn start(index: u16, disk: Arc<MemoryFileSystem>) -> Result<Process, StartError> {
-        let members = (0..REPLICA_COUNT).map(describe_member).collect();
         // No delay within a tick, and limits at which a short partition ends in a state delta.
         let replication = ReplicationSettings {
             broadcast_tick_us: Some(0),
@@ -67,9 +73,10 @@ impl Process {
             ..ReplicationSettings::default()
         };
         let options = StartOptions {
-            genesis: Genesis { cluster_id: CLUSTER_ID, event_seed: 22, members, schema: SCHEMA.to_owned() },
+            genesis: build_genesis(),
             name: describe_member(index).name,
             join_catalog: Vec::new(),
+            is_founder: true,
             settings: Settings { checkpoint_interval_ms: 500, replication, ..Settings::default() },
             seed: [index as u8; 32],
             wall_clock: 1 << 20,

@@ -58,6 +58,18 @@ pub fn assert_contains(text: &str, expected: &str) {
     assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
 }
 
+/// Waits until the process of replica `name` has exited with an error that contains `expected`.
+pub async fn wait_for_exit(cluster: &Cluster, name: &str, expected: &str) {
+    latchdb_cluster::wait_until("the replica exits", async || (!cluster.is_running(name)).then_some(()).ok_or(name))
+        .await;
+    assert_contains(std::fs::read_to_string(cluster.get_log_path(name)).unwrap().lines().last().unwrap(), expected);
+}
+
+pub async fn assert_start_fails(cluster: &Cluster, name: &str, expected: &str) {
+    cluster.spawn_replicas(&[name]).await.unwrap();
+    wait_for_exit(cluster, name, expected).await;
+}
+
 /// One connection to one replica, with a session. It never retries.
 pub struct RespConnection {
     pub replica_name: String,

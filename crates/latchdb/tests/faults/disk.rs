@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use latchdb_checker::Check;
 use latchdb_cluster::wait_until;
+use latchdb_storage::LABEL_BYTES;
 
 use crate::run::{Run, count_state_deltas};
 
@@ -53,7 +54,7 @@ pub fn corrupt_files(run: &Run, name: &str, prefix: &str) -> usize {
     paths.retain(|path| path.file_name().unwrap().to_string_lossy().starts_with(prefix));
     for path in &paths {
         let mut bytes = fs::read(path).unwrap();
-        bytes.iter_mut().skip(100).step_by(CORRUPTION_STRIDE_BYTES).for_each(|byte| *byte ^= 0x10);
+        bytes.iter_mut().skip(LABEL_BYTES + 100).step_by(CORRUPTION_STRIDE_BYTES).for_each(|byte| *byte ^= 0x10);
         fs::write(path, bytes).unwrap();
     }
     paths.len()

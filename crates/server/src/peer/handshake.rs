@@ -18,7 +18,7 @@ use super::{LANES, Transport};
 use crate::socket::Stream;
 
 /// Replicas with different wire versions refuse each other's connections.
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 
 const PREAMBLE_MAGIC: &[u8; 4] = b"LTCH";
 const PREAMBLE_BYTES: usize = 24;

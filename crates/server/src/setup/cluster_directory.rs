@@ -16,6 +16,7 @@ use strum::VariantArray;
 
 use super::restore::{restore_checkpoint, verify_backup};
 use super::{Topology, TopologyReplica, authority};
+use crate::cluster_files::{create_genesis_file, encode_join_catalog, read_genesis};
 use crate::config::JOIN_CATALOG_FILE;
 use crate::files::{self, PUBLIC_MODE, SECRET_MODE};
 use crate::security::{ALL_KEYSPACES, Right, TokenEntry, TokensFile};
@@ -80,7 +81,7 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
     validate_genesis(&genesis)?;
 
     files::create_empty_directory(output_directory)?;
-    files::create_genesis_file(&output_directory.join(GENESIS_FILE), &genesis)?;
+    create_genesis_file(&output_directory.join(GENESIS_FILE), &genesis)?;
     let directory = ClusterDirectory { path: output_directory.to_owned(), genesis };
     if is_secure {
         directory.create_secrets()?;
@@ -97,7 +98,7 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
 impl ClusterDirectory {
     /// Opens a directory that `initialize_cluster` wrote.
     pub fn open(path: &Path) -> Result<ClusterDirectory, ServerError> {
-        Ok(ClusterDirectory { path: path.to_owned(), genesis: files::read_genesis(&path.join(GENESIS_FILE))? })
+        Ok(ClusterDirectory { path: path.to_owned(), genesis: read_genesis(&path.join(GENESIS_FILE))? })
     }
 
     pub fn get_genesis(&self) -> &Genesis {
@@ -160,16 +161,16 @@ impl ClusterDirectory {
         if is_secure {
             self.create_credentials(replica, &path)?;
         }
-        files::create_genesis_file(&path.join(GENESIS_FILE), &self.genesis)?;
+        create_genesis_file(&path.join(GENESIS_FILE), &self.genesis)?;
         if has_join_catalog {
-            files::create_file(&path.join(JOIN_CATALOG_FILE), &options.join_catalog, PUBLIC_MODE)?;
+            let contents = encode_join_catalog(&self.genesis, &options.join_catalog);
+            files::create_file(&path.join(JOIN_CATALOG_FILE), contents, PUBLIC_MODE)?;
         }
         let file_system = files::open_data_directory(&path.join(DATA_DIRECTORY))?;
+        let data_directory =
+            initialize_data_directory(file_system, &self.genesis, &replica.name, options.is_region_founder)?;
         if let Some(backup_file) = &options.backup_file {
-            restore_checkpoint(backup_file, &self.genesis, file_system.clone())?;
-        }
-        if options.is_region_founder {
-            initialize_data_directory(file_system, self.genesis.cluster_id, &replica.name)?;
+            restore_checkpoint(backup_file, &self.genesis, data_directory)?;
         }
         // The configuration is last, so that an incomplete directory cannot be served.
         files::create_toml_file(&path.join(CONFIG_FILE_NAME), &config)?;
@@ -184,7 +185,7 @@ impl ClusterDirectory {
         let replicas_path = self.path.join(REPLICAS_DIRECTORY);
         let replica_paths = std::fs::read_dir(replicas_path).into_iter().flatten().flatten().map(|entry| entry.path());
         for path in replica_paths.filter(|path| path.join(CONFIG_FILE_NAME).exists()).chain([self.path.clone()]) {
-            files::replace_file(&path, JOIN_CATALOG_FILE, join_catalog)?;
+            files::replace_file(&path, JOIN_CATALOG_FILE, &encode_join_catalog(&self.genesis, join_catalog))?;
         }
         Ok(self.path.join(JOIN_CATALOG_FILE))
     }

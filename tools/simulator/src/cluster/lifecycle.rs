@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use latchdb_command::admin::MemberDefinition;
-use latchdb_replica::{Input, Replica, StartOptions, initialize_data_directory};
+use latchdb_replica::{Input, Replica, StartOptions};
 use latchdb_storage::MemoryFileSystem;
 
 use super::node::{Node, Process};
@@ -24,7 +24,7 @@ pub enum StopKind {
 }
 
 impl Cluster {
-    /// Adds machines without processes. Those of a new region get an initialized data directory.
+    /// Adds machines without processes. Those of a new region are its founders.
     pub fn add_nodes(&mut self, definitions: Vec<MemberDefinition>, join_catalog: &[u8]) {
         let known_region_count = self.region_names.len();
         for definition in definitions {
@@ -33,14 +33,11 @@ impl Cluster {
                 self.region_names.len() - 1
             });
             let disk = Arc::new(MemoryFileSystem::new(self.random.draw_u64()));
-            if region >= known_region_count {
-                initialize_data_directory(disk.clone(), self.genesis.cluster_id, &definition.name)
-                    .expect("an empty disk without faults can be initialized");
-            }
             self.nodes.push(Node {
                 definition,
                 region,
                 join_catalog: join_catalog.to_vec(),
+                is_founder: region >= known_region_count,
                 disk,
                 max_disk_latency: self.random.draw_logarithmic(100..=5 * MILLISECOND),
                 start_count: 0,
@@ -61,6 +58,7 @@ impl Cluster {
             genesis: self.genesis.clone(),
             name: state.definition.name.clone(),
             join_catalog: state.join_catalog.clone(),
+            is_founder: std::mem::take(&mut state.is_founder),
             settings: self.settings.clone(),
             seed: self.random.draw_seed(),
             wall_clock: (WALL_CLOCK_ORIGIN + self.now).saturating_add_signed(wall_clock_error),

@@ -17,6 +17,8 @@ pub struct Node {
     pub region: usize,
     /// What `StartOptions::join_catalog` gets.
     pub join_catalog: Vec<u8>,
+    /// What `StartOptions::is_founder` gets. The first start clears it.
+    pub is_founder: bool,
     pub disk: Arc<MemoryFileSystem>,
     /// The longest time that one write and sync takes.
     pub max_disk_latency: Micros,

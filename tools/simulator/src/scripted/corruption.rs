@@ -2,7 +2,7 @@
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_replica::Settings;
-use latchdb_storage::FileSystem;
+use latchdb_storage::{FileSystem, LABEL_BYTES};
 
 use super::script::{Script, run_scripts};
 use crate::cluster::StopKind;
@@ -14,7 +14,7 @@ fn restart_with_corrupt_segment(script: &mut Script) -> String {
     script.cluster.stop_process(0, StopKind::Kill).unwrap();
     let disk = &script.cluster.get_node(0).disk;
     let segment = disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("log-")).max().unwrap();
-    assert!(disk.flip_bit(&segment, 100, 0));
+    assert!(disk.flip_bit(&segment, LABEL_BYTES + 100, 0));
     script.cluster.start_process(0, 0).unwrap();
     assert_eq!(script.get_status(0).alarms.len(), 1);
     segment

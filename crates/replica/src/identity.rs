@@ -1,0 +1,82 @@
+//! Ties a data directory to one replica of one genesis.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use latchdb_command::ClusterId;
+use latchdb_storage::{DataDirectory, FileSystem, IDENTITY_FILE, Owner, read_small_file, write_small_file};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::genesis::{Genesis, StartError};
+use crate::wire::encode_value;
+
+/// The contents of the identity file. In storage version 1, no other file names its owner.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Identity {
+    cluster_id: ClusterId,
+    name: String,
+    may_vote_on_genesis: bool,
+}
+
+/// Returns the owner that the files of replica `name` carry.
+pub fn derive_owner(genesis: &Genesis, name: &str) -> Owner {
+    // Every data file stores this hash, so its input must never change. No data depends on the addresses.
+    let members =
+        Vec::from_iter(genesis.members.iter().map(|member| (&member.name, &member.region, &member.failure_group)));
+    let genesis_hash = xxh3_64(&encode_value(&(genesis.event_seed, members, &genesis.schema)));
+    Owner { cluster_id: genesis.cluster_id.0, genesis_hash, replica_name: name.to_owned() }
+}
+
+/// Assigns an empty directory to replica `name`.
+pub fn initialize_data_directory(
+    file_system: Arc<dyn FileSystem>,
+    genesis: &Genesis,
+    name: &str,
+    is_founder: bool,
+) -> Result<Arc<DataDirectory>, StartError> {
+    let owner = derive_owner(genesis, name);
+    let (directory, _) = DataDirectory::open(file_system, &owner)?;
+    update_identity(&directory, &owner, is_founder)?;
+    Ok(Arc::new(directory))
+}
+
+/// Returns `None` if the file is absent or corrupt. Fails if it names another replica than `owner`.
+pub(crate) fn read_identity(file_system: &dyn FileSystem, owner: &Owner) -> Result<Option<Identity>, StartError> {
+    let identity = match read_small_file(file_system, IDENTITY_FILE) {
+        Err(error) if error.kind() == ErrorKind::InvalidData => None,
+        result => result?.and_then(|bytes| postcard::from_bytes::<Identity>(&bytes).ok()),
+    };
+    if let Some(Identity { cluster_id, name, .. }) = &identity {
+        Owner { cluster_id: cluster_id.0, replica_name: name.clone(), ..*owner }.check_equal(owner, IDENTITY_FILE)?;
+    }
+    Ok(identity)
+}
+
+/// Returns whether this or an earlier start on `directory` had `is_founder`, which a wiped directory has forgotten.
+pub(crate) fn update_identity(directory: &DataDirectory, owner: &Owner, is_founder: bool) -> Result<bool, StartError> {
+    match read_identity(directory, owner)? {
+        Some(identity) if identity.may_vote_on_genesis || !is_founder => Ok(identity.may_vote_on_genesis),
+        _ => {
+            let (cluster_id, name) = (ClusterId(owner.cluster_id), owner.replica_name.clone());
+            let identity = Identity { cluster_id, name, may_vote_on_genesis: is_founder };
+            write_small_file(directory, IDENTITY_FILE, &encode_value(&identity))?;
+            Ok(is_founder)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_command::admin::MemberDefinition;
+
+    use super::*;
+
+    #[test]
+    fn genesis_hash_has_the_documented_input() {
+        let [name, region, failure_group, peer_address] = ["n", "r", "g", "host:1"].map(str::to_owned);
+        let members = vec![MemberDefinition { name, region, failure_group, peer_address }];
+        let genesis = Genesis { cluster_id: ClusterId(5), event_seed: 7, members, schema: "s".into() };
+        assert_eq!(derive_owner(&genesis, "n").genesis_hash, xxh3_64(b"\x07\x01\x01n\x01r\x01g\x01s"));
+    }
+}
