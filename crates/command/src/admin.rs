@@ -115,7 +115,7 @@ pub struct Status {
     pub is_ready: bool,
     /// Why updates are refused, if they are.
     pub refusal_reason: Option<String>,
-    /// Why stopping this replica now could stall writes or seals, if it could.
+    /// Why stopping this replica now could stall writes or seals, or losing its disk could lose updates.
     pub restart_blocker: Option<String>,
     /// A hash of all keys and values, if it was requested.
     pub digest: Option<String>,
@@ -130,12 +130,26 @@ pub struct Status {
     pub waiting_request_count: u64,
     pub writer_count: u64,
     pub frontier_stream_count: u64,
+    /// Whether the replica is fetching what it lacks, or its region is restoring a second copy.
     pub is_repairing: bool,
+    pub redundancy: Redundancy,
     /// The streams that hold the finality watermark back.
     pub seal_blockers: Vec<SealBlocker>,
     pub members: Vec<MemberStatus>,
     pub alarms: Vec<String>,
     pub counters: Counters,
+}
+
+/// Whether the updates that a replica has applied from its region are on disk in two failure groups.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Redundancy {
+    TwoCopies,
+    /// A replica has restarted or is being removed, and the disks have not been compared since.
+    #[default]
+    Unverified,
+    /// The reachable disks have only one copy of some update. An alarm is raised until a second one is written.
+    SingleCopy,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

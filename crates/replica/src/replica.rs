@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use latchdb_command::admin::{AdminRequest, AdminResponse, Counters, MemberDefinition, Status};
+use latchdb_command::admin::{AdminRequest, AdminResponse, Counters, MemberDefinition, Redundancy, Status};
 use latchdb_command::{Frontier, PackedUpdates, ReplicaId, Request, WriterId};
 use latchdb_repair::DeltaExchange;
 use latchdb_replication::{MILLISECOND, Micros, Refusal, Replicator};
@@ -47,6 +47,9 @@ struct PostponedMessages {
     catalog_version: u32,
     next_request_at: Micros,
 }
+
+const SINGLE_COPY_ALARM: &str = "some updates are on disk in only one reachable failure group of this region: replace no \
+                                 disk until they are copied, which needs a running replica in a second failure group";
 
 pub struct Replica {
     settings: Settings,
@@ -166,7 +169,7 @@ impl Replica {
         Status {
             log_bytes: self.log_bytes,
             waiting_request_count: self.queries.get_open_count() as u64,
-            is_repairing: self.deltas.is_receiving() || self.state.get_replicator().is_fetching(),
+            is_repairing: self.deltas.is_receiving() || self.state.get_replicator().is_repairing(),
             memory_limit_bytes: self.settings.memory_limit_bytes,
             alarms: self.alarms.list_descriptions(),
             counters: self.collect_counters(),
@@ -418,6 +421,11 @@ impl Replica {
         self.checkpointer.run_timers(state, outbox);
         if state.get_replicator().find_refusal() != Some(Refusal::LogFailed) {
             alarms.clear_alarm("log_failed");
+        }
+        if state.get_replicator().get_redundancy() == Redundancy::SingleCopy {
+            alarms.raise_alarm("single_copy", SINGLE_COPY_ALARM.to_owned());
+        } else {
+            alarms.clear_alarm("single_copy");
         }
         if self.is_shutting_down && self.updates.is_idle() && !state.get_replicator().is_handover_pending() {
             self.is_shutting_down = false;

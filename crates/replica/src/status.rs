@@ -31,6 +31,18 @@ fn list_seal_blockers(
     blocking.iter().take(MAX_BLOCKER_COUNT).map(describe).collect()
 }
 
+fn describe_restart_blocker(state: &ReplicatedState) -> Option<String> {
+    let replicator = state.get_replicator();
+    if let Some(holder) = replicator.find_restart_blocker() {
+        return Some(format!(
+            "a stream shared with {} could not be closed without this replica",
+            state.get_member_name(holder)
+        ));
+    }
+    let name = state.get_member_name(replicator.find_unverified_member()?);
+    Some(format!("the updates that {name} has applied are not yet known to be on disk in two failure groups"))
+}
+
 fn list_member_statuses(state: &ReplicatedState) -> Vec<MemberStatus> {
     let table = state.get_table();
     let mut timestamps = vec![0; state.get_catalog().get_members().len()];
@@ -67,7 +79,7 @@ pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Sta
         replicator.is_admitted(Scope::Global) && (replicator.is_admitted(Scope::Regional) || is_region_destroyed);
     let blocked_timestamp =
         table.get_sealable_timestamp().min(table.get_max_timestamp().saturating_sub(SEAL_BLOCKER_LAG));
-    let restart_blocker = replicator.find_restart_blocker();
+
     Status {
         cluster_id: format!("{:016x}", state.get_cluster_id().0),
         name: member.name.clone(),
@@ -76,9 +88,8 @@ pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Sta
         is_serving: replicator.is_serving(),
         is_ready: refusal.is_none() && is_admitted && !replicator.is_backlogged(),
         refusal_reason: refusal.map(|refusal| refusal.to_string()),
-        restart_blocker: restart_blocker.map(|holder| {
-            format!("a stream shared with {} could not be closed without this replica", state.get_member_name(holder))
-        }),
+        restart_blocker: describe_restart_blocker(state),
+        redundancy: replicator.get_redundancy(),
         digest: digest.map(|digest| format!("{digest:032x}")),
         key_count: statistics.key_count,
         memory_bytes: statistics.memory_bytes,

@@ -44,6 +44,8 @@ pub struct PeerStatus {
     /// A moving average of the upper quartile of its round trips within its region.
     pub round_trip_us: u32,
     pub health: Health,
+    /// Whether it has verified two copies of what it has applied from its region.
+    pub has_two_copies: bool,
 }
 
 #[derive(Default)]

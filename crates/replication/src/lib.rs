@@ -17,6 +17,7 @@
 //! | `lag` | Decides when a state delta is cheaper than fetching |
 //! | `catch_up` | Decides when a restarted replica may answer |
 //! | `disk`, `truncation` | Tracks this replica's log and checkpoint, and collects the checkpoint frontiers of its region |
+//! | `redundancy`, `refill` | Finds what has lost its second copy, and copies it |
 //! | `prober`, `detector`, `overload` | Probes peers, and lengthens intervals and timeouts when their replies are late |
 
 mod broadcast;
@@ -41,6 +42,8 @@ mod origin;
 mod outbox;
 mod overload;
 mod prober;
+mod redundancy;
+mod refill;
 mod repair;
 mod replicator;
 mod settings;

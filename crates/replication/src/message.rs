@@ -1,7 +1,9 @@
 //! Messages between replicas. Any of them may be lost, duplicated or reordered.
 
+use std::ops::Range;
+
 use latchdb_command::{Frontier, ReplicaId, StreamId, Timestamp};
-use latchdb_stream::{Descriptor, Entry, Membership, Reply, Request, are_in_range};
+use latchdb_stream::{Batch, Descriptor, DiskReport, Entry, Membership, MissingCopy, Reply, Request, are_in_range};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
@@ -45,6 +47,14 @@ pub struct Gossip {
     /// Asks for gossip in return, with `reply_to` set to this incarnation of the sender.
     pub reply_request: Option<u64>,
     pub reply_to: Option<u64>,
+}
+
+/// The first stored batches within the `sequences` of a `ReadLog`, which end before `end`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogChunk {
+    pub descriptor: Descriptor,
+    pub batches: Vec<Batch>,
+    pub end: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,13 +135,29 @@ pub enum Message {
         round: u64,
         frontier: Frontier,
     },
+
+    QueryDisk {
+        audit_id: u64,
+    },
+    ReportDisk {
+        audit_id: u64,
+        report: DiskReport,
+    },
+    /// Asks the receiver to write a second copy.
+    RequestCopy(MissingCopy),
+    /// Asks for logged batches that are known to be committed.
+    ReadLog {
+        descriptor: Descriptor,
+        sequences: Range<u64>,
+    },
+    LogChunk(LogChunk),
 }
 
 impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
             Message::Frame { .. } | Message::Forward { .. } | Message::Gather { .. } => Lane::Broadcast,
-            Message::Fetched { .. } => Lane::Repair,
+            Message::Fetched { .. } | Message::LogChunk(_) => Lane::Repair,
             _ => Lane::Control,
         }
     }
@@ -139,7 +165,7 @@ impl Message {
     /// Whether the message names only known replicas, and has no number that could overflow.
     pub(crate) fn is_valid(&self, membership: &Membership) -> bool {
         match self {
-            Message::Probe { .. } | Message::QueryCheckpoint { .. } => true,
+            Message::Probe { .. } | Message::QueryCheckpoint { .. } | Message::QueryDisk { .. } => true,
             Message::ProbeReply { sent_at, status, .. } => are_in_range([*sent_at, status.active_generation]),
             Message::Request(request) => membership.is_valid_request(request),
             Message::Reply(reply) => membership.is_valid_reply(reply),
@@ -166,6 +192,12 @@ impl Message {
                     && descriptor.is_none_or(|descriptor| membership.is_valid_descriptor(&descriptor))
             }
             Message::ReportCheckpoint { frontier, .. } => membership.is_valid_frontier(frontier),
+            Message::ReportDisk { report, .. } => membership.is_valid_frontier(&report.checkpoint),
+            Message::RequestCopy(copy) => membership.is_valid_copy(copy),
+            Message::ReadLog { descriptor, .. } => membership.is_valid_descriptor(descriptor),
+            Message::LogChunk(LogChunk { descriptor, batches, .. }) => {
+                membership.is_valid_descriptor(descriptor) && membership.are_valid_batches(descriptor.stream, batches)
+            }
         }
     }
 }

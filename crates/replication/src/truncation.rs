@@ -6,14 +6,11 @@ use latchdb_command::{Frontier, ReplicaId};
 use latchdb_stream::{CheckpointRound, HeldStreams, Truncation};
 use rand::RngExt;
 
-use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::clock::{Micros, SECOND};
 use crate::message::Message;
 use crate::outbox::{Outbox, Output};
 use crate::view::{ClusterView, Random};
 
-const ROUND_INTERVAL: Micros = 250 * MILLISECOND;
-/// Bounds the queries per second in a large region.
-const ROUND_INTERVAL_PER_MEMBER: Micros = 50 * MILLISECOND;
 /// A small log is kept while another region is unreachable, and for this long after. Its replicas can then replay it
 /// even if this region restarts meanwhile, after which a state delta would have every key.
 const RETENTION_PERIOD: Micros = 10 * SECOND;
@@ -65,7 +62,7 @@ impl Truncator {
         }
         let members = view.membership.get_region_members(view.region).to_vec();
         self.round = random.random();
-        self.round_ends_at = view.now + ROUND_INTERVAL.max(ROUND_INTERVAL_PER_MEMBER * members.len() as u64);
+        self.round_ends_at = view.now + view.get_round_interval();
         let is_urgent = is_log_filling(view, held);
         if is_urgent
             || held.has_truncatable_records(

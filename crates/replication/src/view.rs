@@ -5,7 +5,7 @@ use latchdb_stream::{Holder, Membership, Scope, StreamTable};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::clock::Micros;
+use crate::clock::{MILLISECOND, Micros};
 use crate::detector::FailureDetector;
 use crate::grid::Grid;
 use crate::health::{Health, PeerStatus};
@@ -16,6 +16,9 @@ use crate::settings::ReplicationSettings;
 const FRAME_INTERVAL: Micros = 1500;
 /// The same in a grid, where a member sends to its row or to its column, and only for one region.
 const GRID_FRAME_INTERVAL: Micros = 750;
+const ROUND_INTERVAL: Micros = 250 * MILLISECOND;
+/// Bounds the queries per second in a large region.
+const ROUND_INTERVAL_PER_MEMBER: Micros = 50 * MILLISECOND;
 
 /// The seeded generator that all parts share.
 pub(crate) type Random = ChaCha8Rng;
@@ -60,6 +63,11 @@ impl ClusterView {
             return Some(self.status);
         }
         self.detector.get_live_status(replica, self.now).filter(|_| self.membership.is_member(replica))
+    }
+
+    /// Returns the last known incarnation of `replica`, or 0.
+    pub fn get_last_incarnation(&self, replica: ReplicaId) -> u64 {
+        if replica == self.replica { self.status.incarnation } else { self.detector.get_last_incarnation(replica) }
     }
 
     pub fn is_live(&self, replica: ReplicaId) -> bool {
@@ -153,6 +161,11 @@ impl ClusterView {
         self.settings
             .batch_interval_us
             .unwrap_or(self.overload.scale_interval((20 * cluster_size).clamp(minimum, 20_000)))
+    }
+
+    /// Returns the interval between two queries to every member of this region.
+    pub fn get_round_interval(&self) -> Micros {
+        ROUND_INTERVAL.max(ROUND_INTERVAL_PER_MEMBER * self.membership.get_region_members(self.region).len() as u64)
     }
 
     /// Returns a time between `delay` and twice `delay` from now.

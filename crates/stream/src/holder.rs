@@ -4,13 +4,14 @@
 //! exception is the last of three votes; see `Quorum::Holders`.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use latchdb_command::{Frontier, ReplicaId, StreamId};
+use rangemap::RangeSet;
 
 use crate::entry::{Batch, Close, Descriptor, Entry, Holder};
 use crate::message::{Ballot, CloseValue, Promise, Reply, Request};
-use crate::record::Record;
+use crate::record::{DiskReport, LoggedEntries, Record};
 use crate::table::StreamTable;
 
 /// What a holder reads about its own process.
@@ -57,6 +58,9 @@ struct HeldStream {
     /// Set by a forced close, whose length is the longest applied prefix: no batch may be applied until it is decided.
     is_frozen: bool,
     byte_count: usize,
+    /// The part of `batches` and `close` that the log is known to have. That is all of it, unless a write has failed.
+    logged_batches: RangeSet<u64>,
+    is_close_logged: bool,
 }
 
 impl HeldStream {
@@ -75,6 +79,7 @@ impl HeldStream {
     }
 
     fn insert_batch(&mut self, batch: Batch) {
+        self.logged_batches.insert(batch.sequence..batch.sequence + 1);
         self.byte_count += batch.get_size();
         self.byte_count -= self.batches.insert(batch.sequence, batch).map_or(0, |replaced| replaced.get_size());
     }
@@ -190,6 +195,7 @@ impl HeldStreams {
                 held.descriptor = Some(close.descriptor);
                 held.committed = close.length;
                 held.close = Some(*close);
+                held.is_close_logged = true;
             }
             Record::Removed(_) | Record::Probe => {}
         }
@@ -204,6 +210,54 @@ impl HeldStreams {
     pub fn store_close(&mut self, close: &Close) -> Option<Record> {
         self.streams.get(&close.descriptor.stream).filter(|held| held.close.is_none())?;
         Some(self.store_record(Record::Close(Box::new(*close))))
+    }
+
+    /// Stores a decided `close` as a second copy. Returns the record to log, unless the log has it.
+    #[must_use]
+    pub fn store_close_copy(&mut self, close: Box<Close>) -> Option<Record> {
+        let is_logged = self.streams.get(&close.descriptor.stream).is_some_and(|held| held.is_close_logged);
+        (!is_logged).then(|| self.store_record(Record::Close(close)))
+    }
+
+    /// Stores a committed `batch` as a second copy, whether or not `descriptor` names this replica. Returns the record
+    /// to log, unless the log has it.
+    #[must_use]
+    pub fn store_batch_copy(&mut self, table: &StreamTable, descriptor: Descriptor, batch: Batch) -> Option<Record> {
+        let (stream, committed) = (batch.stream, batch.sequence);
+        // A forced close may discard a committed batch that no vote has reported.
+        if self.is_frozen(stream) || self.find_close(table, stream).is_some_and(|close| close.length < committed) {
+            return None;
+        }
+        self.find_unlogged_batch(stream, &(committed..committed + 1))?;
+        Some(self.store_record(Record::Batch { batch, committed, descriptor: Some(Box::new(descriptor)) }))
+    }
+
+    /// Returns the first of `sequences` whose batch the log may lack.
+    pub fn find_unlogged_batch(&self, stream: StreamId, sequences: &Range<u64>) -> Option<u64> {
+        match self.streams.get(&stream) {
+            Some(held) => held.logged_batches.gaps(sequences).next().map(|gap| gap.start),
+            None => sequences.clone().next(),
+        }
+    }
+
+    /// Returns what the disk has once every record so far is synced. A replica whose log has failed reports nothing.
+    pub fn build_disk_report(&self, checkpoint: &Frontier) -> DiskReport {
+        let describe = |held: &HeldStream| LoggedEntries {
+            batches: held.logged_batches.iter().cloned().collect(),
+            has_close: held.is_close_logged,
+        };
+        DiskReport {
+            checkpoint: checkpoint.clone(),
+            log: self.streams.iter().map(|(&stream, held)| (stream, describe(held))).collect(),
+        }
+    }
+
+    /// Call when a failed log works again. It may lack any record from before.
+    pub fn handle_log_recovery(&mut self) {
+        for held in self.streams.values_mut() {
+            held.logged_batches.clear();
+            held.is_close_logged = false;
+        }
     }
 
     fn store_record(&mut self, record: Record) -> Record {
@@ -325,6 +379,7 @@ impl HeldStreams {
             while let Some(entry) = held.batches.first_entry().filter(|entry| *entry.key() <= position) {
                 held.byte_count -= entry.remove().get_size();
             }
+            held.logged_batches.remove(0..position.saturating_add(1));
             position != u64::MAX
         });
     }

@@ -11,6 +11,7 @@
 //! | `holder`, `proposal` | A stream has one `Close`, whose length covers every committed batch |
 //! | `table`, `counted`, `watermark` | A key is final only when no counted stream can change it |
 //! | `truncation` | Some checkpoint dominates every truncated batch of a region |
+//! | `copies` | What is applied survives the loss of any one failure group |
 //! | `validation` | Decoded input names only known replicas, and no number in it can overflow |
 //!
 //! # Obligations of the caller
@@ -24,6 +25,7 @@
 //! 5. Validate updates, check [`OwnStream::is_admitted`] and append, with no change to the table in between.
 //! 6. Report a checkpoint only once it is synced, and only if [`may_report_checkpoint`].
 
+mod copies;
 mod counted;
 mod entry;
 mod holder;
@@ -38,13 +40,14 @@ mod truncation;
 mod validation;
 mod watermark;
 
+pub use copies::{MissingCopy, RegionDisks};
 pub use entry::{Batch, Close, Control, Descriptor, Entry, Holder};
 pub use holder::{Effect, HeldStreams, HolderState};
 pub use membership::Membership;
 pub use message::{Ballot, CloseValue, Promise, Reply, Request};
 pub use origin::{BatchContent, OwnStream};
 pub use proposal::{Proposal, ProposalStep, Quorum};
-pub use record::Record;
+pub use record::{DiskReport, LoggedEntries, Record};
 pub use stream_map::StreamMap;
 pub use table::{BatchOutcome, BlockingStream, StreamState, StreamTable, are_valid_streams};
 pub use truncation::{CheckpointRound, Truncation, may_report_checkpoint};

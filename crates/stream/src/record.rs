@@ -1,6 +1,9 @@
 //! What a holder logs. The encoding is positional, so new variants go last.
 
-use latchdb_command::{ReplicaId, StreamId};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use latchdb_command::{Frontier, ReplicaId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Batch, Close, Descriptor};
@@ -46,4 +49,18 @@ impl Record {
             Record::Probe => (Self::REMOVED_STREAM, 0),
         }
     }
+}
+
+/// The records of one stream in one log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedEntries {
+    pub batches: Vec<Range<u64>>,
+    pub has_close: bool,
+}
+
+/// What one replica has synced.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub checkpoint: Frontier,
+    pub log: BTreeMap<StreamId, LoggedEntries>,
 }

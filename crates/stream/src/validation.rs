@@ -5,6 +5,7 @@
 
 use latchdb_command::{Frontier, StreamId};
 
+use crate::copies::MissingCopy;
 use crate::entry::{Batch, Close, Descriptor, Entry};
 use crate::membership::Membership;
 use crate::message::{Ballot, CloseValue, Reply, Request};
@@ -52,12 +53,12 @@ impl Membership {
         self.is_known(ballot.proposer.replica)
             && ballot.round < MAX_NUMBER
             && value.is_none_or(|value| {
-                self.is_valid_close(&value.close) && self.is_valid_tail(value.close.descriptor.stream, &value.tail)
+                self.is_valid_close(&value.close) && self.are_valid_batches(value.close.descriptor.stream, &value.tail)
             })
     }
 
-    fn is_valid_tail(&self, stream: StreamId, tail: &[Batch]) -> bool {
-        tail.iter().all(|batch| batch.stream == stream && self.is_valid_batch(batch))
+    pub fn are_valid_batches(&self, stream: StreamId, batches: &[Batch]) -> bool {
+        batches.iter().all(|batch| batch.stream == stream && self.is_valid_batch(batch))
     }
 
     pub fn are_valid_entries(&self, entries: &[Entry]) -> bool {
@@ -72,7 +73,7 @@ impl Membership {
             Request::Append { descriptor, committed, batch } => {
                 self.is_valid_descriptor(descriptor)
                     && *committed < batch.sequence
-                    && self.is_valid_tail(descriptor.stream, std::slice::from_ref(batch))
+                    && self.are_valid_batches(descriptor.stream, std::slice::from_ref(batch))
             }
             Request::Prepare { descriptor, ballot, .. } => {
                 self.is_valid_descriptor(descriptor) && self.is_valid_vote(ballot, None)
@@ -87,11 +88,21 @@ impl Membership {
             Reply::Appended { sequence, .. } => *sequence < MAX_NUMBER,
             Reply::Promise(promise) => {
                 promise.length < MAX_NUMBER
-                    && self.is_valid_tail(promise.stream, &promise.tail)
+                    && self.are_valid_batches(promise.stream, &promise.tail)
                     && promise.accepted.as_ref().is_none_or(|(ballot, value)| self.is_valid_vote(ballot, Some(value)))
             }
             Reply::Rejected { promised, .. } => self.is_valid_vote(promised, None),
             Reply::Closed(close) => self.is_valid_close(close),
+        }
+    }
+
+    pub fn is_valid_copy(&self, copy: &MissingCopy) -> bool {
+        match copy {
+            MissingCopy::Batches { descriptor, source, .. } => {
+                self.is_valid_descriptor(descriptor) && self.is_known(*source)
+            }
+            MissingCopy::Close(close) => self.is_valid_close(close),
+            MissingCopy::Checkpoint => true,
         }
     }
 

@@ -49,6 +49,7 @@ impl Replicator {
             byte_count += entry.get_size();
             self.view.table.apply_entry(&entry, &self.view.membership);
             let region = self.view.membership.get_stream_region(entry.get_stream());
+            self.redundancy.observe_entry(&self.view, region, entry.get_stream());
             match &entry {
                 Entry::Batch(batch) => self.cache_batch(region, batch),
                 Entry::Close(_) => self.counters.closed_streams += 1,

@@ -32,7 +32,9 @@ impl Replicator {
     /// Reports that the records up to `ticket` are on disk, except those whose failure was reported.
     pub fn handle_sync(&mut self, ticket: SyncTicket) {
         self.disk.handle_sync(&self.view, &mut self.outbox, ticket);
-        self.view.status.can_vote = self.disk.is_log_working();
+        if self.disk.is_log_working() && !std::mem::replace(&mut self.view.status.can_vote, true) {
+            self.held.handle_log_recovery();
+        }
         self.deliver_loopback();
     }
 

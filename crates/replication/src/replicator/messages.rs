@@ -9,6 +9,7 @@ use super::Replicator;
 use crate::gossip::build_gossip_reply;
 use crate::health::PeerStatus;
 use crate::message::{Gossip, Message};
+use crate::refill::read_chunk;
 use crate::repair::FetchReply;
 
 impl Replicator {
@@ -97,6 +98,16 @@ impl Replicator {
                 }
             }
             Message::ReportCheckpoint { round, frontier } => self.truncator.handle_report(source, round, frontier),
+            Message::QueryDisk { audit_id } => self.report_disk(source, audit_id),
+            Message::ReportDisk { audit_id, report } => self.redundancy.handle_report(source, audit_id, report),
+            Message::RequestCopy(copy) => self.write_copy(copy),
+            Message::ReadLog { descriptor, sequences } => {
+                outbox.send_message(source, Message::LogChunk(read_chunk(&self.held, descriptor, sequences)));
+            }
+            Message::LogChunk(chunk) => {
+                self.inbox.schedule_stream(chunk.descriptor.stream);
+                self.refiller.handle_chunk(view, outbox, &mut self.held, source, chunk);
+            }
         }
     }
 

@@ -4,6 +4,7 @@
 
 mod append;
 mod apply;
+mod copies;
 mod durability;
 mod holding;
 mod messages;
@@ -11,6 +12,7 @@ mod shutdown;
 mod state_delta;
 mod timers;
 
+use latchdb_command::admin::Redundancy;
 use latchdb_command::{RegionId, ReplicaId, Timestamp};
 use latchdb_stream::{HeldStreams, Membership, StreamTable};
 use rand::{RngExt, SeedableRng};
@@ -32,6 +34,8 @@ use crate::origin::Origin;
 use crate::outbox::{Outbox, Output};
 use crate::overload::OverloadEstimate;
 use crate::prober::Prober;
+use crate::redundancy::RedundancyMonitor;
+use crate::refill::LogRefiller;
 use crate::repair::Repairer;
 use crate::settings::ReplicationSettings;
 use crate::truncation::Truncator;
@@ -75,6 +79,8 @@ pub struct Replicator {
     repairer: Repairer,
     catch_up: CatchUp,
     truncator: Truncator,
+    redundancy: RedundancyMonitor,
+    refiller: LogRefiller,
     /// Heartbeats may exceed the log limit, so that seals continue, but only by half. The mirrors then close the stream.
     is_log_overfull: bool,
     /// The applied bytes of this region when a majority of it was last reachable.
@@ -104,6 +110,7 @@ impl Replicator {
                 is_backlogged: false,
                 round_trip_us: 0,
                 health: Health::Normal,
+                has_two_copies: false,
             },
             settings: options.settings,
             table: StreamTable::new(&options.membership, options.initial_region_count),
@@ -132,6 +139,8 @@ impl Replicator {
             repairer: Repairer::default(),
             catch_up: CatchUp::new(now),
             truncator: Truncator::default(),
+            redundancy: RedundancyMonitor::default(),
+            refiller: LogRefiller::default(),
             is_log_overfull: false,
             majority_bytes: None,
             backlogged_since: None,
@@ -195,8 +204,10 @@ impl Replicator {
         self.catch_up.has_waited_for_peers(self.view.now)
     }
 
-    pub fn is_fetching(&self) -> bool {
+    /// Whether an entry is overdue, or a second copy that this region can make is not confirmed yet.
+    pub fn is_repairing(&self) -> bool {
         self.repairer.is_fetching()
+            || (self.get_redundancy() != Redundancy::TwoCopies && !self.has_single_failure_group())
     }
 
     /// Adds replicas, each with its region and failure group. A new region comes with three failure groups at once.
@@ -218,6 +229,7 @@ impl Replicator {
                 // The region has no hub any more. Repair delivers what was on its way to one.
                 self.gatherer = Gatherer::default();
             }
+            self.redundancy.observe_processes(&self.view);
             // This replica may now have one of the last copies of what the removed ones stored.
             self.disk.request_checkpoint(&self.view);
             self.disk.write_removals(&mut self.outbox, self.view.membership.list_removed());

@@ -56,6 +56,7 @@ impl Replicator {
     /// Takes over the positions in `regions` from the table of a snapshot that is fully installed.
     pub fn adopt_streams(&mut self, streams: &[StreamState], regions: RegionSet) {
         self.view.table.adopt_streams(streams, regions);
+        self.redundancy.invalidate_regions(regions);
         self.inbox.schedule_all_streams(&self.held);
     }
 }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
+use latchdb_command::admin::Redundancy;
 use latchdb_stream::Descriptor;
 
 use super::Replicator;
@@ -60,6 +61,8 @@ impl Replicator {
         let has_unclosed_streams = self.closer.list_open_streams().any(|open| !view.is_running(open.holders[0]));
         self.catch_up.run_timers(view, outbox, &relays, has_unclosed_streams);
         self.truncator.run_timers(view, outbox, random, &mut self.held, self.disk.get_checkpoint());
+        self.redundancy.run_timers(view, outbox, random, self.catch_up.is_caught_up());
+        self.view.status.has_two_copies = self.get_redundancy() == Redundancy::TwoCopies;
     }
 
     fn update_load_estimates(&mut self) {

@@ -101,7 +101,8 @@ pub struct Cluster {
     notices: VecDeque<Notice>,
     random: Random,
     genesis: Genesis,
-    settings: Settings,
+    /// Those of the next process that starts.
+    pub settings: Settings,
     region_names: Vec<String>,
     nodes: Vec<Node>,
     invariants: Invariants,

@@ -6,3 +6,4 @@ mod closing;
 mod corruption;
 mod repair;
 mod script;
+mod two_copies;

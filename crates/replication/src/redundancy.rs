@@ -1,0 +1,168 @@
+//! Keeps everything that this replica has applied on disk in two failure groups.
+//!
+//! The commit rule guarantees that for as long as no holder restarts or is removed, so a healthy region exchanges
+//! nothing for it. After such an event, each replica of the region runs an **audit**: it collects the disk reports of
+//! the region, asks `latchdb-stream` which copies are missing, and requests them. It repeats that until none is.
+//!
+//! Another region audits its own streams. While no replica there vouches for them, they are audited here too.
+
+use std::collections::BTreeMap;
+
+use latchdb_command::admin::Redundancy;
+use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId, StreamId};
+use latchdb_stream::{DiskReport, Holder, MissingCopy, RegionDisks};
+use rand::RngExt;
+
+use crate::clock::Micros;
+use crate::message::Message;
+use crate::outbox::Outbox;
+use crate::view::{ClusterView, Random};
+
+struct Audit {
+    id: u64,
+    regions: RegionSet,
+    /// Those of `regions` for which no event has outdated this audit.
+    current_regions: RegionSet,
+    /// What was applied before the reports were requested.
+    frontier: Frontier,
+    reports: BTreeMap<ReplicaId, DiskReport>,
+}
+
+#[derive(Default)]
+pub(crate) struct RedundancyMonitor {
+    /// The last known process of each member of this region whose disk counts.
+    processes: Vec<Holder>,
+    /// The members that are about to be removed, and until when that is assumed.
+    excluded: BTreeMap<ReplicaId, Micros>,
+    /// The regions whose applied entries have two copies on the disks of this region.
+    verified: RegionSet,
+    /// The other regions in which a reachable replica reports two copies.
+    delegated: RegionSet,
+    /// Whether the last audit found a batch without two copies, in a region for which this one is responsible.
+    has_single_copy: bool,
+    audit: Option<Audit>,
+    next_audit_at: Micros,
+}
+
+impl RedundancyMonitor {
+    pub fn get_redundancy(&self, view: &ClusterView) -> Redundancy {
+        if self.has_single_copy || view.membership.has_single_failure_group(view.replica) {
+            Redundancy::SingleCopy
+        } else if list_owned_regions(view).difference(self.verified).is_empty() {
+            Redundancy::TwoCopies
+        } else {
+            Redundancy::Unverified
+        }
+    }
+
+    /// Whether the applied entries of every region are known to have two copies, and those up to `unapplied` too.
+    pub fn covers_state(&self, view: &ClusterView, unapplied: &Frontier) -> bool {
+        let is_delegated =
+            |&(stream, _): &(StreamId, u64)| self.delegated.contains(view.membership.get_stream_region(stream));
+        view.membership.list_regions().all(|region| self.verified.union(self.delegated).contains(region))
+            && unapplied.get_positions().iter().all(is_delegated)
+    }
+
+    /// Stops counting the disks of `replicas`, for as long as this call is repeated.
+    pub fn exclude_replicas(&mut self, view: &ClusterView, replicas: &[ReplicaId]) {
+        self.excluded.extend(replicas.iter().map(|&replica| (replica, view.now + view.get_round_interval())));
+        self.observe_processes(view);
+    }
+
+    pub fn invalidate_regions(&mut self, regions: RegionSet) {
+        self.verified = self.verified.difference(regions);
+        if let Some(audit) = &mut self.audit {
+            audit.current_regions = audit.current_regions.difference(regions);
+        }
+    }
+
+    /// Notes that an entry of `stream`, a stream of `region`, was applied.
+    pub fn observe_entry(&mut self, view: &ClusterView, region: RegionId, stream: StreamId) {
+        let has_lost_process = |holder: &Holder| {
+            holder.incarnation != 0
+                && (!self.is_counted(view, holder.replica)
+                    || ![0, holder.incarnation].contains(&view.get_last_incarnation(holder.replica)))
+        };
+        if region != view.region
+            || view.table.get_stream(stream).is_none_or(|state| state.descriptor.holders.iter().any(has_lost_process))
+        {
+            self.invalidate_regions(RegionSet::from_iter([region]));
+        }
+    }
+
+    fn is_counted(&self, view: &ClusterView, replica: ReplicaId) -> bool {
+        view.membership.is_member(replica) && !self.excluded.contains_key(&replica)
+    }
+
+    /// A new process may have an old or an empty disk, and a removed member has none.
+    pub fn observe_processes(&mut self, view: &ClusterView) {
+        let members =
+            view.membership.get_region_members(view.region).iter().filter(|&&member| self.is_counted(view, member));
+        let processes = members.map(|&replica| Holder { replica, incarnation: view.get_last_incarnation(replica) });
+        if !processes.clone().eq(self.processes.iter().copied()) {
+            self.processes = processes.collect();
+            self.invalidate_regions(RegionSet::ALL);
+        }
+    }
+
+    pub fn handle_report(&mut self, source: ReplicaId, audit_id: u64, report: DiskReport) {
+        if let Some(audit) = self.audit.as_mut().filter(|audit| audit.id == audit_id) {
+            audit.reports.insert(source, report);
+        }
+    }
+
+    /// A replica that is not `is_caught_up` has not heard from its peers yet, and starts no audit.
+    pub fn run_timers(&mut self, view: &ClusterView, outbox: &mut Outbox, random: &mut Random, is_caught_up: bool) {
+        self.excluded.retain(|_, until| view.now < *until);
+        self.observe_processes(view);
+        let vouches = |&member: &ReplicaId| view.get_live_status(member).is_some_and(|status| status.has_two_copies);
+        let remote_regions = view.membership.list_regions().filter(|&region| region != view.region);
+        self.delegated =
+            remote_regions.filter(|&region| view.membership.get_region_members(region).iter().any(vouches)).collect();
+
+        let reporters = Vec::from_iter(
+            self.processes.iter().filter(|&&process| view.is_running(process)).map(|process| process.replica),
+        );
+        let is_due = view.now >= self.next_audit_at;
+        let is_complete = |audit: &mut Audit| reporters.iter().all(|reporter| audit.reports.contains_key(reporter));
+        if let Some(audit) = self.audit.take_if(|audit| is_due || is_complete(audit)) {
+            self.finish_audit(view, outbox, audit);
+        }
+        let regions =
+            RegionSet::from_iter(view.membership.list_regions()).difference(self.verified.union(self.delegated));
+        if is_due && is_caught_up && !regions.is_empty() {
+            let (id, frontier) = (random.random(), view.table.get_full_frontier());
+            self.audit = Some(Audit { id, regions, current_regions: regions, frontier, reports: BTreeMap::new() });
+            self.next_audit_at = view.now + view.overload.scale_timeout(view.get_round_interval());
+            outbox.multicast_message(reporters, Message::QueryDisk { audit_id: id });
+        }
+    }
+
+    fn finish_audit(&mut self, view: &ClusterView, outbox: &mut Outbox, audit: Audit) {
+        let disks = RegionDisks::new(&view.membership, &view.table, view.region, audit.reports);
+        let mut has_single_copy = false;
+        for region in audit.regions.iter() {
+            let mut frontier = audit.frontier.clone();
+            frontier.retain(|stream, _| view.membership.get_stream_region(stream) == region);
+            let missing = disks.find_missing_copies(&frontier);
+            if missing.is_empty() && audit.current_regions.contains(region) {
+                self.verified.insert(region);
+            }
+            // An unreachable region probably has its disks. The regular checkpoints cover its entries soon enough.
+            if list_owned_regions(view).contains(region) {
+                has_single_copy |= missing.iter().any(|(_, copy)| !matches!(copy, MissingCopy::Close(_)));
+                for (writer, copy) in missing {
+                    outbox.multicast_message(Vec::from_iter(writer), Message::RequestCopy(copy));
+                }
+            }
+        }
+        // An excluded member still has its disk, so what is missing without it raises no alarm.
+        self.has_single_copy = has_single_copy && (self.has_single_copy || self.excluded.is_empty());
+    }
+}
+
+/// Returns the regions whose entries this region must store: itself, and those without members.
+fn list_owned_regions(view: &ClusterView) -> RegionSet {
+    let is_owned = |&region: &RegionId| region == view.region || view.membership.get_region_members(region).is_empty();
+    view.membership.list_regions().filter(is_owned).collect()
+}

@@ -1,0 +1,60 @@
+//! Reports whether the applied state has two copies, and writes the copies that peers request.
+
+use latchdb_command::admin::Redundancy;
+use latchdb_command::{Frontier, ReplicaId};
+use latchdb_stream::MissingCopy;
+
+use super::Replicator;
+use crate::message::Message;
+
+impl Replicator {
+    /// Returns whether the applied entries of this region, and of destroyed regions, are on disk in two failure groups.
+    pub fn get_redundancy(&self) -> Redundancy {
+        self.redundancy.get_redundancy(&self.view)
+    }
+
+    /// Whether `replicas` can be removed. Repeat the call at every timer run until it returns `true`: meanwhile this
+    /// region copies whatever would lose its second copy.
+    pub fn has_two_copies_without(&mut self, replicas: &[ReplicaId]) -> bool {
+        self.redundancy.exclude_replicas(&self.view, replicas);
+        self.get_redundancy() == Redundancy::TwoCopies
+    }
+
+    /// Whether a state has two copies that consists of the applied entries of all regions, and of updates up to
+    /// `unapplied`. Only then may an update be acknowledged because the state contains it.
+    pub fn has_two_copies_of_state(&self, unapplied: &Frontier) -> bool {
+        self.redundancy.covers_state(&self.view, unapplied)
+    }
+
+    /// Returns a reachable member of this region, perhaps this one, that has not verified two copies of what it has
+    /// applied. That may be more than this replica has.
+    pub fn find_unverified_member(&self) -> Option<ReplicaId> {
+        let is_unverified =
+            |&peer: &ReplicaId| self.view.get_live_status(peer).is_some_and(|status| !status.has_two_copies);
+        (self.get_redundancy() != Redundancy::TwoCopies)
+            .then_some(self.view.replica)
+            .or_else(|| self.view.list_local_peers().find(is_unverified))
+    }
+
+    pub(super) fn report_disk(&mut self, auditor: ReplicaId, audit_id: u64) {
+        if self.disk.is_log_working() {
+            let report = self.held.build_disk_report(self.disk.get_checkpoint());
+            self.outbox.send_after_sync(auditor, Message::ReportDisk { audit_id, report });
+        }
+    }
+
+    pub(super) fn write_copy(&mut self, copy: MissingCopy) {
+        match copy {
+            MissingCopy::Batches { descriptor, source, sequences } => {
+                self.refiller.begin_transfer(&self.view, &mut self.outbox, &self.held, source, descriptor, sequences);
+            }
+            MissingCopy::Close(close) => {
+                self.inbox.schedule_stream(close.descriptor.stream);
+                if let Some(record) = self.held.store_close_copy(close) {
+                    self.outbox.write_record(record);
+                }
+            }
+            MissingCopy::Checkpoint => self.disk.request_checkpoint(&self.view),
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Decides whether a frontier has **two copies**, so that it survives the loss of any one failure group.
+//!
+//! A commit puts a batch into the logs of two failure groups, and truncation replaces those by the checkpoints of a
+//! majority. A lost or removed disk breaks that, and this module says which copies restore it.
+//!
+//! Logs and checkpoints are not interchangeable. Batches from many logs can be replayed together, but two checkpoints
+//! of a region merge only if one dominates. So a batch that is still in some log needs a second log until a majority
+//! has checkpointed it, and the batches that are in no log need two checkpoints that each cover all of them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{Close, Descriptor};
+use crate::membership::Membership;
+use crate::record::DiskReport;
+use crate::table::StreamTable;
+
+/// What one replica must write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MissingCopy {
+    /// The committed batches within `sequences` that the log of `source` has.
+    Batches {
+        descriptor: Descriptor,
+        source: ReplicaId,
+        sequences: Range<u64>,
+    },
+    Close(Box<Close>),
+    Checkpoint,
+}
+
+/// The disks of one region that count. A member without a report is assumed to have nothing.
+pub struct RegionDisks<'a> {
+    membership: &'a Membership,
+    table: &'a StreamTable,
+    region: RegionId,
+    /// Their checkpoints list retired streams too.
+    reports: BTreeMap<ReplicaId, DiskReport>,
+}
+
+/// The batches of one stream that lack a log in two failure groups.
+struct LogGaps {
+    descriptor: Descriptor,
+    /// In the logs of at most one group.
+    unmirrored: RangeSet<u64>,
+    /// The last batch that is in no log, or 0.
+    last_unlogged: u64,
+}
+
+impl<'a> RegionDisks<'a> {
+    pub fn new(
+        membership: &'a Membership,
+        table: &'a StreamTable,
+        region: RegionId,
+        mut reports: BTreeMap<ReplicaId, DiskReport>,
+    ) -> RegionDisks<'a> {
+        reports.retain(|reporter, _| membership.get_region_members(region).contains(reporter));
+        reports.values_mut().for_each(|report| report.checkpoint = table.expand_frontier(&report.checkpoint));
+        RegionDisks { membership, table, region, reports }
+    }
+
+    /// Returns the copies that `frontier` lacks, which are none exactly if it has two. Each comes with the reporter
+    /// that should write it, if there is one.
+    ///
+    /// `frontier` is applied in the table, and lists the streams of one region, retired ones included. That may be
+    /// another region, whose own disks are lost.
+    pub fn find_missing_copies(&self, frontier: &Frontier) -> Vec<(Option<ReplicaId>, MissingCopy)> {
+        let states = frontier
+            .get_positions()
+            .iter()
+            .filter_map(|&(stream, sequence)| Some((self.table.get_stream(stream)?, sequence)));
+        let gaps = Vec::from_iter(
+            states
+                .clone()
+                .map(|(state, sequence)| self.find_log_gaps(state.descriptor, sequence.min(state.get_batch_count()))),
+        );
+        let mut missing = Vec::new();
+
+        let owners = self.list_checkpoint_owners(&gaps, |gaps| gaps.unmirrored.last().map_or(0, |last| last.end - 1));
+        if !self.membership.is_majority(self.region, |member| owners.contains(&member))
+            || !self.spans_two_groups(&owners)
+        {
+            let owners = self.list_checkpoint_owners(&gaps, |gaps| gaps.last_unlogged);
+            missing.extend(gaps.iter().flat_map(|gaps| self.list_batch_copies(gaps)));
+            if !self.spans_two_groups(&owners) {
+                // These checkpoints will have every `Close` too.
+                missing.extend(
+                    self.select_writers(owners, None).into_iter().map(|writer| (writer, MissingCopy::Checkpoint)),
+                );
+                return missing;
+            }
+        }
+        let closes = states.filter_map(|(state, sequence)| state.close.filter(|close| close.length < sequence));
+        missing.extend(closes.flat_map(|close| self.list_close_copies(close)));
+        missing
+    }
+
+    fn list_logs(&self, stream: StreamId) -> impl Iterator<Item = (ReplicaId, RangeSet<u64>)> {
+        let logs = self.reports.iter().filter_map(move |(&owner, report)| Some((owner, report.log.get(&stream)?)));
+        logs.map(|(owner, logged)| (owner, logged.batches.iter().filter(|range| !range.is_empty()).cloned().collect()))
+    }
+
+    fn find_log_gaps(&self, descriptor: Descriptor, batch_count: u64) -> LogGaps {
+        let logs = Vec::from_iter(self.list_logs(descriptor.stream));
+        let (mut logged, mut mirrored) = (RangeSet::new(), RangeSet::new());
+        for (index, (owner, batches)) in logs.iter().enumerate() {
+            logged.extend(batches.iter().cloned());
+            for (_, others) in
+                logs[..index].iter().filter(|other| !self.membership.is_same_failure_group(*owner, other.0))
+            {
+                mirrored.extend(batches.intersection(others));
+            }
+        }
+        let sequences = 1..batch_count + 1;
+        let last_unlogged = logged.gaps(&sequences).last().map_or(0, |gap| gap.end - 1);
+        LogGaps { descriptor, unmirrored: mirrored.gaps(&sequences).collect(), last_unlogged }
+    }
+
+    /// Returns the reporters whose checkpoint reaches `get_sequence` in every stream.
+    fn list_checkpoint_owners(&self, gaps: &[LogGaps], get_sequence: impl Fn(&LogGaps) -> u64) -> Vec<ReplicaId> {
+        let frontier = gaps.iter().map(|gaps| (gaps.descriptor.stream, get_sequence(gaps))).collect();
+        self.reports
+            .iter()
+            .filter(|(_, report)| report.checkpoint.dominates(&frontier))
+            .map(|(&owner, _)| owner)
+            .collect()
+    }
+
+    fn list_batch_copies(&self, gaps: &LogGaps) -> impl Iterator<Item = (Option<ReplicaId>, MissingCopy)> {
+        self.list_logs(gaps.descriptor.stream).filter_map(|(source, batches)| {
+            let sequences = batches.intersection(&gaps.unmirrored).reduce(|first, last| first.start..last.end)?;
+            let writer = self.select_writer(&[source], Some(gaps.descriptor));
+            Some((writer, MissingCopy::Batches { descriptor: gaps.descriptor, source, sequences }))
+        })
+    }
+
+    /// Any replica can supply a `Close` from its table, so a checkpoint is as good as a log.
+    fn list_close_copies(&self, close: Close) -> impl Iterator<Item = (Option<ReplicaId>, MissingCopy)> {
+        let stream = close.descriptor.stream;
+        let has_close = |report: &DiskReport| {
+            report.checkpoint.get_sequence(stream) > close.length
+                || report.log.get(&stream).is_some_and(|logged| logged.has_close)
+        };
+        let owners = self.reports.iter().filter(|(_, report)| has_close(report)).map(|(&owner, _)| owner).collect();
+        let writers = self.select_writers(owners, Some(close.descriptor));
+        writers.into_iter().map(move |writer| (writer, MissingCopy::Close(Box::new(close))))
+    }
+
+    fn spans_two_groups(&self, owners: &[ReplicaId]) -> bool {
+        owners.iter().any(|&owner| !self.membership.is_same_failure_group(owner, owners[0]))
+    }
+
+    /// Returns one writer for each failure group that `owners` are short of two.
+    fn select_writers(&self, mut owners: Vec<ReplicaId>, descriptor: Option<Descriptor>) -> Vec<Option<ReplicaId>> {
+        let mut writers = Vec::new();
+        while !self.spans_two_groups(&owners) && !writers.contains(&None) {
+            let writer = self.select_writer(&owners, descriptor);
+            owners.extend(writer);
+            writers.push(writer);
+        }
+        writers
+    }
+
+    /// Returns a reporter outside the failure groups of `owners`. The holders of the stream come first, so that one
+    /// whose disk was wiped refills its own log. Other streams are spread over the region.
+    fn select_writer(&self, owners: &[ReplicaId], descriptor: Option<Descriptor>) -> Option<ReplicaId> {
+        let mut candidates = Vec::from_iter(self.reports.keys().copied());
+        candidates
+            .retain(|&candidate| owners.iter().all(|&owner| !self.membership.is_same_failure_group(owner, candidate)));
+        let Some(descriptor) = descriptor else { return candidates.first().copied() };
+        let holder = descriptor.list_replicas().into_iter().find(|holder| candidates.contains(holder));
+        holder.or_else(|| Some(candidates[descriptor.stream.0.checked_rem(candidates.len() as u64)? as usize]))
+    }
+}

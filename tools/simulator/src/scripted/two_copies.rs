@@ -1,0 +1,146 @@
+//! Successive disk losses, each after the previous one is reported as repaired.
+
+use std::sync::Arc;
+
+use latchdb_command::admin::{AdminRequest, Redundancy};
+use latchdb_replica::Settings;
+use latchdb_storage::MemoryFileSystem;
+
+use super::script::{Script, run_scripts};
+use crate::cluster::{NodeIndex, StopKind};
+use crate::time::SECOND;
+
+fn write_scores(script: &mut Script, node: NodeIndex, key_count: usize) {
+    let update = script.submit_scores(node, key_count);
+    script.wait_for_acknowledgement(update);
+}
+
+fn stop_nodes(script: &mut Script, nodes: &[NodeIndex]) {
+    nodes.iter().for_each(|&node| script.cluster.stop_process(node, StopKind::PowerLoss).unwrap());
+}
+
+fn start_nodes(script: &mut Script, nodes: &[NodeIndex]) {
+    nodes.iter().for_each(|&node| script.cluster.start_process(node, 0).unwrap());
+}
+
+fn wipe_disk(script: &mut Script, node: NodeIndex) {
+    script.cluster.get_node_mut(node).disk = Arc::new(MemoryFileSystem::new(0));
+}
+
+/// Restarts `nodes` together, so that nothing survives in their memory, and `victim` with an empty disk.
+fn restart_with_disk_loss(script: &mut Script, nodes: &[NodeIndex], victim: NodeIndex) {
+    stop_nodes(script, nodes);
+    wipe_disk(script, victim);
+    start_nodes(script, nodes);
+}
+
+/// Waits for what `replica check-restart` tests.
+fn wait_for_repair(script: &mut Script, node: NodeIndex) {
+    script.wait_until(|script| script.get_status(node).is_ready && script.get_status(node).restart_blocker.is_none());
+}
+
+#[test]
+fn split_region_heals_after_both_disks_of_its_minority_were_replaced_in_turn() {
+    run_scripts(&[9], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
+        let nodes = Vec::from_iter(0..9);
+        let (minority, majority) = nodes.split_at(2);
+        script.cut(minority, majority);
+        script.run_for(3 * SECOND);
+        [0, 1, 3].into_iter().for_each(|node| write_scores(script, node, 10));
+        for &victim in minority {
+            restart_with_disk_loss(script, &[victim], victim);
+            script.wait_until(|script| {
+                let status = script.get_status(victim);
+                status.is_serving && !status.is_repairing && status.counters.checkpoints > 0
+            });
+        }
+        for _ in 0..2 {
+            stop_nodes(script, &nodes);
+            start_nodes(script, &nodes);
+            script.run_for(8 * SECOND);
+        }
+        script.heal(minority, majority);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn updates_that_a_late_replica_brings_get_a_second_copy_before_the_repair_ends() {
+    // With the short interval the updates are truncated from every log, so that only a checkpoint can copy them.
+    for checkpoint_interval_ms in [500, Settings::default().checkpoint_interval_ms] {
+        run_scripts(
+            &[3],
+            &Settings { checkpoint_interval_ms, log_segment_bytes: 1, ..Settings::default() },
+            |script| {
+                stop_nodes(script, &[2]);
+                script.run_for(2 * SECOND);
+                write_scores(script, 0, 100);
+                script.run_for(3 * SECOND);
+                stop_nodes(script, &[0, 1]);
+                wipe_disk(script, 0);
+                script.cluster.settings = Settings::default();
+                start_nodes(script, &[0, 2]);
+                script.wait_until(|script| script.list_statuses().all(|status| status.counters.checkpoints > 0));
+                start_nodes(script, &[1]);
+                wait_for_repair(script, 0);
+
+                restart_with_disk_loss(script, &[0, 1, 2], 1);
+                script.wait_for_keys();
+            },
+        );
+    }
+}
+
+#[test]
+fn wiped_holder_refills_a_log_of_several_chunks() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        (0..10).for_each(|_| write_scores(script, 0, 8_000));
+        let get_held_bytes = |script: &Script| script.cluster.get_replica(0).unwrap().get_replicator().get_held_bytes();
+        let held_bytes = get_held_bytes(script);
+        assert!(held_bytes > 1 << 20);
+
+        restart_with_disk_loss(script, &[0], 0);
+        wait_for_repair(script, 0);
+        let spare_bytes = script.cluster.get_replica(2).unwrap().get_replicator().get_held_bytes();
+        assert!(get_held_bytes(script) + spare_bytes >= held_bytes);
+        restart_with_disk_loss(script, &[0, 1, 2], 1);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn replica_that_is_no_holder_takes_over_the_copies_of_a_destroyed_one() {
+    run_scripts(&[9], &Settings::default(), |script| {
+        write_scores(script, 0, 10);
+        script.wait_for_keys();
+        [1, 2].into_iter().for_each(|mirror| script.destroy_node(mirror));
+        let declaration = AdminRequest::DeclareDestroyed { names: vec!["n1".to_owned(), "n2".to_owned()] };
+        script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+        script.wait_until(|script| script.get_status(0).redundancy == Redundancy::TwoCopies);
+
+        restart_with_disk_loss(script, &[0, 3, 4, 5, 6, 7, 8], 0);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn alarm_lasts_until_the_second_copy_is_written() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        stop_nodes(script, &[2]);
+        script.run_for(2 * SECOND);
+        write_scores(script, 0, 10);
+        assert!(script.list_statuses().all(|status| status.redundancy == Redundancy::TwoCopies));
+
+        restart_with_disk_loss(script, &[0], 0);
+        script.cluster.get_node(0).disk.set_full(true);
+        script.run_for(5 * SECOND);
+        let status = script.get_status(1);
+        assert_eq!((status.redundancy, status.is_repairing), (Redundancy::SingleCopy, true));
+        assert!(status.alarms.concat().contains("only one reachable failure group"), "{:?}", status.alarms);
+
+        script.cluster.get_node(0).disk.set_full(false);
+        script.wait_until(|script| script.get_status(1).alarms.is_empty());
+        restart_with_disk_loss(script, &[0, 1, 2], 1);
+        script.wait_for_keys();
+    });
+}
