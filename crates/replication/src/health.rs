@@ -67,7 +67,8 @@ impl HealthMeter {
         is_serving: bool,
     ) {
         self.delay_sum -= self.delay_sum / SAMPLE_COUNT;
-        self.delay_sum += find_quantile(round_trips, 75).min(MAX_DELAY);
+        // Just below the upper quartile, so that one slow peer of four does not make this replica seem slow too.
+        self.delay_sum += find_quantile(round_trips, 74).min(MAX_DELAY);
         let own_delay = self.delay_sum / SAMPLE_COUNT;
         status.round_trip_us = own_delay as u32;
         let median_delay = find_quantile(peer_delays, 50);
