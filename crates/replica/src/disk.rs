@@ -5,8 +5,9 @@ use std::io;
 use std::sync::Arc;
 
 use latchdb_command::{Frontier, StreamId};
-use latchdb_replication::{Record, SyncTicket};
+use latchdb_replication::SyncTicket;
 use latchdb_storage::{CheckpointWriter, DataDirectory, Log, LogRecord};
+use latchdb_stream::Record;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::CatalogChange;

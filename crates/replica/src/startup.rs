@@ -4,10 +4,11 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use latchdb_command::{RegionSet, ReplicaId};
-use latchdb_replication::{Micros, Record, ReplicatorOptions};
+use latchdb_replication::{Micros, ReplicatorOptions};
 use latchdb_storage::{
     CheckpointError, CheckpointReader, DataDirectory, FileSystem, Log, LogOptions, Migration, Owner, discard_checkpoint,
 };
+use latchdb_stream::Record;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -55,7 +55,6 @@ pub use gossip::PeerProgress;
 pub use health::Health;
 pub use inbox::Pause;
 pub use lag::StateDeltaCost;
-pub use latchdb_stream::Record;
 pub use message::{Lane, Message};
 pub use outbox::{Output, SyncTicket};
 pub use replicator::{Refusal, ReplicationCounters, Replicator, ReplicatorOptions};
