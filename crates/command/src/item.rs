@@ -76,15 +76,36 @@ pub fn get_keyspace(key: &[u8]) -> &[u8] {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Operation<'a> {
-    Tally { event_id: &'a [u8], amount: u64 },
-    Increment { amount: u64, dot: Dot },
+    Tally {
+        event_id: &'a [u8],
+        amount: u64,
+    },
+    Increment {
+        amount: u64,
+        dot: Dot,
+    },
     Max(i64),
     Min(i64),
-    Add { member: &'a [u8] },
-    Score { member: &'a [u8], score: i64 },
-    Fill { index: u32, value: &'a [u8] },
+    Add {
+        member: &'a [u8],
+    },
+    Score {
+        member: &'a [u8],
+        score: i64,
+    },
+    Fill {
+        index: u32,
+        value: &'a [u8],
+    },
     Seal,
-    FeedAck { trigger: &'a str, group: &'a str },
+    FeedAck {
+        trigger: &'a str,
+        group: &'a str,
+    },
+    /// A piece of a key that a replica copies to the destination of a move. It is rejected from a client.
+    Join {
+        payload: &'a [u8],
+    },
 }
 
 impl Operation<'_> {

@@ -56,6 +56,7 @@ pub fn validate_update(update: &Update<'_>) -> Result<(), CommandError> {
             let limit = if update.key.starts_with(b"$") { MAX_SYSTEM_SLOT_VALUE_BYTES } else { MAX_SLOT_VALUE_BYTES };
             validate_length("value length", value, limit)
         }
+        Operation::Join { payload } => validate_length("payload length", payload, MAX_SYSTEM_SLOT_VALUE_BYTES),
         Operation::FeedAck { trigger, group } => validate_feed_names(trigger, group),
     }
 }

@@ -15,6 +15,7 @@ const SCORE: u8 = 6;
 const FILL: u8 = 7;
 const SEAL: u8 = 8;
 const FEED_ACK: u8 = 9;
+const JOIN: u8 = 15;
 
 /// Set in the tag of an update or a query whose key is followed by a path.
 pub(crate) const PATH_FLAG: u8 = 0x10;
@@ -52,6 +53,7 @@ pub(crate) fn put_update(output: &mut Vec<u8>, update: &Update<'_>, previous_dot
         Operation::Fill { .. } => FILL,
         Operation::Seal => SEAL,
         Operation::FeedAck { .. } => FEED_ACK,
+        Operation::Join { .. } => JOIN,
     };
     put_target(output, kind, update.key, update.path);
     match update.operation {
@@ -78,6 +80,7 @@ pub(crate) fn put_update(output: &mut Vec<u8>, update: &Update<'_>, previous_dot
             put_bytes(output, value);
         }
         Operation::Seal => {}
+        Operation::Join { payload } => put_bytes(output, payload),
         Operation::FeedAck { trigger, group } => {
             put_bytes(output, trigger.as_bytes());
             put_bytes(output, group.as_bytes());
@@ -108,6 +111,7 @@ pub(crate) fn read_update<'a>(reader: &mut Reader<'a>, previous_dot: &mut Option
         FILL => Operation::Fill { index: reader.read_u32()?, value: reader.read_bytes()? },
         SEAL => Operation::Seal,
         FEED_ACK => Operation::FeedAck { trigger: reader.read_text()?, group: reader.read_text()? },
+        JOIN => Operation::Join { payload: reader.read_bytes()? },
         _ => return None,
     };
     Some(Update { key, path, operation })

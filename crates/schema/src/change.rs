@@ -44,6 +44,19 @@ pub enum SchemaChange {
         trigger: String,
         group: String,
     },
+    /// Adds `destination` with the triggers of `source`. Both refuse updates until `FinishMove` or `CancelMove`.
+    BeginMove {
+        source: String,
+        destination: String,
+        definition: KeyspaceDefinition,
+    },
+    FinishMove {
+        source: String,
+        copy_timestamp: u64,
+    },
+    CancelMove {
+        source: String,
+    },
 }
 
 /// Reports the change after it has taken effect.
@@ -63,6 +76,19 @@ impl fmt::Display for SchemaChange {
                 write!(formatter, "activated group {group} of trigger {trigger} without backfill")
             }
             Self::RetireKeyspace { keyspace } => write!(formatter, "retired keyspace {keyspace}"),
+            Self::BeginMove { source, destination, definition } => {
+                write!(
+                    formatter,
+                    "stopped updates to keyspace {source}, and added {destination}: {}",
+                    definition.lattice_type
+                )
+            }
+            Self::FinishMove { source, .. } => {
+                write!(formatter, "moved the keys and triggers of keyspace {source}, and retired it")
+            }
+            Self::CancelMove { source } => {
+                write!(formatter, "cancelled the move of keyspace {source}, and retired its destination")
+            }
             Self::BeginRetirement { keyspace } => write!(formatter, "stopped updates to keyspace {keyspace}"),
             Self::CancelRetirement { keyspace } => write!(formatter, "resumed updates to keyspace {keyspace}"),
         }

@@ -31,6 +31,10 @@ pub enum SchemaError {
         if *has_backfill { "with" } else { "without" }
     )]
     BackfillMismatch { trigger: String, group: String, has_backfill: bool },
+    #[error("keyspace {keyspace:?} cannot be moved: {reason}")]
+    InvalidMove { keyspace: String, reason: String },
+    #[error("keyspace {keyspace:?} is part of an unfinished move: repeat `schema move`, or run `schema cancel-move`")]
+    Moving { keyspace: String },
     #[error("cannot add {kind} {name:?}: a cluster has at most {limit} {kind}s that are not retired")]
     LimitReached { kind: &'static str, name: String, limit: usize },
 }

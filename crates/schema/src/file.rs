@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Deserialize;
 
-use crate::{Keyspace, Schema, SchemaError, Trigger, TriggerCondition, TriggerDefinition};
+use crate::{Keyspace, KeyspaceDefinition, Schema, SchemaError, Trigger, TriggerCondition, TriggerDefinition};
 
 /// The greatest size of a schema file, in bytes.
 const FILE_LIMIT: usize = 1 << 20;
@@ -59,6 +59,17 @@ impl SchemaFile {
             )));
         }
         toml::from_str(text).map_err(|error| SchemaError::InvalidFile(error.to_string().trim_end().to_owned()))
+    }
+}
+
+impl KeyspaceTable {
+    pub fn build_definition(&self) -> KeyspaceDefinition {
+        KeyspaceDefinition {
+            lattice_type: self.lattice_type.clone(),
+            is_sealable: self.sealable == Some(true),
+            home_region: self.home_region.clone(),
+            progress_cap: self.progress_cap,
+        }
     }
 }
 
@@ -141,6 +152,9 @@ impl Schema {
     fn format_keyspace(&self, keyspace: &Keyspace) -> String {
         if keyspace.is_retired {
             return format!("# retired: {}\n", keyspace.name);
+        }
+        if keyspace.is_receiving_keys() {
+            return format!("# destination of an unfinished move: {}\n", keyspace.name);
         }
         let header = format!("[keyspaces.{}]\n", quote_key(&keyspace.name));
         let settings =

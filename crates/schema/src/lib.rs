@@ -25,10 +25,12 @@
 mod change;
 mod error;
 mod file;
+mod key_move;
 mod plan;
 mod schema;
 mod validate;
 
 pub use change::{KeyspaceDefinition, SchemaChange, TriggerCondition, TriggerDefinition};
 pub use error::SchemaError;
+pub use key_move::MoveSource;
 pub use schema::{Group, Keyspace, Schema, Trigger};

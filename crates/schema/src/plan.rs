@@ -4,7 +4,7 @@ use latchdb_lattice::LatticeType;
 
 use crate::file::{KeyspaceTable, SchemaFile, TriggerTable, format_condition};
 use crate::validate::{check_name, resolve_keyspace};
-use crate::{KeyspaceDefinition, Schema, SchemaChange, SchemaError};
+use crate::{Schema, SchemaChange, SchemaError};
 
 impl Schema {
     /// Returns the schema that the TOML `text` defines. `regions` lists the valid values of `home_region`.
@@ -30,6 +30,47 @@ impl Schema {
         backfill: Option<bool>,
     ) -> Result<Vec<SchemaChange>, SchemaError> {
         self.build_plan(text, regions, backfill).map(|planner| planner.changes)
+    }
+
+    /// Returns the change that begins the move of `source` to `destination`, which the TOML `text` defines, or `None` if
+    /// that move has begun. Other keyspaces in `text` are not added.
+    pub fn plan_move(
+        &self,
+        source: &str,
+        destination: &str,
+        text: &str,
+        regions: &[String],
+    ) -> Result<Option<SchemaChange>, SchemaError> {
+        let reject = |reason| Err(SchemaError::InvalidMove { keyspace: source.to_owned(), reason });
+        let Some(table) = SchemaFile::parse(text)?.keyspaces.remove(destination) else {
+            return reject(format!("the schema file does not define keyspace {destination:?}"));
+        };
+        let has_begun = self.require_keyspace(source)?.moved_to.as_deref() == Some(destination);
+        if !has_begun && self.find_keyspace(destination.as_bytes()).is_some() {
+            return reject(format!("the name {destination:?} is taken, and a move creates its destination"));
+        }
+        let change = (!has_begun).then(|| SchemaChange::BeginMove {
+            source: source.to_owned(),
+            destination: destination.to_owned(),
+            definition: table.build_definition(),
+        });
+        let mut planner = Planner { planned: self.clone(), changes: Vec::new(), existing_group_indexes: Vec::new() };
+        change.iter().try_for_each(|change| planner.planned.apply_change(change))?;
+        if planner.planned.find_move_destination(source).is_some() {
+            planner.planned.finish_move(source, 0)?;
+        }
+        // The table must agree with the result of the move.
+        planner.plan_keyspace(destination, &table, regions)?;
+        for (trigger, trigger_table) in &table.triggers {
+            planner.plan_trigger(destination, trigger, trigger_table)?;
+            planner.plan_groups(destination, trigger, &trigger_table.groups, true, None)?;
+        }
+        if !planner.changes.is_empty() {
+            return reject(format!(
+                "{destination:?} has a new trigger or group: add it after the move, with `schema apply`"
+            ));
+        }
+        Ok(change)
     }
 
     fn build_plan(&self, text: &str, regions: &[String], backfill: Option<bool>) -> Result<Planner, SchemaError> {
@@ -82,12 +123,7 @@ impl Planner {
     fn plan_keyspace(&mut self, name: &str, table: &KeyspaceTable, regions: &[String]) -> Result<(), SchemaError> {
         check_name("keyspace", name)?;
         let reject = |reason| Err(SchemaError::InvalidKeyspace { keyspace: name.to_owned(), reason });
-        let definition = KeyspaceDefinition {
-            lattice_type: table.lattice_type.clone(),
-            is_sealable: table.sealable == Some(true),
-            home_region: table.home_region.clone(),
-            progress_cap: table.progress_cap,
-        };
+        let definition = table.build_definition();
         let requested = resolve_keyspace(0, name, &definition)?;
         if table.sealable == Some(false) && matches!(requested.lattice_type, LatticeType::Slots { .. }) {
             return reject("sealable = false does not apply to slots, which always seal when full".to_owned());

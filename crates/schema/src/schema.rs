@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 use latchdb_lattice::LatticeType;
 
 use crate::validate::{check_name, check_trigger, resolve_keyspace};
-use crate::{KeyspaceDefinition, SchemaChange, SchemaError, TriggerCondition, TriggerDefinition};
+use crate::{KeyspaceDefinition, MoveSource, SchemaChange, SchemaError, TriggerCondition, TriggerDefinition};
 
 /// The keyspaces of a cluster, in order of creation. Retired keyspaces keep their names and indexes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Schema {
-    keyspaces: Vec<Keyspace>,
-    triggers: Vec<Trigger>,
+    pub(crate) keyspaces: Vec<Keyspace>,
+    pub(crate) triggers: Vec<Trigger>,
     groups: Vec<Group>,
     keyspace_indexes: BTreeMap<Box<[u8]>, u32>,
-    trigger_indexes: BTreeMap<String, u32>,
+    pub(crate) trigger_indexes: BTreeMap<String, u32>,
     retired_counts: RetiredCounts,
 }
 
@@ -39,6 +39,9 @@ pub struct Keyspace {
     /// Whether updates are refused until a retirement is completed or cancelled.
     pub is_retiring: bool,
     pub is_retired: bool,
+    /// The destination of this keyspace's move, finished or not.
+    pub moved_to: Option<String>,
+    pub moved_from: Option<MoveSource>,
     pub trigger_indexes: Vec<u32>,
 }
 
@@ -90,6 +93,11 @@ impl Schema {
 
     pub fn get_triggers(&self) -> &[Trigger] {
         &self.triggers
+    }
+
+    /// Yields the triggers that `find_trigger` returns. A move leaves a second trigger with the same name.
+    pub fn iter_named_triggers(&self) -> impl Iterator<Item = &Trigger> {
+        self.trigger_indexes.values().map(|&index| &self.triggers[index as usize])
     }
 
     pub fn get_groups(&self) -> &[Group] {
@@ -147,21 +155,21 @@ impl Schema {
                 Ok(())
             }
             SchemaChange::RetireKeyspace { keyspace } => {
-                let index = self.require_keyspace(keyspace)?.index as usize;
-                let keyspace = &mut self.keyspaces[index];
-                keyspace.is_retiring = false;
-                if !std::mem::replace(&mut keyspace.is_retired, true) {
-                    self.retired_counts.keyspace_count += 1;
-                    for &trigger_index in &keyspace.trigger_indexes {
-                        self.retired_counts.trigger_count += 1;
-                        self.retired_counts.group_count += self.triggers[trigger_index as usize].group_indexes.len();
-                    }
+                let keyspace = self.require_keyspace(keyspace)?;
+                if !keyspace.is_retired {
+                    keyspace.check_modifiable()?;
+                    self.retire_keyspace(keyspace.index);
                 }
                 Ok(())
             }
+            SchemaChange::BeginMove { source, destination, definition } => {
+                self.begin_move(source, destination, definition)
+            }
+            SchemaChange::FinishMove { source, copy_timestamp } => self.finish_move(source, *copy_timestamp),
+            SchemaChange::CancelMove { source } => self.cancel_move(source),
             SchemaChange::BeginRetirement { keyspace } | SchemaChange::CancelRetirement { keyspace } => {
                 let keyspace = self.require_keyspace(keyspace)?;
-                keyspace.check_not_retired()?;
+                keyspace.check_modifiable()?;
                 let index = keyspace.index as usize;
                 self.keyspaces[index].is_retiring = matches!(change, SchemaChange::BeginRetirement { .. });
                 Ok(())
@@ -175,11 +183,21 @@ impl Schema {
         Ok(is_live.then(|| SchemaChange::RetireKeyspace { keyspace: keyspace.to_owned() }))
     }
 
-    fn require_keyspace(&self, name: &str) -> Result<&Keyspace, SchemaError> {
+    pub(crate) fn require_keyspace(&self, name: &str) -> Result<&Keyspace, SchemaError> {
         self.find_keyspace(name.as_bytes()).ok_or_else(|| SchemaError::NotFound { kind: "keyspace", name: name.into() })
     }
 
-    fn add_keyspace(&mut self, name: &str, definition: &KeyspaceDefinition) -> Result<(), SchemaError> {
+    pub(crate) fn retire_keyspace(&mut self, index: u32) {
+        let keyspace = &mut self.keyspaces[index as usize];
+        (keyspace.is_retiring, keyspace.is_retired) = (false, true);
+        self.retired_counts.keyspace_count += 1;
+        for &trigger_index in &keyspace.trigger_indexes {
+            self.retired_counts.trigger_count += 1;
+            self.retired_counts.group_count += self.triggers[trigger_index as usize].group_indexes.len();
+        }
+    }
+
+    pub(crate) fn add_keyspace(&mut self, name: &str, definition: &KeyspaceDefinition) -> Result<(), SchemaError> {
         if let Some(existing) = self.find_keyspace(name.as_bytes()) {
             existing.check_not_retired()?;
             return Err(SchemaError::Duplicate { kind: "keyspace", name: name.to_owned() });
@@ -190,9 +208,14 @@ impl Schema {
         Ok(())
     }
 
-    fn add_trigger(&mut self, keyspace: &str, name: &str, definition: &TriggerDefinition) -> Result<(), SchemaError> {
+    pub(crate) fn add_trigger(
+        &mut self,
+        keyspace: &str,
+        name: &str,
+        definition: &TriggerDefinition,
+    ) -> Result<(), SchemaError> {
         let keyspace = self.require_keyspace(keyspace)?;
-        keyspace.check_not_retired()?;
+        keyspace.check_modifiable()?;
         if let Some(existing) = self.find_trigger(name) {
             let keyspace = self.keyspaces[existing.keyspace_index as usize].name.clone();
             return Err(SchemaError::TriggerNameInUse { trigger: name.to_owned(), keyspace });
@@ -207,10 +230,15 @@ impl Schema {
         Ok(())
     }
 
-    fn add_group(&mut self, trigger_name: &str, name: &str, backfill: Option<bool>) -> Result<(), SchemaError> {
+    pub(crate) fn add_group(
+        &mut self,
+        trigger_name: &str,
+        name: &str,
+        backfill: Option<bool>,
+    ) -> Result<(), SchemaError> {
         let not_found = || SchemaError::NotFound { kind: "trigger", name: trigger_name.to_owned() };
         let trigger = self.find_trigger(trigger_name).ok_or_else(not_found)?;
-        self.keyspaces[trigger.keyspace_index as usize].check_not_retired()?;
+        self.keyspaces[trigger.keyspace_index as usize].check_modifiable()?;
         if self.find_group(trigger_name, name).is_some() {
             return Err(SchemaError::Duplicate { kind: "group", name: format!("{trigger_name}/{name}") });
         }

@@ -41,6 +41,8 @@ pub fn resolve_keyspace(index: u32, name: &str, definition: &KeyspaceDefinition)
         progress_cap,
         is_retiring: false,
         is_retired: false,
+        moved_to: None,
+        moved_from: None,
         trigger_indexes: Vec::new(),
     })
 }

@@ -126,6 +126,9 @@ impl Preparation<'_> {
     #[inline(always)]
     fn prepare_update(&mut self, update: &Update<'_>, target: &Target<'_>) -> Result<(), Exception> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
+        if keyspace.is_moving {
+            return self.prepare_copy(update, keyspace, target);
+        }
         let mut dot = None;
         let lattice_update = match update.operation {
             Operation::Tally { event_id, amount } => {
@@ -142,6 +145,9 @@ impl Preparation<'_> {
             Operation::Fill { index, value } => lattice::Update::Fill { index, value, timestamp: 0 },
             Operation::Seal | Operation::FeedAck { .. } if !update.path.is_root() => {
                 return Err(reject_update(ErrorCode::Malformed, update.key, "is sealed and acknowledged without AT"));
+            }
+            Operation::Join { .. } => {
+                return Err(reject_update(ErrorCode::Malformed, update.key, "is not in the destination of a move"));
             }
             Operation::Seal => return self.prepare_seal(update, keyspace, target),
             Operation::FeedAck { trigger, group } => {
@@ -259,7 +265,10 @@ impl Preparation<'_> {
         let is_admitted =
             if keyspace.home_region.is_some() { context.is_admitted_regionally } else { context.is_admitted_globally };
         // Another origin may have accepted a copy of an update to a closed key, so only the final value can answer it.
-        if keyspace.definition.is_sealable && (!is_admitted || cell.get_close_timestamp().is_some()) {
+        if keyspace.definition.is_sealable
+            && (!is_admitted || cell.get_close_timestamp().is_some())
+            && !(is_admitted && context.is_admitted_globally && self.store.accepts_replayed_updates(keyspace))
+        {
             return Err(Exception::Deferred);
         }
         if context.is_memory_exhausted && !context.is_privileged && is_allocating(update, keyspace.get_type(), cell) {
@@ -289,6 +298,24 @@ impl Preparation<'_> {
             self.store.put_marks(keyspace.index, target.key.name, self.delta);
             self.delta.put_record(keyspace.index, target.key.name, update.path, &Change::Seal { timestamp: 0 }, None);
         }
+        Ok(())
+    }
+
+    /// Accepts only the updates of `Store::read_moved_keys`. No key of the destination is final before all of them are
+    /// applied, so they are not subject to its home region or to sealing.
+    #[cold]
+    fn prepare_copy(&mut self, update: &Update<'_>, keyspace: &Keyspace, target: &Target<'_>) -> Result<(), Exception> {
+        let change = match update.operation {
+            _ if !(self.context.is_privileged && keyspace.definition.is_receiving_keys()) => None,
+            _ if !self.context.is_admitted_globally => return Err(Exception::Deferred),
+            Operation::Join { payload } => Some(Change::Join { payload }),
+            Operation::FeedAck { trigger, group } => (keyspace.triggers.iter().find(|own| own.name == trigger))
+                .and_then(|trigger| self.store.schema.iter_groups(trigger).find(|own| own.name == group))
+                .map(|group| Change::FeedAck { group_index: group.index }),
+            _ => None,
+        };
+        let change = change.ok_or_else(|| keyspace.build_moving_error())?;
+        self.delta.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
         Ok(())
     }
 

@@ -6,6 +6,7 @@ use latchdb_schema::{Group, Schema, SchemaChange, SchemaError};
 
 use crate::apply::Scratch;
 use crate::feed::InactiveGroup;
+use crate::hold::FinalityHold;
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Observers};
 use crate::maintenance::Maintenance;
 use crate::query::Rankings;
@@ -48,6 +49,7 @@ pub struct Store {
     pub(crate) global_watermark: Timestamp,
     /// Indexed by region.
     pub(crate) regional_watermarks: Vec<Timestamp>,
+    pub(crate) hold: Option<FinalityHold>,
     region_names: Vec<String>,
 }
 
@@ -91,6 +93,7 @@ impl Store {
             wall_clock: 0,
             global_watermark: 0,
             regional_watermarks: Vec::new(),
+            hold: None,
             region_names: Vec::new(),
         }
     }
@@ -114,14 +117,23 @@ impl Store {
         self.assign_watermarks();
     }
 
-    /// Gives each keyspace the finality watermark of its scope.
+    /// Gives each keyspace the finality watermark of its scope, unless a move or a hold limits it.
     pub(crate) fn assign_watermarks(&mut self) {
+        self.release_hold_if_final();
         self.keyspaces.modify_resident(|keyspace| {
             let regional = keyspace.home_region.and_then(|region| self.regional_watermarks.get(usize::from(region.0)));
+            // The copy is in globally counted streams, so it is applied once their watermark has passed it.
+            let lacks_keys =
+                keyspace.definition.moved_from.is_some_and(|source| self.global_watermark < source.copy_timestamp);
+            keyspace.is_moving = lacks_keys || keyspace.definition.moved_to.is_some();
             keyspace.watermark = match keyspace.definition.home_region {
+                _ if lacks_keys => 0,
                 Some(_) => regional.copied().unwrap_or(0),
                 None => self.global_watermark,
             };
+            if let Some(hold) = &self.hold {
+                keyspace.watermark = keyspace.watermark.min(hold.get_watermark_limit(keyspace));
+            }
         });
     }
 
@@ -131,40 +143,62 @@ impl Store {
 
     /// A trigger that is added to existing keys is evaluated by `run_maintenance`.
     pub fn apply_schema_change(&mut self, change: &SchemaChange) -> Result<(), SchemaError> {
+        let trigger_count = self.schema.get_triggers().len();
         self.schema.apply_change(change)?;
         match change {
-            SchemaChange::AddKeyspace { .. } => {
-                self.keyspaces.add_keyspace(self.schema.get_keyspaces().last().expect("a keyspace was added").clone());
-                self.resolve_home_regions();
+            SchemaChange::AddKeyspace { .. }
+            | SchemaChange::AddTrigger { .. }
+            | SchemaChange::AddGroup { .. }
+            | SchemaChange::AddGroupWithBackfill { .. } => self.add_definitions(trigger_count),
+            SchemaChange::BeginMove { .. } => {
+                self.add_definitions(trigger_count);
+                self.refresh_definitions();
             }
-            SchemaChange::AddTrigger { .. } => {
-                let trigger = self.schema.get_triggers().last().expect("a trigger was added");
-                self.observers.feeds.add_trigger(Keyspaces::convert_schema_index(trigger.keyspace_index));
-            }
-            SchemaChange::AddGroup { .. } | SchemaChange::AddGroupWithBackfill { .. } => self.add_feed(),
             SchemaChange::ActivateGroup { trigger, group } => {
                 let &Group { index, trigger_index, .. } =
                     self.schema.find_group(trigger, group).expect("the group was activated");
                 self.observers.watches.trigger_watch(WatchId::for_trigger(trigger_index));
                 self.remove_inactive_groups(|group| group.group_index == index);
             }
-            SchemaChange::BeginRetirement { keyspace }
-            | SchemaChange::CancelRetirement { keyspace }
-            | SchemaChange::RetireKeyspace { keyspace } => {
-                let definition = self.schema.find_keyspace(keyspace.as_bytes()).expect("the keyspace was changed");
-                let index = Keyspaces::convert_schema_index(definition.index);
-                self.keyspaces[index].definition = definition.clone();
-                if definition.is_retired {
-                    self.retire_keyspace(index);
-                }
-            }
+            SchemaChange::BeginRetirement { .. }
+            | SchemaChange::CancelRetirement { .. }
+            | SchemaChange::RetireKeyspace { .. }
+            | SchemaChange::FinishMove { .. }
+            | SchemaChange::CancelMove { .. } => self.refresh_definitions(),
         }
         Ok(())
     }
 
-    /// Creates the feed of the schema's last group. A trigger has no effect until it has a group.
+    /// Creates the keyspaces, triggers and groups that are new in the schema, which had `trigger_count` triggers.
+    fn add_definitions(&mut self, trigger_count: usize) {
+        if let Some(definition) = self.schema.get_keyspaces().get(self.keyspaces.len() - 1) {
+            self.keyspaces.add_keyspace(definition.clone());
+            self.resolve_home_regions();
+        }
+        for trigger in &self.schema.get_triggers()[trigger_count..] {
+            self.observers.feeds.add_trigger(Keyspaces::convert_schema_index(trigger.keyspace_index));
+        }
+        while self.observers.feeds.get_group_count() < self.schema.get_groups().len() {
+            self.add_feed();
+        }
+    }
+
+    /// Copies each keyspace's definition from the schema, and retires those that are retired there.
+    fn refresh_definitions(&mut self) {
+        let mut retired_indexes = Vec::new();
+        self.keyspaces.modify_resident(|keyspace| {
+            if let Some(definition) = self.schema.get_keyspaces().get(keyspace.definition.index as usize) {
+                keyspace.definition.clone_from(definition);
+                retired_indexes.extend(definition.is_retired.then_some(keyspace.index as usize));
+            }
+        });
+        retired_indexes.into_iter().for_each(|index| self.retire_keyspace(index));
+        self.assign_watermarks();
+    }
+
+    /// Creates the feed of the first group that has none. A trigger has no effect until it has a group.
     fn add_feed(&mut self) {
-        let group = self.schema.get_groups().last().expect("a group was added");
+        let group = &self.schema.get_groups()[self.observers.feeds.get_group_count()];
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
         let keyspace = &mut self.keyspaces[Keyspaces::convert_schema_index(trigger.keyspace_index)];
         keyspace.definition = self.schema.get_keyspaces()[trigger.keyspace_index as usize].clone();
@@ -222,6 +256,9 @@ impl Store {
         };
         let keyspace = &self.keyspaces[self.observers.feeds.get_feed(definition.index).keyspace_index];
         keyspace.check_not_retired()?;
+        if keyspace.is_moving {
+            return Err(keyspace.build_moving_error());
+        }
         if !definition.is_active && !is_privileged {
             let message = format!(
                 "group {group:?} of trigger {trigger:?} is not active yet: its activation waits for every replica"

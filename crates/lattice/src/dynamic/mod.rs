@@ -6,6 +6,7 @@ mod encoding;
 pub mod freeze;
 pub mod lattice_type;
 mod merge;
+mod parameters;
 pub mod parse;
 pub mod prefetch;
 mod query;

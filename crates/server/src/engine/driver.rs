@@ -176,8 +176,7 @@ impl Driver {
             let schema = self.replica.get_schema();
             let get_keyspace_name = |index: u32| schema.get_keyspaces()[index as usize].name.clone();
             let keyspace_by_trigger = schema
-                .get_triggers()
-                .iter()
+                .iter_named_triggers()
                 .map(|trigger| (trigger.name.clone(), get_keyspace_name(trigger.keyspace_index)))
                 .collect();
             *self.handle.triggers.write().unwrap() = Arc::new(TriggerIndex { catalog_version, keyspace_by_trigger });

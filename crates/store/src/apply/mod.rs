@@ -33,7 +33,7 @@ fn reject_payload() -> DecodeError {
 fn get_access<'a>(record: &CellRecord<'a>) -> Access<'a> {
     let root_access = match record.change {
         Change::Update(Update::Add { member }) => Access::Member(member),
-        Change::Update(_) => Access::Content,
+        Change::Update(_) | Change::Join { .. } => Access::Content,
         Change::Seal { .. } | Change::FeedAck { .. } | Change::Mark { .. } => Access::Summary,
     };
     Access::from_path(record.path, root_access)
@@ -176,6 +176,7 @@ impl Store {
                 Change::FeedAck { group_index } => (observers.feeds.find_feed(group_index))
                     .is_some_and(|feed| feed.keyspace_index == target.keyspace_index as usize)
                     .then(|| observers.acknowledge_event(group_index, target.key)),
+                Change::Join { payload } => keyspace.join_encoded_cell(target, payload, observers),
                 Change::Mark { .. } => continue,
             };
             if outcome.is_none() {

@@ -23,6 +23,7 @@ const FILL: u8 = 8;
 const SEAL: u8 = 9;
 const FEED_ACK: u8 = 10;
 const MARK: u8 = 14;
+const JOIN: u8 = 15;
 
 const KIND_MASK: u8 = 0x0f;
 const PATH_FLAG: u8 = 0x10;
@@ -48,6 +49,10 @@ pub enum Change<'a> {
     },
     FeedAck {
         group_index: u32,
+    },
+    /// An encoded cell, or a piece of one, from the source of a move.
+    Join {
+        payload: &'a [u8],
     },
     /// The delta changes the key, and its origin knew of this inactive group. See `feed/activation.rs`.
     Mark {
@@ -160,6 +165,10 @@ impl DeltaBuilder {
                 put_varint(output, group_index.into());
                 FEED_ACK
             }
+            Change::Join { payload } => {
+                put_bytes(output, payload);
+                JOIN
+            }
             Change::Mark { group_index } => {
                 put_varint(output, group_index.into());
                 MARK
@@ -232,6 +241,7 @@ impl RecordHead {
             FILL => Change::Update(Update::Fill { index: reader.read_u32()?, value: reader.read_bytes()?, timestamp }),
             SEAL => Change::Seal { timestamp },
             FEED_ACK => Change::FeedAck { group_index: reader.read_u32()? },
+            JOIN => Change::Join { payload: reader.read_bytes()? },
             MARK => Change::Mark { group_index: reader.read_u32()? },
             _ => return None,
         };

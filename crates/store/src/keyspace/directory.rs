@@ -77,6 +77,8 @@ impl Keyspaces {
             progress_cap: None,
             is_retiring: false,
             is_retired: false,
+            moved_to: None,
+            moved_from: None,
             trigger_indexes: Vec::new(),
         });
         keyspaces

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 
 use latchdb_command::encoding::Reader;
 use latchdb_command::{Path, RegionSet, Timestamp};
-use latchdb_lattice::{LatticeType, Update, inline_counter};
+use latchdb_lattice::{Counter, LatticeType, Update, inline_counter};
 use latchdb_schema::Keyspace as Definition;
 
 use super::{Keyspace, Layout, Target, get_cell_index, get_inline_number};
@@ -128,6 +128,36 @@ impl Keyspace {
     /// Returns `None` if the keyspace does not accept `SEAL`.
     pub fn join_seal(&mut self, target: &Target<'_>, timestamp: Timestamp, observers: &mut Observers) -> Option<()> {
         self.accepts_seal().then(|| self.modify_cell(target, observers, |cell, _| cell.close_at(timestamp)))
+    }
+
+    /// Joins a cell or a piece of one, which is encoded as for `Layout::Cell`. Returns `None` if it is corrupt.
+    #[cold]
+    pub fn join_encoded_cell(&mut self, target: &Target<'_>, payload: &[u8], observers: &mut Observers) -> Option<()> {
+        match self.layout {
+            Layout::Cell => self.join_payloads(&[*target], &[payload], RegionSet::ALL, &mut Vec::new(), observers),
+            Layout::Counter => None,
+            Layout::Max | Layout::Min => {
+                let mut cell = Cell::default();
+                cell.join_payload(payload, &self.definition, Counter::ALL_COLUMNS)?;
+                cell.value.get_number(self.get_type()).map(|number| self.join_number(target, number, observers))
+            }
+        }
+    }
+
+    /// Gives `target` the value of `entry` in `source`, the same keyspace of another store, unless it has a value.
+    pub fn copy_entry(&mut self, target: &Target<'_>, source: &Keyspace, entry: Entry<'_>, observers: &mut Observers) {
+        if self.find_entry(target).is_some() {
+            return;
+        }
+        if self.layout == Layout::Cell {
+            self.modify_cell(target, observers, |cell, _| {
+                cell.clone_from(&source.read_entry(entry));
+                true
+            });
+        } else {
+            let (_, value) = self.table.insert_entry(target.key, entry.value.len(), observers.epoch);
+            value[..entry.value.len()].copy_from_slice(entry.value);
+        }
     }
 
     pub fn accepts_seal(&self) -> bool {

@@ -52,6 +52,8 @@ pub struct Keyspace {
     pub home_region: Option<RegionId>,
     /// The finality watermark of the keyspace's scope.
     pub watermark: Timestamp,
+    /// Whether this is the source of a move, or a destination whose keys may not all be applied here.
+    pub is_moving: bool,
     /// Scans that started in this epoch or earlier still read the keys of a retired keyspace.
     pub retirement_epoch: Option<Epoch>,
     pub layout: Layout,
@@ -88,6 +90,7 @@ impl Keyspace {
             triggers: Vec::new(),
             home_region: None,
             watermark: 0,
+            is_moving: false,
             retirement_epoch: None,
             layout,
             table: KeyTable::default(),
@@ -119,7 +122,15 @@ impl Keyspace {
 
     #[cold]
     fn build_retired_error(&self) -> CommandError {
-        CommandError::new(ErrorCode::Retired, format!("keyspace {:?} is retired", self.definition.name))
+        let successor = self.definition.moved_to.as_ref().map(|name| format!(": its keys have moved to {name:?}"));
+        let message = format!("keyspace {:?} is retired{}", self.definition.name, successor.unwrap_or_default());
+        CommandError::new(ErrorCode::Retired, message)
+    }
+
+    #[cold]
+    pub fn build_moving_error(&self) -> CommandError {
+        let message = format!("keyspace {:?} is part of a move that has not finished here", self.definition.name);
+        CommandError::new(ErrorCode::Refused, message)
     }
 
     /// Returns `keyspace:name`.

@@ -38,10 +38,11 @@ impl Evaluation<'_> {
         // Counting the merge of partitions as output bounds the work of a request with many short pages.
         self.reply_bytes += PARTITION_COUNT.min(feed.get_pending_count() as usize) * size_of::<u64>();
         let (mut cursor, mut events) = (Cursor::parse(cursor, feed, shard)?, Vec::new());
+        let id_prefix = format!("{trigger}/{}:", store.schema.get_original_name(&keyspace.definition));
         for name in cursor.read_page(MAX_PAGE_EVENTS.min(count as usize), store.wall_clock) {
             let key = keyspace.format_key(name);
             // A trigger's name has no slash, so no two events have the same input.
-            let hash = xxh3_128_with_seed(&[trigger.as_bytes(), b"/", &key].concat(), store.event_seed);
+            let hash = xxh3_128_with_seed(&[id_prefix.as_bytes(), name].concat(), store.event_seed);
             self.reply_bytes += key.len() + 2 * ELEMENT_BYTES;
             events.push(FeedEvent { key, event_id: format!("{hash:032x}") });
         }

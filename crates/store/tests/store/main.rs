@@ -6,6 +6,7 @@ mod feeds;
 mod harness;
 mod model;
 mod queries;
+mod recovery;
 mod scans;
 mod sealing;
 mod updates;

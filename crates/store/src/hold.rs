@@ -1,0 +1,66 @@
+//! The hold on finality that follows a restore.
+//!
+//! The lost cluster may have acknowledged updates that the backup lacks, to any key that was not final in it. So no other
+//! user key becomes final during the hold, and a closed key still accepts updates.
+//!
+//! The hold ends like a seal, through a *release key* in the catalog keyspace. An origin that has applied a value for
+//! that key accepts no further update to a closed key. Once the key is final here, every origin has stopped, and all
+//! that they accepted is applied here.
+
+use latchdb_command::Timestamp;
+
+use crate::Store;
+use crate::keyspace::{CATALOG_INDEX, CATALOG_KEYSPACE, Keyspace};
+
+pub struct FinalityHold {
+    release_key: Vec<u8>,
+    /// The finality watermark of each keyspace in the backup, by schema index.
+    watermarks: Vec<Timestamp>,
+}
+
+impl FinalityHold {
+    /// Returns the highest finality watermark that `keyspace` may have.
+    pub fn get_watermark_limit(&self, keyspace: &Keyspace) -> Timestamp {
+        match keyspace.index {
+            CATALOG_INDEX => Timestamp::MAX,
+            _ => self.watermarks.get(keyspace.definition.index as usize).copied().unwrap_or(0),
+        }
+    }
+}
+
+impl Store {
+    /// Returns the finality watermark of each keyspace, by schema index.
+    pub fn list_keyspace_watermarks(&self) -> Vec<Timestamp> {
+        let user_keyspaces = self.keyspaces.iter().filter(|keyspace| keyspace.index != CATALOG_INDEX);
+        user_keyspaces.map(|keyspace| keyspace.watermark).collect()
+    }
+
+    /// Limits finality to `watermarks`, a result of `list_keyspace_watermarks`, and replaces any earlier hold.
+    /// `hold_id` differs from that of every earlier hold, whose release key may be in the store.
+    pub fn hold_finality(&mut self, hold_id: u32, watermarks: Vec<Timestamp>) {
+        let release_key = format!("{CATALOG_KEYSPACE}:release-{hold_id}").into_bytes();
+        self.hold = Some(FinalityHold { release_key, watermarks });
+        self.assign_watermarks();
+    }
+
+    /// Returns the `slots(1)` key that ends the hold once it is final, or `None` if finality is not held.
+    pub fn get_hold_release_key(&self) -> Option<&[u8]> {
+        Some(&self.hold.as_ref()?.release_key)
+    }
+
+    fn get_release_timestamp(&self) -> Option<Timestamp> {
+        let target = self.keyspaces.locate_key(self.get_hold_release_key()?, true)?;
+        self.keyspaces[CATALOG_INDEX as usize].read_key(&target).get_close_timestamp()
+    }
+
+    /// Whether the closed keys of `keyspace` that are not final accept updates, on a globally admitted stream.
+    pub(crate) fn accepts_replayed_updates(&self, keyspace: &Keyspace) -> bool {
+        self.hold.is_some() && keyspace.index != CATALOG_INDEX && self.get_release_timestamp().is_none()
+    }
+
+    pub(crate) fn release_hold_if_final(&mut self) {
+        if self.get_release_timestamp().is_some_and(|timestamp| timestamp <= self.global_watermark) {
+            self.hold = None;
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Reads the keys and the acknowledgements of a keyspace as updates to the destination of its move.
+//!
+//! The source no longer changes, and the updates are joins, so any replica can repeat any part of the copy.
+
+use std::ops::ControlFlow;
+
+use latchdb_command::{CommandError, Operation, PackedUpdates, Path, Timestamp, Update, UpdatePacker};
+use latchdb_lattice::{LatticeType, Splitter};
+use latchdb_schema::Keyspace as Definition;
+
+use crate::cell::Cell;
+use crate::keyspace::{Keyspace, Keyspaces};
+use crate::table::{Entry, EntryId, KeyTable};
+use crate::{Epoch, Store};
+
+/// Limits the entries that one step reads.
+const STEP_ENTRY_COUNT: usize = 4096;
+const STEP_BYTES: usize = 512 << 10;
+const PIECE_BYTES: usize = 16 << 10;
+
+/// A position in the source of a move. The default is its start.
+#[derive(Default)]
+pub struct MoveCursor {
+    /// 0 for the keys, and then one for each group.
+    table_index: usize,
+    entry_id: EntryId,
+    /// The key in the destination, the close timestamp and the remaining pieces of a value.
+    value: Option<(Vec<u8>, Option<Timestamp>, Splitter)>,
+}
+
+impl MoveCursor {
+    fn read_entry<'a>(&mut self, table: &'a KeyTable) -> Option<Entry<'a>> {
+        let mut found = None;
+        if table.visit_entries(&mut self.entry_id, 1..Epoch::MAX, &mut 1, |_, entry| {
+            found = Some(entry);
+            0
+        }) {
+            self.finish_table();
+        }
+        found
+    }
+
+    fn finish_table(&mut self) {
+        (self.table_index, self.entry_id) = (self.table_index + 1, 0);
+    }
+}
+
+impl Store {
+    fn get_keyspace(&self, definition: &Definition) -> &Keyspace {
+        &self.keyspaces[Keyspaces::convert_schema_index(definition.index)]
+    }
+
+    pub fn get_keyspace_memory_bytes(&self, definition: &Definition) -> u64 {
+        self.get_keyspace(definition).get_memory_bytes() as u64
+    }
+
+    /// Does one step of the search for a key of `source` whose value `destination_type` would change.
+    pub fn find_inconvertible_key(
+        &self,
+        source: &Definition,
+        destination_type: &LatticeType,
+        cursor: &mut MoveCursor,
+    ) -> ControlFlow<Option<Vec<u8>>> {
+        let keyspace = self.get_keyspace(source);
+        for _ in 0..STEP_ENTRY_COUNT {
+            if cursor.table_index > 0 || source.lattice_type == *destination_type {
+                return ControlFlow::Break(None);
+            }
+            if let Some(entry) = cursor.read_entry(&keyspace.table)
+                && !keyspace.read_entry(entry).value.is_convertible(&source.lattice_type, destination_type)
+            {
+                return ControlFlow::Break(Some(keyspace.format_key(entry.name)));
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// Returns the next privileged updates that copy `source` to `destination`, or `None` after the last.
+    pub fn read_moved_keys(
+        &self,
+        source: &Definition,
+        destination: &Definition,
+        cursor: &mut MoveCursor,
+    ) -> Result<Option<PackedUpdates>, CommandError> {
+        let (keyspace, destination) = (self.get_keyspace(source), self.get_keyspace(destination));
+        let groups: Vec<_> = (self.schema.iter_triggers(source))
+            .flat_map(|trigger| self.schema.iter_groups(trigger).map(move |group| (trigger, group)))
+            .collect();
+        let (mut packer, mut payload) = (UpdatePacker::default(), Vec::new());
+        let mut entry_count = 0;
+        while entry_count < STEP_ENTRY_COUNT && packer.get_byte_count() < STEP_BYTES {
+            if let Some((key, close_timestamp, pieces)) = &mut cursor.value {
+                payload.clear();
+                Cell::put_header(*close_timestamp, &mut payload);
+                pieces.write_next_piece(&mut payload, PIECE_BYTES);
+                packer.push(&Update { key, path: Path::ROOT, operation: Operation::Join { payload: &payload } })?;
+                cursor.value.take_if(|(_, _, pieces)| pieces.is_finished());
+                continue;
+            }
+            if cursor.table_index == 0 {
+                cursor.value = cursor.read_entry(&keyspace.table).map(|entry| {
+                    let cell = keyspace.read_entry(entry);
+                    (destination.format_key(entry.name), cell.get_close_timestamp(), Splitter::new(cell.value.clone()))
+                });
+            } else if let Some((trigger, group)) = groups.get(cursor.table_index - 1) {
+                let (feed, mut key) = (self.observers.feeds.get_feed(group.index), None);
+                if feed.visit_acknowledgements(&mut cursor.entry_id, 1..Epoch::MAX, &mut 1, |name| {
+                    key = Some(destination.format_key(name));
+                    0
+                }) {
+                    cursor.finish_table();
+                }
+                if let Some(key) = &key {
+                    let operation = Operation::FeedAck { trigger: &trigger.name, group: &group.name };
+                    packer.push(&Update { key, path: Path::ROOT, operation })?;
+                }
+            } else {
+                return Ok((packer.get_count() > 0).then(|| packer.finish()));
+            }
+            entry_count += 1;
+        }
+        Ok(Some(packer.finish()))
+    }
+}

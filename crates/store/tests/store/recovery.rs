@@ -1,0 +1,165 @@
+//! The hold after a restore, previews of uncommitted deltas, and moves.
+
+use std::ops::ControlFlow;
+
+use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, RegionSet};
+use latchdb_schema::SchemaChange;
+use latchdb_store::{Delta, MoveCursor};
+
+use crate::harness::{
+    Batch, Outcome, REGION_NAMES, Replica, create_feed_query, create_fill, create_final_query, create_increment,
+    create_tally, create_update,
+};
+
+#[test]
+fn hold_accepts_updates_to_closed_keys_until_its_release_key_closes() {
+    let mut replica = Replica::new(0);
+    replica.commit_update("prizes:final", Operation::Seal, 1);
+    replica.finalize_keys(1);
+    replica.commit_update("prizes:closed", Operation::Seal, 2);
+    let watermarks = replica.list_keyspace_watermarks();
+    replica.hold_finality(1, watermarks);
+    replica.finalize_keys(3);
+    let read_final = |replica: &mut Replica, key| replica.run_query(&create_final_query(key));
+    assert_eq!(read_final(&mut replica, "prizes:final"), Ok(Answer::Final(FinalValue::Integer(0))));
+    let validate_tally = |replica: &mut Replica, key| replica.validate_update(create_update(key, create_tally("b")));
+    assert_eq!(validate_tally(&mut replica, "prizes:final"), Outcome::Rejected(ErrorCode::Sealed));
+    let (replay, _) = replica.prepare_batch(&[create_update("prizes:closed", create_tally("a"))], 4);
+
+    let release_key = String::from_utf8(replica.get_hold_release_key().unwrap().to_vec()).unwrap();
+    replica.context.is_privileged = true;
+    replica.commit_update(&release_key, create_fill(0, ""), 6);
+    replica.finalize_keys(5);
+    assert_eq!(validate_tally(&mut replica, "prizes:closed"), Outcome::Deferred);
+    assert_eq!(read_final(&mut replica, "prizes:closed"), Ok(Answer::Pending));
+    replica.apply_batches([&replay]);
+    replica.finalize_keys(6);
+    assert_eq!(read_final(&mut replica, "prizes:closed"), Ok(Answer::Final(FinalValue::Integer(1))));
+
+    // The release key of one hold does not end the next.
+    replica.hold_finality(2, Vec::new());
+    replica.finalize_keys(7);
+    assert!(replica.get_hold_release_key().is_some());
+}
+
+#[test]
+fn snapshot_joined_with_preview_equals_the_applied_state() {
+    let mut replica = Replica::new(0);
+    let create_updates = |first_sequence, event_id, index| {
+        [
+            create_update("shots:a", create_increment(0, first_sequence, 5)),
+            create_update("spend:a", create_increment(0, first_sequence + 1, 7)),
+            create_update("wins:a", create_tally(event_id)),
+            create_update("rounds:a", create_fill(index, "x")),
+            create_update(format!("best:{index}"), Operation::Max(1)),
+        ]
+    };
+    replica.commit_updates(&create_updates(1, "a", 0), 1);
+    let (batch, _) = replica.prepare_batch(&create_updates(3, "b", 1), 2);
+    let (mut preview, digest) = (Replica::new(0), replica.compute_digest());
+    let delta = Delta { region: batch.region, timestamp: batch.timestamp, payload: &batch.payload };
+    assert_eq!(replica.preview_deltas(&[delta], &mut preview).unwrap(), 1);
+    assert_eq!(replica.compute_digest(), digest);
+    let mut joined = Replica::from_snapshot(0, &preview.take_snapshot(0));
+    joined.install_snapshot(&replica.take_snapshot(0), RegionSet::ALL);
+    replica.apply_batches([&batch]);
+    assert_eq!(joined.compute_digest(), replica.compute_digest());
+    assert_eq!(joined.validate_update(create_update("shots:a", create_increment(0, 3, 5))), Outcome::Contained);
+}
+
+fn begin_move(replica: &mut Replica, source: &str, settings: &str) -> Result<(), String> {
+    let text = format!("keyspaces.moved = {{ {settings} }}");
+    let change = replica.get_schema().plan_move(source, "moved", &text, &REGION_NAMES.map(str::to_owned));
+    replica.apply_schema_change(&change.map_err(|error| error.to_string())?.unwrap()).unwrap();
+    Ok(())
+}
+
+/// Returns one batch for each update of the copy.
+fn copy_keys(replica: &mut Replica, source: &str, timestamp: u64) -> Vec<Batch> {
+    let (schema, mut cursor, mut batches) = (replica.get_schema().clone(), MoveCursor::default(), Vec::new());
+    let (destination, source) =
+        (schema.find_move_destination(source).unwrap(), schema.find_keyspace(source.as_bytes()));
+    replica.context.is_privileged = true;
+    while let Some(updates) = replica.read_moved_keys(source.unwrap(), destination, &mut cursor).unwrap() {
+        for update in Box::leak(Box::new(updates)).iter() {
+            batches.push(replica.commit_updates(&[create_update(update.key, update.operation)], timestamp));
+        }
+    }
+    replica.context.is_privileged = false;
+    batches
+}
+
+#[test]
+fn destination_of_move_gives_no_final_answer_or_event_before_the_whole_copy_is_applied() {
+    let mut mover = Replica::new(0);
+    let events = (0..10_000).map(|index| create_update("prizes:large", create_tally(index.to_string().leak())));
+    mover.commit_updates(&Vec::from_iter(events), 1);
+    mover.commit_updates(&["prizes:large", "prizes:unpaid"].map(|key| create_update(key, Operation::Seal)), 2);
+    mover.advance_finality(2, &[]);
+    mover.commit_update("prizes:large", Operation::FeedAck { trigger: "closed", group: "ledger" }, 3);
+    let feed_query = create_feed_query("closed", "ledger", b"", 10);
+    let mut expected_events = mover.read_page(&feed_query).1;
+    expected_events[0].key = b"moved:unpaid".to_vec();
+
+    let mut follower = Replica::new(1);
+    for replica in [&mut mover, &mut follower] {
+        begin_move(replica, "prizes", "type = 'tally', sealable = true, home_region = 'us'").unwrap();
+    }
+    let refused = Outcome::Rejected(ErrorCode::Refused);
+    assert_eq!(mover.validate_update(create_update("prizes:late", create_tally("a"))), refused);
+    assert_eq!(mover.validate_update(create_update("moved:a", Operation::Join { payload: &[0, 0] })), refused);
+    let batches = copy_keys(&mut mover, "prizes", 5);
+    assert!(batches.len() > 4);
+    follower.apply_schema_change(&SchemaChange::FinishMove { source: "prizes".into(), copy_timestamp: 5 }).unwrap();
+    follower.apply_batches(&batches[..2]);
+    follower.advance_finality(4, &[9; 3]);
+    assert_eq!(follower.run_query(&create_final_query("moved:large")), Ok(Answer::Pending));
+    assert_eq!(follower.run_query(&feed_query), Err(ErrorCode::Refused));
+    assert_eq!(follower.validate_update(create_update("moved:unpaid", create_tally("a"))), refused);
+
+    follower.apply_batches(&batches);
+    follower.finalize_keys(5);
+    assert_eq!(follower.run_query(&create_final_query("moved:large")), Ok(Answer::Final(FinalValue::Integer(10_000))));
+    assert_eq!(follower.read_page(&feed_query).1, expected_events);
+    let join = create_update("moved:a", Operation::Join { payload: &[0, 0] });
+    assert_eq!(follower.validate_update(join), Outcome::Rejected(ErrorCode::Malformed));
+}
+
+#[test]
+fn moves_inline_numbers_to_either_layout() {
+    for settings in ["type = 'max'", "type = 'max', sealable = true"] {
+        let mut replica = Replica::new(0);
+        replica.commit_update("best:a", Operation::Max(-7), 1);
+        begin_move(&mut replica, "best", settings).unwrap();
+        copy_keys(&mut replica, "best", 2);
+        replica.assert_total("moved:a", -7);
+    }
+}
+
+#[test]
+fn rejects_move_that_would_change_an_answer() {
+    for (source, settings, expected) in [
+        ("shots", "type = 'counter'", "has a counter"),
+        ("rounds", "type = 'slots(3)'", "cannot become slots(3)"),
+        ("prizes", "type = 'tally'", "needs sealable = true"),
+        ("wins", "type = 'tally(2)'", "trigger \"prize\""),
+        ("wins", "type = 'tally', triggers.prize = { at_least = 4 }", "cannot change"),
+        ("wins", "type = 'tally', triggers.other = { at_least = 4 }", "has a new trigger or group"),
+    ] {
+        let error = begin_move(&mut Replica::new(0), source, settings).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+    let mut replica = Replica::new(0);
+    let find_key = |replica: &Replica, source: &str, destination_type: &str| {
+        let source = replica.get_schema().find_keyspace(source.as_bytes()).unwrap();
+        replica.find_inconvertible_key(source, &destination_type.parse().unwrap(), &mut MoveCursor::default())
+    };
+    for (name, is_full) in [("a", false), ("b", true)] {
+        replica.commit_update("wins:a", Operation::Tally { event_id: name.as_bytes(), amount: 2 }, 1);
+        replica.commit_update("podium:a", Operation::Score { member: name.as_bytes(), score: 1 }, 1);
+        for (source, destination_type) in [("wins", "tally(5)"), ("podium", "top(3)"), ("podium", "top(1)")] {
+            let expected = is_full.then(|| format!("{source}:a").into_bytes());
+            assert_eq!(find_key(&replica, source, destination_type), ControlFlow::Break(expected));
+        }
+    }
+}
