@@ -50,6 +50,8 @@ pub enum AdminResponse {
     Writer {
         writer_id: String,
         region: String,
+        /// The name of the replica that issued the writer. The others of `region` forward its increments.
+        replica: String,
     },
     /// The current schema as TOML.
     Schema(String),

@@ -26,6 +26,10 @@ pub enum ErrorCode {
     NoPerm,
     #[strum(serialize = "ERR")]
     Malformed,
+    /// The writer of an increment was never issued, or it or the dot has been forgotten.
+    Expired,
+    /// The dot of an increment has counted, but it is no longer known for which key, path and amount.
+    Duplicate,
 }
 
 impl ErrorCode {
@@ -40,7 +44,8 @@ impl ErrorCode {
 
     /// Whether the error is an answer about a key's state, which the session's token must therefore cover.
     pub fn reveals_state(self) -> bool {
-        matches!(self, ErrorCode::Never | ErrorCode::Sealed | ErrorCode::Conflict | ErrorCode::Retired)
+        use ErrorCode::*;
+        matches!(self, Never | Sealed | Conflict | Retired | Duplicate)
     }
 
     pub fn as_str(self) -> &'static str {

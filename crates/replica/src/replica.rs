@@ -242,6 +242,7 @@ impl Replica {
                 let writer_id = WriterId::new(state.get_id(), self.next_writer_number).0.to_string();
                 Ok(AdminResponse::Writer {
                     writer_id,
+                    replica: state.get_catalog().get_member(state.get_id()).name.clone(),
                     region: state.get_catalog().get_member(state.get_id()).region.clone(),
                 })
             }

@@ -129,6 +129,18 @@ class InvalidRequestError(CommandError, ValueError):
     code = "ERR"
 
 
+class ExpiredError(CommandError):
+    """The writer of a caller's dot was never issued, or the dot is forgotten. An earlier call may have counted."""
+
+    code = "EXPIRED"
+
+
+class DuplicateError(CommandError):
+    """A caller's dot has counted, for an increment that is too old to be compared with this one."""
+
+    code = "DUPLICATE"
+
+
 class BatchError(LatchdbError):
     """Some updates of a batch were not acknowledged. All others were."""
 
@@ -163,6 +175,8 @@ ERROR_TYPES: tuple[type[CommandError], ...] = (
     NoAuthError,
     NoPermissionError,
     InvalidRequestError,
+    ExpiredError,
+    DuplicateError,
 )
 """Indexed by the code's number in a `BATCH` reply."""
 

@@ -181,6 +181,8 @@ class Retry(Update):
     """
 
     update: Update
+    is_dot_unique: bool = False
+    """Whether a client assigned the dot, so that no other increment has it."""
 
     def pack_item(self) -> bytes:
         return self.update.pack_item()

@@ -16,7 +16,7 @@ pub(crate) use attempt::{AttemptResult, build_unexpected_reply_error, extract_er
 pub use handshake::ConnectError;
 pub(crate) use health::LatencyClass;
 pub use pool::Statistics;
-pub(crate) use pool::{Pool, Route};
+pub(crate) use pool::{ConnectionId, Pool, Route};
 pub(crate) use retry::RetrySchedule;
 
 use std::sync::{Mutex, MutexGuard};

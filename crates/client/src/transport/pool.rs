@@ -1,7 +1,7 @@
 //! The connections of a client, and the choice among them.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use latchdb_command::{ClusterId, CommandError, ErrorCode, SessionToken};
@@ -38,7 +38,25 @@ pub(crate) struct Route {
     pub(super) connection: Arc<Connection>,
 }
 
+/// Identifies a connection without keeping it open.
+#[derive(Debug)]
+pub(crate) struct ConnectionId(Weak<Connection>);
+
+impl ConnectionId {
+    pub(crate) fn is_of_route(&self, route: &Route) -> bool {
+        self.0.as_ptr() == Arc::as_ptr(&route.connection)
+    }
+
+    pub(crate) fn is_dropped(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+}
+
 impl Route {
+    pub(crate) fn get_connection_id(&self) -> ConnectionId {
+        ConnectionId(Arc::downgrade(&self.connection))
+    }
+
     pub(crate) fn get_identity(&self) -> &ReplicaIdentity {
         &self.connection.identity
     }

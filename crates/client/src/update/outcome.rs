@@ -81,8 +81,7 @@ impl BatchOutcome {
         &self.failures
     }
 
-    /// Returns the updates with the dots that they were last sent with. The dot of a refused increment is meaningless:
-    /// the client reuses it.
+    /// Returns the updates with the dots that they were last sent with.
     pub fn get_updates(&self) -> &PackedUpdates {
         &self.updates
     }

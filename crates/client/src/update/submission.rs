@@ -108,15 +108,14 @@ impl Submission {
         Ok(())
     }
 
-    /// Gives a dot of `route`'s region to every retryable increment that has none, or a refused one of another region.
+    /// Gives a dot of a current writer of `route` to every retryable increment that has had no effect.
     async fn assign_dots(&mut self, shared: &Shared, route: &Route, deadline: Instant) -> Result<(), CommandError> {
-        let region = &route.get_identity().region;
         let needs_dot = |index: usize| match self.histories[index] {
             ItemHistory { dot_source: DotSource::Caller, .. } | ItemHistory { may_have_effect: true, .. } => false,
             _ if !self.statuses[index].is_retryable() => false,
             ItemHistory { dot_source: DotSource::Unassigned, .. } => true,
             ItemHistory { dot_source: DotSource::Writer(index), .. } => {
-                self.writers[usize::from(index)].region != *region
+                !self.writers[usize::from(index)].is_current(route)
             }
         };
         if !(0..self.histories.len()).any(needs_dot) {
@@ -150,7 +149,6 @@ impl Submission {
             self.updates.iter().zip(&mut self.histories).zip(keyspace_indexes)
         {
             if let (Operation::Increment { dot, .. }, Some(keyspace_index)) = (&mut update.operation, keyspace_index) {
-                release_dot(&self.writers, *history, *dot);
                 let writer_index = writer_indexes[usize::from(keyspace_index)];
                 let sequence = sequences[writer_index].next().expect("one sequence was reserved for each increment");
                 *dot = Dot { writer_id: self.writers[writer_index].id, sequence };
@@ -202,9 +200,26 @@ impl Submission {
     }
 
     fn record_failure(&mut self, index: usize, error: &Arc<CommandError>) {
-        self.histories[index].may_have_effect |= error.code == ErrorCode::Unknown;
+        let history = &mut self.histories[index];
+        history.may_have_effect |= error.code == ErrorCode::Unknown;
+        let mut error = error.clone();
+        if let DotSource::Writer(writer_index) = history.dot_source {
+            // The replica that owns the writer may be the cause.
+            if matches!(error.code, ErrorCode::Refused | ErrorCode::Unknown | ErrorCode::Expired) {
+                self.writers[usize::from(writer_index)].retire_writer();
+            }
+            match error.code {
+                // No other increment has this dot.
+                ErrorCode::Duplicate => self.statuses[index] = ItemStatus::Acknowledged,
+                // The next attempt has another writer.
+                ErrorCode::Expired if !history.may_have_effect => {
+                    error = Arc::new(CommandError::new(ErrorCode::Refused, error.message.clone()));
+                }
+                _ => {}
+            }
+        }
         if self.statuses[index].is_retryable() {
-            self.statuses[index] = ItemStatus::Failed(error.clone());
+            self.statuses[index] = ItemStatus::Failed(error);
         }
     }
 
@@ -226,7 +241,7 @@ impl Submission {
         let Submission { updates, histories, writers, statuses, token } = self;
         let mut failures = Vec::new();
         if statuses.iter().any(|status| !matches!(status, ItemStatus::Acknowledged)) {
-            for (index, ((update, status), &history)) in (0..).zip(updates.iter().zip(statuses).zip(&histories)) {
+            for (index, (status, history)) in (0..).zip(statuses.into_iter().zip(&histories)) {
                 let error = match status {
                     ItemStatus::Acknowledged => continue,
                     ItemStatus::Failed(error) => Arc::unwrap_or_clone(error),
@@ -234,21 +249,10 @@ impl Submission {
                         CommandError::new(ErrorCode::Refused, "no replica of the writer's region was tried")
                     }
                 };
-                if let Operation::Increment { dot, .. } = update.operation {
-                    release_dot(&writers, history, dot);
-                }
                 failures.push(UpdateFailure { index, is_unknown: history.may_have_effect, error });
             }
         }
         BatchOutcome { updates, histories, writers, failures, token }
-    }
-}
-
-/// Returns the dot of an unacknowledged increment to its writer, if the client assigned it and it has no effect.
-#[inline]
-fn release_dot(writers: &[Arc<Writer>], history: ItemHistory, dot: Dot) {
-    if let ItemHistory { dot_source: DotSource::Writer(index), may_have_effect: false } = history {
-        writers[usize::from(index)].release_sequence(dot.sequence);
     }
 }
 

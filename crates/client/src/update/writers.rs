@@ -1,9 +1,11 @@
 //! Writer IDs and their sequences.
 //!
-//! Replicas store applied dots as intervals, in the table of the region that accepted them. To keep one interval per
-//! writer, the increments for each home region have a writer of their own, and refused sequences are used again.
+//! Other replicas forward an increment to the one that issued its writer, so each connection has its own writers. To
+//! keep sequences consecutive, so do the increments for each home region. No sequence is ever used for two increments.
 
 use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,7 +15,7 @@ use latchdb_command::{CommandError, ErrorCode, WriterId};
 use tokio::time::Instant;
 
 use crate::admin::exchange_admin_request;
-use crate::transport::{LatencyClass, Pool, Route, build_unexpected_reply_error, lock_mutex};
+use crate::transport::{ConnectionId, LatencyClass, Pool, Route, build_unexpected_reply_error, lock_mutex};
 
 /// An unknown keyspace causes at most one schema request in this interval.
 const SCHEMA_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,32 +26,30 @@ pub(super) struct Writer {
     /// The only region to which this writer's increments are sent.
     pub(super) region: String,
     home_region: Option<String>,
-    sequences: Mutex<Sequences>,
-}
-
-#[derive(Debug, Default)]
-struct Sequences {
-    last_issued: u64,
-    /// Sequences of which every attempt was refused.
-    released: Vec<u64>,
+    connection: ConnectionId,
+    next_sequence: AtomicU64,
+    is_retired: AtomicBool,
 }
 
 impl Writer {
-    /// Returns `count` sequences that no other increment holds.
-    pub(super) fn reserve_sequences(&self, count: usize) -> impl Iterator<Item = u64> + Send + use<> {
-        let mut sequences = lock_mutex(&self.sequences);
-        let retained_count = sequences.released.len().saturating_sub(count);
-        let mut reused = sequences.released.split_off(retained_count);
-        // Concurrent requests release their sequences interleaved, and consecutive ones are cheaper to encode and join.
-        reused.sort();
-        let first_new = sequences.last_issued + 1;
-        sequences.last_issued += (count - reused.len()) as u64;
-        reused.into_iter().chain(first_new..sequences.last_issued + 1)
+    /// Returns `count` sequences that have never been returned.
+    pub(super) fn reserve_sequences(&self, count: usize) -> Range<u64> {
+        let first = self.next_sequence.fetch_add(count as u64, Ordering::Relaxed);
+        first..first + count as u64
     }
 
-    /// Call it only if every attempt with `sequence` has been refused, and none is in flight.
-    pub(super) fn release_sequence(&self, sequence: u64) {
-        lock_mutex(&self.sequences).released.push(sequence);
+    /// Gives later increments another writer. Those that may have counted keep their dots.
+    pub(super) fn retire_writer(&self) {
+        self.is_retired.store(true, Ordering::Relaxed);
+    }
+
+    fn is_retired(&self) -> bool {
+        self.is_retired.load(Ordering::Relaxed) || self.connection.is_dropped()
+    }
+
+    /// Whether new increments on `route` may have this writer.
+    pub(super) fn is_current(&self, route: &Route) -> bool {
+        self.connection.is_of_route(route) && !self.is_retired()
     }
 }
 
@@ -68,14 +68,14 @@ enum CacheMiss {
 }
 
 impl Cache {
-    fn find_writer(&self, region: &str, keyspace: &[u8]) -> Result<Arc<Writer>, CacheMiss> {
+    fn find_writer(&self, route: &Route, keyspace: &[u8]) -> Result<Arc<Writer>, CacheMiss> {
         let home_region = match self.home_regions.get(keyspace) {
             Some(home_region) => home_region,
             // The replica reports an unknown keyspace, or this client may not read the schema. Any writer is correct.
             None if self.schema_fetched_at.is_some_and(|time| time.elapsed() < SCHEMA_REFRESH_INTERVAL) => &None,
             None => return Err(CacheMiss::Schema),
         };
-        let writer = self.writers.iter().find(|writer| writer.region == region && writer.home_region == *home_region);
+        let writer = self.writers.iter().find(|writer| writer.is_current(route) && writer.home_region == *home_region);
         writer.cloned().ok_or_else(|| CacheMiss::Writer { home_region: home_region.clone() })
     }
 }
@@ -88,7 +88,7 @@ pub(crate) struct WriterRegistry {
 }
 
 impl WriterRegistry {
-    /// Returns the writer for increments to `keyspace` that are sent to the region of `route`.
+    /// Returns the writer for increments to `keyspace` that are sent on `route`.
     pub(super) async fn get_writer(
         &self,
         pool: &Pool,
@@ -96,10 +96,9 @@ impl WriterRegistry {
         keyspace: &[u8],
         deadline: Instant,
     ) -> Result<Arc<Writer>, CommandError> {
-        let region = &route.get_identity().region;
         let mut fetch_guard = None;
         loop {
-            let miss = match lock_mutex(&self.cache).find_writer(region, keyspace) {
+            let miss = match lock_mutex(&self.cache).find_writer(route, keyspace) {
                 Ok(writer) => return Ok(writer),
                 Err(miss) => miss,
             };
@@ -111,19 +110,17 @@ impl WriterRegistry {
                 continue;
             }
             let send_request =
-                |request| exchange_admin_request(pool, route.clone(), request, Some(LatencyClass::Read), deadline);
+                |request, class| exchange_admin_request(pool, route.clone(), request, Some(class), deadline);
             match miss {
-                CacheMiss::Schema => self.store_schema(send_request(AdminRequest::GetSchema).await)?,
+                CacheMiss::Schema => {
+                    self.store_schema(send_request(AdminRequest::GetSchema, LatencyClass::Read).await)?
+                }
                 CacheMiss::Writer { home_region } => {
-                    let id = match send_request(AdminRequest::CreateWriter).await? {
-                        AdminResponse::Writer { writer_id, .. } => {
-                            writer_id.parse().ok().filter(|&id| id <= MAX_AMOUNT)
-                        }
-                        _ => None,
-                    };
-                    let id = WriterId(id.ok_or_else(build_unexpected_reply_error)?);
-                    let writer = Writer { id, region: region.clone(), home_region, sequences: Mutex::default() };
-                    lock_mutex(&self.cache).writers.push(Arc::new(writer));
+                    let response = send_request(AdminRequest::CreateWriter, LatencyClass::Update).await?;
+                    let writer = parse_writer(response, route, home_region).ok_or_else(build_unexpected_reply_error)?;
+                    let writers = &mut lock_mutex(&self.cache).writers;
+                    writers.retain(|writer| !writer.is_retired());
+                    return Ok(writers.push_mut(Arc::new(writer)).clone());
                 }
             }
         }
@@ -140,6 +137,19 @@ impl WriterRegistry {
         cache.schema_fetched_at = Some(Instant::now());
         Ok(())
     }
+}
+
+fn parse_writer(response: AdminResponse, route: &Route, home_region: Option<String>) -> Option<Writer> {
+    let AdminResponse::Writer { writer_id, region, replica } = response else { return None };
+    Some(Writer {
+        id: WriterId(writer_id.parse().ok().filter(|&id| id <= MAX_AMOUNT)?),
+        region,
+        home_region,
+        connection: route.get_connection_id(),
+        next_sequence: AtomicU64::new(1),
+        // The writer that a hedge got from another replica serves one batch.
+        is_retired: AtomicBool::new(replica != route.get_identity().name),
+    })
 }
 
 fn parse_home_regions(schema: &str) -> Option<HashMap<Vec<u8>, Option<String>>> {

@@ -225,7 +225,11 @@ fn answer_setup_request(state: &mut State, request: &BatchRequest) -> Option<Adm
         BatchRequest::Admin(AdminRequest::CreateWriter) => {
             let writer_id = generate_id();
             state.writer_ids.push(WriterId(writer_id));
-            Some(AdminResponse::Writer { writer_id: writer_id.to_string(), region: state.identity.region.clone() })
+            Some(AdminResponse::Writer {
+                writer_id: writer_id.to_string(),
+                region: state.identity.region.clone(),
+                replica: state.identity.name.clone(),
+            })
         }
         _ => None,
     }

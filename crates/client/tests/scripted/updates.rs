@@ -50,7 +50,7 @@ async fn outcome_is_refused_only_if_every_attempt_was_refused() {
 }
 
 #[tokio::test]
-async fn retry_carries_only_the_retryable_items_with_their_dots() {
+async fn retry_carries_only_the_retryable_items_and_keeps_the_dots_of_the_unknown() {
     let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
     replicas[0].set_reaction(fail_items(&[
         (0, ErrorCode::WrongType),
@@ -59,7 +59,8 @@ async fn retry_carries_only_the_retryable_items_with_their_dots() {
     ]));
     replicas[1].set_reaction(fail_items(&[(1, ErrorCode::Sealed)]));
     let outcome = connect_client(&replicas, |_| {}).await.submit_updates(build_increments(&["shots:a"; 5])).await;
-    let dots = replicas[0].list_dots();
+    let mut dots = replicas[0].list_dots();
+    dots[4] = Dot { writer_id: replicas[1].access_state(|state| state.writer_ids[0]), sequence: 1 };
     assert_eq!(replicas[1].list_dots(), [dots[2], dots[4]]);
     assert_eq!(list_dots(outcome.get_updates()), dots);
     let failures = outcome.get_failures().iter().map(|failure| (failure.index, failure.is_unknown, failure.error.code));
@@ -101,32 +102,58 @@ async fn sealed_after_unknown_stays_unknown_and_offers_no_retry() {
 }
 
 #[tokio::test]
-async fn refused_increment_takes_a_new_writer_in_another_region_and_leaves_no_gap() {
-    let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
-    replicas[0].set_reaction(fail_with(ErrorCode::Refused));
-    let client = connect_client(&replicas, |_| {}).await;
-    client.submit_updates(build_increments(&["shots:a"; 2])).await.into_result().unwrap();
-    let list_run = |replica: &MockReplica, count| {
-        let writer_id = replica.access_state(|state| state.writer_ids[0]);
-        (1..=count).map(|sequence| Dot { writer_id, sequence }).collect::<Vec<_>>()
-    };
-    assert_eq!(replicas[1].list_dots(), list_run(&replicas[1], 2));
+async fn increment_without_effect_takes_a_new_writer_of_the_next_replica() {
+    for code in [ErrorCode::Refused, ErrorCode::Expired] {
+        let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
+        replicas[0].set_reaction(fail_with(code));
+        let client = connect_client(&replicas, |_| {}).await;
+        client.submit_updates(build_increments(&["shots:a"; 2])).await.into_result().unwrap();
+        let list_run = |replica: &MockReplica, writer_index: usize, count| {
+            let writer_id = replica.access_state(|state| state.writer_ids[writer_index]);
+            (1..=count).map(|sequence| Dot { writer_id, sequence }).collect::<Vec<_>>()
+        };
+        assert_eq!(replicas[1].list_dots(), list_run(&replicas[1], 0, 2));
 
-    replicas[0].set_reaction(Reaction::Succeed);
-    replicas[1].set_reaction(fail_with(ErrorCode::Refused));
-    let outcome = client.submit_updates(build_increments(&["shots:b"; 3])).await;
-    assert_eq!((list_dots(outcome.get_updates()), outcome.get_failures()), (list_run(&replicas[0], 3), &[][..]));
+        replicas[0].set_reaction(Reaction::Succeed);
+        replicas[1].set_reaction(fail_with(code));
+        let outcome = client.submit_updates(build_increments(&["shots:b"; 3])).await;
+        assert_eq!((list_dots(outcome.get_updates()), outcome.get_failures()), (list_run(&replicas[0], 1, 3), &[][..]));
+    }
 }
 
 #[tokio::test]
-async fn dot_of_an_unknown_increment_is_never_reused() {
+async fn duplicate_settles_an_unknown_increment_and_expired_does_not() {
+    for (code, expected) in [(ErrorCode::Duplicate, Ok(())), (ErrorCode::Expired, Err(ErrorCode::Unknown))] {
+        let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+        replicas[0].set_reaction(Reaction::Disconnect);
+        replicas[1].set_reaction(fail_with(code));
+        let outcome = connect_client(&replicas, |_| {}).await.submit_updates(build_increments(&["shots:a"])).await;
+        assert!(outcome.build_retry().is_none());
+        assert_eq!(outcome.into_result().map_err(|error| error.code), expected);
+        assert_eq!(replicas[0].list_dots(), replicas[1].list_dots());
+    }
+}
+
+#[tokio::test]
+async fn duplicate_does_not_acknowledge_a_dot_that_the_caller_chose() {
     let replicas = start_replicas(["eu-a-1"]).await;
-    replicas[0].set_reaction(fail_items(&[(0, ErrorCode::Unknown), (1, ErrorCode::Refused)]));
+    replicas[0].set_reaction(fail_with(ErrorCode::Duplicate));
+    let operation = Operation::Increment { amount: 1, dot: Dot { writer_id: WriterId(7), sequence: 1 } };
+    let mut batch = UpdateBatch::default();
+    batch.push(&Update { key: b"shots:a", path: Path::ROOT, operation }).unwrap();
+    let outcome = connect_client(&replicas, |_| {}).await.submit_updates(batch).await;
+    assert_eq!(outcome.into_result().map_err(|error| error.code), Err(ErrorCode::Duplicate));
+}
+
+#[tokio::test]
+async fn sequence_of_a_refused_increment_is_never_reused() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    replicas[0].set_reaction(fail_items(&[(0, ErrorCode::Sealed), (1, ErrorCode::Overloaded)]));
     let client = connect_client(&replicas, |options| options.max_retry_count = 0).await;
     assert!(client.submit_updates(build_increments(&["shots:a"; 2])).await.into_result().is_err());
     replicas[0].set_reaction(Reaction::Succeed);
     client.submit_updates(build_increments(&["shots:b"; 2])).await.into_result().unwrap();
-    assert!(replicas[0].list_dots().iter().map(|dot| dot.sequence).eq([1, 2, 2, 3]));
+    assert!(replicas[0].list_dots().iter().map(|dot| dot.sequence).eq([1, 2, 3, 4]));
 }
 
 #[tokio::test]

@@ -70,8 +70,10 @@ pub(super) fn get_status_code(code: ErrorCode) -> StatusCode {
         ErrorCode::Malformed | ErrorCode::NoSession | ErrorCode::WrongType => StatusCode::BAD_REQUEST,
         ErrorCode::NoAuth => StatusCode::UNAUTHORIZED,
         ErrorCode::NoPerm => StatusCode::FORBIDDEN,
-        ErrorCode::Never | ErrorCode::Sealed | ErrorCode::Conflict | ErrorCode::WrongRegion => StatusCode::CONFLICT,
-        ErrorCode::Retired => StatusCode::GONE,
+        ErrorCode::Never | ErrorCode::Sealed | ErrorCode::Conflict | ErrorCode::WrongRegion | ErrorCode::Duplicate => {
+            StatusCode::CONFLICT
+        }
+        ErrorCode::Retired | ErrorCode::Expired => StatusCode::GONE,
         ErrorCode::Overloaded => StatusCode::TOO_MANY_REQUESTS,
         ErrorCode::Refused | ErrorCode::Lagging => StatusCode::SERVICE_UNAVAILABLE,
         ErrorCode::Unknown => StatusCode::GATEWAY_TIMEOUT,

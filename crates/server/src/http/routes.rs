@@ -77,7 +77,7 @@ struct WriterReply {
 )]
 async fn create_writer(State(gateway): State<Arc<Gateway>>, identity: Identity) -> Result<Json<WriterReply>, ApiError> {
     match gateway.execute_admin(&identity.rights, AdminRequest::CreateWriter, 0).await? {
-        AdminResponse::Writer { writer_id, region } => Ok(Json(WriterReply { writer_id, region })),
+        AdminResponse::Writer { writer_id, region, .. } => Ok(Json(WriterReply { writer_id, region })),
         response => unreachable!("CreateWriter returned {response:?}"),
     }
 }

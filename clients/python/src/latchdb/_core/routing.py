@@ -54,6 +54,7 @@ class _Endpoint:
 class Route:
     """A connection to the replica of one attempt."""
 
+    address: Address
     cluster_id: int
     region: str
     exchange_request: Callable[[Request], Awaitable[Reply]]
@@ -146,7 +147,9 @@ class Router:
                 )
             endpoint.region = identity.region
             if operation.accepts_region(identity.region):
-                await operation.run_attempt(Route(identity.cluster_id, identity.region, exchange_request))
+                await operation.run_attempt(
+                    Route(endpoint.address, identity.cluster_id, identity.region, exchange_request)
+                )
             return None
         finally:
             connection.release_connection()

@@ -11,6 +11,8 @@ from dataclasses import replace
 
 from ..errors import (
     CommandError,
+    DuplicateError,
+    ExpiredError,
     InvalidRequestError,
     ProtocolError,
     RefusedError,
@@ -35,6 +37,7 @@ class UpdateItem:
         "allocator",
         "dot",
         "error",
+        "is_dot_unique",
         "is_finished",
         "keyspace",
         "may_have_effect",
@@ -47,6 +50,7 @@ class UpdateItem:
         if not isinstance(update, Update):
             raise TypeError(f"update must be an Update, not {type(update).__name__}")
         self.may_have_effect = isinstance(update, Retry)
+        self.is_dot_unique = isinstance(update, Retry) and update.is_dot_unique
         while isinstance(update, Retry):
             update = update.update
         self.update = update
@@ -74,13 +78,20 @@ class UpdateItem:
         return not self.is_finished and (self.dot is None or self.dot.writer.region == region)
 
     def record_result(self, error: CommandError | None) -> None:
+        if self.allocator is not None and isinstance(error, RefusedError | UnknownOutcomeError | ExpiredError):
+            # The replica that owns the writer may be the cause.
+            self.allocator.is_retired = True
+        if isinstance(error, DuplicateError) and self.is_dot_unique:
+            error = None
+        elif isinstance(error, UnknownOutcomeError):
+            self.may_have_effect = True
+        elif error is not None and not self.may_have_effect and self.allocator is not None:
+            # The next attempt has a new dot.
+            self.allocator = self.dot = None
+            if isinstance(error, ExpiredError):
+                error = RefusedError(error.message)
         self.error = error
         self.is_finished = error is None or not error.is_transient
-        if isinstance(error, UnknownOutcomeError):
-            self.may_have_effect = True
-        elif error is not None and not self.may_have_effect and self.allocator is not None and self.dot is not None:
-            self.allocator.release_dot(self.dot)
-            self.allocator = self.dot = None
 
     def build_error(self) -> CommandError | None:
         """Returns the exception for the caller, or `None` if the update is acknowledged."""
@@ -93,9 +104,8 @@ class UpdateItem:
         else:
             error = UnknownOutcomeError(f"an earlier attempt may have taken effect; then: {self.error}")
         if not self.is_finished:
-            error.retry = Retry(
-                replace(self.update, dot=self.dot) if isinstance(self.update, Increment) else self.update
-            )
+            update = replace(self.update, dot=self.dot) if isinstance(self.update, Increment) else self.update
+            error.retry = Retry(update, self.is_dot_unique)
         return error
 
 
@@ -130,7 +140,7 @@ class _UpdateOperation:
         self._on_progress()
 
     async def _prepare_items(self, route: Route) -> list[UpdateItem]:
-        """Returns the items for this attempt, and assigns a dot of its region to each increment that has none."""
+        """Returns the items for this attempt, and assigns a dot of its replica to each increment that has none."""
         candidates = [item for item in self._items if item.is_sendable(route.region)]
         keyspaces = {item.keyspace for item in candidates if item.keyspace is not None and item.dot is None}
         allocators = {keyspace: await self._get_allocator(route, keyspace) for keyspace in keyspaces}
@@ -144,16 +154,16 @@ class _UpdateOperation:
                 if isinstance(allocator, CommandError):
                     item.record_result(allocator)
                     continue
-                item.allocator, item.dot = allocator, allocator.allocate_dot()
+                item.allocator, item.dot, item.is_dot_unique = allocator, allocator.allocate_dot(), True
             items.append(item)
         return items
 
     async def _get_allocator(self, route: Route, keyspace: bytes) -> DotAllocator | CommandError:
-        if (allocator := self._writers.find_allocator(route.region, keyspace)) is not None:
+        if (allocator := self._writers.find_allocator(route.address, keyspace)) is not None:
             return allocator
         reply = await route.exchange_request(CREATE_WRITER_REQUEST)
         try:
-            return self._writers.add_writer(parse_writer(reply.results[0]), keyspace)
+            return self._writers.add_writer(route.address, keyspace, parse_writer(reply.results[0]))
         except (UnknownOutcomeError, ProtocolError) as error:
             # Only a request for a writer ID was lost, not an update.
             return RefusedError(f"cannot create a writer: {error}")

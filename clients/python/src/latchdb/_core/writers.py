@@ -1,7 +1,7 @@
 """Assigns dots to counter increments.
 
-Replicas store applied dots as intervals, in the table of the region that accepted them. To keep one interval per
-writer, each keyspace has its own writer (keyspaces may have different home regions), and refused dots are used again.
+Other replicas forward an increment to the one that issued its writer, so each address has its own writers. To keep
+sequences consecutive in each home region, so does each keyspace. No sequence is ever used for two increments.
 """
 
 from __future__ import annotations
@@ -12,6 +12,7 @@ from ..errors import CommandError, ProtocolError
 from ..updates import Dot, Writer
 from .batch import AdminRequest
 from .process_local import ProcessLocal
+from .transport import Address
 
 CREATE_WRITER_REQUEST = AdminRequest({"request": "create_writer"})
 
@@ -32,30 +33,25 @@ class DotAllocator:
     def __init__(self, writer: Writer) -> None:
         self._writer = writer
         self._last_sequence = 0
-        self._released_dots: list[Dot] = []
+        self.is_retired = False
+        """Whether later increments need another writer."""
         self._lock = threading.Lock()
 
     def allocate_dot(self) -> Dot:
         with self._lock:
-            if self._released_dots:
-                return self._released_dots.pop()
             self._last_sequence += 1
             return Dot(self._writer, self._last_sequence)
-
-    def release_dot(self, dot: Dot) -> None:
-        """Call it only if every attempt with `dot` has been refused."""
-        with self._lock:
-            self._released_dots.append(dot)
 
 
 class WriterRegistry:
     def __init__(self) -> None:
         # After a fork, two processes that shared a writer would give one dot to different increments.
-        self._allocators: ProcessLocal[dict[tuple[str, bytes], DotAllocator]] = ProcessLocal(dict)
+        self._allocators: ProcessLocal[dict[tuple[Address, bytes], DotAllocator]] = ProcessLocal(dict)
 
-    def find_allocator(self, region: str, keyspace: bytes) -> DotAllocator | None:
-        return self._allocators.get_value().get((region, keyspace))
+    def find_allocator(self, address: Address, keyspace: bytes) -> DotAllocator | None:
+        allocator = self._allocators.get_value().get((address, keyspace))
+        return None if allocator is None or allocator.is_retired else allocator
 
-    def add_writer(self, writer: Writer, keyspace: bytes) -> DotAllocator:
-        """Returns the allocator for `keyspace`, which has another writer if a concurrent call added one first."""
-        return self._allocators.get_value().setdefault((writer.region, keyspace), DotAllocator(writer))
+    def add_writer(self, address: Address, keyspace: bytes, writer: Writer) -> DotAllocator:
+        allocator = self._allocators.get_value()[address, keyspace] = DotAllocator(writer)
+        return allocator
