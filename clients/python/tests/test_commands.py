@@ -177,6 +177,21 @@ def test_waiting_and_cancelled_queries_do_not_block_a_connection(cluster: LocalC
     asyncio.run(run_test())
 
 
+def test_small_query_overtakes_large_pages(cluster: LocalCluster, name: str) -> None:
+    async def run_test() -> None:
+        key = f"badges:{name}"
+        async with latchdb.AsyncClient(cluster.list_addresses("eu-1"), FAULT_OPTIONS) as client:
+            await client.submit_updates(latchdb.Add(key, str(index)) for index in range(10_000))
+            await client.seal_key(key)
+            await client.get_final_page(key, wait_seconds=WAIT_SECONDS)
+            pages = [asyncio.create_task(client.get_final_page(key, count=10_000)) for _ in range(200)]
+            assert await asyncio.create_task(client.check_contains(key, "0")) == latchdb.YES
+            assert not pages[-1].done()
+        await asyncio.gather(*pages, return_exceptions=True)
+
+    asyncio.run(run_test())
+
+
 def test_client_works_after_all_other_tasks_are_cancelled(cluster: LocalCluster, name: str) -> None:
     async def run_test() -> None:
         async with latchdb.AsyncClient(cluster.list_addresses("eu"), FAULT_OPTIONS) as client:

@@ -26,6 +26,8 @@ pub const MAX_CONDITION_DEPTH: usize = 8;
 pub const MAX_CONDITION_THRESHOLDS: usize = 128;
 /// Applies to `COUNT` in `FINAL` and `FEED`.
 pub const MAX_PAGE_COUNT: u32 = 100_000;
+/// The page size of a `FINAL` without `COUNT`.
+pub const DEFAULT_PAGE_COUNT: u32 = 1000;
 pub const MAX_FEED_CURSOR_BYTES: usize = 4 << 10;
 pub const MAX_WAIT_MS: u32 = 3_600_000;
 pub const MAX_TOKEN_STREAMS: usize = 1 << 15;

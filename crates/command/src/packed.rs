@@ -4,7 +4,8 @@ use bytes::Bytes;
 
 use crate::encoding::Reader;
 use crate::limits::{
-    MAX_ITEM_BYTES, MAX_REQUEST_BYTES, MAX_REQUEST_ITEMS, validate_query, validate_range, validate_update,
+    DEFAULT_PAGE_COUNT, MAX_ITEM_BYTES, MAX_REQUEST_BYTES, MAX_REQUEST_ITEMS, validate_query, validate_range,
+    validate_update,
 };
 use crate::query_codec::{put_query, read_query};
 use crate::update_codec::{put_update, read_update};
@@ -99,13 +100,24 @@ impl UpdatePacker {
 pub struct PackedQueries {
     bytes: Bytes,
     count: u32,
+    page_element_count: u32,
 }
 
 impl PackedQueries {
     /// Validates the syntax and limits of every item in `bytes`.
     pub fn parse(bytes: Bytes) -> Result<PackedQueries, CommandError> {
-        let count = validate_items(&bytes, |reader| read_query(reader).map(|item| validate_query(&item)))?;
-        Ok(PackedQueries { bytes, count })
+        let mut page_element_count = 0;
+        let count = validate_items(&bytes, |reader| {
+            let query = read_query(reader)?;
+            add_page_size(&mut page_element_count, &query);
+            Some(validate_query(&query))
+        })?;
+        Ok(PackedQueries { bytes, count, page_element_count })
+    }
+
+    /// Returns the sum of the page sizes that the queries ask for.
+    pub fn get_page_element_count(&self) -> u32 {
+        self.page_element_count
     }
 
     pub fn as_bytes(&self) -> &Bytes {
@@ -123,6 +135,17 @@ impl PackedQueries {
 }
 
 #[inline]
+fn add_page_size(element_count: &mut u32, query: &Query<'_>) {
+    match *query {
+        Query::Final { count, .. } => {
+            *element_count = element_count.saturating_add(count.unwrap_or(DEFAULT_PAGE_COUNT))
+        }
+        Query::Feed { count, .. } => *element_count = element_count.saturating_add(count),
+        _ => {}
+    }
+}
+
+#[inline]
 fn iter_queries(bytes: &[u8]) -> impl Iterator<Item = Query<'_>> {
     let mut reader = Reader::new(bytes);
     std::iter::from_fn(move || read_query(&mut reader))
@@ -131,6 +154,7 @@ fn iter_queries(bytes: &[u8]) -> impl Iterator<Item = Query<'_>> {
 #[derive(Clone, Debug, Default)]
 pub struct QueryPacker {
     buffer: ItemBuffer,
+    page_element_count: u32,
 }
 
 impl QueryPacker {
@@ -140,7 +164,7 @@ impl QueryPacker {
         validate_query(query)?;
         let start_offset = self.buffer.bytes.len();
         put_query(&mut self.buffer.bytes, query);
-        self.buffer.commit_item(start_offset)
+        self.buffer.commit_item(start_offset).map(|()| add_page_size(&mut self.page_element_count, query))
     }
 
     pub fn get_count(&self) -> u32 {
@@ -164,7 +188,7 @@ impl QueryPacker {
     /// Returns the packed items and resets the packer.
     pub fn finish(&mut self) -> PackedQueries {
         let (bytes, count) = self.buffer.take_items();
-        PackedQueries { bytes, count }
+        PackedQueries { bytes, count, page_element_count: std::mem::take(&mut self.page_element_count) }
     }
 }
 

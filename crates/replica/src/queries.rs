@@ -16,12 +16,17 @@ use crate::state::ReplicatedState;
 const LAG_TIMEOUT: Micros = 2 * SECOND;
 /// A batch that a session has waited this long for is no longer on its way by broadcast.
 const FETCH_DELAY: Micros = 300 * MILLISECOND;
-/// About half a millisecond of evaluation, for each of the new and the woken requests.
+/// About half a millisecond of evaluation, for each queue. An element of a list costs about as much as a query.
 const QUERIES_PER_TURN: u32 = 8192;
 /// The cost of a request, counted in queries.
 const REQUEST_COST: u32 = 8;
 
+/// An entry of a queue. Cancellation leaves it there, and the driver may reuse the ID, so it has a serial number too.
+type QueueEntry = (RequestId, u64);
+
 struct OpenQuery {
+    serial_number: u64,
+    is_evaluated: bool,
     queries: PackedQueries,
     /// Until this time, undecided answers are not returned.
     wait_until: Micros,
@@ -34,7 +39,7 @@ struct OpenQuery {
 
 /// A request whose token is not covered yet.
 struct LaggingQuery {
-    id: RequestId,
+    entry: QueueEntry,
     token: Option<Arc<SessionToken>>,
     /// The positions of the token before this index are covered.
     position_index: usize,
@@ -90,14 +95,34 @@ impl LaggingQuery {
     }
 }
 
+/// The requests to evaluate. Separate queues keep a hot key, or large pages, from starving new requests.
+#[derive(Default)]
+struct EvaluationQueues([VecDeque<QueueEntry>; 3]);
+
+impl EvaluationQueues {
+    fn push_request(&mut self, id: RequestId, request: &OpenQuery) {
+        let [woken, new, large] = &mut self.0;
+        let queue = match request.is_evaluated {
+            _ if request.queries.get_page_element_count() > QUERIES_PER_TURN => large,
+            true => woken,
+            false => new,
+        };
+        queue.push_back((id, request.serial_number));
+    }
+}
+
+/// Returns `None` if the request of `entry` was cancelled.
+fn find_request(open: &mut HashMap<RequestId, OpenQuery>, entry: QueueEntry) -> Option<&mut OpenQuery> {
+    open.get_mut(&entry.0).filter(|request| request.serial_number == entry.1)
+}
+
 pub(crate) struct QueryPipeline {
     /// Never iterated, so its order cannot reach an output.
     open: HashMap<RequestId, OpenQuery>,
     lagging: Vec<LaggingQuery>,
     checked_version: u64,
-    /// Requests to evaluate for the first time, and again. Separate queues keep a hot key from starving new requests.
-    ready: VecDeque<RequestId>,
-    woken: VecDeque<RequestId>,
+    queues: EvaluationQueues,
+    last_serial_number: u64,
     watchers: BTreeSet<(WatchId, RequestId)>,
     deadlines: BTreeSet<(Micros, RequestId)>,
     max_waiting_requests: usize,
@@ -110,8 +135,8 @@ impl QueryPipeline {
             open: HashMap::new(),
             lagging: Vec::new(),
             checked_version: 0,
-            ready: VecDeque::new(),
-            woken: VecDeque::new(),
+            queues: EvaluationQueues::default(),
+            last_serial_number: 0,
             watchers: BTreeSet::new(),
             deadlines: BTreeSet::new(),
             max_waiting_requests,
@@ -144,8 +169,10 @@ impl QueryPipeline {
                 ResponseBody::Failed(CommandError::new_malformed("the session token is from another cluster")),
             );
         }
+        self.last_serial_number += 1;
+        let serial_number = self.last_serial_number;
         let mut request = LaggingQuery {
-            id,
+            entry: (id, serial_number),
             token,
             position_index: 0,
             fetch_at: state.get_time() + FETCH_DELAY,
@@ -161,22 +188,26 @@ impl QueryPipeline {
         }
         let wait_until = state.get_time() + u64::from(wait_ms) * MILLISECOND;
         let lag_until = wait_until.max(state.get_time() + LAG_TIMEOUT);
-        self.open.insert(id, OpenQuery { queries, wait_until, lag_until, deadline: None, watches: Vec::new() });
+        let open = OpenQuery {
+            serial_number,
+            is_evaluated: false,
+            queries,
+            wait_until,
+            lag_until,
+            deadline: None,
+            watches: Vec::new(),
+        };
         if is_covered {
-            self.ready.push_back(id);
+            self.queues.push_request(id, &open);
         } else {
             self.lagging.push(request);
         }
+        self.open.insert(id, open);
     }
 
     pub fn cancel_request(&mut self, state: &mut ReplicatedState, id: RequestId) {
         self.stop_waiting(state, id);
-        if self.open.remove(&id).is_some() {
-            // The driver may reuse `id`, and a stale entry would skip that request's session check.
-            self.lagging.retain(|request| request.id != id);
-            self.ready.retain(|&ready| ready != id);
-            self.woken.retain(|&woken| woken != id);
-        }
+        self.open.remove(&id);
     }
 
     fn stop_waiting(&mut self, state: &mut ReplicatedState, id: RequestId) {
@@ -194,22 +225,20 @@ impl QueryPipeline {
 
     fn wake_request(&mut self, state: &mut ReplicatedState, id: RequestId) {
         self.stop_waiting(state, id);
-        self.woken.push_back(id);
+        self.queues.push_request(id, &self.open[&id]);
     }
 
     /// Releases the lagging requests whose token is now covered, and refuses those that have waited too long.
     pub fn check_lagging_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.checked_version = state.get_table().get_version();
         self.lagging.retain_mut(|request| {
+            let Some(open) = find_request(&mut self.open, request.entry) else { return false };
+            let (id, _) = request.entry;
             if request.is_covered(state) {
-                self.ready.push_back(request.id);
-            } else if let Some(reason) = request.find_refusal(state, self.open[&request.id].lag_until) {
-                self.open.remove(&request.id);
-                outbox.send_response(
-                    state,
-                    request.id,
-                    ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, reason)),
-                );
+                self.queues.push_request(id, open);
+            } else if let Some(reason) = request.find_refusal(state, open.lag_until) {
+                self.open.remove(&id);
+                outbox.send_response(state, id, ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, reason)));
             } else {
                 request.fetch_missing_entries(state);
                 return true;
@@ -234,28 +263,38 @@ impl QueryPipeline {
             .copied()
             .collect();
         expired.into_iter().for_each(|(_, id)| self.wake_request(state, id));
-        for is_first_evaluation in [false, true] {
+        for queue_index in 0..self.queues.0.len() {
             let mut cost = 0;
             while cost < QUERIES_PER_TURN
-                && let Some(id) = if is_first_evaluation { self.ready.pop_front() } else { self.woken.pop_front() }
+                && let Some(entry) = self.queues.0[queue_index].pop_front()
             {
-                let query_count = self.open[&id].queries.get_count();
-                self.query_count += if is_first_evaluation { u64::from(query_count) } else { 0 };
-                cost += REQUEST_COST + query_count;
-                self.evaluate_request(state, outbox, id);
+                cost += REQUEST_COST;
+                self.evaluate_request(state, outbox, entry, &mut cost);
             }
         }
     }
 
-    fn evaluate_request(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, id: RequestId) {
-        let request = self.open.get_mut(&id).expect("a queued request is open");
+    /// Answers the request or makes it wait, and adds its queries and list elements to `cost`.
+    fn evaluate_request(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        entry: QueueEntry,
+        cost: &mut u32,
+    ) {
+        let Some(request) = find_request(&mut self.open, entry) else { return };
+        let (id, _) = entry;
         let is_waiting = state.get_time() < request.wait_until;
-        let results = state.evaluate_queries(&request.queries, is_waiting.then_some(&mut request.watches));
+        let (results, list_size) = state.evaluate_queries(&request.queries, is_waiting.then_some(&mut request.watches));
+        *cost += request.queries.get_count() + list_size as u32;
+        if !std::mem::replace(&mut request.is_evaluated, true) {
+            self.query_count += u64::from(request.queries.get_count());
+        }
         let has_events = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if !events.is_empty());
         if state.is_installing() && results.iter().any(has_events) {
             request.watches.clear();
             return self.lagging.push(LaggingQuery {
-                id,
+                entry,
                 token: None,
                 position_index: 0,
                 fetch_at: state.get_time() + FETCH_DELAY,
@@ -283,10 +322,6 @@ impl QueryPipeline {
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
-        if self.ready.is_empty() && self.woken.is_empty() {
-            self.deadlines.first().map(|first| first.0)
-        } else {
-            Some(0)
-        }
+        if self.queues.0.iter().all(VecDeque::is_empty) { self.deadlines.first().map(|first| first.0) } else { Some(0) }
     }
 }

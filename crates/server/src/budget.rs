@@ -1,5 +1,6 @@
 //! A limit on bytes that is shared between threads.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 pub(crate) struct ByteBudget {
@@ -29,14 +30,14 @@ impl ByteBudget {
 }
 
 /// A share of a budget that is returned when it is dropped.
-pub(crate) struct Reservation<'a> {
-    budget: &'a ByteBudget,
+pub(crate) struct Reservation {
+    budget: Arc<ByteBudget>,
     byte_count: usize,
 }
 
-impl Reservation<'_> {
-    pub fn new(budget: &ByteBudget) -> Reservation<'_> {
-        Reservation { budget, byte_count: 0 }
+impl Reservation {
+    pub fn new(budget: &Arc<ByteBudget>) -> Reservation {
+        Reservation { budget: budget.clone(), byte_count: 0 }
     }
 
     /// Returns `false`, and keeps its size, if the budget has no room to grow.
@@ -51,7 +52,7 @@ impl Reservation<'_> {
     }
 }
 
-impl Drop for Reservation<'_> {
+impl Drop for Reservation {
     fn drop(&mut self) {
         self.try_resize(0);
     }

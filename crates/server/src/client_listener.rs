@@ -17,6 +17,9 @@ use crate::socket::{Stream, accept_client_tls, accept_connection};
 /// Beyond this many pending rejections, a connection over the limit is closed without a reply.
 pub(crate) const MAX_CONCURRENT_REJECTIONS: usize = 64;
 const REJECTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a client may accept none of its pending replies.
+#[cfg(target_os = "linux")]
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) trait ClientProtocol: Send + Sync + 'static {
     const LISTENER: Listener;
@@ -50,6 +53,9 @@ pub(crate) async fn serve_clients<P: ClientProtocol>(
             }
             continue;
         }
+        // It fails only if the connection is already reset, which the first read reports.
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_TIMEOUT));
         connections.spawn(async move {
             let connection_count = &gateway.metrics.client_connections[P::LISTENER as usize];
             connection_count.inc();
@@ -87,4 +93,36 @@ pub(crate) async fn close_stream(mut stream: Stream) {
         tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
     };
     let _ = timeout(LINGER_TIMEOUT, discard_input).await;
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::sync::mpsc;
+
+    use super::*;
+    use crate::testing::create_gateway;
+
+    /// Reports the `TCP_USER_TIMEOUT` of each connection.
+    struct TimeoutReporter(mpsc::UnboundedSender<Option<Duration>>);
+
+    impl ClientProtocol for TimeoutReporter {
+        const LISTENER: Listener = Listener::Http;
+
+        fn format_rejection(_: &CommandError) -> Vec<u8> {
+            Vec::new()
+        }
+
+        async fn serve_connection(&self, stream: Stream) {
+            self.0.send(socket2::SockRef::from(stream.get_socket()).tcp_user_timeout().unwrap()).unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn connection_of_any_protocol_has_the_write_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        tokio::spawn(serve_clients(listener, TimeoutReporter(sender), Arc::new(create_gateway()), 1));
+        assert_eq!(receiver.recv().await, Some(Some(WRITE_TIMEOUT)));
+    }
 }

@@ -26,7 +26,7 @@ pub(crate) struct Gateway {
     pub engine: Arc<EngineHandle>,
     pub security: Arc<Security>,
     pub metrics: Arc<Metrics>,
-    pub client_buffers: ByteBudget,
+    pub client_buffers: Arc<ByteBudget>,
     /// Cancelled when the replica starts to hand over its streams. It still serves.
     pub shutdown_started: CancellationToken,
     /// Cancelled when connections must stop reading, send their last replies, and close.
@@ -69,7 +69,7 @@ impl Gateway {
             engine,
             security,
             metrics,
-            client_buffers: ByteBudget::new(CLIENT_BUFFER_BUDGET_BYTES),
+            client_buffers: Arc::new(ByteBudget::new(CLIENT_BUFFER_BUDGET_BYTES)),
             shutdown_started: CancellationToken::new(),
             draining: CancellationToken::new(),
         }

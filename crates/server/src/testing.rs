@@ -1,7 +1,15 @@
 //! Fixtures for the unit tests.
 
+use std::sync::Arc;
+
+use latchdb_command::ClusterId;
+use latchdb_protocol::ReplicaIdentity;
 use tempfile::TempDir;
 
+use crate::engine::EngineHandle;
+use crate::gateway::Gateway;
+use crate::metrics::Metrics;
+use crate::security::Security;
 use crate::{ClusterDirectory, Config, InitOptions, Topology, TopologyReplica, initialize_cluster};
 
 /// The files of a cluster with the replicas `eu-0` to `eu-2`. Nothing listens on their addresses.
@@ -30,4 +38,13 @@ impl TestDeployment {
     pub fn load_config(&self, replica_index: u16) -> Config {
         Config::load(&self.directory.get_config_path(&format!("eu-{replica_index}"))).unwrap()
     }
+}
+
+pub(crate) const CLUSTER_ID: ClusterId = ClusterId(1);
+
+/// Returns a gateway whose engine is not running.
+pub(crate) fn create_gateway() -> Gateway {
+    let security = Arc::new(Security::load(&TestDeployment::create(false).load_config(0)).unwrap());
+    let identity = ReplicaIdentity { cluster_id: CLUSTER_ID, ..ReplicaIdentity::default() };
+    Gateway::new(identity, Arc::new(EngineHandle::new()), security, Arc::new(Metrics::new()))
 }

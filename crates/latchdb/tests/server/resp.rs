@@ -5,6 +5,8 @@ use std::net::Shutdown;
 use std::time::Duration;
 
 use latchdb_cluster::{ClusterOptions, TestCluster, wait_until};
+use latchdb_command::{QueryPacker, SessionToken, StreamId};
+use latchdb_protocol::{BatchRequest, BatchRequestEncoder, SessionStart};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -67,6 +69,26 @@ async fn cancels_a_waiting_query_when_its_client_disconnects() {
     drop(connection);
     wait_for_waiting_requests(&cluster, "eu-1", 1).await;
     waiting_batch.abort();
+    wait_for_waiting_requests(&cluster, "eu-1", 0).await;
+}
+
+/// With work that is quadratic in the number of queries, the replica would stop answering for minutes.
+#[tokio::test]
+async fn cancels_any_number_of_queries_of_a_closed_connection() {
+    const QUERY_COUNT: u64 = 200_000;
+    let cluster = start_cluster().await;
+    let mut connection = RawConnection::open(&cluster, "eu-1");
+    connection.run_command("SESSION NEW");
+    connection.run_command("SESSION");
+    let token = SessionToken::parse_text(connection.read_line()).unwrap();
+    let uncovered_token = SessionToken { frontier: vec![(StreamId(12345), 1)].into(), ..token };
+    let session = Some(SessionStart::After(uncovered_token.into()));
+    let request = BatchRequest::Queries { queries: QueryPacker::default().finish(), wait_ms: 3_600_000, session };
+    let (mut encoder, mut input) = (BatchRequestEncoder::default(), Vec::new());
+    (0..QUERY_COUNT).for_each(|id| encoder.write_request(&mut input, id, &request));
+    connection.send_bytes(input);
+    wait_for_waiting_requests(&cluster, "eu-1", QUERY_COUNT).await;
+    drop(connection);
     wait_for_waiting_requests(&cluster, "eu-1", 0).await;
 }
 

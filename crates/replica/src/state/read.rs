@@ -26,15 +26,16 @@ impl ReplicatedState {
         token
     }
 
-    /// Evaluates a client's queries. `watches` receives what the undecided ones wait for.
+    /// Evaluates a client's queries. `watches` receives what the undecided ones wait for. Returns the results, and the
+    /// size of their lists.
     pub fn evaluate_queries(
         &mut self,
         queries: &PackedQueries,
         watches: Option<&mut Vec<WatchId>>,
-    ) -> Vec<Result<Answer, CommandError>> {
+    ) -> (Vec<Result<Answer, CommandError>>, usize) {
         let mut results = Vec::with_capacity(queries.get_count() as usize);
-        self.store.evaluate_queries(queries, false, &mut results, watches);
-        results
+        let list_size = self.store.evaluate_queries(queries, false, &mut results, watches);
+        (results, list_size)
     }
 
     pub fn add_watch(&mut self, watch: WatchId) {

@@ -10,8 +10,10 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use futures::StreamExt;
 use latchdb_command::{CommandError, ErrorCode, quote_bytes};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::error::ApiError;
@@ -125,7 +127,7 @@ fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
     deserializer.end().map(|()| value).map_err(build_body_error)
 }
 
-async fn read_body(request: Request, reservation: &mut Reservation<'_>) -> Result<Vec<u8>, ApiError> {
+async fn read_body(request: Request, reservation: &mut Reservation) -> Result<Vec<u8>, ApiError> {
     let (mut chunks, mut body) = (request.into_body().into_data_stream(), Vec::new());
     while let Some(chunk) = chunks.next().await {
         body.extend_from_slice(&chunk.map_err(build_body_error)?);
@@ -142,4 +144,27 @@ async fn read_body(request: Request, reservation: &mut Reservation<'_>) -> Resul
 
 fn build_body_error(error: impl std::fmt::Display) -> ApiError {
     CommandError::new_malformed(format!("invalid body: {error}")).into()
+}
+
+/// A response body that keeps its share of `Gateway::client_buffers` until it has been sent.
+struct ReservedBody {
+    json: Vec<u8>,
+    _reservation: Reservation,
+}
+
+impl AsRef<[u8]> for ReservedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.json
+    }
+}
+
+/// Serializes the reply to a request without effects, or refuses it if the client buffers have no room.
+pub(super) fn build_reserved_response(gateway: &Gateway, reply: &impl Serialize) -> Result<Response, ApiError> {
+    let json = serde_json::to_vec(reply).expect("a reply is serializable");
+    let mut reservation = Reservation::new(&gateway.client_buffers);
+    if !reservation.try_resize(json.len().saturating_sub(SMALL_BODY_BYTES)) {
+        return Err(build_buffer_budget_error().into());
+    }
+    let body = Bytes::from_owner(ReservedBody { json, _reservation: reservation });
+    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }

@@ -3,8 +3,8 @@
 use std::slice::IterMut;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
+use axum::response::Response;
 use latchdb_command::limits::validate_wait_ms;
 use latchdb_command::{
     Answer, CommandError, Condition, ErrorCode, FeedEvent, FinalValue, Query, QueryPacker, Request, ResponseBody,
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::error::{ApiError, ErrorDetail, ErrorReply, add_item_context};
-use super::guard::JsonBody;
+use super::guard::{JsonBody, build_reserved_response};
 use super::scalars::{ByteString, Integer, pack_path, parse_session};
 use crate::gateway::Gateway;
 use crate::security::{Identity, Rights};
@@ -320,9 +320,10 @@ pub(super) async fn answer_queries(
     State(gateway): State<Arc<Gateway>>,
     identity: Identity,
     JsonBody(request, _): JsonBody<QueriesRequest>,
-) -> Result<Json<QueriesReply>, ApiError> {
+) -> Result<Response, ApiError> {
     let after = parse_session(&gateway, request.after.as_deref())?;
     let wait_ms = validate_wait_ms(request.wait_ms)?;
     let (results, token) = execute_queries(&gateway, &identity.rights, request.queries, after, wait_ms).await?;
-    Ok(Json(QueriesReply { results: results.into_iter().map(QueryResult::from).collect(), token: token.format_text() }))
+    let results = results.into_iter().map(QueryResult::from).collect();
+    build_reserved_response(&gateway, &QueriesReply { results, token: token.format_text() })
 }

@@ -74,6 +74,11 @@ impl Batches {
         None
     }
 
+    /// Returns the unanswered requests of queries.
+    pub fn list_query_ids(&self) -> impl Iterator<Item = RequestId> {
+        self.unanswered.values().filter_map(|batch| batch.submission.as_ref()?.get_query_id())
+    }
+
     /// Answers every waiting query with `error`.
     pub fn cancel_waiting_queries(&mut self, context: &mut Context<'_>, error: &CommandError) {
         let is_waiting =

@@ -28,8 +28,6 @@ const MAX_RETAINED_BYTES: usize = 256 << 10;
 /// The memory that a connection may use without a share of `Gateway::client_buffers`.
 const UNBUDGETED_BYTES: usize = 256 << 10;
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a client may accept none of its pending replies.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Connection<'a> {
     stream: Stream,
@@ -44,9 +42,8 @@ struct Connection<'a> {
     /// The length of the prefix of the output that the stream has accepted.
     written_bytes: usize,
     needs_flush: bool,
-    reservation: Reservation<'a>,
+    reservation: Reservation,
     authentication_timer: Option<Pin<Box<Sleep>>>,
-    write_timer: Option<Pin<Box<Sleep>>>,
 }
 
 pub(super) async fn serve_connection(stream: Stream, gateway: &Gateway, connection_id: u64) {
@@ -64,7 +61,6 @@ pub(super) async fn serve_connection(stream: Stream, gateway: &Gateway, connecti
         needs_flush: false,
         reservation: Reservation::new(&gateway.client_buffers),
         authentication_timer: None,
-        write_timer: None,
     };
     match connection.run_until_closed(gateway).await {
         Ok(()) => close_stream(connection.stream).await,
@@ -196,10 +192,8 @@ impl Connection<'_> {
             has_work = true;
         }
         has_work |= self.poll_input(task)?.is_ready();
-        for (timer, name) in [(&mut self.authentication_timer, "authentication"), (&mut self.write_timer, "write")] {
-            if timer.as_mut().is_some_and(|timer| timer.as_mut().poll(task).is_ready()) {
-                return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, format!("{name} timeout"))));
-            }
+        if self.authentication_timer.as_mut().is_some_and(|timer| timer.as_mut().poll(task).is_ready()) {
+            return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, "authentication timeout")));
         }
         if has_work { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
@@ -218,7 +212,7 @@ impl Connection<'_> {
         Poll::Ready(Ok(()))
     }
 
-    /// Writes as much as the stream accepts, and arms `write_timer` if output remains.
+    /// Writes as much as the stream accepts.
     fn poll_output(&mut self, task: &mut task::Context<'_>) -> io::Result<()> {
         let output = &mut self.handler.context.output;
         while self.written_bytes < output.len() {
@@ -227,18 +221,13 @@ impl Connection<'_> {
                 Poll::Ready(byte_count) => self.written_bytes += byte_count,
                 Poll::Pending => break,
             }
-            (self.needs_flush, self.write_timer) = (true, None);
+            self.needs_flush = true;
         }
         if self.written_bytes > output.len() / 2 {
             output.drain(..std::mem::take(&mut self.written_bytes));
         }
         if self.needs_flush && Pin::new(&mut self.stream).poll_flush(task)?.is_ready() {
             self.needs_flush = false;
-        }
-        if output.is_empty() && !self.needs_flush {
-            self.write_timer = None;
-        } else if self.write_timer.is_none() {
-            self.write_timer = Some(Box::pin(sleep(WRITE_TIMEOUT)));
         }
         Ok(())
     }

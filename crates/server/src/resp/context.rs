@@ -34,6 +34,12 @@ pub(super) struct Submission {
     after: Option<Arc<SessionToken>>,
 }
 
+impl Submission {
+    pub fn get_query_id(&self) -> Option<RequestId> {
+        (self.kind != RequestKind::Updates).then_some(self.ticket.id)
+    }
+}
+
 impl Context<'_> {
     pub fn get_rights(&self) -> Result<&Rights, CommandError> {
         self.identity.as_ref().map(|identity| &*identity.rights).map_err(CommandError::clone)

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use latchdb_command::CommandError;
 use latchdb_command::admin::{AdminRequest, AdminResponse};
-use latchdb_command::{CommandError, ErrorCode};
 use latchdb_protocol::{
     Command, CommandParser, ConnectionCommand, MAX_FRAME_BYTES, ReplyWriter, RequestParser, RespVersion, Secret,
     SessionStart,
@@ -377,10 +377,8 @@ impl<'a> Handler<'a> {
 }
 
 impl Drop for Handler<'_> {
-    /// A query without `WAIT` needs no cancellation, because the replica answers it within seconds.
     fn drop(&mut self) {
-        let error = CommandError::new(ErrorCode::Refused, "the connection is closed");
-        self.batches.cancel_waiting_queries(&mut self.context, &error);
-        self.pipeline.cancel_waiting_query(&self.context, &error);
+        let ids = self.batches.list_query_ids().chain(self.pipeline.list_query_ids());
+        self.context.gateway.engine.cancel_requests(ids);
     }
 }

@@ -272,6 +272,14 @@ impl Pipeline {
         }
     }
 
+    /// Returns the unanswered requests of queries.
+    pub fn list_query_ids(&self) -> impl Iterator<Item = RequestId> {
+        self.groups.iter().filter_map(|group| match &group.state {
+            GroupState::Submitted(submission) => submission.get_query_id(),
+            _ => None,
+        })
+    }
+
     /// Answers the waiting query that is submitted, if there is one, with `error`. Returns whether there was one.
     pub fn cancel_waiting_query(&mut self, context: &Context<'_>, error: &CommandError) -> bool {
         let waiting = self.groups.iter_mut().find_map(|group| match &group.state {

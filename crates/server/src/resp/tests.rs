@@ -6,18 +6,14 @@ use std::time::Duration;
 use latchdb_command::{
     Answer, ClusterId, ErrorCode, Frontier, Operation, Query, Request, Response, ResponseBody, SessionToken, StreamId,
 };
-use latchdb_protocol::ReplicaIdentity;
 use latchdb_replica::{Input, RequestId};
 use proptest::prelude::*;
 
 use super::handler::{Handler, Parsers, Stop};
 use super::*;
-use crate::engine::{Completion, EngineHandle, Event};
-use crate::metrics::Metrics;
-use crate::security::Security;
-use crate::testing::TestDeployment;
+use crate::engine::{Completion, Event};
+use crate::testing::{CLUSTER_ID, create_gateway};
 
-const CLUSTER_ID: ClusterId = ClusterId(1);
 const ISSUER: u64 = 5;
 
 /// A connection to a store of sealable `max` values. An update with a negative value is refused.
@@ -30,12 +26,6 @@ struct Harness<'a> {
     request_count: usize,
     values: HashMap<Vec<u8>, i64>,
     sealed_keys: HashSet<Vec<u8>>,
-}
-
-fn create_gateway() -> Gateway {
-    let security = Arc::new(Security::load(&TestDeployment::create(false).load_config(0)).unwrap());
-    let identity = ReplicaIdentity { cluster_id: CLUSTER_ID, ..ReplicaIdentity::default() };
-    Gateway::new(identity, Arc::new(EngineHandle::new()), security, Arc::new(Metrics::new()))
 }
 
 fn build_token(issuer: u64, stream: u64) -> SessionToken {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use latchdb_command::limits::DEFAULT_PAGE_COUNT;
 use latchdb_command::{Answer, CommandError, ErrorCode, FinalValue, Path, quote_bytes};
 use latchdb_lattice::{LatticeType, Ranking, RankingBuilder, Slots, Value};
 
@@ -12,7 +13,6 @@ use crate::keyspace::{Keyspace, Target, get_cell_index};
 use crate::store::{build_key_error, convert_type_error};
 
 /// The page length without `COUNT`. A slot array is limited only by `MAX_PAGE_BYTES`.
-const DEFAULT_PAGE_LENGTH: usize = 1000;
 /// Holds 64 slot values of the maximum size.
 const MAX_PAGE_BYTES: usize = 5 << 20;
 /// Applies to the members below the entries of one page, which are sorted for each query.
@@ -200,7 +200,7 @@ impl<'a> Evaluation<'a> {
                 self.check_reply_size()?;
                 let ranking = self.require_ranking(key, target, path, (value, lattice_type))?;
                 let items = iter_items(value, lattice_type, &ranking, start);
-                self.build_page(key, lattice_type, items, start, count.unwrap_or(DEFAULT_PAGE_LENGTH))?
+                self.build_page(key, lattice_type, items, start, count.unwrap_or(DEFAULT_PAGE_COUNT as usize))?
             }
         };
         Ok(if cursor.is_none() && next_cursor == 0 {

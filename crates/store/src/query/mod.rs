@@ -67,13 +67,15 @@ impl Store {
     ///
     /// A query that needs the rank order of a large final value gets the error `LAGGING` while `run_maintenance` sorts
     /// it. Its watch is appended too, and is triggered when the order is ready.
+    ///
+    /// Returns the size of all lists in the results, in units of one short element.
     pub fn evaluate_queries(
         &mut self,
         queries: &PackedQueries,
         is_privileged: bool,
         results: &mut Vec<Result<Answer, CommandError>>,
         watches: Option<&mut Vec<WatchId>>,
-    ) {
+    ) -> usize {
         let mut rankings = std::mem::take(&mut self.rankings);
         rankings.begin_request();
         let mut evaluation =
@@ -104,7 +106,9 @@ impl Store {
                 }
             }
         }
+        let list_size = evaluation.reply_bytes / ELEMENT_BYTES;
         self.rankings = rankings;
+        list_size
     }
 }
 
