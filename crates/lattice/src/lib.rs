@@ -37,7 +37,7 @@
 //! # Large values
 //!
 //! Cloning is copy-on-write and takes bounded time, so a clone serves as a snapshot. [`Splitter`], [`Digester`],
-//! [`RankingBuilder`], [`Releaser`] and [`Value::freeze_step`] process a value of any size in bounded steps.
+//! [`RankingBuilder`] and [`Releaser`] process a value of any size in bounded steps.
 
 #![forbid(unsafe_code)]
 
@@ -52,7 +52,6 @@ mod types;
 pub use codec::DecodeError;
 pub use dynamic::check::{Threshold, TypeError, Update};
 pub use dynamic::digest::Digester;
-pub use dynamic::freeze::FreezeCursor;
 pub use dynamic::lattice_type::{Field, LatticeType};
 pub use dynamic::parse::ParseTypeError;
 pub use dynamic::prefetch::AccessPlan;

@@ -1,8 +1,7 @@
 //! The meaning of each lattice, which the laws alone do not fix.
 
 use latchdb_lattice::{
-    Counter, FreezeCursor, Lattice, LatticeType, MAX_TOTAL, RankingBuilder, Slots, Tally, Threshold, TopK, Update,
-    Value,
+    Counter, Lattice, LatticeType, MAX_TOTAL, RankingBuilder, Slots, Tally, Threshold, TopK, Update, Value,
 };
 
 fn parse_type(text: &str) -> LatticeType {
@@ -34,9 +33,10 @@ fn tally_counts_larger_amount_of_event_and_drops_events_at_cap() {
 
 #[test]
 fn frozen_tally_ignores_events_without_claiming_to_contain_them() {
-    let mut tally = Tally::default();
-    tally.add(1, 1, MAX_TOTAL);
-    assert!(tally.freeze());
+    let frozen_encoding = [1, 3, 1];
+    let Ok(Value::Tally(mut tally)) = Value::decode(&parse_type("tally"), &mut &frozen_encoding[..]) else {
+        panic!("expected a tally");
+    };
     assert!(!tally.add(2, 1, MAX_TOTAL) && !tally.contains(2, 1) && !tally.contains(1, 1));
     assert_eq!((tally.get_total(), tally.get_heap_size()), (1, 0));
 }
@@ -121,19 +121,6 @@ fn ranking_orders_best_first_and_then_by_member() {
         }
         assert_eq!(ranking.find_index(b"absent"), None);
     }
-}
-
-#[test]
-fn freezing_large_map_takes_several_steps_and_frees_every_event() {
-    let lattice_type = parse_type("map(tally)");
-    let mut value = build_map(&lattice_type, 5000, |_| Update::Tally { event_hash: 1, amount: 1 });
-    for event_hash in 2..=4 {
-        value.join_with(&build_map(&lattice_type, 5000, |_| Update::Tally { event_hash, amount: 1 }), &lattice_type);
-    }
-    let (initial_size, mut cursor) = (value.get_heap_size(), FreezeCursor::default());
-    assert!(!value.freeze_step(&lattice_type, &mut cursor));
-    while !value.freeze_step(&lattice_type, &mut cursor) {}
-    assert_eq!(initial_size - value.get_heap_size(), 5000 * 4 * 8);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use latchdb_command::Timestamp;
-use latchdb_lattice::{FreezeCursor, Releaser, Value};
+use latchdb_lattice::{Lattice, LatticeType, Releaser, Value};
 
 use crate::cell::{Cell, RELEASE_COST};
 use crate::feed::Events;
@@ -18,10 +18,10 @@ const CELL_RELEASE_COST: usize = 20;
 /// The cost of one step on a large value, or of freeing one block.
 const LARGE_STEP_COST: usize = STEP_BUDGET / 3;
 
+/// A final slot array, whose timestamps are no longer needed. A final tally keeps its events, to recognize redeliveries.
 struct Freeze {
     keyspace_index: usize,
     cell_index: u32,
-    cursor: FreezeCursor,
 }
 
 /// The evaluation of a new trigger on existing keys. A key that changes meanwhile is evaluated by its writer.
@@ -84,7 +84,7 @@ impl Store {
     pub fn run_maintenance(&mut self) -> bool {
         let mut budget = STEP_BUDGET;
         self.finalize_keys(&mut budget);
-        let tasks = [Store::build_ranking, Store::backfill_feed, Store::freeze_value, Store::release_garbage];
+        let tasks = [Store::build_ranking, Store::backfill_feed, Store::freeze_slots, Store::release_garbage];
         // Each task does one step in turn, and returns its cost or `None` if it has no work.
         while budget > 0 {
             let costs = tasks.iter().filter_map(|run_task| run_task(self));
@@ -107,9 +107,8 @@ impl Store {
                 let keyspace = &self.keyspaces[keyspace_index];
                 let entry = keyspace.table.get_entry(id);
                 keyspace.notify_observers(&self.keyspaces.hash_name(entry.name), id, &mut self.observers);
-                if keyspace.get_type().is_freezable() {
-                    let (cell_index, cursor) = (get_cell_index(entry), FreezeCursor::default());
-                    self.maintenance.freezes.push_back(Freeze { keyspace_index, cell_index, cursor });
+                if matches!(keyspace.get_type(), LatticeType::Slots { .. }) {
+                    self.maintenance.freezes.push_back(Freeze { keyspace_index, cell_index: get_cell_index(entry) });
                 }
                 *budget = budget.saturating_sub(FINALIZE_COST);
             }
@@ -120,21 +119,19 @@ impl Store {
         self.rankings.build_next(&mut self.observers.watches).then_some(LARGE_STEP_COST)
     }
 
-    fn freeze_value(&mut self) -> Option<usize> {
-        let Freeze { keyspace_index, cell_index, cursor } = self.maintenance.freezes.front_mut()?;
-        let keyspace = &mut self.keyspaces[*keyspace_index];
+    fn freeze_slots(&mut self) -> Option<usize> {
+        let Freeze { keyspace_index, cell_index } = self.maintenance.freezes.pop_front()?;
+        let keyspace = &mut self.keyspaces[keyspace_index];
         let mut cost = FINALIZE_COST;
-        if !keyspace.is_retired() {
-            let value = &mut keyspace.cells[*cell_index].value;
-            let old_heap_bytes = value.get_heap_size();
-            let is_finished = value.freeze_step(&keyspace.definition.lattice_type, cursor);
-            keyspace.heap_bytes = keyspace.heap_bytes + value.get_heap_size() - old_heap_bytes;
+        if !keyspace.is_retired()
+            && let LatticeType::Slots { slot_count } = keyspace.definition.lattice_type
+            && let Value::Slots(slots) = &mut keyspace.cells[cell_index].value
+        {
+            let old_heap_bytes = slots.get_heap_size();
+            slots.freeze(slot_count);
+            keyspace.heap_bytes = keyspace.heap_bytes + slots.get_heap_size() - old_heap_bytes;
             cost += old_heap_bytes.min(LARGE_STEP_COST);
-            if !is_finished {
-                return Some(cost);
-            }
         }
-        self.maintenance.freezes.pop_front();
         Some(cost)
     }
 

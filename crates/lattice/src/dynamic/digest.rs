@@ -64,8 +64,8 @@ impl Digester {
 }
 
 impl Value {
-    /// Returns a non-cryptographic hash of everything but slot timestamps. With `as_frozen`, it is the digest that the
-    /// value has after [`freeze`](Value::freeze), so replicas agree on it whether or not they have frozen it yet.
+    /// Returns a non-cryptographic hash of everything but slot timestamps. With `as_frozen`, it omits event hashes too,
+    /// so replicas agree on it even if only some of them have loaded a tally in its frozen form.
     pub fn compute_digest(&self, as_frozen: bool) -> u128 {
         self.compute_digest_in(as_frozen, &mut Vec::new())
     }

@@ -54,11 +54,6 @@ impl LatticeType {
         self.has_leaf(&|leaf| *leaf == Self::Counter)
     }
 
-    /// Returns whether [`Value::freeze`](crate::Value::freeze) can free memory in a value of this type.
-    pub fn is_freezable(&self) -> bool {
-        self.has_leaf(&|leaf| matches!(leaf, Self::Tally { .. } | Self::Slots { .. }))
-    }
-
     /// Returns whether `predicate` holds for this type, or for a nested one, that is not a map or a record.
     pub fn has_leaf(&self, predicate: &impl Fn(&LatticeType) -> bool) -> bool {
         match self {

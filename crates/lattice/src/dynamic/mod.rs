@@ -3,7 +3,6 @@
 pub mod check;
 pub mod digest;
 mod encoding;
-pub mod freeze;
 pub mod lattice_type;
 mod merge;
 mod parameters;

@@ -32,7 +32,9 @@ enum State {
     Small(EventList),
     Large(Arc<Events>),
     Capped(u64),
-    /// Above every other state. With `Capped` above it instead, join would not be associative.
+    /// The total of a final tally whose events storage version 1 dropped. Only decoding creates it.
+    ///
+    /// It is above every other state. With `Capped` above it instead, join would not be associative.
     Frozen(u64),
 }
 
@@ -182,17 +184,6 @@ impl Tally {
     #[inline]
     pub fn contains(&self, event_hash: u64, amount: u64) -> bool {
         matches!(self.0, State::Capped(_)) || self.get_amount(event_hash).unwrap_or(0) >= amount
-    }
-
-    /// Drops the events and fixes the total; returns whether `self` changed. A tally without events is left as it is.
-    ///
-    /// A frozen tally is above every unfrozen one, so freeze only a value that contains every event at any replica.
-    pub fn freeze(&mut self) -> bool {
-        let has_events = self.has_events();
-        if has_events {
-            self.0 = State::Frozen(self.get_total());
-        }
-        has_events
     }
 
     /// Returns a hash of the events of a small tally that has any.

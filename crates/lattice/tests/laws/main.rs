@@ -93,13 +93,27 @@ fn check_pieces(lattice_type: &LatticeType, value: &Value, size_limit: usize) {
     assert_eq!(joined, *value, "split and join");
 }
 
+/// Drops the timestamps of full slots, or replaces a tally with the frozen form of storage version 1.
+fn freeze_value(value: &mut Value, lattice_type: &LatticeType) {
+    const VALUE_TAG: u8 = 1;
+    const FROZEN_TALLY_TAG: u8 = 3;
+    match (&mut *value, lattice_type) {
+        (Value::Slots(slots), LatticeType::Slots { slot_count }) => _ = slots.freeze(*slot_count),
+        (Value::Tally(tally), LatticeType::Tally { cap })
+            if (1..cap.unwrap_or(128).min(128)).contains(&tally.get_total()) =>
+        {
+            *value = decode_value(lattice_type, &[VALUE_TAG, FROZEN_TALLY_TAG, tally.get_total() as u8]);
+        }
+        _ => {}
+    }
+}
+
 fn check_freezing(lattice_type: &LatticeType, value: &Value, history: &[Seed]) -> Value {
     let mut frozen = value.clone();
-    frozen.freeze(lattice_type);
+    freeze_value(&mut frozen, lattice_type);
     let partial = build_value(lattice_type, history.iter().step_by(2));
     assert_eq!(compute_join(&partial, &frozen, lattice_type), frozen, "frozen is above every earlier state");
     assert_eq!(evaluate_queries(lattice_type, &frozen, history), evaluate_queries(lattice_type, value, history));
-    assert_eq!(frozen.compute_digest(false), value.compute_digest(true));
     assert_eq!(frozen.compute_digest(true), value.compute_digest(true));
     frozen
 }
@@ -281,7 +295,7 @@ proptest! {
         if value_length < 500 {
             check_pieces(&lattice_type, &filled, 300);
         }
-        filled.freeze(&lattice_type);
+        freeze_value(&mut filled, &lattice_type);
         assert_eq!(joined.compute_digest(false), filled.compute_digest(false));
         joined.join_encoded(&lattice_type, &mut encode_value(&filled).as_slice(), u32::MAX).unwrap();
         assert_eq!(encode_value(&joined), encode_value(&filled));

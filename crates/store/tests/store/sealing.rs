@@ -95,27 +95,21 @@ fn retried_increment_is_acknowledged_after_the_seal() {
 }
 
 #[test]
-fn freezing_frees_events_and_keeps_digest_and_total() {
+fn final_tally_recognizes_its_events_also_after_a_snapshot() {
     let mut replica = Replica::new(0);
-    // The first event of a trigger allocates its partitions.
-    replica.commit_update("prizes:first", Operation::Seal, 0);
-    replica.finalize_keys(0);
     let create_event = |index: u32| create_update("prizes:a", create_tally(index.to_string().leak()));
-    let events = replica.commit_updates(&(0..20_000).map(create_event).collect::<Vec<_>>(), 1);
-    let seal = replica.commit_update("prizes:a", Operation::Seal, 2);
-    let (digest, memory_bytes) = (replica.compute_digest(), replica.get_statistics().memory_bytes);
+    replica.commit_updates(&(0..20_000).map(create_event).collect::<Vec<_>>(), 1);
+    replica.commit_update("prizes:a", Operation::Seal, 2);
+    let digest = replica.compute_digest();
     replica.finalize_keys(2);
-    assert!(replica.get_statistics().memory_bytes + 8 * 20_000 <= memory_bytes + 1000);
-    assert_eq!(replica.compute_digest(), digest);
-
-    // The frozen total arrives before the batches and before the watermark.
     let mut copy = Replica::from_snapshot(1, &replica.take_snapshot(0));
-    assert_eq!(copy.run_query(&create_final_query("prizes:a")), Ok(Answer::Pending));
     assert_eq!(copy.validate_update(create_event(20_000)), Outcome::Deferred);
-    copy.apply_batches([&events, &seal]);
     copy.finalize_keys(2);
-    assert_eq!(copy.run_query(&create_final_query("prizes:a")), Ok(Answer::Final(FinalValue::Integer(20_000))));
-    assert_eq!(copy.compute_digest(), digest);
+    for store in [&mut replica, &mut copy] {
+        let outcomes = [19_999, 20_000].map(|index| store.validate_update(create_event(index)));
+        assert_eq!(outcomes, [Outcome::Contained, Outcome::Rejected(ErrorCode::Sealed)]);
+        assert_eq!(store.compute_digest(), digest);
+    }
 }
 
 #[test]
