@@ -96,7 +96,9 @@ async fn assert_content(cluster: &TestCluster) {
     assert_eq!(sort_lines(&run_against_cluster(cluster, "export").unwrap()), EXPECTED_ROWS);
     // Event IDs and dots are still recognized.
     connection.retry_update("TALLY wins:ada match-1").await;
-    connection.retry_update(&insert_writer_id("INCRBY shots:ada 5 DOT {writer_id} 1")).await;
+    // Version 1 did not record which increment a dot stood for, so this is no `OK`.
+    let retry = insert_writer_id("INCRBY shots:ada 5 DOT {writer_id} 1");
+    assert_eq!(connection.get_error_code(&retry).await.as_deref(), Some("DUPLICATE"));
     assert_eq!(sort_lines(&run_against_cluster(cluster, "export").unwrap()), EXPECTED_ROWS);
     let event_id = fs::read_to_string(get_fixture_path("event-id.txt")).unwrap();
     assert_eq!(connection.read_feed("prize", "payer", WAIT_MS).await, [("wins:bob".to_owned(), event_id)]);

@@ -51,11 +51,6 @@ impl DeltaExchange {
         self.forecast.expected_bytes
     }
 
-    /// Joins the whole state of `peer`, which is at the same frontier and has another digest.
-    pub fn request_full_state(&mut self, host: &mut impl Host, peer: ReplicaId) {
-        self.receiver.request_full_state(host, peer);
-    }
-
     pub fn handle_message(&mut self, host: &mut impl Host, sender: ReplicaId, message: DeltaMessage) {
         match message {
             _ if !message.is_valid(host.get_membership()) => {

@@ -41,8 +41,6 @@ pub struct DeltaRequest {
     pub(crate) region: RegionId,
     /// Every region that the requester would adopt.
     pub(crate) regions: RegionSet,
-    /// Asks for every key, to repair a digest mismatch.
-    pub(crate) is_full: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

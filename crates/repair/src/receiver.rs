@@ -153,7 +153,7 @@ impl DeltaReceiver {
         let regions: Vec<RegionId> = lagging.iter().collect();
         let region = regions[failure_count / ATTEMPTS_PER_REGION % regions.len()];
         match select_source(host, &mut self.random, region, failure_count) {
-            Some(source) => self.send_request(host, source, lagging, region, false),
+            Some(source) => self.send_request(host, source, lagging, region),
             None => self.update_attempts(lagging, now, |_| failure_count + 1),
         }
     }
@@ -165,23 +165,10 @@ impl DeltaReceiver {
         }
     }
 
-    pub fn request_full_state(&mut self, host: &mut impl Host, peer: ReplicaId) {
-        if !self.is_active() {
-            self.send_request(host, peer, RegionSet::ALL, host.get_region(), true);
-        }
-    }
-
-    fn send_request(
-        &mut self,
-        host: &mut impl Host,
-        source: ReplicaId,
-        lagging: RegionSet,
-        region: RegionId,
-        is_full: bool,
-    ) {
+    fn send_request(&mut self, host: &mut impl Host, source: ReplicaId, lagging: RegionSet, region: RegionId) {
         tracing::info!(source = host.get_member_name(source), regions = lagging.0, "requesting a state delta");
         let frontier = host.get_table().get_full_frontier();
-        host.send_message(source, DeltaMessage::Request(DeltaRequest { frontier, region, regions: lagging, is_full }));
+        host.send_message(source, DeltaMessage::Request(DeltaRequest { frontier, region, regions: lagging }));
         let deadline = host.get_time() + if host.is_local(source) { LOCAL_OFFER_TIMEOUT } else { REMOTE_OFFER_TIMEOUT };
         let regions = lagging.union(get_absent_regions(host)).difference(self.collect_regions(|_| true));
         self.transfers.push(Transfer { regions, phase: Phase::Requested { source, region, deadline } });

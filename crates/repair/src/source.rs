@@ -138,7 +138,7 @@ impl DeltaSource {
     }
 
     pub fn handle_request(&mut self, host: &mut impl Host, requester: ReplicaId, request: DeltaRequest) {
-        if !host.is_local(requester) && !request.is_full {
+        if !host.is_local(requester) {
             self.delegates.retain(|_, delegate| host.get_time() < delegate.1);
             let region = host.get_membership().get_region(requester);
             let entry = self.delegates.entry(region);
@@ -206,7 +206,7 @@ impl DeltaSource {
                 && snapshot.applied.dominates(&required)
                 && snapshot.offer.position.streams.iter().any(is_newer)
         };
-        if let Some(index) = self.snapshots.iter().position(is_shareable).filter(|_| !request.is_full) {
+        if let Some(index) = self.snapshots.iter().position(is_shareable) {
             self.snapshots[index].offer.regions = request.regions;
             return Some(&mut self.snapshots[index]);
         }
@@ -216,11 +216,7 @@ impl DeltaSource {
         if host.is_installing() || host.get_replicator().is_backlogged() || self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
             return None;
         }
-        let (epoch, base) = if request.is_full {
-            (0, Frontier::default())
-        } else {
-            self.history.find_base(&request.frontier, base_margin)
-        };
+        let (epoch, base) = self.history.find_base(&request.frontier, base_margin);
         let id = DeltaId { source: host.get_id(), number: self.random.random() };
         let (scan, position) = host.begin_snapshot(epoch);
         let offer = DeltaOffer { id, base, position, regions: request.regions };
@@ -228,7 +224,7 @@ impl DeltaSource {
         Some(self.snapshots.push_mut(Snapshot {
             applied: offer.position.streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect(),
             offer,
-            offered_regions: if request.is_full { RegionSet::ALL } else { RegionSet::from_iter([host.get_region()]) },
+            offered_regions: RegionSet::from_iter([host.get_region()]),
             scan: Some(scan),
             encoder: ChunkEncoder::default(),
             chunks: Vec::new(),

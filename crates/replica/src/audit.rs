@@ -1,7 +1,7 @@
 //! Computes state digests, and compares them between idle replicas.
 //!
-//! State is a function of the frontier, so two digests at one frontier differ only after corruption, or when a client
-//! used one dot for two different increments. Joining the two states repairs that without lowering any value.
+//! State is a function of the frontier, so two digests at one frontier differ only after corruption. Neither
+//! replica can tell which is wrong, and a join could spread the damage and change a final value, so an operator decides.
 
 use latchdb_command::ReplicaId;
 use latchdb_replication::{Micros, SECOND};
@@ -117,7 +117,7 @@ impl Auditor {
         }
     }
 
-    /// Returns whether `peer` has another state at the same position.
+    /// Raises an alarm if `peer` has another state at the same position.
     pub fn check_report(
         &mut self,
         state: &ReplicatedState,
@@ -125,7 +125,7 @@ impl Auditor {
         peer: ReplicaId,
         position_hash: u128,
         digest: u128,
-    ) -> bool {
+    ) {
         let own_digest = self.get_current_digest(state).filter(|_| self.is_idle(state));
         let is_mismatch = own_digest.is_some_and(|own| own != digest) && position_hash == hash_position(state);
         if is_mismatch {
@@ -133,10 +133,9 @@ impl Auditor {
             let name = state.get_member_name(peer);
             alarms.raise_alarm(
                 "digest_mismatch",
-                format!("the digest differed from that of {name} at the same frontier; a client may have reused a dot"),
+                format!("the digest differed from that of {name} at the same frontier"),
             );
         }
-        is_mismatch
     }
 }
 

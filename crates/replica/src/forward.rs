@@ -1,9 +1,9 @@
-//! Forwards updates to the home region of their keyspace.
+//! Forwards updates to the home region of their keyspace, and increments to the owner of their writer.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use latchdb_command::{CommandError, ErrorCode, Frontier, RegionId};
+use latchdb_command::{CommandError, ErrorCode, Frontier, RegionId, ReplicaId};
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
@@ -15,10 +15,10 @@ use crate::wire::PeerMessage;
 
 pub(crate) const NOT_CONFIRMED: CommandError = CommandError {
     code: ErrorCode::Unknown,
-    message: Cow::Borrowed("the keyspace's home region has not confirmed the update; retry the same update"),
+    message: Cow::Borrowed("the update was forwarded and has not been confirmed; retry the same update"),
 };
 
-/// A part that the home region has answered. It is resolved once its batches are applied here too, so that the
+/// A part that its target has answered. It is resolved once its batches are applied here too, so that the
 /// client's next query at this replica sees it.
 struct AnsweredPart {
     part: Part,
@@ -26,8 +26,14 @@ struct AnsweredPart {
     frontier: Frontier,
 }
 
+struct SentPart {
+    part: Part,
+    target: ReplicaId,
+    incarnation: Option<u64>,
+}
+
 pub(crate) struct Forwarder {
-    sent: BTreeMap<u64, Part>,
+    sent: BTreeMap<u64, SentPart>,
     answered: Vec<AnsweredPart>,
     last_id: u64,
     /// The highest request ID from each process.
@@ -55,15 +61,33 @@ impl Forwarder {
             );
             return open.fail_part(state, outbox, &part, &CommandError::new(ErrorCode::WrongRegion, message));
         };
+        self.send_part(state, outbox, open, part, target);
+    }
+
+    pub fn send_part(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        open: &OpenRequests,
+        part: Part,
+        target: ReplicaId,
+    ) {
         self.last_id += 1;
-        let incarnation = state.get_replicator().find_incarnation(target).unwrap_or(0);
+        let hop_count = open.get_hop_count(&part).saturating_add(1);
+        let incarnation = state.get_replicator().find_incarnation(target);
         let updates = part.updates.as_bytes().clone();
         outbox.send_message(
             state,
             target,
-            PeerMessage::Forward { incarnation, issuer: state.get_issuer(), id: self.last_id, updates },
+            PeerMessage::Forward {
+                incarnation: incarnation.unwrap_or(0),
+                issuer: state.get_issuer(),
+                id: self.last_id,
+                hop_count,
+                updates,
+            },
         );
-        self.sent.insert(self.last_id, part);
+        self.sent.insert(self.last_id, SentPart { part, target, incarnation });
     }
 
     /// Returns whether a forwarded request is new. Of two copies, one could be refused and the other take effect.
@@ -73,12 +97,12 @@ impl Forwarder {
     }
 
     pub fn handle_reply(&mut self, id: u64, mut failures: Vec<(u32, CommandError)>, frontier: Frontier) {
-        if let Some(part) = self.sent.remove(&id) {
+        if let Some(SentPart { part, .. }) = self.sent.remove(&id) {
             failures.retain(|failure| failure.0 < part.updates.get_count());
             failures.dedup_by_key(|failure| failure.0);
             // `SEALED` reveals that the key is final, so the session's next query must not read it as pending.
             let reveals_state = failures.len() < part.updates.get_count() as usize
-                || failures.iter().any(|failure| failure.1.code == ErrorCode::Sealed);
+                || failures.iter().any(|failure| failure.1.code.reveals_state());
             let frontier = if reveals_state { frontier } else { Frontier::default() };
             self.answered.push(AnsweredPart { part, failures, frontier });
         }
@@ -95,9 +119,17 @@ impl Forwarder {
     pub fn expire_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
         let now = state.get_time();
         let is_expired = |part: &Part| now >= part.received_at + REQUEST_TIMEOUT;
-        let unanswered = self.sent.extract_if(.., |_, part| is_expired(part)).map(|(_, part)| part);
+        // The sooner a client retries after the failure of a writer's owner, the sooner it reaches the successor.
+        let has_failed = |&SentPart { target, incarnation, .. }: &SentPart| {
+            let replicator = state.get_replicator();
+            state.is_local(target)
+                && (replicator.is_reachable(target) == Some(false)
+                    || replicator.find_incarnation(target) != incarnation)
+        };
+        let unanswered = self.sent.extract_if(.., |_, sent| is_expired(&sent.part) || has_failed(sent));
+        let unanswered = Vec::from_iter(unanswered.map(|(_, sent)| sent.part));
         let unapplied =
             self.answered.extract_if(.., |answered| is_expired(&answered.part)).map(|answered| answered.part);
-        unanswered.chain(unapplied).for_each(|part| open.fail_part(state, outbox, &part, &NOT_CONFIRMED));
+        unanswered.into_iter().chain(unapplied).for_each(|part| open.fail_part(state, outbox, &part, &NOT_CONFIRMED));
     }
 }

@@ -1,8 +1,10 @@
 //! What initialization fixes for a cluster.
 
-use latchdb_command::ClusterId;
 use latchdb_command::admin::MemberDefinition;
+use latchdb_command::{ClusterId, StreamId};
 use serde::{Deserialize, Serialize};
+
+use crate::catalog::Catalog;
 
 /// Every replica starts from the same value. Later changes are replicated through the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +16,15 @@ pub struct Genesis {
     pub members: Vec<MemberDefinition>,
     /// The initial schema as TOML.
     pub schema: String,
+}
+
+impl Genesis {
+    /// Returns the name and the genesis stream of each initial region, indexed by `RegionId`.
+    pub fn list_regions(&self) -> Result<Vec<(String, StreamId)>, StartError> {
+        let (catalog, membership, _) = Catalog::load_genesis(self)?;
+        let streams = membership.list_regions().map(|region| membership.get_genesis_descriptor(region).stream);
+        Ok(catalog.get_regions().iter().cloned().zip(streams).collect())
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -1,6 +1,6 @@
 //! Tracks update requests until their response.
 //!
-//! A request starts as one *part*. Validation may split off parts that wait for finality or go to a home region. The
+//! A request starts as one *part*. Validation may split off parts that wait for finality or go to another replica. The
 //! response leaves when every part is resolved.
 
 use std::collections::BTreeMap;
@@ -21,6 +21,7 @@ pub(crate) enum Requester {
         source: ReplicaId,
         issuer: u64,
         id: u64,
+        hop_count: u8,
     },
     /// An operator request of this replica, which may write to the catalog.
     Operation(RequestId),
@@ -117,6 +118,11 @@ impl OpenRequests {
         }
     }
 
+    /// Returns how often the request of `part` has been forwarded.
+    pub fn get_hop_count(&self, part: &Part) -> u8 {
+        if let Requester::Peer { hop_count, .. } = self.requests[&part.request].requester { hop_count } else { 0 }
+    }
+
     /// Records the failure of the excluded update at `offset`.
     pub fn reject_update(&mut self, part: &Part, offset: u32, error: CommandError) {
         self.get_request(part).failures.push((part.get_index(offset), error));
@@ -197,8 +203,8 @@ impl OpenRequests {
                 };
                 outbox.send_response(state, id, body);
             }
-            Requester::Peer { source, issuer, id } => {
-                // Only batches of the home region change its keyspaces.
+            Requester::Peer { source, issuer, id, .. } => {
+                // Only batches of this region can contain the updates.
                 let mut frontier = state.get_visible_frontier();
                 frontier.retain(|stream, _| state.is_local(stream.get_origin()));
                 outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });

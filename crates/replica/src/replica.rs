@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, Counters, MemberDefinition, Redundancy, Status};
-use latchdb_command::{Frontier, PackedUpdates, ReplicaId, Request, WriterId};
+use latchdb_command::{Frontier, PackedUpdates, ReplicaId, Request};
 use latchdb_repair::DeltaExchange;
 use latchdb_replication::{MILLISECOND, Micros, Refusal, Replicator};
 use latchdb_schema::Schema;
 use latchdb_storage::FileSystem;
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::alarms::Alarms;
@@ -67,7 +67,6 @@ pub struct Replica {
     postponed: PostponedMessages,
     next_timer_at: Micros,
     has_store_maintenance: bool,
-    next_writer_number: u64,
     log_bytes: u64,
     log_bytes_written: u64,
     peer_bytes_received: u64,
@@ -84,11 +83,12 @@ impl Replica {
         now: Micros,
     ) -> Result<(Replica, LogWorker, CheckpointWorker), StartError> {
         let (mut alarms, mut outbox) = (Alarms::default(), Outbox::default());
-        let (state, log, directory) = load_state(&options, file_system, &mut alarms, now)?;
+        let (mut state, log, directory) = load_state(&options, file_system, &mut alarms, now)?;
         if !state.get_membership().is_member(state.get_id()) {
             return Err(StartError(format!("replica {:?} has been removed from the cluster", options.name)));
         }
         outbox.announce_added_members(&state);
+        state.configure_writers(options.settings.memory_limit_bytes);
         let mut random = ChaCha8Rng::from_seed(options.seed);
         // `load_state` draws from stream 0 of the same seed.
         random.set_stream(1);
@@ -104,7 +104,6 @@ impl Replica {
             postponed: PostponedMessages::default(),
             next_timer_at: now,
             has_store_maintenance: true,
-            next_writer_number: random.random::<u64>() >> 1,
             log_bytes: log.get_size(),
             log_bytes_written: 0,
             peer_bytes_received: 0,
@@ -237,15 +236,7 @@ impl Replica {
                 };
             }
             AdminRequest::Explain { key } => explain_key(state, key).map(AdminResponse::Explanation),
-            AdminRequest::CreateWriter => {
-                self.next_writer_number += 1;
-                let writer_id = WriterId::new(state.get_id(), self.next_writer_number).0.to_string();
-                Ok(AdminResponse::Writer {
-                    writer_id,
-                    replica: state.get_catalog().get_member(state.get_id()).name.clone(),
-                    region: state.get_catalog().get_member(state.get_id()).region.clone(),
-                })
-            }
+            AdminRequest::CreateWriter => return self.updates.writer_issuer.submit_request(id, state.get_time()),
             AdminRequest::GetSchema => Ok(AdminResponse::Schema(state.get_store().get_schema().format_toml())),
             AdminRequest::GetJoinCatalog => describe_join(state),
             AdminRequest::RemoveReplica { name } => {
@@ -298,7 +289,7 @@ impl Replica {
             PeerMessage::Delta(message) => {
                 self.deltas.handle_message(&mut RepairHost { state, outbox }, source, message)
             }
-            PeerMessage::Forward { incarnation, issuer, id, updates } => {
+            PeerMessage::Forward { incarnation, issuer, id, hop_count, updates } => {
                 let Ok(updates) = PackedUpdates::parse(updates) else { return };
                 if incarnation != state.get_replicator().get_incarnation() {
                     // The earlier process may have accepted another copy of this message.
@@ -306,7 +297,12 @@ impl Replica {
                     let frontier = Frontier::default();
                     outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
                 } else if self.updates.forwarder.accept_request(issuer, id) {
-                    self.updates.submit_request(state, outbox, Requester::Peer { source, issuer, id }, updates);
+                    self.updates.submit_request(
+                        state,
+                        outbox,
+                        Requester::Peer { source, issuer, id, hop_count },
+                        updates,
+                    );
                 }
             }
             PeerMessage::ForwardReply { issuer, id, failures, frontier } => {
@@ -321,10 +317,8 @@ impl Replica {
                 self.backups.handle_report(state, source, id, &report);
             }
             PeerMessage::ReportDigest { position_hash, digest } => {
-                if !self.deltas.is_receiving()
-                    && self.auditor.check_report(state, alarms, source, position_hash, digest)
-                {
-                    self.deltas.request_full_state(&mut RepairHost { state, outbox }, source);
+                if !self.deltas.is_receiving() {
+                    self.auditor.check_report(state, alarms, source, position_hash, digest);
                 }
             }
         }

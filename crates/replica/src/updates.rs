@@ -1,14 +1,20 @@
 //! Queues update requests, validates them into batches, and follows each batch to its outcome.
 
+mod writer_issuer;
+mod writer_routing;
+
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{CommandError, ErrorCode, PackedUpdates, RegionId, StreamId};
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
-use latchdb_store::Exception;
+use latchdb_store::{Exception, WriterOwner};
 use latchdb_stream::{BatchOutcome, Scope};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use self::writer_issuer::WriterIssuer;
+use self::writer_routing::{IncrementRoute, OWNER_TIMEOUT, route_increments};
 use crate::forward::Forwarder;
 use crate::open_requests::{OpenRequests, Part, Requester};
 use crate::outbox::Outbox;
@@ -46,11 +52,14 @@ struct PendingBatch {
 pub(crate) struct UpdatePipeline {
     pub open: OpenRequests,
     pub forwarder: Forwarder,
+    pub writer_issuer: WriterIssuer,
     queue: VecDeque<Part>,
     queue_bytes: usize,
     overload: OverloadDetector,
     pending: Vec<PendingBatch>,
     deferred: Vec<Part>,
+    /// Increments that are retried like `deferred` until their writer has an available owner, with their timeout error.
+    undecided: Vec<(Part, CommandError)>,
     /// The time of the next retry of `deferred`, and the table version of the last.
     next_retry_at: Micros,
     behind_watermark_since: Option<Micros>,
@@ -67,7 +76,7 @@ fn describe_refusal(refusal: Refusal) -> CommandError {
 }
 
 impl UpdatePipeline {
-    pub fn new(settings: &Settings, random: ChaCha8Rng) -> UpdatePipeline {
+    pub fn new(settings: &Settings, mut random: ChaCha8Rng) -> UpdatePipeline {
         UpdatePipeline {
             open: OpenRequests::default(),
             queue: VecDeque::new(),
@@ -75,6 +84,8 @@ impl UpdatePipeline {
             overload: OverloadDetector::default(),
             pending: Vec::new(),
             deferred: Vec::new(),
+            undecided: Vec::new(),
+            writer_issuer: WriterIssuer::new(ChaCha8Rng::from_rng(&mut random)),
             next_retry_at: 0,
             behind_watermark_since: None,
             retried_version: 0,
@@ -135,13 +146,16 @@ impl UpdatePipeline {
     /// Call after entries have been applied, so that the token of an acknowledgement covers its batch.
     pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.resolve_batches(state, outbox);
+        self.writer_issuer.answer_requests(state, outbox);
         self.forwarder.resolve_replies(state, outbox, &mut self.open);
         if self.get_retry_time(state).is_some_and(|time| time <= state.get_time()) {
             self.next_retry_at = state.get_time() + DEFERRAL_RETRY_INTERVAL;
             self.retried_version = state.get_table().get_version();
             std::mem::take(&mut self.deferred).into_iter().for_each(|part| self.enqueue_part(part));
+            self.expire_undecided_parts(state, outbox);
+            std::mem::take(&mut self.undecided).into_iter().for_each(|(part, _)| self.enqueue_part(part));
         }
-        if self.queue.is_empty() {
+        if !self.needs_batch() {
             self.overload.record_queue(state.get_time(), true);
             return;
         }
@@ -166,15 +180,19 @@ impl UpdatePipeline {
         }
     }
 
+    fn needs_batch(&self) -> bool {
+        !self.queue.is_empty() || self.writer_issuer.needs_batch()
+    }
+
     fn get_append_time(&self, state: &ReplicatedState) -> Option<Micros> {
         let is_throttled = state.get_replicator().has_applicable_entries()
             && self.pending.iter().map(|batch| batch.update_count).sum::<u32>() >= MAX_UNAPPLIED_UPDATE_COUNT;
-        state.get_replicator().get_append_time().filter(|_| !self.queue.is_empty() && !is_throttled)
+        state.get_replicator().get_append_time().filter(|_| self.needs_batch() && !is_throttled)
     }
 
     fn get_retry_time(&self, state: &ReplicatedState) -> Option<Micros> {
-        (!self.deferred.is_empty() && self.retried_version != state.get_table().get_version())
-            .then_some(self.next_retry_at)
+        let is_waiting = !self.deferred.is_empty() || !self.undecided.is_empty();
+        (is_waiting && self.retried_version != state.get_table().get_version()).then_some(self.next_retry_at)
     }
 
     pub fn get_deadline(&self, state: &ReplicatedState) -> Option<Micros> {
@@ -209,8 +227,9 @@ impl UpdatePipeline {
     }
 
     fn append_batch(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
-        let (mut validated, mut update_count) = (Vec::new(), 0);
+        let (mut validated, mut update_count, mut writer_ids) = (Vec::new(), 0, Vec::new());
         let position = state.append_batch(|batch| {
+            writer_ids = self.writer_issuer.register_writers(batch);
             while update_count < MAX_BATCH_UPDATE_COUNT
                 && batch.get_size() < MAX_BATCH_BYTES
                 && let Some(part) = self.dequeue_part(|_| true)
@@ -236,6 +255,7 @@ impl UpdatePipeline {
             }
         }
         if let Some((stream, sequence)) = position {
+            self.writer_issuer.record_append(writer_ids, (stream, sequence), state.get_time());
             self.pending.push(PendingBatch { stream, sequence, update_count, parts });
         }
     }
@@ -249,12 +269,26 @@ impl UpdatePipeline {
     ) {
         // `None` collects the deferred updates.
         let mut offsets_by_home: BTreeMap<Option<RegionId>, Vec<u32>> = BTreeMap::new();
+        let mut offsets_by_owner: BTreeMap<WriterOwner, Vec<u32>> = BTreeMap::new();
         for (offset, exception) in exceptions {
             part.exclude_update(offset);
             match exception {
                 Exception::Rejected(error) => self.open.reject_update(part, offset, error),
+                Exception::Undecided(owner) => offsets_by_owner.entry(owner).or_default().push(offset),
                 Exception::Deferred => offsets_by_home.entry(None).or_default().push(offset),
                 Exception::Forward(home) => offsets_by_home.entry(Some(home)).or_default().push(offset),
+            }
+        }
+        for (owner, offsets) in offsets_by_owner {
+            match route_increments(state, owner, self.open.get_hop_count(part)) {
+                IncrementRoute::Forward(target) => {
+                    let selected = self.open.select_updates(part, &offsets);
+                    self.forwarder.send_part(state, outbox, &self.open, selected, target);
+                }
+                IncrementRoute::Wait(error) => self.undecided.push((self.open.select_updates(part, &offsets), error)),
+                IncrementRoute::Fail(error) => {
+                    offsets.iter().for_each(|&offset| self.open.reject_update(part, offset, error.clone()))
+                }
             }
         }
         for (home, offsets) in offsets_by_home {
@@ -302,8 +336,16 @@ impl UpdatePipeline {
                 .for_each(|part| self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS));
         }
         self.pending.retain(|batch| !batch.parts.is_empty());
+        self.expire_undecided_parts(state, outbox);
         self.shed_queued_parts(state, outbox);
         self.forwarder.expire_parts(state, outbox, &mut self.open);
+    }
+
+    fn expire_undecided_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let now = state.get_time();
+        for (part, error) in self.undecided.extract_if(.., |(part, _)| now >= part.received_at + OWNER_TIMEOUT) {
+            self.open.fail_part(state, outbox, &part, &error);
+        }
     }
 
     fn shed_queued_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {

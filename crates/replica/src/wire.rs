@@ -25,11 +25,14 @@ pub(crate) enum PeerMessage {
     Replication(Message),
     RequestCatalog,
     Catalog(Vec<CatalogChange>),
-    /// Packed updates for the process `incarnation` in their home region. `id` increases within the process `issuer`.
+    /// Packed updates for the process `incarnation`, which is in their home region or owns their writer. `id` increases
+    /// within the process `issuer`.
     Forward {
         incarnation: u64,
         issuer: u64,
         id: u64,
+        /// How often the updates have been forwarded, this time included.
+        hop_count: u8,
         updates: Bytes,
     },
     /// `frontier` covers the acknowledged updates.

@@ -1,15 +1,13 @@
 //! Joining snapshot chunks, with the same staged prefetch as deltas.
 
 use arrayvec::ArrayVec;
-use latchdb_command::{RegionId, RegionSet};
-use latchdb_lattice::{DotSet, Lattice};
+use latchdb_command::RegionSet;
 
 use crate::codec::DecodeError;
 use crate::codec::chunk::{ChunkReader, ChunkRecord};
 use crate::codec::name::NameDecoder;
 use crate::feed::MARK_PAYLOAD;
 use crate::keyspace::{Access, Target};
-use crate::store::get_dots_mut;
 use crate::table::PrefetchQueue;
 use crate::table_id::TableId;
 use crate::{GROUP_LENGTH, Store};
@@ -22,7 +20,7 @@ fn reject_record(table: TableId) -> DecodeError {
 impl Store {
     /// Joins a snapshot chunk into the state. Counter columns and dots are joined only for the `adopted` regions: the
     /// caller guarantees that the snapshot's frontier dominates its own there, and applies no batch of those regions
-    /// until every chunk is installed. The caller has applied every schema change that the source had.
+    /// until `finish_install`. The caller has applied every schema change that the source had.
     ///
     /// A key can be partly installed, so the caller raises the finality watermarks only after the last chunk.
     pub fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
@@ -40,6 +38,11 @@ impl Store {
             }
             Ok(())
         })
+    }
+
+    /// Call it after the last chunk of a snapshot, in the step that adopts its stream positions.
+    pub fn finish_install(&mut self, adopted: RegionSet) {
+        self.writers.adopt_staged_tables(adopted);
     }
 
     fn install_records(
@@ -69,7 +72,9 @@ impl Store {
                     }
                 }
                 TableId::Dots => {
-                    self.install_dots(name, record.payload, adopted).ok_or_else(|| reject_record(record.table))?;
+                    self.writers
+                        .install_record(name, record.payload, adopted)
+                        .ok_or_else(|| reject_record(record.table))?;
                 }
                 table => return Err(reject_record(table)),
             }
@@ -90,15 +95,5 @@ impl Store {
             self.observers.acknowledge_event(group_index, key);
         }
         Ok(())
-    }
-
-    #[cold]
-    fn install_dots(&mut self, name: &[u8], mut payload: &[u8], adopted: RegionSet) -> Option<()> {
-        let &[region] = name else { return None };
-        let dots = DotSet::decode(&mut payload).ok()?;
-        if adopted.contains(RegionId(region)) {
-            get_dots_mut(&mut self.dots, RegionId(region)).join(&dots);
-        }
-        Some(())
     }
 }

@@ -31,6 +31,7 @@ mod store;
 mod table;
 mod table_id;
 mod watch;
+mod writers;
 
 pub use codec::DecodeError;
 pub use codec::delta::{Delta, DeltaBuilder};
@@ -43,3 +44,4 @@ pub use scan::{ScanId, SnapshotStep};
 pub use store::{Epoch, Store, StoreStatistics};
 use store::{GROUP_LENGTH, STEP_BUDGET};
 pub use watch::WatchId;
+pub use writers::{StreamSuccession, UnappliedDots, WriterOwner};

@@ -1,9 +1,7 @@
 //! The origin's validation of updates, which decides what enters a delta.
 
 use arrayvec::ArrayVec;
-use latchdb_command::{
-    CommandError, Dot, ErrorCode, Operation, PackedUpdates, Path, RegionId, Timestamp, Update, WriterId,
-};
+use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, RegionId, StreamId, Timestamp, Update};
 use latchdb_lattice::{self as lattice, Lattice, LatticeType};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -12,11 +10,15 @@ use crate::codec::delta::{Change, DeltaBuilder};
 use crate::feed::EventState;
 use crate::keyspace::{Access, Keyspace, Layout, Target, get_inline_number};
 use crate::store::{build_key_error, convert_type_error};
+use crate::writers::{DotValidator, StreamSuccession, WriterOwner, compute_fingerprint};
 use crate::{GROUP_LENGTH, Store};
 
 /// What the origin knows when it validates updates.
 pub struct OriginContext<'a> {
     pub region: RegionId,
+    /// The stream to which the delta will be appended.
+    pub stream: StreamId,
+    pub streams: &'a dyn StreamSuccession,
     /// The region of each replica, indexed by `ReplicaId`, to check the issuer of a writer ID.
     pub replica_regions: &'a [RegionId],
     /// Whether the stream may carry updates to sealable keyspaces without a home region.
@@ -37,8 +39,10 @@ pub enum Exception {
     Rejected(CommandError),
     /// The key is closed but not final, or the stream is not admitted. The caller submits the update again later.
     Deferred,
-    /// The keyspace has another home region.
+    /// The keyspace has another home region, or a restore has moved the writer there.
     Forward(RegionId),
+    /// This origin cannot tell whether the dot has counted.
+    Undecided(WriterOwner),
 }
 
 impl From<CommandError> for Exception {
@@ -50,13 +54,6 @@ impl From<CommandError> for Exception {
 #[cold]
 fn reject_update(code: ErrorCode, key: &[u8], problem: &str) -> Exception {
     build_key_error(code, key, problem).into()
-}
-
-#[cold]
-fn reject_writer(writer_id: WriterId) -> Exception {
-    let message =
-        format!("writer_id {} was not issued in this region: retry in its region, or use WRITER", writer_id.0);
-    CommandError::new(ErrorCode::WrongRegion, message).into()
 }
 
 #[inline(always)]
@@ -71,8 +68,7 @@ struct Preparation<'a> {
     store: &'a Store,
     context: &'a OriginContext<'a>,
     delta: &'a mut DeltaBuilder,
-    /// This dot and all later ones of its writer are absent, which spares a run all lookups but its first.
-    first_unused_dot: Option<Dot>,
+    dots: DotValidator<'a>,
 }
 
 impl Store {
@@ -87,7 +83,8 @@ impl Store {
         exceptions: &mut Vec<(u32, Exception)>,
     ) -> bool {
         let initial_size = delta.get_size();
-        let mut preparation = Preparation { store: self, context, delta, first_unused_dot: None };
+        let mut preparation =
+            Preparation { store: self, context, delta, dots: DotValidator::new(&self.writers, context) };
         let mut remaining_updates = updates.iter();
         for first_index in (0..updates.get_count()).step_by(GROUP_LENGTH) {
             let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
@@ -117,6 +114,7 @@ impl Store {
                 }
             }
         }
+        preparation.dots.finish_run(preparation.delta);
         delta.get_size() > initial_size
     }
 }
@@ -157,7 +155,11 @@ impl Preparation<'_> {
         keyspace.get_type().check_update(update.path.iter(), &lattice_update).map_err(convert_type_error)?;
         self.check_home_region(keyspace)?;
         let is_contained = match (dot, lattice_update) {
-            (Some(dot), _) => self.is_dot_applied(dot, keyspace)?,
+            (Some(client_dot), lattice::Update::Increment { amount, .. }) => {
+                let fingerprint = || compute_fingerprint(target, update.path, amount);
+                dot = self.dots.validate_dot(client_dot, keyspace.home_region.is_some(), fingerprint, self.delta)?;
+                dot.is_none()
+            }
             (_, lattice::Update::Max(number) | lattice::Update::Min(number)) if keyspace.layout != Layout::Cell => {
                 keyspace
                     .find_entry(target)
@@ -174,7 +176,7 @@ impl Preparation<'_> {
             }
             return Ok(());
         }
-        // An increment of 0 changes no key. It is sent only so that its writer's sequence has no gap.
+        // An increment of 0 changes no key.
         let is_changing_key = !matches!(lattice_update, lattice::Update::Increment { amount: 0, .. });
         if is_changing_key
             && (keyspace.definition.is_sealable || keyspace.definition.is_retiring || self.context.is_memory_exhausted)
@@ -186,6 +188,9 @@ impl Preparation<'_> {
         }
         self.store.put_marks(keyspace.index, target.key.name, self.delta);
         self.delta.put_record(keyspace.index, target.key.name, update.path, &Change::Update(lattice_update), dot);
+        if dot.is_some() {
+            self.dots.consume_dot();
+        }
         Ok(())
     }
 
@@ -228,25 +233,6 @@ impl Preparation<'_> {
                 Err(CommandError::new(ErrorCode::Refused, format!("home region {name:?} has no replicas")).into())
             }
         }
-    }
-
-    #[inline(always)]
-    fn is_dot_applied(&mut self, dot: Dot, keyspace: &Keyspace) -> Result<bool, Exception> {
-        // A home region is the only one that applies its keyspace's increments, so it can deduplicate any writer.
-        let issuer_region = self.context.replica_regions.get(usize::from(dot.writer_id.get_issuer().0));
-        if issuer_region != Some(&self.context.region) && keyspace.home_region.is_none() {
-            return Err(reject_writer(dot.writer_id));
-        }
-        if self.first_unused_dot.is_some_and(|first| first.writer_id == dot.writer_id && first.sequence <= dot.sequence)
-        {
-            return Ok(false);
-        }
-        let Some(dots) = self.store.dots.get(usize::from(self.context.region.0)) else { return Ok(false) };
-        if !dots.intersects_run(dot.writer_id.0, dot.sequence..=u64::MAX) {
-            self.first_unused_dot = Some(dot);
-            return Ok(false);
-        }
-        Ok(dots.contains(dot.writer_id.0, dot.sequence))
     }
 
     /// Applies the rules of sealing and the memory limit to an update that would change `cell`.

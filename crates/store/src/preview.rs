@@ -11,7 +11,7 @@ impl Store {
     /// Copies the keys that `deltas` name into `preview`, an empty store with this schema, and applies `deltas` there.
     /// The join of both stores is this store after `deltas`. Returns the number of keys that `deltas` create.
     pub fn preview_deltas(&self, deltas: &[Delta<'_>], preview: &mut Store) -> Result<u64, DecodeError> {
-        preview.dots.clone_from(&self.dots);
+        preview.writers = self.writers.create_preview();
         for delta in deltas {
             self.copy_named_keys(delta, preview).ok_or_else(|| DecodeError::new("delta payload is corrupt"))?;
         }

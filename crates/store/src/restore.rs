@@ -1,6 +1,7 @@
 //! Adapts snapshot chunks to a cluster with other regions.
 
 use latchdb_command::encoding::put_varint;
+use latchdb_command::{RegionId, StreamId};
 use latchdb_lattice::{Counter, inline_counter};
 
 use crate::Store;
@@ -10,11 +11,12 @@ use crate::codec::chunk::{ChunkReader, ChunkWriter};
 use crate::codec::name::NameDecoder;
 use crate::keyspace::{Keyspace, Layout};
 use crate::table_id::TableId;
+use crate::writers::{DotRecordName, WriterTable};
 
 impl Store {
-    /// Rewrites `chunk`, from a store with this schema, for a new cluster of `region_count` regions. Each counter gets
-    /// its total in the first region's column, and every region gets all dots.
-    pub fn convert_chunk(&self, chunk: &[u8], region_count: u8) -> Result<Vec<Vec<u8>>, DecodeError> {
+    /// Rewrites `chunk`, from a store with this schema, for a new cluster. Each counter gets its total in the first
+    /// region's column. `regions` has the name and the genesis stream of each new region.
+    pub fn convert_chunk(&self, chunk: &[u8], regions: &[(String, StreamId)]) -> Result<Vec<Vec<u8>>, DecodeError> {
         let reject_chunk = || DecodeError::new("snapshot chunk is corrupt");
         let (mut reader, mut writer) = (ChunkReader::new(chunk)?, ChunkWriter::default());
         let mut names = NameDecoder::default();
@@ -23,7 +25,7 @@ impl Store {
             let record = reader.read_record(&mut names).ok_or_else(reject_chunk)?;
             let (table, name, payload) = (record.table, names.get_name(record.name), record.payload);
             match table {
-                TableId::Dots => (0..region_count).for_each(|region| writer.put_record(table, &[region], payload)),
+                TableId::Dots => self.convert_dots(name, payload, regions, &mut writer).ok_or_else(reject_chunk)?,
                 TableId::Group(_) => writer.put_record(table, name, payload),
                 TableId::Keyspace(index) => match self.keyspaces.get(index as usize).ok_or_else(reject_chunk)? {
                     keyspace if keyspace.get_type().has_counter() => {
@@ -35,6 +37,29 @@ impl Store {
         }
         writer.complete_chunk();
         Ok(std::iter::from_fn(|| writer.take_chunk()).collect())
+    }
+
+    /// Gives the writers of a region to the new region of the same name, or else to the first.
+    fn convert_dots(
+        &self,
+        name: &[u8],
+        payload: &[u8],
+        regions: &[(String, StreamId)],
+        writer: &mut ChunkWriter,
+    ) -> Option<()> {
+        match DotRecordName::decode(name)? {
+            DotRecordName::LegacyDots(_) => writer.put_record(TableId::Dots, name, payload),
+            DotRecordName::Writers(old_region) => {
+                let old_name = self.region_names.get(usize::from(old_region.0))?;
+                let index = regions.iter().position(|region| region.0 == *old_name).unwrap_or(0);
+                let ((new_name, genesis_stream), mut table) = (&regions[index], WriterTable::default());
+                table.decode_piece(payload)?;
+                table.reassign_writers(*genesis_stream, new_name != old_name);
+                let name = DotRecordName::Writers(RegionId(index as u8)).encode();
+                table.encode_pieces(|piece| writer.put_record(TableId::Dots, &name, piece));
+            }
+        }
+        Some(())
     }
 }
 

@@ -1,7 +1,7 @@
 //! The store, its schema and its statistics. The modules for updates, queries and scans add its other methods.
 
 use latchdb_command::{ClusterId, CommandError, ErrorCode, RegionId, Timestamp, quote_bytes};
-use latchdb_lattice::{DotSet, Lattice, Set, TypeError};
+use latchdb_lattice::{Lattice, Set, TypeError};
 use latchdb_schema::{Group, Schema, SchemaChange, SchemaError};
 
 use crate::apply::Scratch;
@@ -11,6 +11,7 @@ use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Observers};
 use crate::maintenance::Maintenance;
 use crate::query::Rankings;
 use crate::watch::WatchId;
+use crate::writers::Writers;
 
 /// A local, increasing change stamp. Each key records the epoch of its last change. The first epoch is 1.
 pub type Epoch = u32;
@@ -35,8 +36,7 @@ pub struct StoreStatistics {
 pub struct Store {
     pub(crate) schema: Schema,
     pub(crate) keyspaces: Keyspaces,
-    /// The dots of the applied increments, indexed by the region of their origin.
-    pub(crate) dots: Vec<DotSet>,
+    pub(crate) writers: Writers,
     pub(crate) observers: Observers,
     pub(crate) inactive_groups: Vec<InactiveGroup>,
     pub(crate) rankings: Rankings,
@@ -50,7 +50,7 @@ pub struct Store {
     /// Indexed by region.
     pub(crate) regional_watermarks: Vec<Timestamp>,
     pub(crate) hold: Option<FinalityHold>,
-    region_names: Vec<String>,
+    pub(crate) region_names: Vec<String>,
 }
 
 #[cold]
@@ -65,15 +65,6 @@ pub fn build_key_error(code: ErrorCode, key: &[u8], problem: &str) -> CommandErr
     CommandError::new(code, format!("key {} {problem}", quote_bytes(key)))
 }
 
-/// Returns the dots of `region`, which need not have been added: its batches may precede its catalog entry.
-pub fn get_dots_mut(dots: &mut Vec<DotSet>, region: RegionId) -> &mut DotSet {
-    let index = usize::from(region.0);
-    if dots.len() <= index {
-        dots.resize_with(index + 1, DotSet::default);
-    }
-    &mut dots[index]
-}
-
 impl Store {
     /// `cluster_id` seeds the key table's hash. `event_seed` seeds event hashes and feed event IDs, and survives a
     /// restore.
@@ -82,7 +73,7 @@ impl Store {
         Store {
             schema: Schema::default(),
             keyspaces: Keyspaces::new(cluster_id.0),
-            dots: Vec::new(),
+            writers: Writers::default(),
             observers: Observers { epoch: 1, version: 0, scans, watches, feeds },
             inactive_groups: Vec::new(),
             rankings: Rankings::default(),
@@ -101,6 +92,16 @@ impl Store {
     /// Sets the time that feed cursors record. It decides only when an unacknowledged event is delivered again.
     pub fn set_wall_clock(&mut self, wall_clock: Timestamp) {
         self.wall_clock = wall_clock;
+    }
+
+    /// Makes the store record the fingerprints of the increments of `region`, for which it may validate retries.
+    pub fn set_own_region(&mut self, region: RegionId) {
+        self.writers.own_region = Some(region);
+    }
+
+    /// Under a small memory limit, fewer writers are remembered.
+    pub fn limit_writer_memory(&mut self, memory_limit_bytes: Option<u64>) {
+        self.writers.set_memory_limit(memory_limit_bytes);
     }
 
     /// Names the next `RegionId`, for keyspaces with a home region.
@@ -294,14 +295,14 @@ impl Store {
         let memory_bytes = self.keyspaces.iter_resident().map(Keyspace::get_memory_bytes).sum::<usize>()
             + triggers.map(|trigger| self.observers.feeds.get_memory_bytes(trigger.index)).sum::<usize>()
             + self.inactive_groups.iter().map(|group| group.marked_keys.get_heap_size()).sum::<usize>()
-            + self.dots.iter().map(DotSet::get_heap_size).sum::<usize>()
+            + self.writers.get_memory_bytes()
             + self.observers.scans.get_memory_bytes()
             + self.rankings.get_memory_bytes();
         StoreStatistics {
             key_count: self.get_key_count(),
             memory_bytes: memory_bytes as u64,
             closed_key_count: live_keyspaces().map(|keyspace| keyspace.closed_keys.len() as u64).sum(),
-            writer_count: self.dots.iter().map(|dots| dots.get_writer_count() as u64).sum(),
+            writer_count: self.writers.get_writer_count() as u64,
             applied_update_count: self.applied_update_count,
         }
     }

@@ -3,7 +3,7 @@
 /// A part of the replicated state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TableId {
-    /// The applied dots of each region.
+    /// The writers of each region, with their dots.
     Dots,
     /// The keys of the keyspace with this index. The catalog is 0, and user keyspaces follow in order of creation.
     Keyspace(u32),

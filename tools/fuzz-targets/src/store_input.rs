@@ -2,12 +2,14 @@
 
 use std::sync::LazyLock;
 
-use latchdb_command::{ClusterId, PackedQueries, PackedUpdates, RegionId, RegionSet};
+use latchdb_command::{ClusterId, PackedQueries, PackedUpdates, RegionId, RegionSet, StreamId, WriterId};
 use latchdb_schema::{Schema, SchemaChange};
 use latchdb_store::{Delta, DeltaBuilder, OriginContext, SnapshotStep, Store};
 
 use crate::parts::{join_parts, split_parts};
 use crate::samples::{QUERIES, REGIONS, SCHEMA, UPDATES, pack_commands};
+
+const STREAM: StreamId = StreamId(1);
 
 fn create_store() -> Store {
     static CHANGES: LazyLock<Vec<SchemaChange>> =
@@ -15,6 +17,10 @@ fn create_store() -> Store {
     let mut store = Store::new(ClusterId(11), 22);
     REGIONS.iter().for_each(|region| store.add_region(region));
     CHANGES.iter().for_each(|change| store.apply_schema_change(change).unwrap());
+    store.set_own_region(RegionId(0));
+    let mut builder = DeltaBuilder::default();
+    builder.register_writer(WriterId(1), STREAM);
+    assert!(try_apply_delta(&mut store, &builder.finish()));
     store
 }
 
@@ -29,6 +35,8 @@ pub(crate) fn create_filled_store() -> Store {
 pub(crate) fn prepare_delta(store: &mut Store, updates: &PackedUpdates) -> Vec<u8> {
     let context = OriginContext {
         region: RegionId(0),
+        stream: STREAM,
+        streams: &STREAM,
         replica_regions: &[RegionId(0), RegionId(1)],
         is_admitted_globally: true,
         is_admitted_regionally: true,

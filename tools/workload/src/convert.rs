@@ -97,17 +97,18 @@ fn convert_condition<'a>(
 
 /// The outcome of a single attempt that got the error `code`.
 pub(crate) fn convert_error_code(code: &str) -> history::Outcome {
-    if code == "UNKNOWN" {
-        history::Outcome::Unknown(code.to_owned())
-    } else {
-        history::Outcome::Refused(code.to_owned())
+    match code {
+        "UNKNOWN" => history::Outcome::Unknown(code.to_owned()),
+        // No session gives one dot to two increments.
+        "DUPLICATE" => history::Outcome::Acknowledged,
+        _ => history::Outcome::Refused(code.to_owned()),
     }
 }
 
 pub(crate) fn convert_outcome(outcome: UpdateOutcome) -> history::Outcome {
     match outcome {
         UpdateOutcome::Acknowledged => history::Outcome::Acknowledged,
-        UpdateOutcome::Refused(error) => history::Outcome::Refused(error.code.as_str().to_owned()),
+        UpdateOutcome::Refused(error) => convert_error_code(error.code.as_str()),
         UpdateOutcome::Unknown { error, .. } => history::Outcome::Unknown(error.code.as_str().to_owned()),
     }
 }

@@ -142,6 +142,10 @@ impl<'a> Session<'a> {
         loop {
             let mut are_settled = self.send_attempts(&target_indexes, &updates).await.into_iter();
             updates.retain(|_| are_settled.next() == Some(false));
+            if updates.iter().any(|update| matches!(update.operation, Operation::Increment { .. })) {
+                // The replica that owns the writer may have failed.
+                self.next_dots.remove(&self.endpoints[first_index].region);
+            }
             if updates.is_empty() || self.rng.random_bool(0.5) || self.recorder.is_stopping.load(Ordering::Relaxed) {
                 return;
             }

@@ -49,6 +49,7 @@ impl ReplicatedState {
     /// Adopts the positions of a snapshot whose last chunk is installed.
     pub fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet) {
         assert!(std::mem::take(&mut self.is_installing), "finish_install was called before begin_install");
+        self.store.finish_install(adopted);
         self.replicator.adopt_streams(&position.streams, adopted);
         self.propagate_frontier();
     }

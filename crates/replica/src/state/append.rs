@@ -4,9 +4,10 @@
 //! watermark could pass the close timestamp of a key that the batch still changes.
 
 use bytes::Bytes;
-use latchdb_command::{PackedUpdates, StreamId};
-use latchdb_store::{DeltaBuilder, Exception, OriginContext, Store};
-use latchdb_stream::Scope;
+use latchdb_command::{PackedUpdates, RegionId, StreamId, WriterId};
+use latchdb_replication::Replicator;
+use latchdb_store::{DeltaBuilder, Exception, OriginContext, Store, StreamSuccession};
+use latchdb_stream::{BatchOutcome, Scope};
 
 use super::ReplicatedState;
 
@@ -33,7 +34,34 @@ pub(crate) struct Validation {
     pub depends_on_batch: bool,
 }
 
+struct AppliedStreams<'a> {
+    replicator: &'a Replicator,
+    region: RegionId,
+}
+
+impl StreamSuccession for AppliedStreams<'_> {
+    fn get_genesis_stream(&self) -> StreamId {
+        self.replicator.get_membership().get_genesis_descriptor(self.region).stream
+    }
+
+    fn find_open_stream(&self, mut stream: StreamId) -> Option<StreamId> {
+        // A successor has a greater generation, so there is no cycle.
+        while let Some(close) = self.replicator.get_table().get_close(stream) {
+            stream = close.successor?.stream;
+        }
+        Some(stream)
+    }
+}
+
 impl OpenBatch<'_> {
+    /// Returns a new writer, which belongs to this batch's stream once the batch is applied.
+    pub fn register_writer(&mut self, random_number: u64) -> WriterId {
+        let writer_id = WriterId::new(self.context.stream.get_origin(), random_number);
+        self.payload.register_writer(writer_id, self.context.stream);
+        self.is_needed = true;
+        writer_id
+    }
+
     pub fn get_size(&self) -> usize {
         self.payload.get_size()
     }
@@ -49,10 +77,21 @@ impl OpenBatch<'_> {
 }
 
 impl ReplicatedState {
+    /// Call it before the first batch is applied.
+    pub fn configure_writers(&mut self, memory_limit_bytes: Option<u64>) {
+        self.store.set_own_region(self.region);
+        self.store.limit_writer_memory(memory_limit_bytes);
+    }
+
     /// Appends the updates that `fill_batch` adds. Returns the position of their batch, or `None` if they need none.
     pub fn append_batch(&mut self, fill_batch: impl FnOnce(&mut OpenBatch<'_>)) -> Option<(StreamId, u64)> {
+        let table = self.replicator.get_table();
+        let is_decided = |stream, sequence| table.get_batch_outcome(stream, sequence) != BatchOutcome::Undecided;
+        self.payload.get_unapplied_dots().remove_decided_batches(is_decided);
         let context = OriginContext {
             region: self.region,
+            stream: self.replicator.get_own_stream().expect("a replica with an append time has a stream"),
+            streams: &AppliedStreams { replicator: &self.replicator, region: self.region },
             replica_regions: self.replicator.get_membership().get_member_regions(),
             is_admitted_globally: self.replicator.is_admitted(Scope::Global),
             is_admitted_regionally: self.replicator.is_admitted(Scope::Regional),
@@ -67,6 +106,8 @@ impl ReplicatedState {
 
     fn append_payload(&mut self) -> (StreamId, u64) {
         let has_sealable_update = self.payload.has_sealable_update();
-        self.replicator.append_batch(Bytes::from(self.payload.finish()), has_sealable_update)
+        let (stream, sequence) = self.replicator.append_batch(Bytes::from(self.payload.finish()), has_sealable_update);
+        self.payload.get_unapplied_dots().record_append(stream, sequence);
+        (stream, sequence)
     }
 }

@@ -22,7 +22,7 @@ use latchdb_replication::{Micros, Replicator, ReplicatorOptions};
 use latchdb_store::{DeltaBuilder, Store};
 use latchdb_stream::{Membership, Scope, StreamTable};
 
-pub(crate) use self::append::UpdatePermissions;
+pub(crate) use self::append::{OpenBatch, UpdatePermissions};
 use crate::catalog::Catalog;
 
 pub(crate) struct ReplicatedState {
@@ -38,7 +38,7 @@ pub(crate) struct ReplicatedState {
     /// region, and positions only for those that it dominates.
     unapplied_positions: Frontier,
     is_installing: bool,
-    /// Empty outside `append_batch`, which reuses its buffers.
+    /// Outside `append_batch`, it holds only the dots of the own batches that are not decided.
     payload: DeltaBuilder,
     /// The last token, with the table version that it was made from.
     token: Option<(u64, Arc<SessionToken>)>,

@@ -73,6 +73,11 @@ impl Replicator {
         Scope::BOTH.into_iter().any(|scope| own.is_behind_announced_watermark(&self.view.table, scope))
     }
 
+    /// Returns the stream to which `append_batch` appends.
+    pub fn get_own_stream(&self) -> Option<StreamId> {
+        self.origin.get_descriptor().map(|descriptor| descriptor.stream)
+    }
+
     /// Returns when `append_batch` may be called, or `None` until earlier batches are committed and broadcast.
     pub fn get_append_time(&self) -> Option<Micros> {
         self.origin.get_append_time(&self.view).filter(|_| !self.gatherer.is_window_full())

@@ -1,6 +1,5 @@
 //! Turns a backup into the first checkpoint of a replica.
 
-use std::collections::BTreeSet;
 use std::error::Error;
 use std::path::Path;
 use std::sync::Arc;
@@ -26,14 +25,13 @@ pub(super) fn restore_checkpoint(
     genesis: &Genesis,
     data_directory: Arc<dyn FileSystem>,
 ) -> Result<(), ServerError> {
-    let regions: BTreeSet<_> = genesis.members.iter().map(|member| &member.region).collect();
     let copy = || {
         let (mut reader, mut writer) = (open_backup_file(backup_path)?, CheckpointWriter::create(data_directory)?);
         let header = BackupHeader::decode(&reader.read_chunk()?.unwrap_or_default())?;
         writer.write_chunk(&header.encode_checkpoint_header(genesis)?)?;
-        let store = header.create_store()?;
+        let (store, regions) = (header.create_store()?, genesis.list_regions()?);
         while let Some(chunk) = reader.read_chunk()? {
-            store.convert_chunk(&chunk, regions.len() as u8)?.iter().try_for_each(|chunk| writer.write_chunk(chunk))?;
+            store.convert_chunk(&chunk, &regions)?.iter().try_for_each(|chunk| writer.write_chunk(chunk))?;
         }
         Ok(writer.finish()?)
     };

@@ -8,13 +8,13 @@ mod workload;
 
 use clap::{Parser, ValueEnum};
 use latchdb_command::{
-    ClusterId, Condition, PackedUpdates, Path, Query, QueryPacker, RegionId, RegionSet, Threshold, Timestamp,
+    ClusterId, Condition, PackedUpdates, Path, Query, QueryPacker, RegionId, RegionSet, StreamId, Threshold, Timestamp,
 };
 use latchdb_schema::SchemaChange;
 use latchdb_store::{Delta, DeltaBuilder, Epoch, OriginContext, SnapshotStep, Store};
 
 use crate::timer::Timer;
-use crate::workload::{REGIONS, WRITER_COUNT, Workload};
+use crate::workload::{REGIONS, WRITER_COUNT, Workload, get_writer_id};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,6 +28,7 @@ const SCHEMA: &str = r#"
 "#;
 /// A time in 2027, so that timestamps have their usual size.
 const START_TIMESTAMP: Timestamp = 1_800_000_000_000_000;
+const STREAM: StreamId = StreamId(1);
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum KeyDistribution {
@@ -80,6 +81,12 @@ fn create_store() -> Store {
     for change in store.get_schema().plan_changes(SCHEMA, &[], None).unwrap() {
         store.apply_schema_change(&change).unwrap();
     }
+    store.set_own_region(REGIONS[0]);
+    let mut builder = DeltaBuilder::default();
+    for (writer_index, &region) in (0..WRITER_COUNT).zip(REGIONS.iter().cycle()) {
+        builder.register_writer(get_writer_id(writer_index), STREAM);
+        store.apply_deltas(&[Delta { region, timestamp: 1, payload: &builder.finish() }]).unwrap();
+    }
     store
 }
 
@@ -91,6 +98,8 @@ fn prepare_payload(
 ) -> Vec<u8> {
     let context = OriginContext {
         region,
+        stream: STREAM,
+        streams: &STREAM,
         replica_regions: &REGIONS,
         is_admitted_globally: true,
         is_admitted_regionally: true,
@@ -101,6 +110,8 @@ fn prepare_payload(
     let mut exceptions = Vec::new();
     store.prepare_updates(updates, &context, builder, &mut exceptions);
     assert_eq!(exceptions, []);
+    builder.get_unapplied_dots().record_append(STREAM, 1);
+    builder.get_unapplied_dots().remove_decided_batches(|_, _| true);
     builder.finish()
 }
 

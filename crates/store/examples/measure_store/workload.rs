@@ -22,6 +22,10 @@ const ZIPF_EXPONENT: f64 = 0.99;
 /// The share of a region's updates that are for the players of other regions.
 const REMOTE_SHARE: f64 = 0.1;
 
+pub fn get_writer_id(writer_index: usize) -> WriterId {
+    WriterId::new(ReplicaId((writer_index % REGIONS.len()) as u16), writer_index as u64)
+}
+
 pub struct Workload {
     pub arguments: Arguments,
     pub random: ChaCha8Rng,
@@ -121,7 +125,7 @@ impl Workload {
             "best" => Operation::Max(score),
             "shots" => {
                 self.sequences[writer_index] += 1;
-                let writer_id = WriterId::new(ReplicaId((writer_index % REGIONS.len()) as u16), writer_index as u64);
+                let writer_id = get_writer_id(writer_index);
                 let dot = Dot { writer_id, sequence: self.sequences[writer_index] };
                 Operation::Increment { amount: self.random.random_range(1..=4) * weight, dot }
             }

@@ -5,7 +5,7 @@ use latchdb_command::Path;
 use latchdb_command::encoding::Reader;
 use latchdb_lattice::Update;
 
-use super::dots::PendingDots;
+use super::dot_runs::DotRuns;
 use crate::GROUP_LENGTH;
 use crate::codec::delta::{Change, Delta, NumberKind, RecordHead};
 use crate::codec::name::{NameDecoder, NameSpan};
@@ -16,7 +16,7 @@ pub struct NumberRecord {
     /// An amount, or the zigzag form of a number.
     pub operand: u64,
     pub name: NameSpan,
-    /// For an increment, its index in `PendingDots`.
+    /// For an increment, its index in `DotRuns`.
     pub dot_index: u32,
     pub column: u8,
 }
@@ -45,7 +45,7 @@ pub struct Scratch {
     pub names: NameDecoder,
     /// The names of the pending cell records, back to back. They outlive the groups of `names`.
     pub(super) cell_names: Vec<u8>,
-    pub(super) dots: PendingDots,
+    pub(super) dots: DotRuns,
     /// Indexed by keyspace.
     pub(super) number_lists: Vec<NumberList>,
     /// The indexes of the lists that are not empty.
@@ -119,9 +119,13 @@ impl Scratch {
     ) -> Option<Reader<'a>> {
         let (path, change, dot) = head.read_body(&mut reader, delta)?;
         let (keyspace_index, mut dot_index) = (head.keyspace_index, 0);
+        if let Change::Registration(registration) = change {
+            self.dots.add_registration(delta, registration);
+            return Some(reader);
+        }
         if let Change::Update(Update::Increment { column, amount }) = change {
             if dot.is_some() {
-                self.dots.begin_run(delta.region, dot);
+                self.dots.begin_run(delta, dot);
             }
             dot_index = self.dots.extend_run(true);
             if path.is_root() && self.number_lists[keyspace_index as usize].kind == Some(NumberKind::Increment) {

@@ -5,11 +5,11 @@
 //! prefetching, enough cache misses to overlap.
 
 mod decode;
-mod dots;
+mod dot_runs;
 
 use arrayvec::ArrayVec;
-use latchdb_command::RegionId;
 use latchdb_command::encoding::{Reader, decode_zigzag};
+use latchdb_command::{Path, RegionId};
 use latchdb_lattice::Update;
 
 pub use self::decode::Scratch;
@@ -18,6 +18,7 @@ use crate::codec::DecodeError;
 use crate::codec::delta::{Change, Delta};
 use crate::keyspace::{Access, Layout, Target};
 use crate::table::PrefetchQueue;
+use crate::writers::compute_fingerprint;
 use crate::{GROUP_LENGTH, Store};
 
 /// How much of a payload is prefetched. The processor's own prefetcher takes over from there.
@@ -34,13 +35,14 @@ fn get_access<'a>(record: &CellRecord<'a>) -> Access<'a> {
     let root_access = match record.change {
         Change::Update(Update::Add { member }) => Access::Member(member),
         Change::Update(_) | Change::Join { .. } => Access::Content,
-        Change::Seal { .. } | Change::FeedAck { .. } | Change::Mark { .. } => Access::Summary,
+        Change::Seal { .. } | Change::FeedAck { .. } | Change::Mark { .. } | Change::Registration(_) => Access::Summary,
     };
     Access::from_path(record.path, root_access)
 }
 
 impl Store {
     /// Joins `deltas` into the state, prefetching across all of them. Updates to retired keyspaces are skipped.
+    /// Increments are not idempotent, so each delta must be applied once.
     ///
     /// A committed update is joined even if its key is closed here: its origin accepted it before learning of that.
     pub fn apply_deltas(&mut self, deltas: &[Delta<'_>]) -> Result<(), DecodeError> {
@@ -72,7 +74,6 @@ impl Store {
         }
         let mut cell_records = CellRecords::new();
         scratch.add_number_lists(&self.keyspaces);
-        scratch.dots.reset();
         let mut queue = PrefetchQueue::default();
         for (index, delta) in deltas.iter().enumerate() {
             // Payloads were written by other threads, so they are not in this core's cache.
@@ -87,7 +88,7 @@ impl Store {
                 return Err(DecodeError::new(message));
             }
             let mut reader = Reader::new(delta.payload);
-            scratch.dots.begin_run(delta.region, None);
+            scratch.dots.begin_run(delta, None);
             scratch.names.reset();
             loop {
                 scratch.decode_records(&mut reader, delta, &mut cell_records).ok_or_else(reject_payload)?;
@@ -101,14 +102,14 @@ impl Store {
             }
         }
         self.join_numbers(&mut cell_records, scratch)?;
-        self.join_cell_records(&mut cell_records, scratch)
+        self.join_cell_records(&mut cell_records, scratch)?;
+        scratch.dots.flush_runs(&mut self.writers).ok_or_else(reject_payload)
     }
 
-    /// Joins the pending numbers, and the dots of all pending records.
+    /// Joins the pending numbers, and neutralizes the duplicates among all pending increments.
     #[inline(never)]
     fn join_numbers(&mut self, cell_records: &mut CellRecords<'_>, scratch: &mut Scratch) -> Result<(), DecodeError> {
         let Scratch { names, dots, number_lists, active_indexes, number_count, .. } = scratch;
-        dots.prefetch_writers(&self.dots);
         let mut targets = ArrayVec::<Target<'_>, GROUP_LENGTH>::new();
         for &index in &*active_indexes {
             for record in &number_lists[index as usize].records {
@@ -116,7 +117,7 @@ impl Store {
             }
         }
         self.keyspaces.find_candidates(&mut targets);
-        let has_duplicates = dots.insert_dots(&mut self.dots).ok_or_else(reject_payload)?;
+        let has_duplicates = dots.finish_group(&mut self.writers).ok_or_else(reject_payload)?;
         if has_duplicates {
             for record in cell_records.iter_mut().filter(|record| dots.is_duplicate(record.dot_index)) {
                 if let Change::Update(Update::Increment { amount, .. }) = &mut record.change {
@@ -128,6 +129,11 @@ impl Store {
         for index in active_indexes.drain(..) {
             let (keyspace, records) = (&mut self.keyspaces[index as usize], &mut number_lists[index as usize].records);
             let targets = remaining_targets.split_off(..records.len()).expect("each record has a target");
+            if keyspace.layout == Layout::Counter {
+                for (record, target) in records.iter().zip(targets) {
+                    dots.set_fingerprint(record.dot_index, compute_fingerprint(target, Path::ROOT, record.operand));
+                }
+            }
             match keyspace.layout {
                 _ if keyspace.is_retired() => {}
                 Layout::Counter => {
@@ -169,6 +175,9 @@ impl Store {
         let observers = &mut self.observers;
         for (record, target) in records.iter().zip(&targets) {
             let keyspace = &mut self.keyspaces[target.keyspace_index as usize];
+            if let Change::Update(Update::Increment { amount, .. }) = record.change {
+                scratch.dots.set_fingerprint(record.dot_index, compute_fingerprint(target, record.path, amount));
+            }
             let outcome = match record.change {
                 _ if keyspace.is_retired() => continue,
                 Change::Update(ref update) => keyspace.join_cell_update(target, record.path, update, observers),
@@ -177,7 +186,7 @@ impl Store {
                     .is_some_and(|feed| feed.keyspace_index == target.keyspace_index as usize)
                     .then(|| observers.acknowledge_event(group_index, target.key)),
                 Change::Join { payload } => keyspace.join_encoded_cell(target, payload, observers),
-                Change::Mark { .. } => continue,
+                Change::Mark { .. } | Change::Registration(_) => continue,
             };
             if outcome.is_none() {
                 let name = &keyspace.definition.name;

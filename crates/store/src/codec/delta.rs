@@ -4,14 +4,16 @@
 //! of its kind. A record can be skipped without the schema. The log and the transport add the version and a checksum.
 
 use latchdb_command::encoding::{Reader, put_bytes, put_fixed, put_signed, put_varint};
-use latchdb_command::{Dot, Path, RegionId, Timestamp, WriterId};
+use latchdb_command::{Dot, Path, RegionId, StreamId, Timestamp, WriterId};
 use latchdb_lattice::Update;
 
 use super::name::{NameDecoder, NameEncoder, NameSpan};
+use crate::writers::UnappliedDots;
 
 /// An increment whose dot directly follows that of the payload's previous increment.
 const INCREMENT: u8 = 0;
-const INCREMENT_WITH_DOT: u8 = 1;
+/// Only storage version 1 wrote it. Other batches may have the dots of its run too.
+const LEGACY_INCREMENT_WITH_DOT: u8 = 1;
 const MAX: u8 = 2;
 const MIN: u8 = 3;
 /// A tally event with amount 1.
@@ -22,6 +24,8 @@ const SCORE: u8 = 7;
 const FILL: u8 = 8;
 const SEAL: u8 = 9;
 const FEED_ACK: u8 = 10;
+const INCREMENT_WITH_DOT: u8 = 11;
+const REGISTRATION: u8 = 12;
 const MARK: u8 = 14;
 const JOIN: u8 = 15;
 
@@ -34,16 +38,35 @@ const KEYSPACE_ESCAPE: u32 = 7;
 /// The payload of a committed batch.
 #[derive(Clone, Copy, Debug)]
 pub struct Delta<'a> {
-    /// The region of the batch's origin. It selects the counter column and the dot table.
+    /// The region of the batch's origin. It selects the counter column and the writer table.
     pub region: RegionId,
     pub timestamp: Timestamp,
     pub payload: &'a [u8],
+}
+
+/// Gives a writer to a stream.
+#[derive(Clone, Copy, Debug)]
+pub struct Registration {
+    pub writer_id: WriterId,
+    /// The stream of the batch.
+    pub stream: StreamId,
+    /// For an alias, the timestamp of the batch that issued its writer. `None` if this batch issues the writer.
+    pub issued_at: Option<Timestamp>,
+}
+
+/// The first dot of a run of increments.
+#[derive(Clone, Copy)]
+pub struct LoggedDot {
+    pub dot: Dot,
+    pub is_legacy: bool,
 }
 
 /// What one record does to its key. The column of an increment and the timestamps come from the [`Delta`].
 #[derive(Clone, Copy, Debug)]
 pub enum Change<'a> {
     Update(Update<'a>),
+    /// Its record has the keyspace index 0 and an empty name.
+    Registration(Registration),
     Seal {
         timestamp: Timestamp,
     },
@@ -66,6 +89,8 @@ pub struct DeltaBuilder {
     payload: Vec<u8>,
     names: NameEncoder,
     previous_dot: Option<Dot>,
+    /// They outlive `finish`.
+    unapplied_dots: UnappliedDots,
     has_sealable_update: bool,
 }
 
@@ -90,6 +115,21 @@ impl DeltaBuilder {
         (self.previous_dot, self.has_sealable_update) = (None, false);
         let next_payload = Vec::with_capacity(self.payload.len() + self.payload.len() / 4);
         std::mem::replace(&mut self.payload, next_payload)
+    }
+
+    /// An origin uses one builder for all its batches, and reports their positions and outcomes here.
+    pub fn get_unapplied_dots(&mut self) -> &mut UnappliedDots {
+        &mut self.unapplied_dots
+    }
+
+    /// Issues `writer_id`, which must be new. The payload must be appended to `stream`, which then owns the writer.
+    pub fn register_writer(&mut self, writer_id: WriterId, stream: StreamId) {
+        self.put_registration(Registration { writer_id, stream, issued_at: None });
+    }
+
+    #[cold]
+    pub(crate) fn put_registration(&mut self, registration: Registration) {
+        self.put_record(0, &[], Path::ROOT, &Change::Registration(registration), None);
     }
 
     pub(crate) fn mark_sealable(&mut self) {
@@ -160,6 +200,12 @@ impl DeltaBuilder {
                 put_bytes(output, value);
                 FILL
             }
+            Change::Registration(Registration { writer_id, stream, issued_at }) => {
+                put_fixed(output, writer_id.0);
+                put_fixed(output, stream.0);
+                put_varint(output, issued_at.unwrap_or(0));
+                REGISTRATION
+            }
             Change::Seal { .. } => SEAL,
             Change::FeedAck { group_index } => {
                 put_varint(output, group_index.into());
@@ -222,14 +268,15 @@ impl RecordHead {
         self,
         reader: &mut Reader<'a>,
         delta: &Delta<'a>,
-    ) -> Option<(Path<'a>, Change<'a>, Option<Dot>)> {
+    ) -> Option<(Path<'a>, Change<'a>, Option<LoggedDot>)> {
         let path = if self.format & PATH_FLAG == 0 { Path::ROOT } else { Path::parse(reader.read_bytes()?)? };
         let (column, timestamp, mut dot) = (delta.region.0, delta.timestamp, None);
         let change = match self.format & KIND_MASK {
             INCREMENT => Change::Update(Update::Increment { column, amount: reader.read_varint()? }),
-            INCREMENT_WITH_DOT => {
+            kind @ (INCREMENT_WITH_DOT | LEGACY_INCREMENT_WITH_DOT) => {
                 let amount = reader.read_varint()?;
-                dot = Some(Dot { writer_id: WriterId(reader.read_fixed()?), sequence: reader.read_varint()? });
+                let first_dot = Dot { writer_id: WriterId(reader.read_fixed()?), sequence: reader.read_varint()? };
+                dot = Some(LoggedDot { dot: first_dot, is_legacy: kind == LEGACY_INCREMENT_WITH_DOT });
                 Change::Update(Update::Increment { column, amount })
             }
             MAX => Change::Update(Update::Max(reader.read_signed()?)),
@@ -239,6 +286,11 @@ impl RecordHead {
             ADD => Change::Update(Update::Add { member: reader.read_bytes()? }),
             SCORE => Change::Update(Update::Score { member: reader.read_bytes()?, score: reader.read_signed()? }),
             FILL => Change::Update(Update::Fill { index: reader.read_u32()?, value: reader.read_bytes()?, timestamp }),
+            REGISTRATION => Change::Registration(Registration {
+                writer_id: WriterId(reader.read_fixed()?),
+                stream: StreamId(reader.read_fixed()?),
+                issued_at: Some(reader.read_varint()?).filter(|&issued_at| issued_at > 0),
+            }),
             SEAL => Change::Seal { timestamp },
             FEED_ACK => Change::FeedAck { group_index: reader.read_u32()? },
             JOIN => Change::Join { payload: reader.read_bytes()? },

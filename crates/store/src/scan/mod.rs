@@ -212,10 +212,10 @@ impl Store {
         Scan { id: ScanId(start_epoch.into()), walk: Walk { start_epoch, since, ordinal: 0, cursor: 0 }, sink }
     }
 
-    /// Starts a point-in-time snapshot of the dot tables, and of the keys and feed acknowledgements that changed in
+    /// Starts a point-in-time snapshot of the writer tables, and of the keys and feed acknowledgements that changed in
     /// `since` or later; 0 selects everything. Updates continue meanwhile, and several scans may run at once.
     pub fn begin_snapshot(&mut self, since: Epoch) -> ScanId {
-        let scan = self.create_scan(since, SnapshotSink::new(&self.dots, self.inactive_groups.clone()));
+        let scan = self.create_scan(since, SnapshotSink::new(&self.writers, self.inactive_groups.clone()));
         self.observers.scans.snapshots.push_mut(scan).id
     }
 

@@ -1,7 +1,7 @@
 //! The encoding of scanned entries as snapshot chunks.
 
-use latchdb_command::Timestamp;
 use latchdb_command::encoding::put_signed;
+use latchdb_command::{RegionId, RegionSet, Timestamp};
 use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, inline_counter};
 
 use super::Sink;
@@ -11,6 +11,7 @@ use crate::feed::{InactiveGroup, MARK_PAYLOAD};
 use crate::keyspace::{Keyspace, Layout, get_inline_number};
 use crate::table::Entry;
 use crate::table_id::TableId;
+use crate::writers::{DotRecordName, Writers};
 
 /// A value with a larger heap size is encoded in pieces of about this size.
 const PIECE_BYTES: usize = 16 << 10;
@@ -28,7 +29,7 @@ pub enum SnapshotStep {
 
 /// A copy-on-write clone that is being encoded.
 enum LargeValue {
-    Dots { region: u8, pieces: Splitter<DotSet> },
+    LegacyDots { region: RegionId, pieces: Splitter<DotSet> },
     Cell { table: TableId, name: Vec<u8>, close_timestamp: Option<Timestamp>, pieces: Splitter },
 }
 
@@ -51,18 +52,19 @@ fn put_marks(writer: &mut ChunkWriter, groups: &[InactiveGroup], table: TableId,
 }
 
 impl SnapshotSink {
-    /// `dots` is indexed by region.
-    pub fn new(dots: &[DotSet], inactive_groups: Vec<InactiveGroup>) -> SnapshotSink {
-        let regions = (0..).zip(dots).filter(|(_, dots)| !dots.is_bottom());
-        let large_values =
-            regions.map(|(region, dots)| LargeValue::Dots { region, pieces: Splitter::new(dots.clone()) }).collect();
-        SnapshotSink {
-            writer: ChunkWriter::default(),
-            large_values,
-            inactive_groups,
-            payload: Vec::new(),
-            releaser: Releaser::default(),
+    /// The writer tables are bounded, so they are encoded at once.
+    pub fn new(writers: &Writers, inactive_groups: Vec<InactiveGroup>) -> SnapshotSink {
+        let mut writer = ChunkWriter::default();
+        for (region, table) in RegionSet::ALL.iter().zip(&*writers.tables) {
+            table.encode_pieces(|piece| {
+                writer.put_record(TableId::Dots, &DotRecordName::Writers(region).encode(), piece)
+            });
         }
+        let regions = RegionSet::ALL.iter().zip(&*writers.legacy_dots).filter(|(_, dots)| !dots.is_bottom());
+        let large_values = regions
+            .map(|(region, dots)| LargeValue::LegacyDots { region, pieces: Splitter::new(dots.clone()) })
+            .collect();
+        SnapshotSink { writer, large_values, inactive_groups, payload: Vec::new(), releaser: Releaser::default() }
     }
 
     /// With `is_finished`, also returns the last, incomplete chunk.
@@ -123,9 +125,9 @@ impl Sink for SnapshotSink {
         }
         self.payload.clear();
         let is_finished = match self.large_values.last_mut()? {
-            LargeValue::Dots { region, pieces } => {
+            LargeValue::LegacyDots { region, pieces } => {
                 pieces.write_next_piece(&mut self.payload, PIECE_BYTES);
-                self.writer.put_record(TableId::Dots, &[*region], &self.payload);
+                self.writer.put_record(TableId::Dots, &DotRecordName::LegacyDots(*region).encode(), &self.payload);
                 pieces.is_finished()
             }
             LargeValue::Cell { table, name, close_timestamp, pieces } => {

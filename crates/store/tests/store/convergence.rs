@@ -53,7 +53,7 @@ pub fn generate_update() -> impl Strategy<Value = TestUpdate> {
 #[derive(Clone, Debug)]
 enum Action {
     Write(Vec<TestUpdate>),
-    /// Applies any batch, possibly again.
+    /// Applies any batch, unless it is applied.
     Deliver(Index),
     BeginScans,
     FinishScans,
@@ -144,8 +144,9 @@ impl Cluster {
     }
 
     fn deliver_batch(&mut self, index: usize, batch_index: usize) {
-        self.nodes[index].replica.apply_batches([&self.log[batch_index].0]);
-        self.nodes[index].is_applied[batch_index] = true;
+        if !std::mem::replace(&mut self.nodes[index].is_applied[batch_index], true) {
+            self.nodes[index].replica.apply_batches([&self.log[batch_index].0]);
+        }
     }
 
     /// Adopts the regions in which the source dominates, and replays the source's batches of the others.
@@ -177,8 +178,8 @@ impl Cluster {
             let mut copy = Replica::from_snapshot(0, &chunks);
             self.build_model(&is_applied, 0).check_replica(&mut copy, &NAMES);
             assert_eq!(copy.compute_digest(), expected_digest);
-            // The dots are of the same point in time: a replay adds exactly the increments that the snapshot lacks.
-            copy.apply_batches(self.log.iter().map(|(batch, _)| batch));
+            let is_missing = Vec::from_iter((0..self.log.len()).map(|index| is_applied.get(index) != Some(&true)));
+            copy.apply_batches(self.select_batches(&is_missing).map(|(batch, _)| batch));
             assert_eq!(copy.compute_digest(), self.replay_digest(&vec![true; self.log.len()]));
         }
     }

@@ -4,14 +4,18 @@ use std::ops::{Deref, DerefMut};
 
 use latchdb_command::{
     Answer, ClusterId, Condition, Dot, ErrorCode, FeedEvent, Operation, Path, Query, QueryPacker, RegionId, RegionSet,
-    ReplicaId, Threshold, Timestamp, Update, UpdatePacker, WriterId,
+    ReplicaId, StreamId, Threshold, Timestamp, Update, UpdatePacker, WriterId,
 };
 use latchdb_schema::SchemaChange;
-use latchdb_store::{Delta, DeltaBuilder, Epoch, Exception, OriginContext, ScanId, SnapshotStep, Store, WatchId};
+use latchdb_store::{
+    Delta, DeltaBuilder, Epoch, Exception, OriginContext, ScanId, SnapshotStep, Store, WatchId, WriterOwner,
+};
 
 pub const REGION_NAMES: [&str; 3] = ["eu", "us", "ap"];
 /// Replica `i` is in region `i`.
 const REPLICA_REGIONS: [RegionId; 3] = [RegionId(0), RegionId(1), RegionId(2)];
+/// The genesis stream of every region, and initially the stream of every replica.
+pub const STREAM: StreamId = StreamId(1);
 
 pub const SCHEMA: &str = r#"
     [keyspaces]
@@ -65,6 +69,13 @@ pub fn create_increment(region: u8, sequence: u64, amount: u64) -> Operation<'st
     Operation::Increment { amount, dot: Dot { writer_id: WriterId::new(ReplicaId(region.into()), 1), sequence } }
 }
 
+/// Returns a batch of `STREAM` that issues the writer with `number` in `region`.
+pub fn create_registration(region: u8, number: u64, timestamp: Timestamp) -> Batch {
+    let mut builder = DeltaBuilder::default();
+    builder.register_writer(WriterId::new(ReplicaId(region.into()), number), STREAM);
+    Batch { region: RegionId(region), timestamp, payload: builder.finish() }
+}
+
 pub fn create_threshold(key: &str, threshold: Threshold<'static>) -> Condition<'static> {
     Condition::Threshold { key: key.as_bytes().to_vec().leak(), path: Path::ROOT, threshold }
 }
@@ -91,6 +102,7 @@ pub enum Outcome {
     Contained,
     Deferred,
     Forwarded(u8),
+    Undecided(WriterOwner),
     Rejected(ErrorCode),
 }
 
@@ -117,6 +129,8 @@ impl Replica {
     pub fn new(region: u8) -> Replica {
         let context = OriginContext {
             region: RegionId(region),
+            stream: STREAM,
+            streams: &STREAM,
             replica_regions: &REPLICA_REGIONS,
             is_admitted_globally: true,
             is_admitted_regionally: true,
@@ -127,6 +141,10 @@ impl Replica {
         let mut replica = Replica { store: Store::new(ClusterId(11), 22), context };
         REGION_NAMES.iter().for_each(|name| replica.add_region(name));
         replica.extend_schema(SCHEMA, None);
+        replica.set_own_region(RegionId(region));
+        for region in 0..3 {
+            replica.apply_batches([&create_registration(region, 1, 1)]);
+        }
         replica
     }
 
@@ -161,6 +179,7 @@ impl Replica {
                 match &exceptions[0].1 {
                     Exception::Deferred => Outcome::Deferred,
                     Exception::Forward(region) => Outcome::Forwarded(region.0),
+                    Exception::Undecided(owner) => Outcome::Undecided(*owner),
                     Exception::Rejected(error) => Outcome::Rejected(error.code),
                 }
             }
@@ -265,6 +284,7 @@ impl Replica {
     /// Installs the chunks in reverse order, which is as valid as any other.
     pub fn install_snapshot(&mut self, chunks: &[Vec<u8>], adopted: RegionSet) {
         chunks.iter().rev().for_each(|chunk| self.install_chunk(chunk, adopted).unwrap());
+        self.finish_install(adopted);
     }
 
     pub fn from_snapshot(region: u8, chunks: &[Vec<u8>]) -> Replica {

@@ -10,3 +10,4 @@ mod recovery;
 mod scans;
 mod sealing;
 mod updates;
+mod writers;

@@ -225,5 +225,6 @@ fn dots_of_a_retired_keyspace_are_recorded() {
     let (batch, _) = replica.prepare_batch(&[create_update("spend:a", create_increment(0, 1, 5))], 1);
     replica.retire_keyspace("spend");
     replica.apply_batches([&batch]);
-    assert_eq!(replica.get_statistics().writer_count, 1);
+    let outcome = replica.validate_update(create_update("shots:a", create_increment(0, 1, 5)));
+    assert_eq!(outcome, Outcome::Rejected(ErrorCode::Malformed));
 }

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, RegionSet};
+use latchdb_command::{Answer, ErrorCode, FinalValue, Operation};
 use latchdb_schema::SchemaChange;
 use latchdb_store::{Delta, MoveCursor};
 
@@ -60,11 +60,13 @@ fn snapshot_joined_with_preview_equals_the_applied_state() {
     let delta = Delta { region: batch.region, timestamp: batch.timestamp, payload: &batch.payload };
     assert_eq!(replica.preview_deltas(&[delta], &mut preview).unwrap(), 1);
     assert_eq!(replica.compute_digest(), digest);
-    let mut joined = Replica::from_snapshot(0, &preview.take_snapshot(0));
-    joined.install_snapshot(&replica.take_snapshot(0), RegionSet::ALL);
+    let mut joined = Replica::from_snapshot(0, &[preview.take_snapshot(0), replica.take_snapshot(0)].concat());
     replica.apply_batches([&batch]);
     assert_eq!(joined.compute_digest(), replica.compute_digest());
-    assert_eq!(joined.validate_update(create_update("shots:a", create_increment(0, 3, 5))), Outcome::Contained);
+    assert_eq!(
+        joined.validate_update(create_update("shots:a", create_increment(0, 3, 5))),
+        Outcome::Rejected(ErrorCode::Duplicate)
+    );
 }
 
 fn begin_move(replica: &mut Replica, source: &str, settings: &str) -> Result<(), String> {

@@ -62,10 +62,16 @@ fn overlapping_scans_each_see_their_own_point_in_time() {
     for step in 0.. {
         if [0, 3, 10].contains(&step) {
             let expected = replica.compute_digest();
-            running.push((replica.begin_snapshot(0), Vec::new(), Some(replica.begin_digest()), expected));
+            running.push((
+                replica.begin_snapshot(0),
+                Vec::new(),
+                Some(replica.begin_digest()),
+                expected,
+                writer.log.len(),
+            ));
         }
         writer.write_batch(&mut replica, 500);
-        running.retain_mut(|(snapshot, chunks, digest_scan, expected)| {
+        running.retain_mut(|(snapshot, chunks, digest_scan, expected, batch_count)| {
             if let Some(digest) = digest_scan.and_then(|scan| replica.poll_digest(scan)) {
                 assert_eq!(digest, *expected);
                 *digest_scan = None;
@@ -77,7 +83,7 @@ fn overlapping_scans_each_see_their_own_point_in_time() {
             assert!(chunks.len() > 10 && chunks.iter().all(|chunk| chunk.len() < 100 << 10));
             let mut copy = Replica::from_snapshot(1, chunks);
             assert_eq!(copy.compute_digest(), *expected);
-            copy.apply_batches(&writer.log);
+            copy.apply_batches(&writer.log[*batch_count..]);
             assert_eq!(copy.compute_digest(), replica.compute_digest());
             finished_count += 1;
             false

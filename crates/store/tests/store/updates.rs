@@ -1,7 +1,5 @@
 //! The origin's validation, dots, and the key table under growth.
 
-use std::collections::BTreeSet;
-
 use latchdb_command::{Answer, ErrorCode, Operation, RegionId};
 use latchdb_store::Exception;
 use proptest::prelude::*;
@@ -25,7 +23,6 @@ fn rejects_invalid_keys_types_and_ranges() {
         (create_update("best:a", Operation::Seal), ErrorCode::WrongType),
         (create_update("rounds:a", Operation::Seal), ErrorCode::WrongType),
         (create_update("shots:a", create_increment(1, 1, 1)), ErrorCode::WrongRegion),
-        (create_update("shots:a", create_increment(200, 1, 1)), ErrorCode::WrongRegion),
     ] {
         assert_eq!(replica.validate_update(update.clone()), Outcome::Rejected(code), "{update:?}");
     }
@@ -168,53 +165,6 @@ const NAME_PATTERN: &str = concat!(
 );
 
 proptest! {
-    #[test]
-    fn overlapping_runs_of_dots_count_once(runs in prop::collection::vec((1..150u64, 1..100u64), 1..8)) {
-        let create_run = |&(first, length): &(u64, u64)| {
-            let create_item = |sequence| create_update("shots:a", create_increment(0, sequence, sequence));
-            (first..first + length).map(create_item).collect::<Vec<_>>()
-        };
-        let sequences: BTreeSet<u64> = runs.iter().flat_map(|&(first, length)| first..first + length).collect();
-        let total = sequences.iter().sum::<u64>() as i64;
-        // Hedged copies are accepted by origins that have not seen each other's batches.
-        let batches: Vec<_> = runs.iter().map(|run| Replica::new(0).commit_updates(&create_run(run), 1)).collect();
-        let (mut receiver, mut origin) = (Replica::new(1), Replica::new(0));
-        receiver.apply_batches(&batches);
-        receiver.assert_total("shots:a", total);
-        runs.iter().for_each(|run| _ = origin.commit_updates(&create_run(run), 1));
-        origin.assert_total("shots:a", total);
-        prop_assert_eq!(origin.get_statistics().applied_update_count, sequences.len() as u64);
-    }
-
-    #[test]
-    fn overlapping_runs_of_dots_count_once_across_inline_counters_and_cells(
-        runs in prop::collection::vec((1..900u64, 1..700u64), 1..6),
-        key_indexes in prop::collection::vec(0..4usize, 1..12),
-    ) {
-        const KEYS: [&str; 3] = ["shots:a", "spend:a", "shots:b"];
-        // The last index selects a counter inside a map.
-        let get_key = |sequence: u64| KEYS.get(key_indexes[sequence as usize % key_indexes.len()]).copied();
-        let create_item = |sequence| {
-            let increment = create_increment(0, sequence, 1 + sequence % 100);
-            match get_key(sequence) {
-                Some(key) => create_update(key, increment),
-                None => create_update("season_statistics:a", increment).with_path(["ada", "shots"]),
-            }
-        };
-        let commit_run = |&(first, length): &(u64, u64)| {
-            Replica::new(0).commit_updates(&(first..first + length).map(create_item).collect::<Vec<_>>(), 1)
-        };
-        let (mut receiver, mut expected) = (Replica::new(1), Replica::new(0));
-        receiver.apply_batches(&runs.iter().map(commit_run).collect::<Vec<_>>());
-        let sequences: BTreeSet<u64> = runs.iter().flat_map(|&(first, length)| first..first + length).collect();
-        for key in KEYS {
-            let counted = sequences.iter().filter(|&&sequence| get_key(sequence) == Some(key));
-            receiver.assert_total(key, counted.map(|sequence| 1 + sequence % 100).sum::<u64>() as i64);
-        }
-        expected.commit_updates(&sequences.into_iter().map(create_item).collect::<Vec<_>>(), 1);
-        prop_assert_eq!(receiver.compute_digest(), expected.compute_digest());
-    }
-
     #[test]
     fn names_survive_deltas_and_snapshots(
         names in prop::collection::btree_set(NAME_PATTERN, 1..100),

@@ -1,0 +1,202 @@
+//! The recently used writers of one region, as one replica remembers them.
+//!
+//! Invariant: if a writer has a `stream`, its window accounts for every dot of it that this replica has applied.
+
+use std::cell::Cell;
+
+use hashbrown::HashTable;
+use latchdb_command::encoding::{Reader, put_fixed, put_varint};
+use latchdb_command::{StreamId, Timestamp, WriterId};
+
+use super::window::{DotWindow, Run, WindowSize};
+use crate::codec::delta::Registration;
+
+/// A full table has at most this many runs for each writer, on average, and as many fingerprints.
+const MAX_MEAN_WINDOW_LENGTH: usize = 16;
+/// Fingerprints do not compress, so a snapshot has about this many of a table's: the newest of each writer.
+const ENCODED_FINGERPRINT_COUNT: usize = 1 << 15;
+/// An encoded piece is complete at this size.
+const PIECE_BYTES: usize = 4 << 10;
+
+/// The fields that every applied run accesses come first, in one cache line.
+#[derive(Debug, Default)]
+#[repr(C, align(64))]
+pub struct Writer {
+    pub id: WriterId,
+    /// The timestamp of the writer's latest batch. It is at least `issued_at`.
+    used_at: Timestamp,
+    pub window: DotWindow,
+    /// The timestamp of the batch that issued the writer, or 0 if a restore moved it to another region.
+    pub issued_at: Timestamp,
+    /// The stream that owns the writer, or one from which applied `Close` entries lead to it. `None` if this replica
+    /// has not applied the writer's registration, or may have forgotten some of its dots.
+    pub stream: Cell<Option<StreamId>>,
+}
+
+#[derive(Debug, Default)]
+pub struct WriterTable {
+    writers: HashTable<Writer>,
+    /// The greatest `used_at` of a forgotten writer.
+    horizon: Timestamp,
+    window_size: WindowSize,
+    /// The last result of following `Close` entries from the region's genesis stream.
+    pub genesis_successor: Cell<Option<StreamId>>,
+}
+
+/// Writer IDs are random, and clients cannot choose them.
+#[inline]
+fn hash_writer_id(id: WriterId) -> u64 {
+    id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}
+
+#[inline]
+fn find_or_insert_writer(writers: &mut HashTable<Writer>, id: WriterId) -> &mut Writer {
+    let entry = writers.entry(hash_writer_id(id), |writer| writer.id == id, |writer| hash_writer_id(writer.id));
+    entry.or_insert_with(|| Writer { id, ..Writer::default() }).into_mut()
+}
+
+#[inline]
+fn modify_window(window: &mut DotWindow, total_size: &mut WindowSize, modify: impl FnOnce(&mut DotWindow)) {
+    let old_size = window.get_size();
+    modify(window);
+    total_size.replace_summand(old_size, window.get_size());
+}
+
+impl Writer {
+    /// Returns a value that rises with every record that changes the writer.
+    fn get_progress(&self) -> impl Ord + use<> {
+        (self.window.get_progress(), self.stream.get().is_some())
+    }
+
+    fn encode(&self, fingerprint_divisor: usize, output: &mut Vec<u8>) {
+        put_fixed(output, self.id.0);
+        put_varint(output, self.issued_at);
+        put_varint(output, self.used_at - self.issued_at);
+        output.push(self.stream.get().is_some().into());
+        self.stream.get().into_iter().for_each(|stream| put_fixed(output, stream.0));
+        self.window.encode(fingerprint_divisor, output);
+    }
+
+    fn decode(reader: &mut Reader<'_>) -> Option<Writer> {
+        let (id, issued_at) = (WriterId(reader.read_fixed()?), reader.read_varint()?);
+        let used_at = issued_at.checked_add(reader.read_varint()?)?;
+        let stream = if reader.read_byte()? == 0 { None } else { Some(StreamId(reader.read_fixed()?)) };
+        Some(Writer { id, used_at, window: DotWindow::decode(reader)?, issued_at, stream: stream.into() })
+    }
+}
+
+impl WriterTable {
+    #[inline]
+    pub fn find_writer(&self, id: WriterId) -> Option<&Writer> {
+        self.writers.find(hash_writer_id(id), |writer| writer.id == id)
+    }
+
+    /// Returns whether no writer that was issued at `issued_at` can have been forgotten: no use precedes the issue.
+    pub fn is_complete_since(&self, issued_at: Timestamp) -> bool {
+        issued_at > self.horizon
+    }
+
+    /// Streams are applied in any order, so the writer's increments in a successor stream may have come first.
+    pub fn register_writer(&mut self, registration: Registration, timestamp: Timestamp) {
+        let issued_at = registration.issued_at.unwrap_or(timestamp);
+        if self.is_complete_since(issued_at) {
+            let writer = find_or_insert_writer(&mut self.writers, registration.writer_id);
+            (writer.issued_at, writer.used_at) = (issued_at, writer.used_at.max(issued_at).max(timestamp));
+            writer.stream.set(Some(registration.stream));
+        }
+    }
+
+    /// `fingerprints` is empty, or has one element for each sequence of `run`.
+    #[inline]
+    pub fn record_run(&mut self, id: WriterId, timestamp: Timestamp, run: Run, fingerprints: &[u64]) {
+        let writer = find_or_insert_writer(&mut self.writers, id);
+        writer.used_at = writer.used_at.max(timestamp);
+        let (window, total_size) = (&mut writer.window, &mut self.window_size);
+        if !window.extend_newest_run(run) {
+            modify_window(window, total_size, |window| window.insert_run(run));
+        }
+        if !fingerprints.is_empty() {
+            modify_window(window, total_size, |window| window.insert_fingerprints(run, fingerprints));
+        }
+    }
+
+    /// Each step visits every writer and frees a constant fraction, so the amortized cost of an insertion is constant.
+    #[inline]
+    pub fn enforce_limits(&mut self, max_writer_count: usize) {
+        if self.writers.len() > max_writer_count {
+            self.forget_writers(self.writers.len() - max_writer_count * 3 / 4);
+        }
+        while self.window_size.run_count > max_writer_count * MAX_MEAN_WINDOW_LENGTH {
+            self.modify_windows(DotWindow::halve_runs);
+        }
+        while self.window_size.fingerprint_count > max_writer_count * MAX_MEAN_WINDOW_LENGTH {
+            self.modify_windows(DotWindow::halve_fingerprints);
+        }
+    }
+
+    /// Forgets the `count` least recently used writers, and the others of the last one's batch.
+    #[cold]
+    fn forget_writers(&mut self, count: usize) {
+        let mut timestamps = Vec::from_iter(self.writers.iter().map(|writer| writer.used_at));
+        let last_forgotten = *timestamps.select_nth_unstable(count - 1).1;
+        self.horizon = self.horizon.max(last_forgotten);
+        for writer in self.writers.extract_if(|writer| writer.used_at <= last_forgotten) {
+            self.window_size.replace_summand(writer.window.get_size(), WindowSize::default());
+        }
+    }
+
+    #[cold]
+    fn modify_windows(&mut self, modify: fn(&mut DotWindow)) {
+        self.writers.iter_mut().for_each(|writer| modify_window(&mut writer.window, &mut self.window_size, modify));
+    }
+
+    /// Gives every writer to `genesis_stream` of a restored cluster. With `is_moved`, that is in another region.
+    pub fn reassign_writers(&mut self, genesis_stream: StreamId, is_moved: bool) {
+        // Fingerprints are seeded with the cluster ID.
+        self.modify_windows(DotWindow::clear_fingerprints);
+        for writer in &mut self.writers {
+            writer.stream.set(writer.stream.get().and(Some(genesis_stream)));
+            if is_moved {
+                writer.issued_at = 0;
+            }
+        }
+    }
+
+    /// Passes the encoding of the table to `write_piece`, in pieces that can be decoded in any order.
+    pub fn encode_pieces(&self, mut write_piece: impl FnMut(&[u8])) {
+        let fingerprint_divisor = 1 + self.window_size.fingerprint_count / ENCODED_FINGERPRINT_COUNT;
+        let (mut writers, mut piece) = (self.writers.iter().peekable(), Vec::new());
+        while writers.peek().is_some() || (piece.is_empty() && self.horizon > 0) {
+            piece.clear();
+            put_varint(&mut piece, self.horizon);
+            while let Some(writer) = writers.next_if(|_| piece.len() < PIECE_BYTES) {
+                writer.encode(fingerprint_divisor, &mut piece);
+            }
+            write_piece(&piece);
+        }
+    }
+
+    /// Adds the writers of `piece`, or returns `None` if it is corrupt. A backup can have a writer twice, in its snapshot
+    /// and in a preview, of which the later state is kept.
+    pub fn decode_piece(&mut self, piece: &[u8]) -> Option<()> {
+        let mut reader = Reader::new(piece);
+        self.horizon = self.horizon.max(reader.read_varint()?);
+        while !reader.is_empty() {
+            let decoded = Writer::decode(&mut reader)?;
+            let writer = find_or_insert_writer(&mut self.writers, decoded.id);
+            if decoded.get_progress() >= writer.get_progress() {
+                self.window_size.replace_summand(writer.window.get_size(), decoded.window.get_size());
+                *writer = decoded;
+            }
+        }
+        Some(())
+    }
+
+    pub fn get_writer_count(&self) -> usize {
+        self.writers.len()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.writers.allocation_size() + self.window_size.heap_bytes
+    }
+}
