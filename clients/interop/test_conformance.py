@@ -42,7 +42,7 @@ def get_token_file(cluster: LocalCluster, token_name: str) -> Path:
     return cluster.directory / f"deployment/secrets/{token_name}.token"
 
 
-def build_endpoint(cluster: LocalCluster, replica_name: str, token_name: str | None = "application") -> Endpoint:
+def build_endpoint(cluster: LocalCluster, replica_name: str, token_name: str | None = "admin") -> Endpoint:
     auth_token = token_name and get_token_file(cluster, token_name).read_text().strip()
     return Endpoint(cluster.list_replicas(replica_name)[0], str(cluster.build_client_options().ca_file), auth_token)
 
@@ -68,7 +68,7 @@ class CaseRunner:
     def run_step(self, step: Step) -> str | None:
         """Returns a description of the mismatch, if there is one."""
         if "connect" in step:
-            endpoint = build_endpoint(self._cluster, step["connect"], step.get("auth_token", "application"))
+            endpoint = build_endpoint(self._cluster, step["connect"], step.get("auth_token", "admin"))
             session = step.get("session", "new" if self._driver is None else self._driver.export_session())
             self._driver = self._stack.enter_context(open_driver(self._interface, endpoint, session))
         elif "cluster" in step:

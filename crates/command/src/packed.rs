@@ -9,22 +9,30 @@ use crate::limits::{
 };
 use crate::query_codec::{put_query, read_query};
 use crate::update_codec::{put_update, read_update};
-use crate::{CommandError, Dot, Query, Update};
+use crate::{CommandError, Dot, Operation, Query, Update};
 
 /// A validated sequence of updates.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PackedUpdates {
     bytes: Bytes,
     count: u32,
+    has_feed_acknowledgement: bool,
 }
 
 impl PackedUpdates {
     /// Validates the syntax and limits of every item in `bytes`.
     pub fn parse(bytes: Bytes) -> Result<PackedUpdates, CommandError> {
-        let mut previous_dot = None;
-        let count =
-            validate_items(&bytes, |reader| read_update(reader, &mut previous_dot).map(|item| validate_update(&item)))?;
-        Ok(PackedUpdates { bytes, count })
+        let (mut previous_dot, mut has_feed_acknowledgement) = (None, false);
+        let count = validate_items(&bytes, |reader| {
+            let update = read_update(reader, &mut previous_dot)?;
+            has_feed_acknowledgement |= matches!(update.operation, Operation::FeedAck { .. });
+            Some(validate_update(&update))
+        })?;
+        Ok(PackedUpdates { bytes, count, has_feed_acknowledgement })
+    }
+
+    pub fn has_feed_acknowledgement(&self) -> bool {
+        self.has_feed_acknowledgement
     }
 
     pub fn as_bytes(&self) -> &Bytes {
@@ -60,6 +68,7 @@ impl<'a> Iterator for UpdateIterator<'a> {
 pub struct UpdatePacker {
     buffer: ItemBuffer,
     previous_dot: Option<Dot>,
+    has_feed_acknowledgement: bool,
 }
 
 impl UpdatePacker {
@@ -71,6 +80,7 @@ impl UpdatePacker {
         put_update(&mut self.buffer.bytes, update, &mut previous_dot);
         self.buffer.commit_item(start_offset)?;
         self.previous_dot = previous_dot;
+        self.has_feed_acknowledgement |= matches!(update.operation, Operation::FeedAck { .. });
         Ok(())
     }
 
@@ -91,7 +101,7 @@ impl UpdatePacker {
     pub fn finish(&mut self) -> PackedUpdates {
         self.previous_dot = None;
         let (bytes, count) = self.buffer.take_items();
-        PackedUpdates { bytes, count }
+        PackedUpdates { bytes, count, has_feed_acknowledgement: std::mem::take(&mut self.has_feed_acknowledgement) }
     }
 }
 

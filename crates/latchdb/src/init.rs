@@ -49,7 +49,12 @@ pub fn create_deployment(arguments: &DeploymentArguments, content: InitOptions) 
     }
     if let Some(ca_path) = directory.get_ca_path() {
         println!("\nClients need the certificate {} and an access token:", ca_path.display());
-        for (name, rights) in [("application", "read, write, seal"), ("admin", "every right"), ("monitor", "metrics")] {
+        for (name, rights) in [
+            ("application", "read, write, seal"),
+            ("consumer", "read, consume feeds"),
+            ("admin", "every right"),
+            ("monitor", "metrics"),
+        ] {
             println!("  {} ({rights})", directory.get_token_path(name).display());
         }
         println!("Keep the directory of the tokens private: it also holds the key that signs certificates.");

@@ -14,7 +14,7 @@ pub struct Arguments {
     /// Identifies the token in the file and in errors
     #[arg(long)]
     name: String,
-    /// Rights on a keyspace or on `*`, from read, write, seal and admin. Repeatable
+    /// Rights on a keyspace or on `*`, from read, write, seal, admin and consume:GROUP. Repeatable
     #[arg(long = "grant", value_name = "KEYSPACE=RIGHT,..", value_parser = parse_grant)]
     grants: Vec<(String, Vec<Right>)>,
 }
@@ -31,7 +31,6 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 fn parse_grant(text: &str) -> Result<(String, Vec<Right>), String> {
     let (keyspace, names) = text.split_once('=').ok_or("expected KEYSPACE=RIGHT,.. such as wins=read,write")?;
-    let parse_right =
-        |name: &str| name.trim().parse().map_err(|_| format!("right {name:?} is not read, write, seal or admin"));
+    let parse_right = |name: &str| Right::try_from(name.trim().to_owned());
     Ok((keyspace.trim().to_owned(), names.split(',').map(parse_right).collect::<Result<_, _>>()?))
 }

@@ -1,6 +1,7 @@
 //! The command layer that RESP and HTTP share: authorization, token checks and submission to the engine.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Status};
@@ -40,6 +41,8 @@ pub(crate) struct Ticket {
     denied_items: Vec<(u32, CommandError)>,
     allowed_count: u32,
     is_update: bool,
+    /// `Rights::is_revoked`, for a query that may wait.
+    is_revoked: Option<Arc<AtomicBool>>,
 }
 
 /// Cancels a request when its future is dropped.
@@ -110,7 +113,7 @@ impl Gateway {
         let mut denied_items = Vec::new();
         let (is_update, allowed_count) = match &mut request {
             Request::Updates(updates) => {
-                if !rights.allows_all_updates() {
+                if !rights.allows_all_updates(updates) {
                     denied_items = list_errors(updates.iter().map(|update| rights.authorize_update(&update)));
                 }
                 if !denied_items.is_empty() {
@@ -141,7 +144,14 @@ impl Gateway {
                 return Err(denied_items.swap_remove(0).1);
             }
         }
-        Ok(Ticket { id: self.engine.submit_request(request, sender)?, denied_items, allowed_count, is_update })
+        let is_revoked = matches!(request, Request::Queries { wait_ms: 1.., .. }).then(|| rights.is_revoked.clone());
+        Ok(Ticket {
+            id: self.engine.submit_request(request, sender)?,
+            denied_items,
+            allowed_count,
+            is_update,
+            is_revoked,
+        })
     }
 
     /// `byte_count` is the size of `request` as the client sent it.
@@ -227,6 +237,9 @@ pub(crate) fn build_buffer_budget_error() -> CommandError {
 impl Ticket {
     /// Converts the response to the allowed items into a response to all the items that the client sent.
     pub fn restore_denied_items(self, mut response: Response) -> Response {
+        if self.is_revoked.is_some_and(|is_revoked| is_revoked.load(Ordering::Relaxed)) {
+            response.body = ResponseBody::Failed(CommandError::new(ErrorCode::NoAuth, "the access token was revoked"));
+        }
         if self.denied_items.is_empty() {
             return response;
         }

@@ -151,6 +151,7 @@ impl Server {
             engine.clone(),
             PeerSender::new(transport.clone(), peer_runtime.clone()),
             metrics.clone(),
+            security.clone(),
             expected_repair_bytes,
         )?;
         let (region, failure_group) =
@@ -239,10 +240,8 @@ fn limit_connections(config: &Config, open_file_limit: u64, member_count: usize)
 async fn reload_on_hangup(mut hangup: Signal, security: Arc<Security>) {
     while hangup.recv().await.is_some() {
         let security = security.clone();
-        match tokio::task::spawn_blocking(move || security.reload_credentials()).await {
-            Ok(Ok(())) => tracing::info!("reloaded certificates and tokens"),
-            Ok(Err(error)) => tracing::error!(%error, "reload failed: the previous certificates and tokens stay"),
-            Err(_) => return,
+        if tokio::task::spawn_blocking(move || security.reload_credentials()).await.is_err() {
+            return;
         }
     }
 }

@@ -11,8 +11,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
 use crate::build_options;
-use crate::clients::{HttpClient, RawConnection, run_redis_cli};
-use crate::common::{BINARY, assert_contains, run_latchdb};
+use crate::clients::{HttpClient, RawConnection, run_redis_cli, wait_for_waiting_requests};
+use crate::common::{BINARY, WAIT_MS, assert_contains, run_latchdb};
 
 pub async fn start_secure_cluster() -> TestCluster {
     TestCluster::start(BINARY, &ClusterOptions { is_secure: true, ..build_options() }).await
@@ -33,6 +33,10 @@ async fn reload_credentials(cluster: &Cluster, expected_message: &str) {
     let pid = cluster.find_replica("eu-1").unwrap().pid.unwrap();
     kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::HUP).unwrap();
     wait_until(expected_message, async || (count_messages() > initial_count).then_some(()).ok_or("not logged")).await;
+}
+
+async fn get_alarms(cluster: &Cluster) -> String {
+    cluster.get_status("eu-1", false).await.unwrap().alarms.concat()
 }
 
 /// Returns the secret of a new token at `eu-1`.
@@ -93,6 +97,7 @@ async fn requires_tls_and_a_valid_token_and_logs_no_secret() {
     fs::write(tokens_file, format!("[[tokens]]\nname = \"pasted\"\nsha256 = \"{secret}\"\n")).unwrap();
     reload_credentials(&cluster, "line 3 is invalid").await;
     assert_replies(&cluster, &secret, &[("PING", "PONG")]);
+    assert_contains(&get_alarms(&cluster).await, "cannot reload tokens_file");
     for name in cluster.list_names().unwrap() {
         assert!(!fs::read_to_string(cluster.get_log_path(&name)).unwrap().contains(&secret));
     }
@@ -170,15 +175,95 @@ async fn authorizes_a_feed_whose_trigger_was_added_later() {
 }
 
 #[tokio::test]
-async fn revokes_a_token_on_an_open_connection() {
+async fn revokes_a_token_on_an_open_connection_although_the_certificate_does_not_load() {
     let cluster = start_secure_cluster().await;
     let tokens_file = get_replica_directory(&cluster).join("tokens.toml");
     let initial_tokens = fs::read(&tokens_file).unwrap();
-    let client = connect_client(&cluster, &create_token(&cluster, "--grant *=read,write").await).await;
+    let secret = create_token(&cluster, "--grant *=read,write").await;
+    let (client, http) =
+        (connect_client(&cluster, &secret).await, HttpClient::new(&cluster, "eu-1").with_token(&secret));
+    let queries = json!([{"command": "atleast", "key": "best:b", "threshold": 1}]);
+    let request = json!({"queries": queries, "after": "new", "wait_ms": WAIT_MS});
+    let waiting_query = std::thread::spawn(move || http.post_json("/v1/queries", request).0);
+    wait_for_waiting_requests(&cluster, "eu-1", 1).await;
+    reload_credentials(&cluster, "reloaded").await;
     assert!(client.raise_max("best:a", 1).await.is_acknowledged());
 
     fs::write(tokens_file, initial_tokens).unwrap();
+    let certificate_file = get_replica_directory(&cluster).join("replica.pem");
+    let certificate = fs::read(&certificate_file).unwrap();
+    fs::write(&certificate_file, "").unwrap();
     reload_credentials(&cluster, "reloaded").await;
     assert_eq!(client.raise_max("best:a", 2).await.into_result().unwrap_err().code, ErrorCode::NoAuth);
     assert_eq!(client.check_at_least("best:a", 1, Duration::ZERO).await.unwrap_err().code, ErrorCode::NoAuth);
+    assert_replies(&cluster, &read_secret(&cluster, "application"), &[("MAX best:b 1", "OK")]);
+    assert_eq!(waiting_query.join().unwrap(), 401);
+    for expected in ["cannot reload peer_tls", "cannot reload client_tls"] {
+        assert_contains(&get_alarms(&cluster).await, expected);
+    }
+    let monitor = HttpClient::new(&cluster, "eu-1").with_token(&read_secret(&cluster, "monitor"));
+    assert_contains(&monitor.get_text("/metrics").1, "latchdb_alarms 1\n");
+
+    fs::write(certificate_file, certificate).unwrap();
+    reload_credentials(&cluster, "reloaded").await;
+    assert_eq!(get_alarms(&cluster).await, "");
+}
+
+#[tokio::test]
+async fn raises_an_alarm_while_an_expired_certificate_is_loaded() {
+    let cluster = start_secure_cluster().await;
+    let ca_file = get_replica_directory(&cluster).join("ca.pem");
+    let authority = fs::read_to_string(&ca_file).unwrap();
+    let mut parameters = rcgen::CertificateParams::default();
+    parameters.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    let expired = parameters.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().pem();
+    fs::write(&ca_file, expired + &authority).unwrap();
+    reload_credentials(&cluster, "reloaded").await;
+    assert_contains(&get_alarms(&cluster).await, "ca.pem expired on 2020-01-01");
+    fs::write(&ca_file, authority).unwrap();
+    reload_credentials(&cluster, "reloaded").await;
+    assert_eq!(get_alarms(&cluster).await, "");
+}
+
+#[tokio::test]
+async fn only_the_consume_right_of_a_group_acknowledges_its_events() {
+    let cluster = start_secure_cluster().await;
+    let payer = create_token(&cluster, "--grant wins=consume:payer --grant rounds=consume:referee").await;
+    let (application, consumer) = (read_secret(&cluster, "application"), read_secret(&cluster, "consumer"));
+    for key in ["wins:a", "wins:b", "wins:c"] {
+        assert_replies(&cluster, &application, &[(&format!("TALLY {key} match 2"), "OK")]);
+    }
+    let http = HttpClient::new(&cluster, "eu-1");
+    let count_events = || {
+        let request = json!({"queries": [{"command": "feed", "trigger": "prize", "group": "payer"}], "after": "new"});
+        http.with_token(&payer).post_json("/v1/queries", request).1["results"][0]["events"].as_array().unwrap().len()
+    };
+    for (secret, expected_reply, expected_code, expected_status, expected_count) in
+        [(&application, "NOPERM", Some(ErrorCode::NoPerm), 403, 3), (&payer, "OK", None, 200, 0)]
+    {
+        assert_replies(&cluster, secret, &[("FEEDACK prize payer wins:a", expected_reply)]);
+        let mut batch = UpdateBatch::default();
+        for operation in [Operation::FeedAck { trigger: "prize", group: "payer" }, Operation::Max(1)] {
+            batch.push(&Update { key: b"wins:b", path: Path::ROOT, operation }).unwrap();
+        }
+        let outcome = connect_client(&cluster, secret).await.submit_updates(batch).await;
+        assert_eq!(outcome.get_outcome(0).into_result().err().map(|error| error.code), expected_code);
+        let updates = json!([{"command": "feedack", "trigger": "prize", "group": "payer", "key": "wins:c"}]);
+        assert_eq!(http.with_token(secret).post_json("/v1/updates", json!({ "updates": updates })).0, expected_status);
+        assert_eq!(count_events(), expected_count);
+    }
+    let denied_commands = [
+        "TALLY wins:d match",
+        "PROGRESS wins:a",
+        "WRITER",
+        "FEED round_sealed brackets",
+        "FEEDACK round_sealed brackets rounds:1",
+        "FEEDACK round_sealed payer rounds:1",
+    ];
+    assert_replies(&cluster, &payer, &denied_commands.map(|command| (command, "NOPERM")));
+    assert_replies(&cluster, &consumer, &[("FEEDACK prize payer wins:a", "OK"), ("TALLY wins:d match", "NOPERM")]);
+    for right in ["consume", "consume:", "consume:pay*"] {
+        let arguments = format!("token --tokens-file tokens.toml --name invalid --grant wins={right}");
+        assert_contains(&run_latchdb(&get_replica_directory(&cluster), &arguments).unwrap_err(), "consume:GROUP");
+    }
 }

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
+use latchdb_command::admin::AdminResponse;
 use latchdb_replica::{
     CheckpointCommand, CheckpointWorker, Input, LogCommand, LogWorker, Micros, Output, Replica, RequestId,
 };
@@ -15,6 +16,7 @@ use super::{Completion, EngineHandle, Event, disk};
 use crate::ServerError;
 use crate::metrics::Metrics;
 use crate::peer::PeerSender;
+use crate::security::Security;
 use crate::system::{minimize_timer_slack, spawn_thread};
 
 /// A turn does about a millisecond of work, so a much longer one points to a starved or swapping machine.
@@ -26,6 +28,7 @@ pub(super) struct Driver {
     epoch: Instant,
     handle: Arc<EngineHandle>,
     metrics: Arc<Metrics>,
+    security: Arc<Security>,
     expected_repair_bytes: Arc<AtomicU64>,
     peers: PeerSender,
     log: Sender<Vec<LogCommand>>,
@@ -45,6 +48,7 @@ pub(crate) fn start_engine(
     handle: Arc<EngineHandle>,
     peers: PeerSender,
     metrics: Arc<Metrics>,
+    security: Arc<Security>,
     expected_repair_bytes: Arc<AtomicU64>,
 ) -> Result<(), ServerError> {
     let mut driver = Driver {
@@ -54,6 +58,7 @@ pub(crate) fn start_engine(
         epoch: Instant::now(),
         handle: handle.clone(),
         metrics,
+        security,
         expected_repair_bytes,
         peers,
         routes: HashMap::new(),
@@ -151,7 +156,12 @@ impl Driver {
         while let Some(output) = self.replica.poll_output() {
             match output {
                 Output::Response { id, response } => self.completions.push((id, Completion::Response(response))),
-                Output::AdminResponse { id, response } => self.completions.push((id, Completion::Admin(response))),
+                Output::AdminResponse { id, mut response } => {
+                    if let Ok(AdminResponse::Status(status)) = &mut response {
+                        status.alarms.extend(self.security.list_alarms());
+                    }
+                    self.completions.push((id, Completion::Admin(response)));
+                }
                 Output::Send { destinations, lane, message } => self.peers.queue_message(&destinations, lane, message),
                 Output::Log(command) => log_commands.push(command),
                 Output::Checkpoint(command) => self.checkpoint.send(command).expect("the checkpoint thread is running"),

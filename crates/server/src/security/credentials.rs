@@ -1,20 +1,23 @@
-//! The certificates and tokens in effect, which a reload replaces as a whole. Nothing here implements `Debug`.
+//! The certificates and tokens in effect, and their reload. Nothing here implements `Debug`.
 
-use std::collections::HashMap;
-use std::path::Path;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 
 use latchdb_command::{CommandError, ErrorCode};
 use rustls::ServerConfig;
+use time::OffsetDateTime;
 
+use super::expiry::Expiry;
 use super::tls::{PeerTls, load_client_tls};
 use super::{Rights, TokensFile, compute_sha256};
 use crate::{Config, ServerError};
 
+#[derive(Clone, Default)]
 pub(crate) struct Credentials {
     pub peer_tls: Option<PeerTls>,
     pub client_tls: Option<Arc<ServerConfig>>,
+    client_expiries: Vec<Expiry>,
     /// Keyed by hash, so the duration of a lookup reveals nothing about a secret.
     rights_by_hash: HashMap<[u8; 32], Arc<Rights>>,
 }
@@ -24,6 +27,7 @@ pub(crate) struct Security {
     credentials: RwLock<Arc<Credentials>>,
     reload_count: AtomicU64,
     unrestricted_rights: Arc<Rights>,
+    alarms: Mutex<BTreeMap<&'static str, Option<String>>>,
 }
 
 /// An authenticated client.
@@ -34,36 +38,82 @@ pub(crate) struct Identity {
     reload_count: u64,
 }
 
-impl Credentials {
-    fn load(config: &Config) -> Result<Credentials, ServerError> {
-        Ok(Credentials {
-            peer_tls: config.peer_tls.as_ref().map(|tls| PeerTls::load(tls, &config.name)).transpose()?,
-            client_tls: config.client_tls.as_ref().map(load_client_tls).transpose()?,
-            rights_by_hash: config.tokens_file.as_deref().map(load_tokens).transpose()?.unwrap_or_default(),
-        })
-    }
-}
+/// Reads one part of the credentials, and leaves it unchanged after an error.
+type LoadPart = fn(&mut Credentials, &Config) -> Result<(), ServerError>;
 
-fn load_tokens(path: &Path) -> Result<HashMap<[u8; 32], Arc<Rights>>, ServerError> {
-    Ok(TokensFile::load(path)?.tokens.iter().map(|entry| (entry.sha256, Arc::new(Rights::from_entry(entry)))).collect())
+/// Each part with its key in the configuration. A bad file in one must not hold back a revocation in another.
+const PARTS: [(&str, LoadPart); 3] = [
+    ("tokens_file", Credentials::load_tokens),
+    ("peer_tls", Credentials::load_peer_tls),
+    ("client_tls", Credentials::load_client_tls),
+];
+
+impl Credentials {
+    fn load_tokens(&mut self, config: &Config) -> Result<(), ServerError> {
+        let Some(path) = &config.tokens_file else { return Ok(()) };
+        let entries = TokensFile::load(path)?.tokens;
+        let mut previous = std::mem::take(&mut self.rights_by_hash);
+        for entry in entries {
+            let is_revoked = previous.remove(&entry.sha256).map(|rights| rights.is_revoked.clone()).unwrap_or_default();
+            self.rights_by_hash.insert(entry.sha256, Arc::new(Rights::from_entry(&entry, is_revoked)));
+        }
+        previous.values().for_each(|rights| rights.is_revoked.store(true, Ordering::Relaxed));
+        Ok(())
+    }
+
+    fn load_peer_tls(&mut self, config: &Config) -> Result<(), ServerError> {
+        self.peer_tls = config.peer_tls.as_ref().map(|tls| PeerTls::load(tls, &config.name)).transpose()?;
+        Ok(())
+    }
+
+    fn load_client_tls(&mut self, config: &Config) -> Result<(), ServerError> {
+        if let Some((server, expiries)) = config.client_tls.as_ref().map(load_client_tls).transpose()? {
+            (self.client_tls, self.client_expiries) = (Some(server), expiries);
+        }
+        Ok(())
+    }
 }
 
 impl Security {
     pub fn load(config: &Config) -> Result<Security, ServerError> {
+        let mut credentials = Credentials::default();
+        PARTS.iter().try_for_each(|(_, load_part)| load_part(&mut credentials, config))?;
         Ok(Security {
             config: config.clone(),
-            credentials: RwLock::new(Arc::new(Credentials::load(config)?)),
+            credentials: RwLock::new(Arc::new(credentials)),
             reload_count: AtomicU64::new(0),
             unrestricted_rights: Arc::new(Rights::new_unrestricted()),
+            alarms: Mutex::default(),
         })
     }
 
-    /// Reads the files again, with blocking I/O. After an error the previous credentials stay in effect.
-    pub fn reload_credentials(&self) -> Result<(), ServerError> {
-        let credentials = Arc::new(Credentials::load(&self.config)?);
-        *self.credentials.write().unwrap() = credentials;
+    /// Reads the files again, with blocking I/O. A part that fails stays as it was, and raises an alarm.
+    pub fn reload_credentials(&self) {
+        let (mut credentials, mut failures) = (Credentials::clone(&self.get_credentials()), Vec::new());
+        for (key, load_part) in PARTS {
+            if let Err(error) = load_part(&mut credentials, &self.config) {
+                failures.push(format!("cannot reload {key}, so the previous one stays in effect: {error}"));
+            }
+        }
+        *self.credentials.write().unwrap() = Arc::new(credentials);
         self.reload_count.fetch_add(1, Ordering::Release);
-        Ok(())
+        self.update_alarm("reload_failed", (!failures.is_empty()).then(|| failures.join("; ")));
+        tracing::info!(failure_count = failures.len(), "reloaded certificates and tokens");
+    }
+
+    pub fn list_alarms(&self) -> Vec<String> {
+        let (credentials, now) = (self.get_credentials(), OffsetDateTime::now_utc());
+        let mut expiries =
+            credentials.peer_tls.iter().flat_map(|tls| &tls.expiries).chain(&credentials.client_expiries);
+        self.update_alarm("certificate_expiry", expiries.find_map(|expiry| expiry.format_warning(now)));
+        self.alarms.lock().unwrap().values().flatten().cloned().collect()
+    }
+
+    fn update_alarm(&self, kind: &'static str, description: Option<String>) {
+        let previous = self.alarms.lock().unwrap().insert(kind, description.clone()).flatten();
+        if description.is_some() && description != previous {
+            tracing::error!(kind, description, "alarm");
+        }
     }
 
     pub fn get_credentials(&self) -> Arc<Credentials> {

@@ -1,6 +1,7 @@
 //! TLS, access tokens and rights.
 
 mod credentials;
+mod expiry;
 mod rights;
 mod tls;
 mod tokens;
@@ -11,4 +12,4 @@ pub(crate) use rights::Rights;
 pub(crate) use tls::create_provider;
 pub(crate) use tls::format_peer_name;
 pub(crate) use tokens::compute_sha256;
-pub use tokens::{ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile, add_token};
+pub use tokens::{ALL_GROUPS, ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile, add_token};

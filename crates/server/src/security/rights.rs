@@ -1,66 +1,62 @@
 //! Which right each command needs.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
 use hashbrown::HashMap;
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{CommandError, ErrorCode, Operation, Query, Update, get_keyspace, quote_bytes};
-use strum::VariantArray;
+use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Query, Update, get_keyspace, quote_bytes};
 
-use super::{ALL_KEYSPACES, Right, TokenEntry};
+use super::{ALL_GROUPS, ALL_KEYSPACES, Right, TokenEntry};
 use crate::engine::TriggerIndex;
 use crate::query_keys::visit_keys;
 
-#[derive(Clone, Copy, Default)]
-struct RightSet(u8);
-
-impl RightSet {
-    fn new(rights: &[Right]) -> RightSet {
-        RightSet(rights.iter().fold(0, |bits, &right| bits | 1 << right as u8))
-    }
-
-    fn contains(self, right: Right) -> bool {
-        self.0 & 1 << right as u8 != 0
-    }
-}
-
 /// The rights of one access token.
 pub(crate) struct Rights {
+    /// Set by the reload that removes the token. Reloads that keep the token share it.
+    pub is_revoked: Arc<AtomicBool>,
     token_name: String,
-    on_all_keyspaces: RightSet,
-    by_keyspace: HashMap<Vec<u8>, RightSet>,
+    on_all_keyspaces: Vec<Right>,
+    by_keyspace: HashMap<Vec<u8>, Vec<Right>>,
 }
 
 impl Rights {
     pub fn new_unrestricted() -> Rights {
         Rights {
+            is_revoked: Arc::default(),
             token_name: String::new(),
-            on_all_keyspaces: RightSet::new(Right::VARIANTS),
+            on_all_keyspaces: Right::list_all(),
             by_keyspace: HashMap::new(),
         }
     }
 
-    pub fn from_entry(entry: &TokenEntry) -> Rights {
-        let mut by_keyspace: HashMap<_, _> = entry
-            .rights
-            .iter()
-            .map(|(keyspace, rights)| (keyspace.clone().into_bytes(), RightSet::new(rights)))
-            .collect();
+    pub fn from_entry(entry: &TokenEntry, is_revoked: Arc<AtomicBool>) -> Rights {
+        let mut by_keyspace: HashMap<_, _> =
+            entry.rights.iter().map(|(keyspace, rights)| (keyspace.clone().into_bytes(), rights.clone())).collect();
         let on_all_keyspaces = by_keyspace.remove(ALL_KEYSPACES.as_bytes()).unwrap_or_default();
-        Rights { token_name: entry.name.clone(), on_all_keyspaces, by_keyspace }
+        Rights { is_revoked, token_name: entry.name.clone(), on_all_keyspaces, by_keyspace }
     }
 
-    /// Whether `authorize_update` succeeds for every update, so that a caller need not decode the items.
-    pub fn allows_all_updates(&self) -> bool {
-        self.on_all_keyspaces.contains(Right::Write) && self.on_all_keyspaces.contains(Right::Seal)
+    /// Whether `authorize_update` succeeds for all of `updates`, so that a caller need not decode the items.
+    pub fn allows_all_updates(&self, updates: &PackedUpdates) -> bool {
+        !updates.has_feed_acknowledgement()
+            && self.on_all_keyspaces.contains(&Right::Write)
+            && self.on_all_keyspaces.contains(&Right::Seal)
     }
 
     /// Whether every query is allowed, so that a caller need not decode the items.
     pub fn allows_all_queries(&self) -> bool {
-        self.on_all_keyspaces.contains(Right::Read)
+        self.on_all_keyspaces.contains(&Right::Read)
     }
 
     pub fn authorize_update(&self, update: &Update<'_>) -> Result<(), CommandError> {
-        let right = if update.operation == Operation::Seal { Right::Seal } else { Right::Write };
-        self.require_right(right, get_keyspace(update.key))
+        let keyspace = get_keyspace(update.key);
+        match update.operation {
+            Operation::Seal => self.require_right(Right::Seal, keyspace),
+            // The store rejects a trigger of another keyspace than the key's.
+            Operation::FeedAck { group, .. } => self.require_consume_right(group, keyspace),
+            _ => self.require_right(Right::Write, keyspace),
+        }
     }
 
     /// `session_catalog_version` is that of the query's session token.
@@ -71,8 +67,9 @@ impl Rights {
         session_catalog_version: u32,
     ) -> Result<(), CommandError> {
         match *query {
-            Query::Feed { trigger, .. } => match triggers.keyspace_by_trigger.get(trigger) {
-                Some(keyspace) => self.require_right(Right::Read, keyspace.as_bytes()),
+            Query::Feed { trigger, group, .. } => match triggers.keyspace_by_trigger.get(trigger) {
+                Some(keyspace) if self.has_right(keyspace.as_bytes(), |right| *right == Right::Read) => Ok(()),
+                Some(keyspace) => self.require_consume_right(group, keyspace.as_bytes()),
                 None => {
                     let is_behind = session_catalog_version > triggers.catalog_version;
                     let message = format!("trigger {} is not defined at this replica", quote_bytes(trigger.as_bytes()));
@@ -98,7 +95,7 @@ impl Rights {
                 self.require_right(Right::Read, ALL_KEYSPACES.as_bytes())
             }
             AdminRequest::Explain { key } => self.require_right(Right::Read, get_keyspace(key.as_bytes())),
-            AdminRequest::CreateWriter if self.by_keyspace.values().any(|rights| rights.contains(Right::Write)) => {
+            AdminRequest::CreateWriter if self.by_keyspace.values().any(|rights| rights.contains(&Right::Write)) => {
                 Ok(())
             }
             AdminRequest::CreateWriter => self.require_right(Right::Write, ALL_KEYSPACES.as_bytes()),
@@ -108,13 +105,32 @@ impl Rights {
     }
 
     fn require_right(&self, right: Right, keyspace: &[u8]) -> Result<(), CommandError> {
-        if self.on_all_keyspaces.contains(right)
-            || self.by_keyspace.get(keyspace).is_some_and(|set| set.contains(right))
-        {
-            return Ok(());
+        if self.has_right(keyspace, |granted| *granted == right) {
+            Ok(())
+        } else {
+            Err(self.build_denial(right, keyspace))
         }
+    }
+
+    fn require_consume_right(&self, group: &str, keyspace: &[u8]) -> Result<(), CommandError> {
+        let covers_group =
+            |right: &Right| matches!(right, Right::Consume(granted) if granted == group || granted == ALL_GROUPS);
+        match self.has_right(keyspace, covers_group) {
+            true => Ok(()),
+            false => Err(self.build_denial(Right::Consume(group.escape_default().to_string()), keyspace)),
+        }
+    }
+
+    fn has_right(&self, keyspace: &[u8], is_sufficient: impl Fn(&Right) -> bool) -> bool {
+        self.on_all_keyspaces.iter().any(&is_sufficient)
+            || self.by_keyspace.get(keyspace).is_some_and(|rights| rights.iter().any(is_sufficient))
+    }
+
+    fn build_denial(&self, right: Right, keyspace: &[u8]) -> CommandError {
         let (token_name, keyspace) = (&self.token_name, quote_bytes(keyspace));
-        let message = format!("token {token_name:?} lacks the {right} right on keyspace {keyspace}");
-        Err(CommandError::new(ErrorCode::NoPerm, message))
+        CommandError::new(
+            ErrorCode::NoPerm,
+            format!("token {token_name:?} lacks the {right} right on keyspace {keyspace}"),
+        )
     }
 }

@@ -14,6 +14,7 @@ use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
+use super::expiry::Expiry;
 use crate::{ClientTlsConfig, PeerTlsConfig, ServerError, files};
 
 /// Returns the DNS name by which a certificate identifies `replica_name` to its peers. It is never resolved.
@@ -22,9 +23,11 @@ pub(crate) fn format_peer_name(replica_name: &str) -> String {
 }
 
 /// Mutual TLS 1.3. There is no resumption, so every connection proves a certificate that is valid now.
+#[derive(Clone)]
 pub(crate) struct PeerTls {
     acceptor: TlsAcceptor,
     connector: TlsConnector,
+    pub(super) expiries: Vec<Expiry>,
 }
 
 /// A certificate that the cluster's authority has signed.
@@ -33,12 +36,13 @@ pub(crate) struct PeerCertificate(CertificateDer<'static>);
 impl PeerTls {
     /// Fails unless peers would accept the certificate as that of `replica_name`.
     pub fn load(config: &PeerTlsConfig, replica_name: &str) -> Result<PeerTls, ServerError> {
-        let mut roots = RootCertStore::empty();
-        for certificate in read_certificates(&config.ca_file)? {
+        let (mut roots, mut expiries) = (RootCertStore::empty(), Vec::new());
+        for certificate in read_certificates(&config.ca_file, &mut expiries)? {
             roots.add(certificate).map_err(|error| ServerError::from_file(&config.ca_file, error))?;
         }
-        let (chain, key) = (read_certificates(&config.certificate_file)?, read_private_key(&config.private_key_file)?);
-        PeerTls::from_certificates(Arc::new(roots), chain, key, replica_name).map_err(|error| {
+        let (chain, key) =
+            (read_certificates(&config.certificate_file, &mut expiries)?, read_private_key(&config.private_key_file)?);
+        PeerTls::from_certificates(Arc::new(roots), chain, key, replica_name, expiries).map_err(|error| {
             let reason = format!("not usable as the peer certificate of replica {replica_name:?}: {error}");
             ServerError::from_file(&config.certificate_file, reason)
         })
@@ -49,6 +53,7 @@ impl PeerTls {
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
         replica_name: &str,
+        expiries: Vec<Expiry>,
     ) -> Result<PeerTls, Box<dyn std::error::Error>> {
         let provider = create_provider();
         let server_verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
@@ -67,7 +72,7 @@ impl PeerTls {
             .with_webpki_verifier(server_verifier)
             .with_client_auth_cert(chain, key)?;
         client.resumption = Resumption::disabled();
-        Ok(PeerTls { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+        Ok(PeerTls { acceptor: Arc::new(server).into(), connector: Arc::new(client).into(), expiries })
     }
 
     pub async fn connect_peer(&self, socket: TcpStream, name: &str) -> io::Result<client::TlsStream<TcpStream>> {
@@ -91,12 +96,14 @@ impl PeerCertificate {
     }
 }
 
-pub(super) fn load_client_tls(config: &ClientTlsConfig) -> Result<Arc<ServerConfig>, ServerError> {
-    let (chain, key) = (read_certificates(&config.certificate_file)?, read_private_key(&config.private_key_file)?);
+pub(super) fn load_client_tls(config: &ClientTlsConfig) -> Result<(Arc<ServerConfig>, Vec<Expiry>), ServerError> {
+    let mut expiries = Vec::new();
+    let (chain, key) =
+        (read_certificates(&config.certificate_file, &mut expiries)?, read_private_key(&config.private_key_file)?);
     ServerConfig::builder_with_provider(create_provider())
         .with_safe_default_protocol_versions()
         .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-        .map(Arc::new)
+        .map(|server| (Arc::new(server), expiries))
         .map_err(|error| ServerError::from_file(&config.certificate_file, error))
 }
 
@@ -113,13 +120,18 @@ fn build_server_name(replica_name: &str) -> io::Result<ServerName<'static>> {
         .map_err(|_| io::Error::new(io::ErrorKind::InvalidData, format!("name {replica_name:?} is not a DNS label")))
 }
 
-/// Returns at least one certificate. Parser errors are not reported, because they can quote a key in the same file.
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, ServerError> {
+/// Returns at least one certificate, and appends to `expiries` for each. PEM errors are not reported, because they can
+/// quote a key in the same file.
+fn read_certificates(path: &Path, expiries: &mut Vec<Expiry>) -> Result<Vec<CertificateDer<'static>>, ServerError> {
     let certificates: Option<Vec<_>> =
         CertificateDer::pem_slice_iter(&files::read_bytes(path)?).map(Result::ok).collect();
-    certificates
+    let certificates = certificates
         .filter(|chain| !chain.is_empty())
-        .ok_or_else(|| ServerError::from_file(path, "expected PEM certificates"))
+        .ok_or_else(|| ServerError::from_file(path, "expected PEM certificates"))?;
+    for certificate in &certificates {
+        expiries.push(Expiry::parse(path, certificate)?);
+    }
+    Ok(certificates)
 }
 
 fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>, ServerError> {

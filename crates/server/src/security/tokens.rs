@@ -11,21 +11,55 @@ use serde::{Deserialize, Serialize};
 use crate::{ServerError, files};
 
 const TOKENS_FILE_SYNTAX: &str = "[[tokens]] tables with name, sha256 (64 hexadecimal digits) and rights, \
-     a table from keyspace or \"*\" to a list of \"read\", \"write\", \"seal\" and \"admin\"";
+     a table from keyspace or \"*\" to a list of \"read\", \"write\", \"seal\", \"admin\" and \"consume:GROUP\"";
 
 /// The key of `TokenEntry::rights` that stands for every keyspace.
 pub const ALL_KEYSPACES: &str = "*";
 
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::EnumString, strum::VariantArray,
-)]
-#[serde(rename_all = "snake_case")]
+/// The group of `Right::Consume` that stands for every group.
+pub const ALL_GROUPS: &str = "*";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(try_from = "String", into = "String")]
 #[strum(serialize_all = "snake_case")]
 pub enum Right {
     Read,
     Write,
     Seal,
     Admin,
+    /// Reading and acknowledging the events of one consumer group.
+    #[strum(to_string = "consume:{0}")]
+    Consume(String),
+}
+
+impl Right {
+    /// Returns the rights that together allow every command.
+    pub(crate) fn list_all() -> Vec<Right> {
+        vec![Right::Read, Right::Write, Right::Seal, Right::Admin, Right::Consume(ALL_GROUPS.to_owned())]
+    }
+}
+
+impl TryFrom<String> for Right {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Right, String> {
+        match text.strip_prefix("consume:") {
+            Some(group) if is_name_or_wildcard(group) => Ok(Right::Consume(group.to_owned())),
+            _ => (Right::list_all().into_iter().find(|right| right.to_string() == text))
+                .ok_or_else(|| format!("right {text:?} is not read, write, seal, admin or consume:GROUP")),
+        }
+    }
+}
+
+impl From<Right> for String {
+    fn from(right: Right) -> String {
+        right.to_string()
+    }
+}
+
+/// Rejects what looks like a key, a pattern or a list, since it would silently match nothing.
+fn is_name_or_wildcard(text: &str) -> bool {
+    text == "*" || !(text.is_empty() || text.contains([':', '*', ',', ' ']))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,10 +123,8 @@ impl TokenEntry {
         (TokenEntry { name: name.to_owned(), sha256: compute_sha256(secret.as_bytes()), rights }, TokenSecret(secret))
     }
 
-    /// Rejects keys of `rights` that look like a key or a pattern, since they would silently match nothing.
     fn validate(&self) -> Result<(), ServerError> {
-        let is_invalid = |name: &&String| *name != ALL_KEYSPACES && (name.is_empty() || name.contains([':', '*']));
-        match self.rights.keys().find(is_invalid) {
+        match self.rights.keys().find(|keyspace| !is_name_or_wildcard(keyspace)) {
             Some(keyspace) => Err(ServerError::InvalidConfiguration(format!(
                 "token {:?} has rights on {keyspace:?}: expected a keyspace name or {ALL_KEYSPACES:?}",
                 self.name

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! genesis.json  ca.pem  tokens.toml
-//! secrets/{ca.key, admin.token, application.token, monitor.token}
+//! secrets/{ca.key, admin.token, application.token, consumer.token, monitor.token}
 //! replicas/NAME/{latchdb.toml, genesis.json, ca.pem, tokens.toml, replica.pem, replica.key, data/}
 //! ```
 //!
@@ -12,14 +12,13 @@ use std::path::{Path, PathBuf};
 
 use latchdb_command::ClusterId;
 use latchdb_replica::{Genesis, Settings, initialize_data_directory, validate_genesis};
-use strum::VariantArray;
 
 use super::restore::{restore_checkpoint, verify_backup};
 use super::{Topology, TopologyReplica, authority};
 use crate::cluster_files::{create_genesis_file, encode_join_catalog, read_genesis};
 use crate::config::JOIN_CATALOG_FILE;
 use crate::files::{self, PUBLIC_MODE, SECRET_MODE};
-use crate::security::{ALL_KEYSPACES, Right, TokenEntry, TokensFile};
+use crate::security::{ALL_GROUPS, ALL_KEYSPACES, Right, TokenEntry, TokensFile};
 use crate::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, PeerTlsConfig, ServerError};
 
 const GENESIS_FILE: &str = "genesis.json";
@@ -32,8 +31,14 @@ const REPLICAS_DIRECTORY: &str = "replicas";
 const SECRETS_DIRECTORY: &str = "secrets";
 const CA_KEY_FILE: &str = "secrets/ca.key";
 
-const INITIAL_TOKENS: [(&str, &[Right]); 3] =
-    [("admin", Right::VARIANTS), ("application", &[Right::Read, Right::Write, Right::Seal]), ("monitor", &[])];
+fn list_initial_tokens() -> [(&'static str, Vec<Right>); 4] {
+    [
+        ("admin", Right::list_all()),
+        ("application", vec![Right::Read, Right::Write, Right::Seal]),
+        ("consumer", vec![Right::Read, Right::Consume(ALL_GROUPS.to_owned())]),
+        ("monitor", vec![]),
+    ]
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct InitOptions {
@@ -122,7 +127,7 @@ impl ClusterDirectory {
         Some(self.path.join(CA_FILE)).filter(|path| path.exists())
     }
 
-    /// Returns the file with the secret of the initial token `admin`, `application` or `monitor`.
+    /// Returns the file with the secret of the initial token `admin`, `application`, `consumer` or `monitor`.
     pub fn get_token_path(&self, token_name: &str) -> PathBuf {
         self.path.join(SECRETS_DIRECTORY).join(format!("{token_name}.token"))
     }
@@ -197,8 +202,8 @@ impl ClusterDirectory {
         files::create_file(&self.path.join(CA_KEY_FILE), authority.private_key, SECRET_MODE)?;
         files::create_file(&self.path.join(CA_FILE), authority.certificate, PUBLIC_MODE)?;
         let mut tokens = Vec::new();
-        for (name, rights) in INITIAL_TOKENS {
-            let (entry, secret) = TokenEntry::generate(name, [(ALL_KEYSPACES.to_owned(), rights.to_vec())].into());
+        for (name, rights) in list_initial_tokens() {
+            let (entry, secret) = TokenEntry::generate(name, [(ALL_KEYSPACES.to_owned(), rights)].into());
             files::create_file(&self.get_token_path(name), format!("{}\n", secret.expose_secret()), SECRET_MODE)?;
             tokens.push(entry);
         }
