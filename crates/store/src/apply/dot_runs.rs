@@ -5,6 +5,7 @@ use std::ops::Range;
 use latchdb_command::{RegionId, Timestamp, WriterId};
 
 use crate::codec::delta::{Delta, LoggedDot, Registration};
+use crate::table::PrefetchQueue;
 use crate::writers::{Run, Writers};
 
 /// Increments of one payload and writer with consecutive sequences and consecutive indexes.
@@ -37,7 +38,7 @@ pub struct DotRuns {
     runs: Vec<DotRun>,
     next_index: u32,
     registrations: Vec<(RegionId, Timestamp, Registration)>,
-    /// By index.
+    /// By index. Only those of the store's own region are valid.
     fingerprints: Vec<u64>,
     has_legacy_run: bool,
     /// The index of the first increment that `finish_group` has not seen.
@@ -124,6 +125,16 @@ impl DotRuns {
         for (region, timestamp, registration) in self.registrations.drain(..) {
             writers.modify_table(region, |table| table.register_writer(registration, timestamp));
         }
+        // The lookups of this short loop overlap their cache misses.
+        let mut queue = PrefetchQueue::default();
+        for (run, indexes) in iter_runs(&self.runs, 0..self.next_index) {
+            if let Some(writer) = writers.tables[usize::from(run.region.0)].find_writer(run.first_dot?.dot.writer_id)
+                && writers.own_region == Some(run.region)
+            {
+                queue.push_range(writer.window.predict_fingerprint_range(indexes.len()));
+            }
+        }
+        queue.issue_prefetches();
         for (run, indexes) in iter_runs(&self.runs, 0..self.next_index).filter(|(run, _)| !run.is_legacy()) {
             let (writer_id, sequences) = run.get_dots(&indexes)?;
             let fingerprint_count = if writers.own_region == Some(run.region) { indexes.len() } else { 0 };

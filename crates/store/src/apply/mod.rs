@@ -129,8 +129,8 @@ impl Store {
         for index in active_indexes.drain(..) {
             let (keyspace, records) = (&mut self.keyspaces[index as usize], &mut number_lists[index as usize].records);
             let targets = remaining_targets.split_off(..records.len()).expect("each record has a target");
-            if keyspace.layout == Layout::Counter {
-                for (record, target) in records.iter().zip(targets) {
+            if let (Layout::Counter, Some(own_region)) = (keyspace.layout, self.writers.own_region) {
+                for (record, target) in records.iter().zip(targets).filter(|pair| pair.0.column == own_region.0) {
                     dots.set_fingerprint(record.dot_index, compute_fingerprint(target, Path::ROOT, record.operand));
                 }
             }

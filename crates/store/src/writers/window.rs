@@ -1,6 +1,7 @@
 //! What one replica remembers of one writer's applied increments. Its size is bounded whatever their sequences are.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use latchdb_command::encoding::{Reader, put_fixed, put_varint};
 
@@ -110,6 +111,14 @@ impl DotWindow {
         runs.insert(index, run);
         self.newest_run = runs.pop_back().expect("a run was inserted");
         self.forget_runs(self.older_runs.len().saturating_sub(MAX_RUN_COUNT));
+    }
+
+    /// Returns the memory that the next `count` fingerprints are probably written to, for the caller to prefetch.
+    #[inline]
+    pub fn predict_fingerprint_range(&self, count: usize) -> Range<*const u8> {
+        let (newest, count) =
+            self.fingerprints.back().map_or((std::ptr::null(), 0), |pair| (&raw const *pair, count + 1));
+        newest.cast()..newest.wrapping_add(count).cast()
     }
 
     /// `fingerprints` has one element for each sequence of `run`.
