@@ -9,7 +9,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
-use latchdb_command::{ClusterId, Dot, Operation, Path, RegionId, ReplicaId, Update, UpdatePacker, WriterId};
+use latchdb_command::{ClusterId, Dot, Operation, Path, RegionId, StreamId, Update, UpdatePacker, WriterId};
 use latchdb_store::{Delta, DeltaBuilder, OriginContext, Store};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -17,6 +17,8 @@ use rand_distr::{Distribution, Zipf};
 use xxhash_rust::xxh3::xxh3_64;
 
 const SCHEMA: &str = r#"keyspaces = { shots.type = "counter", best.type = "max", board.type = "map(max)" }"#;
+const STREAM: StreamId = StreamId(1);
+const WRITER: WriterId = WriterId(1);
 const REGION: RegionId = RegionId(0);
 const BOARD_KEY: &[u8] = b"board:season";
 const BOARD_MEMBER_COUNT: u64 = 1_000_000;
@@ -42,6 +44,9 @@ impl Shard {
         }
         let (packer, builder) = Default::default();
         let mut shard = Shard { index, shard_count, store, packer, builder, last_sequence: 0 };
+        shard.builder.register_writer(WRITER, STREAM);
+        let registration = shard.builder.finish();
+        shard.join_payloads(&[registration]);
         for player in 0..key_count {
             shard.push_player_update(player, 0);
             if player < BOARD_MEMBER_COUNT {
@@ -65,7 +70,7 @@ impl Shard {
         let key = format!("{}:player:{player:08}", if is_counter { "shots" } else { "best" }).into_bytes();
         if self.owns_key(&key) {
             self.last_sequence += u64::from(is_counter);
-            let dot = Dot { writer_id: WriterId::new(ReplicaId(0), 1), sequence: self.last_sequence };
+            let dot = Dot { writer_id: WRITER, sequence: self.last_sequence };
             let operation = if is_counter { Operation::Increment { amount: 1, dot } } else { Operation::Max(score) };
             self.packer.push(&Update { key: &key, path: Path::ROOT, operation }).unwrap();
         }
@@ -82,6 +87,8 @@ impl Shard {
     fn finish_payload(&mut self) -> Vec<u8> {
         let context = OriginContext {
             region: REGION,
+            stream: STREAM,
+            streams: &STREAM,
             replica_regions: &[REGION],
             is_admitted_globally: true,
             is_admitted_regionally: true,
@@ -92,6 +99,8 @@ impl Shard {
         let mut exceptions = Vec::new();
         self.store.prepare_updates(&self.packer.finish(), &context, &mut self.builder, &mut exceptions);
         assert_eq!(exceptions, []);
+        self.builder.get_unapplied_dots().record_append(STREAM, 1);
+        self.builder.get_unapplied_dots().remove_decided_batches(|_, _| true);
         self.builder.finish()
     }
 

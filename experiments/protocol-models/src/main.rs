@@ -1,0 +1,65 @@
+//! Runs every scenario whose name contains the first argument, and fails if any result is unexpected.
+
+mod counter_dots;
+mod explorer;
+mod first_k;
+mod keyspace_seal;
+mod mirror_commit;
+mod rulings;
+mod stream_writers;
+mod watermarks;
+
+use std::process::ExitCode;
+
+use explorer::Scenario;
+
+fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
+    let models = [
+        ("counter_dots", counter_dots::list_scenarios()),
+        ("stream_writers", stream_writers::list_scenarios()),
+        ("keyspace_seal", keyspace_seal::list_scenarios()),
+        ("rulings", rulings::list_scenarios()),
+        ("mirror_commit", mirror_commit::list_scenarios()),
+        ("first_k", first_k::list_scenarios()),
+    ];
+    let scenarios = models.into_iter().flat_map(|(model_name, scenarios)| {
+        scenarios
+            .into_iter()
+            .map(move |scenario| Scenario { name: format!("{model_name}/{}", scenario.name), ..scenario })
+    });
+    scenarios.filter(|scenario| scenario.name.contains(name_filter)).collect()
+}
+
+/// Prints the result of `scenario`, and returns whether it is the expected one.
+fn run_scenario(scenario: &Scenario) -> bool {
+    let report = (scenario.run_search)();
+    let is_expected = scenario.is_expected(&report);
+    println!(
+        "{} {}: {} (states={} goal_states={})",
+        if is_expected { "EXPECTED" } else { "UNEXPECTED" },
+        scenario.name,
+        report.violation.unwrap_or("no violation"),
+        report.state_count,
+        report.goal_count
+    );
+    for (step_number, action) in (1..).zip(&report.trace) {
+        println!("    {step_number}. {action}");
+    }
+    is_expected
+}
+
+fn main() -> ExitCode {
+    let name_filter = std::env::args().nth(1).unwrap_or_default();
+    let scenarios = list_scenarios(&name_filter);
+    if scenarios.is_empty() {
+        eprintln!("no scenario name contains {name_filter:?}");
+        return ExitCode::FAILURE;
+    }
+    let unexpected_count = scenarios.iter().filter(|scenario| !run_scenario(scenario)).count();
+    if unexpected_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+#[test]
+fn finds_violation_in_every_mutant() {
+    assert!(list_scenarios("/mutant/").iter().all(run_scenario));
+}
