@@ -60,7 +60,9 @@ impl DeltaExchange {
             DeltaMessage::Delegate { requester, request } => {
                 self.source.accept_request(host, requester, sender, request)
             }
-            DeltaMessage::Offer { addressee, offer, .. } if offer.id.source == sender => {
+            DeltaMessage::Offer { addressee, offer, .. }
+                if offer.id.source == sender && host.get_replicator().may_copy_from(sender) =>
+            {
                 self.receiver.handle_offer(host, addressee, *offer)
             }
             DeltaMessage::Offer { .. } => {}

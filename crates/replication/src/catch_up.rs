@@ -62,6 +62,11 @@ impl CatchUp {
         now >= self.started_at + PEER_TIMEOUT
     }
 
+    /// Whether another failure group of this region, if there is one, has sent gossip to this process.
+    pub fn has_learned_removals(&self, view: &ClusterView) -> bool {
+        self.is_caught_up() || view.membership.spans_failure_groups(view.replica, |peer| self.is_heard(peer))
+    }
+
     fn is_heard(&self, peer: ReplicaId) -> bool {
         self.targets.contains_key(&peer) || self.matched.contains(&peer)
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{ReplicaId, StreamId, Timestamp};
 use latchdb_stream::{
-    Ballot, CloseValue, Descriptor, HeldStreams, Proposal, ProposalStep, Quorum, Reply, Scope, StreamBounds,
+    Ballot, CloseValue, Descriptor, HeldStreams, Holder, Proposal, ProposalStep, Quorum, Reply, Scope, StreamBounds,
 };
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
@@ -46,6 +46,8 @@ struct Candidate {
     proposal: Option<Proposal>,
     next_attempt_at: Micros,
     highest_round: u64,
+    /// Whether the promises of its holders have shown that two of them lost their logs.
+    is_loss_detected: bool,
 }
 
 /// What a healthy origin should show by the lag timeout after `taken_at`, by scope.
@@ -71,6 +73,15 @@ impl Closer {
     /// Returns the open streams that name this replica as a holder, and those whose holders are removed.
     pub fn list_open_streams(&self) -> impl Iterator<Item = &Descriptor> {
         self.candidates.values().map(|candidate| &candidate.descriptor)
+    }
+
+    /// Returns the open streams whose logs two holders have lost. Their `Close` needs every member.
+    pub fn list_unclosed_losses(&self) -> impl Iterator<Item = Descriptor> {
+        self.candidates.values().filter(|candidate| candidate.is_loss_detected).map(|candidate| candidate.descriptor)
+    }
+
+    pub fn is_loss_suspected(&self, view: &ClusterView) -> bool {
+        self.list_open_streams().any(|descriptor| are_two_logs_missing(view, descriptor))
     }
 
     /// Returns the newest expectation that is at least `age` old.
@@ -135,7 +146,7 @@ impl Closer {
         for descriptor in known.chain(held.list_descriptors()) {
             let is_relevant = descriptor.find_holder(view.replica).is_some()
                 || descriptor.holders.iter().any(|holder| !view.membership.is_member(holder.replica));
-            if is_relevant && held.find_close(&view.table, descriptor.stream).is_none() {
+            if is_relevant && needs_close(view, held, &descriptor) {
                 self.candidates.entry(descriptor.stream).or_insert(Candidate {
                     descriptor,
                     first_seen_at: view.now,
@@ -143,11 +154,12 @@ impl Closer {
                     proposal: None,
                     next_attempt_at: 0,
                     highest_round: 0,
+                    is_loss_detected: false,
                 });
             }
         }
-        self.voted_at.retain(|&stream, _| held.find_close(&view.table, stream).is_none());
-        self.candidates.retain(|&stream, _| held.find_close(&view.table, stream).is_none());
+        self.voted_at.retain(|&stream, _| view.table.get_close(stream).is_none());
+        self.candidates.retain(|_, candidate| needs_close(view, held, &candidate.descriptor));
     }
 
     /// Starts, repeats or withholds a ballot for each stream that must end. `is_current` says whether this replica is
@@ -158,7 +170,7 @@ impl Closer {
         outbox: &mut Outbox,
         random: &mut Random,
         held: &HeldStreams,
-        origin: &mut Origin,
+        origin: &Origin,
         is_current: bool,
     ) {
         self.sample_expectation(view, is_current);
@@ -173,7 +185,7 @@ impl Closer {
             let suspected_at = *candidate.suspected_at.get_or_insert(view.now);
             if view.now >= (suspected_at + delay).max(candidate.next_attempt_at) {
                 let voted_at = self.voted_at.get(&candidate.descriptor.stream).copied().unwrap_or(0);
-                if let Some(proposal) = candidate.attempt_close(view, random, held, origin, voted_at, reason) {
+                if let Some(proposal) = candidate.attempt_close(view, random, held, voted_at, reason) {
                     send_request(view, outbox, proposal);
                 }
             }
@@ -190,14 +202,26 @@ impl Closer {
         &mut self,
         view: &ClusterView,
         outbox: &mut Outbox,
+        random: &mut Random,
+        origin: &mut Origin,
         source: ReplicaId,
         vote: Reply,
     ) -> Option<CloseValue> {
         let stream = vote.get_stream();
-        let proposal = self.candidates.get_mut(&stream)?.proposal.as_mut()?;
+        let candidate = self.candidates.get_mut(&stream)?;
+        let proposal = candidate.proposal.as_mut()?;
         match proposal.handle_reply(&view.membership, source, vote) {
             ProposalStep::Wait => {}
             ProposalStep::SendRequest => send_request(view, outbox, proposal),
+            ProposalStep::RequireAllMembers => (candidate.proposal, candidate.is_loss_detected) = (None, true),
+            ProposalStep::SelectSuccessor if view.status.can_vote && !view.status.is_leaving => {
+                let is_local = view.is_local(stream.get_origin());
+                let successor =
+                    is_local.then(|| select_successor(view, random, origin, candidate.descriptor.generation));
+                proposal.propose_successor(&view.membership, successor);
+                send_request(view, outbox, proposal);
+            }
+            ProposalStep::SelectSuccessor | ProposalStep::Withdraw => candidate.proposal = None,
             ProposalStep::Decided(value) => {
                 self.candidates.remove(&stream);
                 return Some(*value);
@@ -213,6 +237,21 @@ impl Closer {
             candidate.next_attempt_at = view.draw_deadline(random, view.overload.scale_timeout(COMPETITOR_TIMEOUT));
         }
     }
+}
+
+/// Whether the stream has no `Close`, or an unapplied one whose batches may be lost with the logs of two holders.
+fn needs_close(view: &ClusterView, held: &HeldStreams, descriptor: &Descriptor) -> bool {
+    held.find_close(&view.table, descriptor.stream).is_none()
+        || (view.table.get_close(descriptor.stream).is_none() && are_two_logs_missing(view, descriptor))
+}
+
+/// Whether two holders are removed, or answer probes with other logs than `descriptor` names.
+fn are_two_logs_missing(view: &ClusterView, descriptor: &Descriptor) -> bool {
+    let is_log_missing = |&Holder { replica, .. }: &Holder| {
+        let process = view.get_live_status(replica).map(|status| Holder { replica, incarnation: status.incarnation });
+        !view.membership.is_member(replica) || process.is_some_and(|process| descriptor.has_lost_log(process))
+    };
+    descriptor.list_known_holders().filter(is_log_missing).count() >= 2
 }
 
 fn send_request(view: &ClusterView, outbox: &mut Outbox, proposal: &Proposal) {
@@ -314,11 +353,15 @@ impl Candidate {
         view: &ClusterView,
         random: &mut Random,
         held: &HeldStreams,
-        origin: &mut Origin,
         voted_at: Micros,
         reason: CloseReason,
     ) -> Option<&Proposal> {
-        let quorum = self.find_reachable_quorum(view)?;
+        let unapplied_close = held.find_close(&view.table, self.descriptor.stream);
+        let quorum = if self.is_loss_detected || unapplied_close.is_some() {
+            Quorum::AllMembers
+        } else {
+            self.find_reachable_quorum(view)?
+        };
         let may_vote = view.status.can_vote && held.is_acceptor(&self.descriptor, quorum == Quorum::AllMembers);
         // A leaving replica has no stream to offer as the successor.
         if !may_vote || view.status.is_leaving {
@@ -328,7 +371,9 @@ impl Candidate {
         let [competitor_timeout, retransmit_timeout] =
             [COMPETITOR_TIMEOUT, RETRANSMIT_TIMEOUT].map(|timeout| view.overload.scale_timeout(slowdown * timeout));
         if self.proposal.as_ref().is_none_or(|proposal| {
-            proposal.get_quorum() != quorum || proposal.get_ballot().proposer != view.get_identity()
+            proposal.get_quorum() != quorum
+                || proposal.get_unapplied_close() != unapplied_close
+                || proposal.get_ballot().proposer != view.get_identity()
         }) {
             let promised = held.get_promised_ballot(self.descriptor.stream);
             let is_contested = promised.round > 0 && promised.proposer.replica != view.replica;
@@ -338,18 +383,20 @@ impl Candidate {
             }
             self.highest_round = self.highest_round.max(promised.round) + 1;
             let ballot = Ballot { round: self.highest_round, proposer: view.get_identity() };
-            let successor =
-                view.is_local(self.descriptor.stream.get_origin()).then(|| self.select_successor(view, random, origin));
             tracing::debug!(stream = ?self.descriptor.stream, ?reason, ?ballot, ?quorum, "proposing to close a stream");
-            self.proposal = Some(Proposal::new(ballot, quorum, self.descriptor, successor));
+            self.proposal = Some(match unapplied_close {
+                None => Proposal::new(ballot, quorum, self.descriptor),
+                Some(close) => Proposal::new_superseding(ballot, close),
+            });
         }
         self.next_attempt_at = view.now + retransmit_timeout;
         self.proposal.as_ref()
     }
+}
 
-    /// Returns the current stream, after opening one of a greater generation if necessary.
-    fn select_successor(&self, view: &ClusterView, random: &mut Random, origin: &mut Origin) -> Descriptor {
-        let current = origin.get_descriptor().filter(|current| current.generation > self.descriptor.generation);
-        current.unwrap_or_else(|| origin.open_stream(view, random, self.descriptor.generation))
-    }
+/// Returns the current stream, after opening one beyond `generation` if necessary. That costs another `Close`, so only
+/// a proposer that has a quorum of promises does it.
+fn select_successor(view: &ClusterView, random: &mut Random, origin: &mut Origin, generation: u64) -> Descriptor {
+    let current = origin.get_descriptor().filter(|current| current.generation > generation);
+    current.unwrap_or_else(|| origin.open_stream(view, random, generation))
 }

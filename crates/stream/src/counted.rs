@@ -151,6 +151,11 @@ impl CountedStreams {
 
     /// Returns what the stream `index` inherits, or `None` if it is not counted.
     pub fn get_inherited_bounds(&self, index: usize, scope: Scope) -> Option<StreamBounds> {
-        self.slots[index].and(self.nodes[index].inherited[scope.get_index()])
+        self.slots[index].and(self.get_path_bounds(index, scope))
+    }
+
+    /// Returns what the stream `index`, open or closed, inherits, or `None` if it is unreachable.
+    pub fn get_path_bounds(&self, index: usize, scope: Scope) -> Option<StreamBounds> {
+        self.nodes[index].inherited[scope.get_index()]
     }
 }

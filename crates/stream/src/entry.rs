@@ -6,6 +6,7 @@ use bytes::Bytes;
 use latchdb_command::{ReplicaId, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::log_id::LogId;
 use crate::watermark::{Scope, StreamBounds};
 
 /// One process of a replica. Incarnation 0 names a replica that the origin of a stream had not heard from.
@@ -33,6 +34,20 @@ impl Descriptor {
 
     pub fn find_holder(&self, replica: ReplicaId) -> Option<usize> {
         self.holders.iter().position(|holder| holder.replica == replica)
+    }
+
+    /// Returns the holders that the origin had heard from. The others are sent no batch.
+    pub fn list_known_holders(&self) -> impl Iterator<Item = Holder> {
+        self.holders.into_iter().filter(|holder| holder.incarnation != 0)
+    }
+
+    /// Whether `process` belongs to a holder, and demonstrably has another log than when the stream opened.
+    pub fn has_lost_log(&self, process: Holder) -> bool {
+        let log_id = LogId::from_incarnation(process.incarnation);
+        log_id != LogId::UNKNOWN
+            && self.list_known_holders().any(|holder| {
+                holder.replica == process.replica && LogId::from_incarnation(holder.incarnation) != log_id
+            })
     }
 
     pub fn list_replicas(&self) -> Vec<ReplicaId> {
@@ -88,11 +103,63 @@ pub struct Control {
 
 /// The last entry of a stream, at sequence `length + 1`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedClose", into = "EncodedClose")]
 pub struct Close {
     pub descriptor: Descriptor,
     pub length: u64,
     /// `None` only if every replica of the region is destroyed.
     pub successor: Option<Descriptor>,
+    /// Why committed batches may have followed `length`, if they may.
+    pub loss: Option<Loss>,
+}
+
+impl Close {
+    /// Whether this `Close` replaces `earlier`, which no replica can apply because some of its batches are lost.
+    pub fn supersedes(&self, earlier: &Close) -> bool {
+        self.loss.is_some() && self.length < earlier.length
+    }
+}
+
+/// How a stream has lost the logs of two holders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Loss {
+    /// An operator has removed both, and thereby accepted the loss.
+    Declared,
+    /// At least one of them is a member that has returned without its log.
+    Detected,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedClose(Descriptor, u64, EncodedEnding);
+
+/// In postcard, the first two variants are the `Option<Descriptor>` that storage version 1 has here.
+#[derive(Serialize, Deserialize)]
+enum EncodedEnding {
+    NoSuccessor,
+    Successor(Descriptor),
+    Lossy(Loss, Option<Descriptor>),
+}
+
+impl From<Close> for EncodedClose {
+    fn from(close: Close) -> EncodedClose {
+        let ending = match (close.loss, close.successor) {
+            (None, None) => EncodedEnding::NoSuccessor,
+            (None, Some(successor)) => EncodedEnding::Successor(successor),
+            (Some(loss), successor) => EncodedEnding::Lossy(loss, successor),
+        };
+        EncodedClose(close.descriptor, close.length, ending)
+    }
+}
+
+impl From<EncodedClose> for Close {
+    fn from(EncodedClose(descriptor, length, ending): EncodedClose) -> Close {
+        let (loss, successor) = match ending {
+            EncodedEnding::NoSuccessor => (None, None),
+            EncodedEnding::Successor(successor) => (None, Some(successor)),
+            EncodedEnding::Lossy(loss, successor) => (Some(loss), successor),
+        };
+        Close { descriptor, length, successor, loss }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use latchdb_command::{Frontier, ReplicaId, StreamId};
 use rangemap::RangeSet;
 
 use crate::entry::{Batch, Close, Descriptor, Entry, Holder};
+use crate::loss::list_uncopied_holders;
 use crate::message::{Ballot, CloseValue, Promise, Reply, Request};
 use crate::record::{DiskReport, LoggedEntries, Record};
 use crate::table::StreamTable;
@@ -124,6 +125,11 @@ impl HeldStreams {
         self.streams.get(&stream).map_or(0, HeldStream::get_length)
     }
 
+    /// Returns `get_length` of every held stream.
+    pub fn get_lengths(&self) -> Frontier {
+        self.streams.iter().map(|(&stream, held)| (stream, held.get_length())).collect()
+    }
+
     pub fn get_promised_ballot(&self, stream: StreamId) -> Ballot {
         self.streams.get(&stream).map(|held| held.promised).unwrap_or_default()
     }
@@ -191,6 +197,7 @@ impl HeldStreams {
                 value.tail.iter().for_each(|batch| held.insert_batch(batch.clone()));
                 held.accepted = Some((ballot, *value));
             }
+            Record::Close(close) if held.close.is_some_and(|own| own.supersedes(&close)) => {}
             Record::Close(close) => {
                 held.descriptor = Some(close.descriptor);
                 held.committed = close.length;
@@ -208,7 +215,9 @@ impl HeldStreams {
     /// Stores a decided `close`. Returns the record to log, if this replica holds the stream and lacked its `Close`.
     #[must_use]
     pub fn store_close(&mut self, close: &Close) -> Option<Record> {
-        self.streams.get(&close.descriptor.stream).filter(|held| held.close.is_none())?;
+        self.streams
+            .get(&close.descriptor.stream)
+            .filter(|held| held.close.is_none_or(|own| close.supersedes(&own)))?;
         Some(self.store_record(Record::Close(Box::new(*close))))
     }
 
@@ -269,14 +278,17 @@ impl HeldStreams {
     pub fn handle_request(&mut self, state: HolderState<'_>, request: Request) -> Effect {
         match request {
             Request::Append { descriptor, committed, batch } => self.handle_append(state, descriptor, committed, batch),
-            Request::Prepare { descriptor, ballot, removed, is_last_vote } => {
-                let is_forced = !removed.is_empty();
-                self.find_ballot_refusal(state, &descriptor, ballot, is_forced, is_last_vote)
+            Request::Prepare { descriptor, ballot, forced, is_last_vote } => {
+                let (is_forced, unapplied_close) = (forced.is_some(), forced.and_then(|forced| forced.unapplied_close));
+                self.find_decision(state, descriptor.stream, |own| unapplied_close == Some(*own))
+                    .or_else(|| self.find_ballot_refusal(state, &descriptor, ballot, is_forced, is_last_vote))
                     .unwrap_or_else(|| self.promise_ballot(state, descriptor, ballot, is_forced))
             }
             Request::Accept { ballot, value, is_last_vote } => {
                 let descriptor = value.close.descriptor;
-                self.find_ballot_refusal(state, &descriptor, ballot, self.is_frozen(descriptor.stream), is_last_vote)
+                let is_forced = self.is_frozen(descriptor.stream);
+                self.find_decision(state, descriptor.stream, |own| value.close.supersedes(own))
+                    .or_else(|| self.find_ballot_refusal(state, &descriptor, ballot, is_forced, is_last_vote))
                     .unwrap_or_else(|| self.accept_value(state, ballot, value))
             }
         }
@@ -311,6 +323,18 @@ impl HeldStreams {
         Effect::ReplyAfterSync { record, reply: Reply::Appended { stream, sequence: self.get_length(stream) } }
     }
 
+    /// Returns the answer to a ballot for a closed stream, unless its `Close` is not applied and `may_be_superseded`.
+    fn find_decision(
+        &self,
+        state: HolderState<'_>,
+        stream: StreamId,
+        may_be_superseded: impl Fn(&Close) -> bool,
+    ) -> Option<Effect> {
+        let is_applied = state.table.get_close(stream).is_some();
+        let close = self.find_close(state.table, stream).filter(|close| is_applied || !may_be_superseded(close))?;
+        Some(Effect::Reply(Reply::Closed(Box::new(close))))
+    }
+
     /// Returns the effect of a `ballot` that cannot be granted.
     fn find_ballot_refusal(
         &self,
@@ -321,9 +345,6 @@ impl HeldStreams {
         is_last_vote: bool,
     ) -> Option<Effect> {
         let stream = descriptor.stream;
-        if let Some(close) = self.find_close(state.table, stream) {
-            return Some(Effect::Reply(Reply::Closed(Box::new(close))));
-        }
         if !(self.is_acceptor(descriptor, is_forced) && (state.is_log_working || (is_last_vote && !is_forced))) {
             return Some(Effect::None);
         }
@@ -357,8 +378,16 @@ impl HeldStreams {
             (held.get_length(), held.list_batches_after(held.committed).cloned().collect())
         };
         let is_original_incarnation = descriptor.holders.contains(&state.identity);
-        let promise =
-            Promise { stream, ballot, is_original_incarnation, length, tail, accepted: held.accepted.clone() };
+        let uncopied_holders = list_uncopied_holders(state.identity, &descriptor, state.table);
+        let promise = Promise {
+            stream,
+            ballot,
+            is_original_incarnation,
+            uncopied_holders,
+            length,
+            tail,
+            accepted: held.accepted.clone(),
+        };
         build_vote(state, record, Reply::Promise(Box::new(promise)))
     }
 

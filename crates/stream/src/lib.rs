@@ -12,6 +12,7 @@
 //! | `table`, `counted`, `watermark` | A key is final only when no counted stream can change it |
 //! | `truncation` | Some checkpoint dominates every truncated batch of a region |
 //! | `copies` | What is applied survives the loss of any one failure group |
+//! | `log_id`, `loss` | A `Close` says so if two holders have lost their logs |
 //! | `validation` | Decoded input names only known replicas, and no number in it can overflow |
 //!
 //! # Obligations of the caller
@@ -24,11 +25,14 @@
 //!    [`Proposal::handle_reply`] and [`HeldStreams::get_committed_entry`]. Apply none while [`HeldStreams::is_frozen`].
 //! 5. Validate updates, check [`OwnStream::is_admitted`] and append, with no change to the table in between.
 //! 6. Report a checkpoint only once it is synced, and only if [`may_report_checkpoint`].
+//! 7. Create incarnations with [`LogId::create_incarnation`], and change the [`LogId`] exactly when records are lost.
 
 mod copies;
 mod counted;
 mod entry;
 mod holder;
+mod log_id;
+mod loss;
 mod membership;
 mod message;
 mod origin;
@@ -41,10 +45,11 @@ mod validation;
 mod watermark;
 
 pub use copies::{MissingCopy, RegionDisks};
-pub use entry::{Batch, Close, Control, Descriptor, Entry, Holder};
+pub use entry::{Batch, Close, Control, Descriptor, Entry, Holder, Loss};
 pub use holder::{Effect, HeldStreams, HolderState};
+pub use log_id::LogId;
 pub use membership::Membership;
-pub use message::{Ballot, CloseValue, Promise, Reply, Request};
+pub use message::{Ballot, CloseValue, ForcedClose, Promise, Reply, Request};
 pub use origin::{BatchContent, OwnStream};
 pub use proposal::{Proposal, ProposalStep, Quorum};
 pub use record::{DiskReport, LoggedEntries, Record};

@@ -19,6 +19,14 @@ pub struct CloseValue {
     pub tail: Vec<Batch>,
 }
 
+/// Makes every member of the cluster an acceptor.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ForcedClose {
+    pub removed: Vec<ReplicaId>,
+    /// A decided `Close` whose batches the proposer lacks. It is superseded if no member has them.
+    pub unapplied_close: Option<Close>,
+}
+
 /// An acceptor's reply to `Prepare`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Promise {
@@ -26,6 +34,8 @@ pub struct Promise {
     pub ballot: Ballot,
     /// Whether the acceptor has not restarted since the stream opened, so that it cannot have lost a record.
     pub is_original_incarnation: bool,
+    /// Empty unless the acceptor has lost its log of the stream: then the holders that it has not caught up with since.
+    pub uncopied_holders: Vec<ReplicaId>,
     pub length: u64,
     /// The stored batches that the acceptor does not know to be committed. In a forced close, also those beyond a gap
     /// that another acceptor may fill.
@@ -37,9 +47,9 @@ pub struct Promise {
 pub enum Request {
     /// From an origin to each holder, itself included.
     Append { descriptor: Descriptor, committed: u64, batch: Batch },
-    /// With a non-empty `removed`, the close is *forced*: every member of the cluster is an acceptor. `is_last_vote`
-    /// says that the two other holders have logged their votes, so that one whose log has failed may vote from memory.
-    Prepare { descriptor: Descriptor, ballot: Ballot, removed: Vec<ReplicaId>, is_last_vote: bool },
+    /// `is_last_vote` says that the two other holders have logged their votes, so that one whose log has failed may
+    /// vote from memory.
+    Prepare { descriptor: Descriptor, ballot: Ballot, forced: Option<Box<ForcedClose>>, is_last_vote: bool },
     /// Follows the promises of a quorum.
     Accept { ballot: Ballot, value: Box<CloseValue>, is_last_vote: bool },
 }

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use latchdb_command::ReplicaId;
 
 use crate::entry::{Batch, Close, Descriptor};
+use crate::loss::classify_loss;
 use crate::membership::Membership;
-use crate::message::{Ballot, CloseValue, Promise, Reply, Request};
+use crate::message::{Ballot, CloseValue, ForcedClose, Promise, Reply, Request};
 
 /// Who must vote in each phase.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -17,8 +18,8 @@ pub enum Quorum {
     /// The third vote of three need not be logged, if it is cast after the other two are. Of two such quorums, one
     /// then has both logged votes before the other has its third, and only one disk may lose a vote.
     Holders,
-    /// Every member of the cluster, when removed holders make a quorum of holders impossible. Any member may have
-    /// applied a batch that only the removed holders stored.
+    /// Every member of the cluster, when removed holders make a quorum of holders impossible, or two holders have lost
+    /// their logs. Any member may have applied a batch that only those holders stored.
     AllMembers,
 }
 
@@ -50,6 +51,12 @@ pub enum ProposalStep {
     Wait,
     /// `Proposal::build_request` has a new result.
     SendRequest,
+    /// No earlier value binds this ballot. Call `Proposal::propose_successor` before the next reply, or drop it.
+    SelectSuccessor,
+    /// Two holders have lost their logs. The ballot has ended, and the next needs `Quorum::AllMembers`.
+    RequireAllMembers,
+    /// The ballot has ended, because the `Close` that it would supersede is still valid.
+    Withdraw,
     /// The `Close` and its tail are committed.
     Decided(Box<CloseValue>),
 }
@@ -61,28 +68,38 @@ pub struct Proposal {
     /// The longest reported log, until the accept phase fixes the value.
     value: CloseValue,
     reported_batches: BTreeMap<u64, Batch>,
-    highest_accepted: Option<(Ballot, CloseValue)>,
+    accepted_values: BTreeMap<Ballot, CloseValue>,
+    uncopied_holders: BTreeMap<ReplicaId, Vec<ReplicaId>>,
+    unapplied_close: Option<Close>,
     is_in_accept_phase: bool,
     votes: BTreeMap<ReplicaId, bool>,
 }
 
 impl Proposal {
     /// No other proposal for `descriptor` has used `ballot`.
-    pub fn new(ballot: Ballot, quorum: Quorum, descriptor: Descriptor, successor: Option<Descriptor>) -> Proposal {
-        assert!(
-            successor.is_none_or(|next| next.generation > descriptor.generation),
-            "{successor:?} cannot succeed {descriptor:?}: expected a greater generation"
-        );
-        let value = CloseValue { close: Close { descriptor, length: 0, successor }, tail: Vec::new() };
+    pub fn new(ballot: Ballot, quorum: Quorum, descriptor: Descriptor) -> Proposal {
+        let value =
+            CloseValue { close: Close { descriptor, length: 0, successor: None, loss: None }, tail: Vec::new() };
         Proposal {
             ballot,
             quorum,
             value,
             reported_batches: BTreeMap::new(),
-            highest_accepted: None,
+            accepted_values: BTreeMap::new(),
+            uncopied_holders: BTreeMap::new(),
+            unapplied_close: None,
             is_in_accept_phase: false,
             votes: BTreeMap::new(),
         }
+    }
+
+    /// Proposes to supersede the decided `close`, if two holders have lost their logs and no member has its batches.
+    pub fn new_superseding(ballot: Ballot, close: Close) -> Proposal {
+        Proposal { unapplied_close: Some(close), ..Proposal::new(ballot, Quorum::AllMembers, close.descriptor) }
+    }
+
+    pub fn get_unapplied_close(&self) -> Option<Close> {
+        self.unapplied_close
     }
 
     pub fn get_ballot(&self) -> Ballot {
@@ -102,8 +119,10 @@ impl Proposal {
         let request = if self.is_in_accept_phase {
             Request::Accept { ballot, value: Box::new(self.value.clone()), is_last_vote }
         } else {
-            let removed = if self.quorum == Quorum::AllMembers { membership.list_removed() } else { Vec::new() };
-            Request::Prepare { descriptor, ballot, removed, is_last_vote }
+            let forced = (self.quorum == Quorum::AllMembers).then(|| {
+                Box::new(ForcedClose { removed: membership.list_removed(), unapplied_close: self.unapplied_close })
+            });
+            Request::Prepare { descriptor, ballot, forced, is_last_vote }
         };
         (destinations, request)
     }
@@ -117,7 +136,7 @@ impl Proposal {
         let is_original_incarnation = match reply {
             Reply::Promise(promise) if promise.ballot == self.ballot && !self.is_in_accept_phase => {
                 let is_original_incarnation = promise.is_original_incarnation;
-                self.merge_promise(*promise);
+                self.merge_promise(source, *promise);
                 is_original_incarnation
             }
             Reply::Accepted { ballot, is_original_incarnation, .. }
@@ -134,22 +153,56 @@ impl Proposal {
         if self.is_in_accept_phase {
             return ProposalStep::Decided(Box::new(self.value.clone()));
         }
-        match self.highest_accepted.take() {
-            Some((_, value)) => self.value = value,
-            None => self.merge_reported_batches(),
+        self.select_value(membership)
+    }
+
+    /// Ends the prepare phase.
+    fn select_value(&mut self, membership: &Membership) -> ProposalStep {
+        let loss = classify_loss(membership, &self.value.close.descriptor, &self.uncopied_holders);
+        if loss.is_some() && self.quorum == Quorum::Holders {
+            return ProposalStep::RequireAllMembers;
         }
-        self.is_in_accept_phase = true;
-        self.votes.clear();
+        self.value.close.loss = loss;
+        self.merge_reported_batches();
+        let merged = self.value.close;
+        if self.unapplied_close.is_some_and(|close| !merged.supersedes(&close)) {
+            return ProposalStep::Withdraw;
+        }
+        let mut accepted_values = std::mem::take(&mut self.accepted_values).into_values();
+        let Some(value) = accepted_values.rfind(|value| !merged.supersedes(&value.close)) else {
+            return ProposalStep::SelectSuccessor;
+        };
+        self.value = value;
+        self.begin_accept_phase();
         ProposalStep::SendRequest
     }
 
-    fn merge_promise(&mut self, promise: Promise) {
+    /// Follows `ProposalStep::SelectSuccessor`. `build_request` then has a new result.
+    pub fn propose_successor(&mut self, membership: &Membership, successor: Option<Descriptor>) {
+        let descriptor = self.value.close.descriptor;
+        assert!(
+            !self.is_in_accept_phase && self.quorum.is_reached(membership, &descriptor, &self.votes),
+            "a value was proposed twice, or without the promises of a quorum"
+        );
+        assert!(
+            successor.is_none_or(|next| next.generation > descriptor.generation),
+            "{successor:?} cannot succeed {descriptor:?}: expected a greater generation"
+        );
+        self.value.close.successor = successor;
+        self.begin_accept_phase();
+    }
+
+    fn begin_accept_phase(&mut self) {
+        self.is_in_accept_phase = true;
+        self.votes.clear();
+    }
+
+    fn merge_promise(&mut self, source: ReplicaId, promise: Promise) {
         self.value.close.length = self.value.close.length.max(promise.length);
         self.reported_batches.extend(promise.tail.into_iter().map(|batch| (batch.sequence, batch)));
-        if promise.accepted.as_ref().map(|accepted| accepted.0)
-            > self.highest_accepted.as_ref().map(|accepted| accepted.0)
-        {
-            self.highest_accepted = promise.accepted;
+        self.accepted_values.extend(promise.accepted);
+        if !promise.uncopied_holders.is_empty() {
+            self.uncopied_holders.insert(source, promise.uncopied_holders);
         }
     }
 
@@ -176,9 +229,16 @@ mod tests {
         let [first, second, third] = ["a", "b", "c"].map(|group| membership.add_member(RegionId(0), group));
         let descriptor = membership.get_genesis_descriptor(RegionId(0));
         let (stream, ballot) = (descriptor.stream, Ballot { round: 1, ..Ballot::default() });
-        let mut proposal = Proposal::new(ballot, Quorum::Holders, descriptor, None);
-        let promise =
-            Promise { stream, ballot, is_original_incarnation: false, length: 0, tail: vec![], accepted: None };
+        let mut proposal = Proposal::new(ballot, Quorum::Holders, descriptor);
+        let promise = Promise {
+            stream,
+            ballot,
+            is_original_incarnation: false,
+            uncopied_holders: vec![],
+            length: 0,
+            tail: vec![],
+            accepted: None,
+        };
         let accepted = Reply::Accepted { stream, ballot, is_original_incarnation: false };
         let decision = ProposalStep::Decided(Box::new(proposal.value.clone()));
         let describe_request = |proposal: &Proposal| match proposal.build_request(&membership) {
@@ -187,7 +247,8 @@ mod tests {
             }
             (_, request) => panic!("unexpected {request:?}"),
         };
-        for (vote, last_step) in [(Reply::Promise(Box::new(promise)), ProposalStep::SendRequest), (accepted, decision)]
+        for (vote, last_step) in
+            [(Reply::Promise(Box::new(promise)), ProposalStep::SelectSuccessor), (accepted, decision)]
         {
             assert_eq!(describe_request(&proposal), (vec![first, second, third], false));
             // The second vote is a duplicate.
@@ -198,6 +259,9 @@ mod tests {
             assert_eq!(proposal.handle_reply(&membership, second, vote.clone()), ProposalStep::SendRequest);
             assert_eq!(describe_request(&proposal), (vec![third], true));
             assert_eq!(proposal.handle_reply(&membership, third, vote), last_step);
+            if last_step == ProposalStep::SelectSuccessor {
+                proposal.propose_successor(&membership, None);
+            }
         }
     }
 }

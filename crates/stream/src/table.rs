@@ -137,6 +137,12 @@ impl BlockingStream {
     }
 }
 
+/// Returns the ID under which session tokens name the lossy `Close` of `stream`, and conversely. Stream numbers are
+/// random, so no stream has that ID.
+fn get_close_alias(stream: StreamId) -> StreamId {
+    StreamId(stream.0 ^ (1 << 51))
+}
+
 /// Random bits of the first stream of a region. It is `UNKNOWN_HISTORY` until the `Close` that names it is applied.
 type HistoryId = [u8; 4];
 const UNKNOWN_HISTORY: HistoryId = [0; 4];
@@ -152,6 +158,8 @@ pub struct StreamTable {
     initial_region_count: usize,
     /// By region, identifies the `Close` of its genesis stream.
     history_ids: Vec<HistoryId>,
+    /// The streams whose `Close` has a `Loss`.
+    lossy_indexes: Vec<usize>,
     counted: CountedStreams,
     global_bounds: StreamBounds,
     regional_bounds: Vec<StreamBounds>,
@@ -193,8 +201,22 @@ impl StreamTable {
         self.indexes.get(&stream).map(|&index| &self.streams[index])
     }
 
+    /// The alias of a lossy `Close` is at 1 once that `Close` is applied.
     pub fn get_sequence(&self, stream: StreamId) -> u64 {
-        self.get_stream(stream).map_or(0, |state| state.sequence)
+        match self.get_stream(stream) {
+            Some(state) => state.sequence,
+            None => self.get_close(get_close_alias(stream)).is_some_and(|close| close.loss.is_some()).into(),
+        }
+    }
+
+    pub fn list_lossy_closes(&self) -> impl Iterator<Item = &Close> {
+        self.lossy_indexes.iter().filter_map(|&index| self.streams[index].close.as_ref())
+    }
+
+    /// Whether `sequence`, from a session frontier, is that of a batch which a lossy `Close` has given up.
+    pub fn is_lost_position(&self, stream: StreamId, sequence: u64) -> bool {
+        !self.lossy_indexes.is_empty()
+            && self.get_close(stream).is_some_and(|close| close.loss.is_some() && sequence > close.length)
     }
 
     pub fn get_close(&self, stream: StreamId) -> Option<Close> {
@@ -221,6 +243,16 @@ impl StreamTable {
     /// Returns the positions of the streams that are not retired, which imply those of the others.
     pub fn get_frontier(&self) -> Frontier {
         self.list_active_streams().map(|state| (state.descriptor.stream, state.sequence)).collect()
+    }
+
+    /// Returns the frontier for a session token. A lossy `Close` may have the sequence of a lost batch that some session
+    /// has seen, so it appears under an alias instead.
+    pub fn get_session_frontier(&self) -> Frontier {
+        let get_position = |state: &StreamState| match &state.close {
+            Some(close) if close.loss.is_some() => (get_close_alias(state.descriptor.stream), 1),
+            _ => (state.descriptor.stream, state.sequence),
+        };
+        self.list_active_streams().map(get_position).collect()
     }
 
     /// Returns the position of every stream, retired ones included.
@@ -262,6 +294,7 @@ impl StreamTable {
             Entry::Close(close) => {
                 let index = self.insert_stream(close.descriptor, region);
                 self.streams[index].close = Some(**close);
+                self.lossy_indexes.extend(close.loss.map(|_| index));
                 self.counted.close_stream(index);
                 if let Some(successor) = close.successor {
                     self.add_edge(index, successor, region, self.streams[index].bounds);
@@ -376,6 +409,8 @@ impl StreamTable {
             }
         }
         self.counted = counted;
+        let is_lossy = |&index: &usize| self.streams[index].close.is_some_and(|close| close.loss.is_some());
+        self.lossy_indexes = (0..self.streams.len()).filter(is_lossy).collect();
         self.update_history_ids();
         self.version += 1;
         self.refresh_watermarks();
@@ -431,6 +466,12 @@ impl StreamTable {
     /// Returns the bounds of `stream` or the inherited ones, whichever are greater, or `None` if it is not counted.
     pub fn get_counted_bounds(&self, stream: StreamId, scope: Scope) -> Option<StreamBounds> {
         Some(self.get_inherited_bounds(stream, scope)?.join(self.get_stream(stream)?.bounds[scope.get_index()]))
+    }
+
+    /// Returns what `get_counted_bounds` would if `stream` were still open.
+    pub fn get_last_counted_bounds(&self, stream: StreamId, scope: Scope) -> Option<StreamBounds> {
+        let index = *self.indexes.get(&stream)?;
+        Some(self.counted.get_path_bounds(index, scope)?.join(self.streams[index].bounds[scope.get_index()]))
     }
 
     /// Returns the timestamp up to which every batch of the counted streams of `scope` is applied. `region` selects the
@@ -547,6 +588,7 @@ mod tests {
                     descriptor: state.descriptor,
                     length: state.sequence,
                     successor: Some(new),
+                    loss: None,
                 }));
             }
             2 => vec![new],

@@ -75,8 +75,12 @@ impl Membership {
                     && *committed < batch.sequence
                     && self.are_valid_batches(descriptor.stream, std::slice::from_ref(batch))
             }
-            Request::Prepare { descriptor, ballot, .. } => {
-                self.is_valid_descriptor(descriptor) && self.is_valid_vote(ballot, None)
+            Request::Prepare { descriptor, ballot, forced, .. } => {
+                let unapplied_close = forced.as_ref().and_then(|forced| forced.unapplied_close);
+                self.is_valid_descriptor(descriptor)
+                    && self.is_valid_vote(ballot, None)
+                    && unapplied_close
+                        .is_none_or(|close| close.descriptor == *descriptor && self.is_valid_close(&close))
             }
             Request::Accept { ballot, value, .. } => self.is_valid_vote(ballot, Some(value)),
         }

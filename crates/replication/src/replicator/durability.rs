@@ -1,7 +1,7 @@
 //! Routes the results of log and checkpoint I/O.
 
 use latchdb_command::Frontier;
-use latchdb_stream::{HeldStreams, Record};
+use latchdb_stream::{HeldStreams, LogId, Record};
 use rand::RngExt;
 
 use super::Replicator;
@@ -46,7 +46,8 @@ impl Replicator {
         // An incarnation that could never vote has vouched for no record. Keeping it spares the origins a new stream for
         // each failed retry.
         if std::mem::replace(&mut self.view.status.can_vote, false) {
-            self.view.status.incarnation = self.random.random_range(1..=u64::MAX);
+            let log_id = LogId::from_incarnation(self.view.status.incarnation);
+            self.view.status.incarnation = log_id.create_incarnation(self.random.random());
         }
     }
 

@@ -21,11 +21,12 @@ impl Replicator {
                 self.execute_request(source, request);
                 self.inbox.schedule_stream(descriptor.stream);
             }
-            Request::Prepare { removed, .. } => {
-                self.remove_members(removed);
+            Request::Prepare { forced, .. } => {
+                self.remove_members(forced.as_ref().map_or(&[], |forced| &forced.removed));
+                let unapplied_close = forced.as_ref().and_then(|forced| forced.unapplied_close);
                 self.execute_request(source, request);
                 // A promise may freeze the stream until its `Close` is logged, and a queued one will not arrive again.
-                if let Some(&close) = self.inbox.find_close(descriptor.stream) {
+                if let Some(close) = self.inbox.find_close(descriptor.stream).copied().or(unapplied_close) {
                     self.log_close(&close);
                     self.inbox.schedule_stream(descriptor.stream);
                 }
@@ -77,7 +78,14 @@ impl Replicator {
                 self.handle_fenced(stream, Holder { replica: source, incarnation })
             }
             Reply::Promise(_) | Reply::Accepted { .. } => {
-                if let Some(value) = self.closer.handle_vote(&self.view, &mut self.outbox, source, reply) {
+                if let Some(value) = self.closer.handle_vote(
+                    &self.view,
+                    &mut self.outbox,
+                    &mut self.random,
+                    &mut self.origin,
+                    source,
+                    reply,
+                ) {
                     self.publish_close(source, value);
                 }
             }

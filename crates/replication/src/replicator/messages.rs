@@ -17,7 +17,10 @@ impl Replicator {
     pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
         if !message.is_valid(&self.view.membership) {
             tracing::warn!(source = source.0, "dropped an invalid peer message");
-        } else if self.view.membership.is_member(source) {
+        } else if self.may_copy_from(source)
+            || (self.view.membership.is_member(source)
+                && !matches!(message, Message::Relay { .. } | Message::Fetched { .. }))
+        {
             self.dispatch_message(source, message);
             self.deliver_loopback();
         }
@@ -162,11 +165,14 @@ impl Replicator {
 
     fn handle_gossip(&mut self, source: ReplicaId, gossip: Gossip) {
         self.remove_members(&gossip.removed);
-        self.handle_frontier(source, &gossip.frontier);
         if gossip.reply_request.is_some() || gossip.is_blocked {
             let reply = build_gossip_reply(&self.view, &gossip);
             self.outbox.send_message(source, Message::Gossip(reply));
         }
+        if !self.may_copy_from(source) {
+            return;
+        }
+        self.handle_frontier(source, &gossip.frontier);
         self.gossiper.record_progress(self.view.now, source, gossip.region_bytes);
         if gossip.reply_to == Some(self.view.status.incarnation) {
             self.catch_up.record_frontier(&self.view, source, gossip.frontier);
@@ -260,7 +266,9 @@ mod tests {
 
     fn build_prepare(descriptor: Descriptor, removed: Vec<ReplicaId>, is_last_vote: bool) -> Message {
         let ballot = Ballot { round: 1, proposer: Holder { replica: PEER, incarnation: 1 } };
-        Message::Request(Request::Prepare { descriptor, ballot, removed, is_last_vote })
+        let forced =
+            (!removed.is_empty()).then(|| Box::new(latchdb_stream::ForcedClose { removed, unapplied_close: None }));
+        Message::Request(Request::Prepare { descriptor, ballot, forced, is_last_vote })
     }
 
     #[test]

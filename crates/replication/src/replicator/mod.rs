@@ -14,7 +14,7 @@ mod timers;
 
 use latchdb_command::admin::Redundancy;
 use latchdb_command::{RegionId, ReplicaId, Timestamp};
-use latchdb_stream::{HeldStreams, Membership, StreamTable};
+use latchdb_stream::{Descriptor, HeldStreams, LogId, Membership, StreamTable};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -96,7 +96,7 @@ pub struct Replicator {
 impl Replicator {
     pub fn new(options: ReplicatorOptions, now: Micros) -> Replicator {
         let mut random = ChaCha8Rng::from_seed(options.seed);
-        let incarnation = random.random_range(1..=u64::MAX);
+        let incarnation = LogId::UNKNOWN.create_incarnation(random.random());
         let mut view = ClusterView {
             now,
             replica: options.replica,
@@ -208,6 +208,23 @@ impl Replicator {
     pub fn is_repairing(&self) -> bool {
         self.repairer.is_fetching()
             || (self.get_redundancy() != Redundancy::TwoCopies && !self.has_single_failure_group())
+    }
+
+    /// Returns the streams whose logs two holders have lost, and which this replica is still trying to close.
+    pub fn list_unclosed_losses(&self) -> impl Iterator<Item = Descriptor> {
+        self.closer.list_unclosed_losses()
+    }
+
+    /// Whether a stream that this replica holds may be about to close with a loss.
+    pub fn is_loss_suspected(&self) -> bool {
+        self.closer.is_loss_suspected(&self.view)
+    }
+
+    /// Whether state may be copied from `peer`. An empty or old disk lacks removals, and a region that was declared
+    /// destroyed may still run, so other regions must wait until a peer in this one has reported the removals.
+    pub fn may_copy_from(&self, peer: ReplicaId) -> bool {
+        self.view.membership.is_member(peer)
+            && (self.view.is_local(peer) || self.catch_up.has_learned_removals(&self.view))
     }
 
     /// Adds replicas, each with its region and failure group. A new region comes with three failure groups at once.

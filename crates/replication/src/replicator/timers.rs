@@ -119,7 +119,7 @@ impl Replicator {
         }
         let (view, outbox, random) = (&self.view, &mut self.outbox, &mut self.random);
         self.origin.retransmit_batches(view, outbox);
-        self.closer.run_timers(view, outbox, random, &self.held, &mut self.origin, is_current);
+        self.closer.run_timers(view, outbox, random, &self.held, &self.origin, is_current);
         if is_current {
             self.origin.request_admission(view, outbox, random);
         }
