@@ -19,7 +19,16 @@ def open_ledger(path: Path) -> sqlite3.Connection:
     return ledger
 
 
-def record_payment(ledger: sqlite3.Connection, event_id: str, player: str, payer: str) -> bool:
+def decode_player(key: bytes) -> str | bytes:
+    """Keys are bytes. A name that is not UTF-8 is stored as a BLOB, so that no two players share a balance."""
+    name = key.partition(b":")[2]
+    try:
+        return name.decode()
+    except UnicodeDecodeError:
+        return name
+
+
+def record_payment(ledger: sqlite3.Connection, event_id: str, player: str | bytes, payer: str) -> bool:
     """Credits the prize in the open transaction. Returns `False`, and changes nothing, if `event_id` is already paid."""
     cursor = ledger.execute("INSERT INTO payments VALUES (?, ?, ?) ON CONFLICT DO NOTHING", (event_id, player, payer))
     if cursor.rowcount == 0:

@@ -12,7 +12,7 @@ import signal
 import sys
 from pathlib import Path
 
-from ledger import open_ledger, record_payment
+from ledger import decode_player, open_ledger, record_payment
 
 import latchdb
 
@@ -44,19 +44,19 @@ def run_payer(arguments: argparse.Namespace) -> None:
     feed = client.create_feed_consumer("prize", "payer", shard_index=shard_index, shard_count=shard_count)
     payment_count = 0
 
-    def inject_crash(crash_point: str, player: str) -> None:
+    def inject_crash(crash_point: str, player: str | bytes) -> None:
         if crash_point == arguments.crash_point and payment_count == _CRASHING_PAYMENT_NUMBER:
-            log_line(f"{arguments.name} crashes {crash_point} of the prize of {player}")
+            log_line(f"{arguments.name} crashes {crash_point} of the prize of {player!r}")
             os.kill(os.getpid(), signal.SIGKILL)
 
     while True:
         try:
             events = feed.receive_events(wait_seconds=30)
             for event in events:
-                player = event.key.decode().partition(":")[2]
+                player = decode_player(event.key)
                 with ledger:
                     if not record_payment(ledger, event.event_id, player, arguments.name):
-                        log_line(f"{arguments.name} skips the prize of {player}, which is already paid")
+                        log_line(f"{arguments.name} skips the prize of {player!r}, which is already paid")
                         continue
                     payment_count += 1
                     inject_crash("before-commit", player)

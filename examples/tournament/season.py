@@ -28,7 +28,7 @@ def wait_until_paid(client: latchdb.Client, supervisors: list[PayerSupervisor]) 
     deadline = time.monotonic() + WAIT_SECONDS
     while events := client.submit_query(latchdb.Feed("prize", "payer")).events:
         if time.monotonic() > deadline or not all(supervisor.is_alive() for supervisor in supervisors):
-            raise RuntimeError(f"the payers have failed or stalled, and {events[0].key.decode()} is not acknowledged")
+            raise RuntimeError(f"the payers have failed or stalled, and {events[0].key!r} is not acknowledged")
         time.sleep(0.05)
 
 
@@ -80,7 +80,7 @@ def run_example() -> None:
             player_count, cents = ledger.execute("SELECT count(*), sum(cents) FROM balances").fetchone()
     print(f"the sealed leaderboard has {len(leaderboard)} players")
     for rank, (player, win_count) in enumerate(list(leaderboard.items())[:5], start=1):
-        print(f"  {rank}. {player.decode()}: {win_count} wins")
+        print(f"  {rank}. {player.decode(errors='backslashreplace')}: {win_count} wins")
     print(f"the ledger has paid {cents} cents to {player_count} players")
 
 

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from ledger import PRIZE_CENTS, open_ledger
 from matches import draw_first_round
-from season import PAYER_COUNT, REGIONS, TOURNAMENT_COUNT, play_season
+from season import PAYER_COUNT, REGIONS, TOURNAMENT_COUNT, play_season, wait_until_paid
 
 import latchdb
 from latchdb.testing import start_cluster
@@ -65,6 +65,26 @@ def test_season_pays_each_prize_once_through_crashes(tmp_path: Path, capfd: pyte
     output = capfd.readouterr().out
     assert output.count("crashes before-commit") == output.count("crashes before-acknowledgement") == PAYER_COUNT
     assert output.count("already paid") >= PAYER_COUNT
+
+
+def test_payer_pays_players_whose_names_are_not_utf8(tmp_path: Path) -> None:
+    ledger_path = tmp_path / "ledger.sqlite"
+    with start_cluster(DIRECTORY / "schema.toml", REGIONS) as cluster:
+        addresses = cluster.list_addresses("eu")
+        command = [sys.executable, str(DIRECTORY / "payer.py"), "--name", "payer", "--ledger", str(ledger_path)]
+        with latchdb.Client(addresses) as client, subprocess.Popen([*command, *addresses]) as payer:
+            try:
+                client.submit_updates(
+                    latchdb.Tally(b"wins:" + name, f"match-{index}")
+                    for name in (b"Zo\xeb", b"Zo\xe9", rb"Zo\xeb", b"bob")
+                    for index in range(PRIZE_WIN_COUNT)
+                )
+                wait_until_paid(client, [])
+            finally:
+                payer.kill()
+    with contextlib.closing(open_ledger(ledger_path)) as ledger:
+        balances = dict(ledger.execute("SELECT player, cents FROM balances"))
+    assert balances == dict.fromkeys([b"Zo\xeb", b"Zo\xe9", r"Zo\xeb", "bob"], PRIZE_CENTS)
 
 
 def test_script_runs_with_its_defaults(tmp_path: Path) -> None:
