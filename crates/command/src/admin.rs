@@ -20,8 +20,12 @@ pub enum AdminRequest {
     GetSchema,
     /// Adds the keyspaces, triggers and groups of the TOML text `schema` that do not exist yet. Returns `Done`.
     ApplySchema { schema: String, backfill: Option<bool> },
-    /// Irreversibly frees a keyspace. Returns `Done`.
-    RetireKeyspace { keyspace: String },
+    /// Irreversibly frees a keyspace, unless it has unacknowledged events and `discard_events` is false. Returns `Done`.
+    RetireKeyspace {
+        keyspace: String,
+        #[serde(default)]
+        discard_events: bool,
+    },
     /// Adds replicas, and any region that they name for the first time. Returns `Done`.
     AddReplicas { replicas: Vec<MemberDefinition> },
     /// Returns `JoinCatalog`.
@@ -138,6 +142,7 @@ pub struct Status {
     /// The streams that hold the finality watermark back.
     pub seal_blockers: Vec<SealBlocker>,
     pub members: Vec<MemberStatus>,
+    pub feed_backlogs: Vec<FeedBacklog>,
     pub alarms: Vec<String>,
     pub counters: Counters,
 }
@@ -172,6 +177,14 @@ pub struct SealBlocker {
     /// The replicas that can close the stream.
     pub holders: Vec<String>,
     pub lag_ms: u64,
+}
+
+/// The number of events that have fired at a replica, and that a group has not acknowledged.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedBacklog {
+    pub trigger: String,
+    pub group: String,
+    pub event_count: u64,
 }
 
 /// Totals since the process started.

@@ -5,10 +5,11 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
+use latchdb_command::ErrorCode;
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 
 use crate::confirmation::require_confirmation;
-use crate::connection::{ConnectionArguments, build_response_error};
+use crate::connection::{ConnectionArguments, build_response_error, retry_until_timeout};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -39,6 +40,9 @@ enum Action {
         /// Do not ask for confirmation.
         #[arg(long)]
         yes: bool,
+        /// Also delete the feed events that a group has not acknowledged. They are never delivered.
+        #[arg(long)]
+        discard_events: bool,
     },
 }
 
@@ -53,17 +57,24 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             schema: read_schema_file(&file)?,
             backfill: (backfill || no_backfill).then_some(backfill),
         },
-        Action::Retire { keyspace, yes } => {
+        Action::Retire { keyspace, yes, discard_events } => {
             if !yes {
                 let warning =
                     format!("retiring keyspace {keyspace:?} deletes its data on every replica and cannot be undone");
                 require_confirmation(&warning, &keyspace)?;
             }
-            AdminRequest::RetireKeyspace { keyspace }
+            AdminRequest::RetireKeyspace { keyspace, discard_events }
         }
     };
-    match arguments.connection.send_request(request)? {
+    let (connection, mut is_outcome_unknown) = (arguments.connection.open_connection()?, false);
+    let send_request = || {
+        connection
+            .send_request(request.clone())
+            .inspect_err(|error| is_outcome_unknown |= error.code == ErrorCode::Unknown)
+    };
+    match retry_until_timeout(connection.get_timeout(), send_request)? {
         AdminResponse::Schema(schema) => println!("{}", schema.trim_end()),
+        AdminResponse::Done(changes) if changes.is_empty() && is_outcome_unknown => println!("The change is complete."),
         AdminResponse::Done(changes) if changes.is_empty() => println!("No changes."),
         AdminResponse::Done(changes) => println!("{}", changes.join("\n")),
         response => return Err(build_response_error(&response)),

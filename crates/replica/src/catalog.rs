@@ -49,6 +49,17 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), StartError> {
     Catalog::load_genesis(genesis).map(|_| ())
 }
 
+/// Returns those of `changes`, which follow `previous_version`, that follow `version`. There are none after a gap.
+pub(crate) fn select_new_changes(
+    version: u32,
+    previous_version: u32,
+    changes: Vec<CatalogChange>,
+) -> impl Iterator<Item = CatalogChange> {
+    changes
+        .into_iter()
+        .skip(version.checked_sub(previous_version).map_or(usize::MAX, |known_count| known_count as usize))
+}
+
 impl Catalog {
     /// Returns the catalog, the membership and the empty store of a new cluster.
     pub fn load_genesis(genesis: &Genesis) -> Result<(Catalog, Membership, Store), StartError> {
@@ -161,6 +172,11 @@ impl Catalog {
             CatalogChange::Void => {}
             CatalogChange::Schema(changes) => apply_schema_changes(changes, store),
             CatalogChange::Activate { changes, frontier } => {
+                for change in changes {
+                    if let SchemaChange::ActivateGroup { trigger, group } = change {
+                        store.stop_marking(trigger, group);
+                    }
+                }
                 self.deferred_activations.push((frontier.clone(), changes.clone()))
             }
             CatalogChange::AddReplicas(added) if self.validate_members(added).is_ok() => {

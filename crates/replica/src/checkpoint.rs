@@ -38,7 +38,6 @@ struct RunningCheckpoint {
     /// `None` once the last chunk is issued, or after an error.
     scan: Option<ScanId>,
     frontier: Frontier,
-    catalog_version: u32,
     table_version: u64,
     pending_command_count: usize,
     next_step_at: Micros,
@@ -58,6 +57,8 @@ pub(crate) struct Checkpointer {
     due_at: Option<Micros>,
     retry_at: Micros,
     checkpointed_version: u64,
+    /// The number of keyspaces that were retired when the last checkpoint began.
+    retired_keyspace_count: usize,
     /// The size of the log records written since the last checkpoint began.
     log_growth: u64,
     checkpoint_count: u64,
@@ -73,6 +74,7 @@ impl Checkpointer {
             due_at: None,
             retry_at: 0,
             checkpointed_version: 0,
+            retired_keyspace_count: 0,
             log_growth: 0,
             checkpoint_count: 0,
             checkpoint_interval_ms: settings.checkpoint_interval_ms,
@@ -99,7 +101,8 @@ impl Checkpointer {
         if self.running.is_some()
             || state.is_installing()
             || state.get_time() < self.retry_at
-            || self.checkpointed_version == state.get_table().get_version()
+            || (self.checkpointed_version == state.get_table().get_version()
+                && self.retired_keyspace_count == state.get_store().get_schema().count_retired_keyspaces())
         {
             return;
         }
@@ -122,6 +125,12 @@ impl Checkpointer {
     fn begin_checkpoint(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.due_at = None;
         self.log_growth = 0;
+        let retired_keyspace_count = state.get_store().get_schema().count_retired_keyspaces();
+        if std::mem::replace(&mut self.retired_keyspace_count, retired_keyspace_count) != retired_keyspace_count {
+            // The last checkpoint and the log have retired keys, and an idle log would never fill its segment.
+            self.checkpointed_version = 0;
+            outbox.rotate_log_files(state.get_catalog());
+        }
         let (scan, position) = state.begin_snapshot(0);
         let header = CheckpointHeader {
             catalog: state.get_catalog().get_changes().to_vec(),
@@ -131,7 +140,6 @@ impl Checkpointer {
         let running = self.running.insert(RunningCheckpoint {
             scan: Some(scan),
             frontier: state.get_table().get_frontier(),
-            catalog_version: state.get_catalog().get_version(),
             table_version: state.get_table().get_version(),
             pending_command_count: 0,
             next_step_at: state.get_time(),
@@ -196,6 +204,6 @@ impl Checkpointer {
         self.checkpoint_count += 1;
         self.checkpointed_version = finished.table_version;
         state.handle_checkpoint(finished.frontier);
-        outbox.truncate_catalog_records(finished.catalog_version);
+        outbox.compact_catalog_records(state.get_catalog());
     }
 }

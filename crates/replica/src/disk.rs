@@ -14,7 +14,7 @@ use crate::catalog::CatalogChange;
 use crate::wire::encode_value;
 
 /// Groups the catalog records of the log. Their sequence is the catalog version.
-pub(crate) const CATALOG_STREAM: StreamId = StreamId(u64::MAX);
+const CATALOG_STREAM: StreamId = StreamId(u64::MAX);
 
 /// The payload of a log record.
 #[derive(Debug, Serialize, Deserialize)]
@@ -25,6 +25,11 @@ pub(crate) enum LogPayload {
         record: Record,
     },
     Catalog(Vec<CatalogChange>),
+    /// The changes after `previous_version`. Earlier records of the log have the others.
+    CatalogSuffix {
+        previous_version: u32,
+        changes: Vec<CatalogChange>,
+    },
 }
 
 impl LogPayload {
@@ -37,6 +42,9 @@ impl LogPayload {
         let (stream, sequence) = match self {
             LogPayload::Replication { record, .. } => record.get_position(),
             LogPayload::Catalog(changes) => (CATALOG_STREAM, changes.len() as u64),
+            LogPayload::CatalogSuffix { previous_version, changes } => {
+                (CATALOG_STREAM, u64::from(*previous_version) + changes.len() as u64)
+            }
         };
         LogRecord { stream: stream.0, sequence, payload: encode_value(self) }
     }
@@ -47,8 +55,13 @@ pub struct LogCommand(pub(crate) LogAction);
 
 #[derive(Debug)]
 pub(crate) enum LogAction {
-    Append { payload: LogPayload, ticket: SyncTicket },
+    Append {
+        payload: LogPayload,
+        ticket: SyncTicket,
+    },
     Truncate(Frontier),
+    /// Lets truncation delete every file that has a record so far. A `Catalog` record must follow.
+    RotateFiles,
 }
 
 impl LogCommand {
@@ -80,6 +93,8 @@ pub(crate) enum DiskOutcome {
     /// On success, the highest ticket of the synced records.
     Log {
         result: Result<SyncTicket, String>,
+        /// The catalog version that this process has synced.
+        catalog_version: u32,
         log_bytes: u64,
         written_bytes: u64,
     },
@@ -96,11 +111,14 @@ pub struct LogWorker {
     log: Log,
     /// The position up to which each stream's records are obsolete.
     truncated: BTreeMap<u64, u64>,
+    catalog_version: u32,
+    /// The newest record of removals, which is never truncated.
+    removal_record: Option<LogPayload>,
 }
 
 impl LogWorker {
     pub(crate) fn new(log: Log) -> LogWorker {
-        LogWorker { log, truncated: BTreeMap::new() }
+        LogWorker { log, truncated: BTreeMap::new(), catalog_version: 0, removal_record: None }
     }
 
     /// Executes all `commands` with one sync. Pass every queued command, for group commit.
@@ -109,12 +127,34 @@ impl LogWorker {
         let mut highest_ticket = 0;
         let mut is_truncated = false;
         let mut cumulative_indexes = Vec::new();
+        let mut catalog_version = self.catalog_version;
         for command in commands {
             match command.0 {
                 LogAction::Append { payload, ticket } => {
                     cumulative_indexes.extend(payload.is_cumulative().then_some(records.len()));
                     records.push(payload.encode());
                     highest_ticket = highest_ticket.max(ticket);
+                    match payload {
+                        LogPayload::Catalog(changes) => catalog_version = changes.len() as u32,
+                        LogPayload::CatalogSuffix { previous_version, changes }
+                            if previous_version == catalog_version =>
+                        {
+                            catalog_version += changes.len() as u32
+                        }
+                        LogPayload::Replication { record: Record::Removed(_), .. } => {
+                            self.removal_record = Some(payload)
+                        }
+                        _ => {}
+                    }
+                }
+                LogAction::RotateFiles => {
+                    if let Err(error) = self.log.rotate_files() {
+                        tracing::warn!(%error, "cannot delete spare log segments");
+                    }
+                    if let Some(payload) = &self.removal_record {
+                        cumulative_indexes.push(records.len());
+                        records.push(payload.encode());
+                    }
                 }
                 LogAction::Truncate(frontier) => {
                     is_truncated = true;
@@ -126,15 +166,23 @@ impl LogWorker {
             }
         }
         let result = self.log.append_and_sync(&records).map(|()| highest_ticket).map_err(|error| error.to_string());
-        for index in cumulative_indexes.into_iter().filter(|_| result.is_ok()) {
-            self.log.supersede_records(records[index].stream, records[index].sequence);
+        if result.is_ok() {
+            self.catalog_version = catalog_version;
+            for index in cumulative_indexes {
+                self.log.supersede_records(records[index].stream, records[index].sequence);
+            }
         }
         let is_obsolete = |stream, sequence| sequence <= self.truncated.get(&stream).copied().unwrap_or(0);
         if is_truncated && let Err(error) = self.log.delete_segments(is_obsolete) {
             tracing::warn!(%error, "cannot delete log segments");
         }
         let written_bytes = records.iter().map(|record| record.payload.len() as u64).sum();
-        DiskEvent(DiskOutcome::Log { result, log_bytes: self.log.get_size(), written_bytes })
+        DiskEvent(DiskOutcome::Log {
+            result,
+            catalog_version: self.catalog_version,
+            log_bytes: self.log.get_size(),
+            written_bytes,
+        })
     }
 }
 

@@ -8,7 +8,7 @@ use latchdb_replication::{self as replication, SyncTicket};
 use latchdb_stream::Record;
 
 use crate::catalog::Catalog;
-use crate::disk::{CATALOG_STREAM, CheckpointAction, CheckpointCommand, LogAction, LogCommand, LogPayload};
+use crate::disk::{CheckpointAction, CheckpointCommand, LogAction, LogCommand, LogPayload};
 use crate::interface::{Output, RequestId};
 use crate::state::ReplicatedState;
 use crate::wire::{MessageHeader, PeerMessage};
@@ -18,6 +18,8 @@ pub(crate) struct Outbox {
     outputs: VecDeque<Output>,
     /// The catalog version of the newest record in the log.
     logged_catalog_version: u32,
+    synced_catalog_version: u32,
+    has_catalog_suffixes: bool,
     /// The length of the last `Output::Members`.
     announced_member_count: usize,
     peer_bytes_sent: u64,
@@ -93,15 +95,30 @@ impl Outbox {
     /// Writes `record` to the log, after the catalog that its replay needs.
     fn append_record(&mut self, catalog: &Catalog, record: Record, ticket: SyncTicket) {
         let catalog_version = catalog.get_version();
-        if self.logged_catalog_version < catalog_version {
-            self.logged_catalog_version = catalog_version;
-            let payload = LogPayload::Catalog(catalog.get_changes().to_vec());
-            self.issue_log_command(LogAction::Append { payload, ticket: 0 });
-        }
+        self.sync_catalog(catalog);
         self.issue_log_command(LogAction::Append {
             payload: LogPayload::Replication { catalog_version, record },
             ticket,
         });
+    }
+
+    /// Logs the changes of `catalog` that are not logged. Returns whether all are on disk.
+    pub fn sync_catalog(&mut self, catalog: &Catalog) -> bool {
+        let previous_version = std::mem::replace(&mut self.logged_catalog_version, catalog.get_version());
+        if previous_version < catalog.get_version() {
+            let changes = catalog.get_changes()[previous_version as usize..].to_vec();
+            self.has_catalog_suffixes = previous_version > 0;
+            let payload = match previous_version {
+                0 => LogPayload::Catalog(changes),
+                _ => LogPayload::CatalogSuffix { previous_version, changes },
+            };
+            self.issue_log_command(LogAction::Append { payload, ticket: 0 });
+        }
+        self.synced_catalog_version == catalog.get_version()
+    }
+
+    pub fn handle_catalog_sync(&mut self, catalog_version: u32) {
+        self.synced_catalog_version = catalog_version;
     }
 
     /// A failed write may have lost the catalog record, so the next record repeats it.
@@ -109,10 +126,23 @@ impl Outbox {
         self.logged_catalog_version = 0;
     }
 
-    /// The newest catalog record stays, so that the log can be replayed even if the checkpoint is corrupt.
-    pub fn truncate_catalog_records(&mut self, checkpointed_version: u32) {
-        let superseded = checkpointed_version.min(self.logged_catalog_version).saturating_sub(1);
-        self.issue_log_command(LogAction::Truncate(Frontier::from(vec![(CATALOG_STREAM, u64::from(superseded))])));
+    /// Replaces the catalog's records with one, so that they keep no old segment from deletion. That one stays, so that
+    /// the log can be replayed even if the checkpoint is corrupt.
+    pub fn compact_catalog_records(&mut self, catalog: &Catalog) {
+        if self.has_catalog_suffixes {
+            self.rewrite_catalog(catalog);
+        }
+        self.issue_log_command(LogAction::Truncate(Frontier::default()));
+    }
+
+    pub fn rotate_log_files(&mut self, catalog: &Catalog) {
+        self.issue_log_command(LogAction::RotateFiles);
+        self.rewrite_catalog(catalog);
+    }
+
+    fn rewrite_catalog(&mut self, catalog: &Catalog) {
+        self.logged_catalog_version = 0;
+        self.sync_catalog(catalog);
     }
 
     fn issue_log_command(&mut self, action: LogAction) {

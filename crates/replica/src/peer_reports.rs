@@ -11,7 +11,7 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::wire::{PeerMessage, PeerReport};
 
-const REQUEST_INTERVAL: Micros = 100 * MILLISECOND;
+pub(crate) const REQUEST_INTERVAL: Micros = 100 * MILLISECOND;
 
 /// Repeats its request to each member until that member sends a report that `is_sufficient`.
 pub(crate) struct ReportCollector {

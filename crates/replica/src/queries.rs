@@ -14,6 +14,8 @@ use crate::state::ReplicatedState;
 
 /// How long a request waits for a replica that is behind its token, unless its `WAIT` is longer.
 const LAG_TIMEOUT: Micros = 2 * SECOND;
+/// No watch reports that a feed has an event to deliver again, or that this replica was cut off.
+const FEED_POLL_INTERVAL: Micros = SECOND;
 /// A batch that a session has waited this long for is no longer on its way by broadcast.
 const FETCH_DELAY: Micros = 300 * MILLISECOND;
 /// About half a millisecond of evaluation, for each queue. An element of a list costs about as much as a query.
@@ -285,7 +287,8 @@ impl QueryPipeline {
         let Some(request) = find_request(&mut self.open, entry) else { return };
         let (id, _) = entry;
         let is_waiting = state.get_time() < request.wait_until;
-        let (results, list_size) = state.evaluate_queries(&request.queries, is_waiting.then_some(&mut request.watches));
+        let (mut results, list_size) =
+            state.evaluate_queries(&request.queries, is_waiting.then_some(&mut request.watches));
         *cost += request.queries.get_count() + list_size as u32;
         if !std::mem::replace(&mut request.is_evaluated, true) {
             self.query_count += u64::from(request.queries.get_count());
@@ -307,8 +310,22 @@ impl QueryPipeline {
         if is_lagging && !is_waiting {
             state.evaluate_queries(&request.queries, Some(&mut request.watches));
         }
+        let is_empty_page = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if events.is_empty());
+        let has_empty_page = results.iter().any(is_empty_page);
+        if has_empty_page && state.get_replicator().is_in_minority() {
+            let message =
+                "this replica reaches only a minority of its region, and may lack events: try another replica";
+            let error = CommandError::new(ErrorCode::Lagging, message);
+            // Client libraries repeat a request that fails as a whole at another replica.
+            if results.iter().all(is_empty_page) {
+                self.open.remove(&id);
+                return outbox.send_response(state, id, ResponseBody::Failed(error));
+            }
+            results.iter_mut().filter(|result| is_empty_page(result)).for_each(|result| *result = Err(error.clone()));
+        }
         if is_lagging || (is_waiting && results.iter().any(|result| result.as_ref().is_ok_and(Answer::is_undecided))) {
             let deadline = if is_lagging { request.lag_until } else { request.wait_until };
+            let deadline = if has_empty_page { deadline.min(state.get_time() + FEED_POLL_INTERVAL) } else { deadline };
             request.deadline = Some(deadline);
             self.deadlines.insert((deadline, id));
             for &watch in &request.watches {

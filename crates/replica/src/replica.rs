@@ -277,13 +277,15 @@ impl Replica {
             return;
         }
         match message {
-            PeerMessage::Catalog(changes) => {
-                state.extend_catalog(changes);
+            PeerMessage::Catalog { previous_version, changes } => {
+                state.extend_catalog(previous_version, changes);
                 self.handle_catalog_changes();
             }
             _ if header.catalog_version > state.get_catalog().get_version() => self.postpone_message(source, encoded),
             PeerMessage::RequestCatalog => {
-                outbox.send_message(state, source, PeerMessage::Catalog(state.get_catalog().get_changes().to_vec()))
+                let previous_version = header.catalog_version;
+                let changes = state.get_catalog().get_changes()[previous_version as usize..].to_vec();
+                outbox.send_message(state, source, PeerMessage::Catalog { previous_version, changes })
             }
             PeerMessage::Replication(message) => state.handle_message(source, message),
             PeerMessage::Delta(message) => {
@@ -315,6 +317,12 @@ impl Replica {
                 self.operations.handle_report(source, id, &report);
                 self.removals.handle_report(source, id, &report);
                 self.backups.handle_report(state, source, id, &report);
+            }
+            PeerMessage::RequestStreams { id, old_event_check } => {
+                self.operations.handle_stream_request(state, outbox, &mut self.updates, source, id, old_event_check)
+            }
+            PeerMessage::ReportStreams { id, report } => {
+                self.operations.handle_stream_report(state, source, id, &report)
             }
             PeerMessage::ReportDigest { position_hash, digest } => {
                 if !self.deltas.is_receiving() {
@@ -352,7 +360,8 @@ impl Replica {
         let Replica { state, outbox, alarms, .. } = self;
         match event.0 {
             DiskOutcome::Checkpoint(result) => self.checkpointer.handle_completion(state, outbox, alarms, result),
-            DiskOutcome::Log { result, log_bytes, written_bytes } => {
+            DiskOutcome::Log { result, catalog_version, log_bytes, written_bytes } => {
+                outbox.handle_catalog_sync(catalog_version);
                 self.log_bytes = log_bytes;
                 self.log_bytes_written += written_bytes;
                 self.checkpointer.record_log_write(written_bytes);
@@ -405,7 +414,7 @@ impl Replica {
         self.operations.run_timers(state, outbox, &mut self.updates);
         self.removals.run_timers(state, outbox);
         self.backups.run_timers(state, outbox);
-        self.updates.is_memory_exhausted = check_memory(state, alarms, self.settings.memory_limit_bytes);
+        self.updates.memory_pressure = check_memory(state, alarms, self.settings.memory_limit_bytes);
         self.deltas.run_timers(&mut RepairHost { state, outbox });
         self.auditor.run_timers(state, outbox, self.deltas.is_idle());
         // A replica that has caught up may be the second copy of batches that its disk had lost.

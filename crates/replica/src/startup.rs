@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::alarms::Alarms;
-use crate::catalog::{Catalog, CatalogChange};
+use crate::catalog::{Catalog, CatalogChange, select_new_changes};
 use crate::checkpoint::CheckpointHeader;
 use crate::disk::LogPayload;
 use crate::genesis::{Genesis, StartError};
@@ -144,8 +144,10 @@ pub(crate) fn load_state(
     let (log, mut corruptions) =
         Log::open(directory.clone(), log_options, |record| match postcard::from_bytes(&record.payload) {
             Ok(LogPayload::Replication { catalog_version, record }) => records.push((catalog_version, record)),
-            Ok(LogPayload::Catalog(changes)) if changes.len() > catalog.len() => catalog = changes,
-            Ok(LogPayload::Catalog(_)) => {}
+            Ok(LogPayload::Catalog(changes)) => catalog.extend(select_new_changes(catalog.len() as u32, 0, changes)),
+            Ok(LogPayload::CatalogSuffix { previous_version, changes }) => {
+                catalog.extend(select_new_changes(catalog.len() as u32, previous_version, changes))
+            }
             Err(_) => malformed_count += 1,
         })?;
 

@@ -99,6 +99,7 @@ pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Sta
         frontier_stream_count: table.list_active_streams().count() as u64,
         seal_blockers: list_seal_blockers(state, blocked_timestamp, None),
         members: list_member_statuses(state),
+        feed_backlogs: state.get_store().list_backlogs().collect(),
         ..Status::default()
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{CommandError, ErrorCode, PackedUpdates, RegionId, StreamId};
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
-use latchdb_store::{Exception, WriterOwner};
+use latchdb_store::{Exception, MemoryPressure, WriterOwner};
 use latchdb_stream::{BatchOutcome, Scope};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -64,7 +64,7 @@ pub(crate) struct UpdatePipeline {
     next_retry_at: Micros,
     behind_watermark_since: Option<Micros>,
     retried_version: u64,
-    pub is_memory_exhausted: bool,
+    pub memory_pressure: MemoryPressure,
     max_queue_bytes: usize,
     /// Replaces `QUEUE_TIMEOUT` under sustained overload.
     overload_timeout: Micros,
@@ -89,7 +89,7 @@ impl UpdatePipeline {
             next_retry_at: 0,
             behind_watermark_since: None,
             retried_version: 0,
-            is_memory_exhausted: false,
+            memory_pressure: MemoryPressure::Normal,
             forwarder: Forwarder::new(random),
             max_queue_bytes: settings.update_queue_bytes,
             overload_timeout: settings.overload_queue_timeout_ms.saturating_mul(MILLISECOND).min(QUEUE_TIMEOUT),
@@ -236,7 +236,7 @@ impl UpdatePipeline {
             {
                 update_count += part.updates.get_count();
                 let permissions = UpdatePermissions {
-                    may_allocate: !self.is_memory_exhausted || part.is_privileged,
+                    memory_pressure: self.memory_pressure,
                     is_privileged: part.is_privileged,
                     is_baseline: part.is_baseline,
                 };

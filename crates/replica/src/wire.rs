@@ -1,7 +1,7 @@
 //! The encoding of peer messages. The transport adds framing, checksums and the wire version.
 
 use bytes::Bytes;
-use latchdb_command::{CommandError, Frontier, ReplicaId};
+use latchdb_command::{CommandError, Frontier, ReplicaId, StreamId};
 use latchdb_repair::DeltaMessage;
 use latchdb_replication::{Lane, Message};
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,11 @@ pub(crate) struct MessageHeader<'a> {
 pub(crate) enum PeerMessage {
     Replication(Message),
     RequestCatalog,
-    Catalog(Vec<CatalogChange>),
+    /// The changes after `previous_version`, which the requester had.
+    Catalog {
+        previous_version: u32,
+        changes: Vec<CatalogChange>,
+    },
     /// Packed updates for the process `incarnation`, which is in their home region or owns their writer. `id` increases
     /// within the process `issuer`.
     Forward {
@@ -57,6 +61,32 @@ pub(crate) enum PeerMessage {
         id: u64,
         report: PeerReport,
     },
+    /// Asks for a `ReportStreams`, after the receiver has synced its catalog and passes `old_event_check`.
+    RequestStreams {
+        id: u64,
+        old_event_check: Option<OldEventCheck>,
+    },
+    ReportStreams {
+        id: u64,
+        report: StreamReport,
+    },
+}
+
+/// A replica passes once it has applied `frontier`, and knows of no unacknowledged old event of these groups.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct OldEventCheck {
+    pub group_indexes: Vec<u32>,
+    pub frontier: Frontier,
+}
+
+/// The streams in which a member knows that updates may have been accepted.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StreamReport {
+    pub frontier: Frontier,
+    /// The open streams in its log.
+    pub held_streams: Vec<StreamId>,
+    /// The last batch of its own stream. It validates later ones under the catalog of this message, or a newer one.
+    pub last_appended: Option<(StreamId, u64)>,
 }
 
 /// The state of a peer at some time after the first `RequestReport`.

@@ -104,6 +104,10 @@ impl Schema {
         &self.groups
     }
 
+    pub fn count_retired_keyspaces(&self) -> usize {
+        self.retired_counts.keyspace_count
+    }
+
     /// Also finds a retired keyspace.
     pub fn find_keyspace(&self, name: &[u8]) -> Option<&Keyspace> {
         self.keyspace_indexes.get(name).map(|&index| &self.keyspaces[index as usize])

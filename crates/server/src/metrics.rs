@@ -138,6 +138,12 @@ fn build_status_registry(status: &Status, engine: &EngineHandle) -> Registry {
     for (name, help, lag_ms) in lags {
         registry.register(name, help, ConstGauge::new(lag_ms.unwrap_or(0) as f64 / 1e3));
     }
+    let backlogs = Family::<[(&str, String); 2], Gauge>::default();
+    for backlog in &status.feed_backlogs {
+        let labels = [("trigger", backlog.trigger.clone()), ("group", backlog.group.clone())];
+        backlogs.get_or_create(&labels).set(backlog.event_count as i64);
+    }
+    registry.register("feed_backlog", "Events that have fired and are not acknowledged", backlogs);
     for (name, value) in list_counters(status) {
         let help = format!("Total of {} since the process started", name.replace('_', " "));
         registry.register(name, help, ConstCounter::new(value));

@@ -142,6 +142,13 @@ impl Log {
         Ok(ActiveSegment { segment, synced_length: HEADER_BYTES as u64 })
     }
 
+    /// Ends the current segment, and excludes every existing file from reuse. Once `delete_segments` has deleted them, no
+    /// file has any byte of the records so far.
+    pub fn rotate_files(&mut self) -> io::Result<()> {
+        self.active = None;
+        self.pool.discard_spares()
+    }
+
     /// Declares that the records of `stream` up to `sequence` are replaced by one that the last successful
     /// `append_and_sync` wrote, so that they keep no earlier segment from deletion. Call it right after that append.
     pub fn supersede_records(&mut self, stream: u64, sequence: u64) {

@@ -45,6 +45,8 @@ struct Preparer {
     next_number: u64,
     next_capacity: u64,
     spare_names: Vec<String>,
+    /// Segments with a lower number are deleted instead of reused.
+    first_reusable_number: u64,
 }
 
 impl Preparer {
@@ -88,7 +90,10 @@ impl Preparer {
         let mut new_spare_names = Vec::new();
         for RetiredSegment { number, size } in segments {
             let name = format_segment_name(number);
-            if size == self.segment_bytes && self.spare_names.len() + new_spare_names.len() < MAX_SPARE_COUNT {
+            if size == self.segment_bytes
+                && number >= self.first_reusable_number
+                && self.spare_names.len() + new_spare_names.len() < MAX_SPARE_COUNT
+            {
                 let spare_name = format_spare_name(number);
                 self.file_system.rename_file(&name, &spare_name)?;
                 new_spare_names.push(spare_name);
@@ -101,6 +106,13 @@ impl Preparer {
         self.spare_names.append(&mut new_spare_names);
         Ok(())
     }
+
+    /// The next segment is small, because an append waits for it.
+    fn discard_spares(&mut self) -> io::Result<()> {
+        self.first_reusable_number = self.next_number;
+        self.next_capacity = INITIAL_SEGMENT_BYTES.min(self.segment_bytes);
+        self.spare_names.drain(..).try_for_each(|name| self.file_system.remove_file(&name))
+    }
 }
 
 pub(crate) struct RetiredSegment {
@@ -112,6 +124,7 @@ pub(crate) struct RetiredSegment {
 enum Job {
     Prepare,
     Retire(Vec<RetiredSegment>),
+    DiscardSpares,
 }
 
 struct PreparerThread {
@@ -129,13 +142,16 @@ impl PreparerThread {
         let (error_sender, retire_errors) = mpsc::sync_channel(1);
         let thread = thread::Builder::new().name("log-segments".into()).spawn(move || {
             for job in jobs {
-                match job {
-                    Job::Prepare => drop(prepared_sender.send(preparer.prepare_segment())),
-                    Job::Retire(segments) => {
-                        if let Err(error) = preparer.retire_segments(segments) {
-                            let _ = error_sender.try_send(error);
-                        }
+                let result = match job {
+                    Job::Prepare => {
+                        let _ = prepared_sender.send(preparer.prepare_segment());
+                        continue;
                     }
+                    Job::Retire(segments) => preparer.retire_segments(segments),
+                    Job::DiscardSpares => preparer.discard_spares(),
+                };
+                if let Err(error) = result {
+                    let _ = error_sender.try_send(error);
                 }
             }
         })?;
@@ -181,7 +197,14 @@ impl SegmentPool {
         }
         let is_deterministic = file_system.is_deterministic();
         let next_capacity = INITIAL_SEGMENT_BYTES.min(segment_bytes);
-        let preparer = Preparer { file_system, segment_bytes, next_number, next_capacity, spare_names: Vec::new() };
+        let preparer = Preparer {
+            file_system,
+            segment_bytes,
+            next_number,
+            next_capacity,
+            spare_names: Vec::new(),
+            first_reusable_number: 0,
+        };
         Ok(SegmentPool(match is_deterministic {
             true => Executor::Inline(preparer),
             false => Executor::Background(PreparerThread::spawn(preparer)?),
@@ -207,6 +230,18 @@ impl SegmentPool {
                     result.ok()?.ok()
                 }
             },
+        }
+    }
+
+    /// Deletes the spares and the prepared segment, which may be a reused one. No earlier segment is reused afterwards.
+    pub fn discard_spares(&mut self) -> io::Result<()> {
+        match &mut self.0 {
+            Executor::Inline(preparer) => preparer.discard_spares(),
+            Executor::Background(thread) => {
+                thread.submit_job(Job::DiscardSpares);
+                let PreparedSegment { number, capacity: size, .. } = thread.wait_for_segment()?;
+                self.retire_segments(vec![RetiredSegment { number, size }])
+            }
         }
     }
 

@@ -13,6 +13,16 @@ use crate::store::{build_key_error, convert_type_error};
 use crate::writers::{DotValidator, StreamSuccession, WriterOwner, compute_fingerprint};
 use crate::{GROUP_LENGTH, Store};
 
+/// Which updates that allocate memory are refused with `OVERLOADED`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemoryPressure {
+    Normal,
+    /// Those to keyspaces that have neither triggers nor seals.
+    High,
+    /// All of them.
+    Exhausted,
+}
+
 /// What the origin knows when it validates updates.
 pub struct OriginContext<'a> {
     pub region: RegionId,
@@ -25,8 +35,7 @@ pub struct OriginContext<'a> {
     pub is_admitted_globally: bool,
     /// Whether the stream may carry updates to sealable keyspaces whose home is `region`.
     pub is_admitted_regionally: bool,
-    /// Whether updates that allocate memory are refused with `OVERLOADED`.
-    pub is_memory_exhausted: bool,
+    pub memory_pressure: MemoryPressure,
     /// Whether the request comes from the replica itself: it may name `$catalog` and acknowledge inactive groups.
     pub is_privileged: bool,
     /// Whether each update also acknowledges the events that it would fire by itself, in the same delta.
@@ -179,7 +188,9 @@ impl Preparation<'_> {
         // An increment of 0 changes no key.
         let is_changing_key = !matches!(lattice_update, lattice::Update::Increment { amount: 0, .. });
         if is_changing_key
-            && (keyspace.definition.is_sealable || keyspace.definition.is_retiring || self.context.is_memory_exhausted)
+            && (keyspace.definition.is_sealable
+                || keyspace.definition.is_retiring
+                || self.context.memory_pressure != MemoryPressure::Normal)
         {
             self.admit_update(update, keyspace, &keyspace.read_key(target))?;
         }
@@ -257,7 +268,12 @@ impl Preparation<'_> {
         {
             return Err(Exception::Deferred);
         }
-        if context.is_memory_exhausted && !context.is_privileged && is_allocating(update, keyspace.get_type(), cell) {
+        let is_growth_refused = match context.memory_pressure {
+            MemoryPressure::Normal => false,
+            MemoryPressure::High => !keyspace.definition.is_sealable && keyspace.triggers.is_empty(),
+            MemoryPressure::Exhausted => true,
+        };
+        if is_growth_refused && !context.is_privileged && is_allocating(update, keyspace.get_type(), cell) {
             return Err(reject_update(ErrorCode::Overloaded, update.key, "cannot grow: the memory limit is reached"));
         }
         if keyspace.definition.is_sealable {

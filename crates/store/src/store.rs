@@ -220,7 +220,7 @@ impl Store {
         }
     }
 
-    fn remove_inactive_groups(&mut self, is_selected: impl FnMut(&mut InactiveGroup) -> bool) {
+    pub(crate) fn remove_inactive_groups(&mut self, is_selected: impl FnMut(&mut InactiveGroup) -> bool) {
         for group in self.inactive_groups.extract_if(.., is_selected) {
             self.maintenance.release_value(group.marked_keys.into());
         }

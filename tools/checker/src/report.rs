@@ -54,6 +54,10 @@ define_checks! {
         "A feed delivers a key, and FEEDACK accepts it, only if the trigger can have fired.";
     FeedsAreComplete, "feeds_are_complete", "feeds", "A scan delivers every fired event that is not acknowledged.";
     FeedEventIdsAreStable, "feed_event_ids_are_stable", "feeds", "An event has one ID, which no other key has.";
+    OldEventsAreExcluded, "old_events_are_excluded", "feeds",
+        "A group without backfill receives no event of a key whose updates all preceded it.";
+    RetirementPreservesEvents, "retirement_preserves_events", "schema",
+        "A retirement that may not discard events succeeds only if every event was acknowledged.";
     RetirementIsJustified, "retirement_is_justified", "schema", "RETIRED is returned only after a retirement.";
     RetirementPersists, "retirement_persists", "schema", "After convergence, a retired keyspace answers RETIRED.";
     RepliesAreWellFormed, "replies_are_well_formed", "types",

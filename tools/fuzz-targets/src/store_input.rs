@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use latchdb_command::{ClusterId, PackedQueries, PackedUpdates, RegionId, RegionSet, StreamId, WriterId};
 use latchdb_schema::{Schema, SchemaChange};
-use latchdb_store::{Delta, DeltaBuilder, OriginContext, SnapshotStep, Store};
+use latchdb_store::{Delta, DeltaBuilder, MemoryPressure, OriginContext, SnapshotStep, Store};
 
 use crate::parts::{join_parts, split_parts};
 use crate::samples::{QUERIES, REGIONS, SCHEMA, UPDATES, pack_commands};
@@ -40,7 +40,7 @@ pub(crate) fn prepare_delta(store: &mut Store, updates: &PackedUpdates) -> Vec<u
         replica_regions: &[RegionId(0), RegionId(1)],
         is_admitted_globally: true,
         is_admitted_regionally: true,
-        is_memory_exhausted: false,
+        memory_pressure: MemoryPressure::Normal,
         is_privileged: false,
         is_baseline: false,
     };

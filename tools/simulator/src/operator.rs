@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use latchdb_checker::history::{Event, Outcome, Retirement};
+use latchdb_checker::history::{Event, GroupAddition, Outcome, Retirement};
 use latchdb_command::ErrorCode;
 use latchdb_command::admin::{AdminRequest, MemberDefinition};
 use latchdb_replica::RequestId;
@@ -13,7 +13,7 @@ use crate::scenario::{HOME_REGION, define_member};
 use crate::time::{MILLISECOND, Micros};
 use crate::violation::{Violation, ensure};
 use crate::workload::Clients;
-use crate::workload::keyspaces::{Keyspace, RIVAL_KEYSPACES};
+use crate::workload::keyspaces::{ADDED_FEED_GROUP, Keyspace, RIVAL_KEYSPACES};
 
 const MAX_ATTEMPT_COUNT: u32 = 4;
 
@@ -40,6 +40,8 @@ pub const OPERATION_KINDS: &[OperationKind] = &[
 pub struct Task {
     request: AdminRequest,
     new_keyspace: Option<&'static Keyspace>,
+    /// The keyspace whose triggers get `ADDED_FEED_GROUP`.
+    extended_keyspace: Option<&'static Keyspace>,
     /// The region whose replicas receive the request, as long as it has any.
     region: Option<usize>,
     attempt_count: u32,
@@ -47,7 +49,32 @@ pub struct Task {
 
 impl Task {
     fn new(request: AdminRequest) -> Task {
-        Task { request, new_keyspace: None, region: None, attempt_count: 0 }
+        Task { request, new_keyspace: None, extended_keyspace: None, region: None, attempt_count: 0 }
+    }
+
+    /// Returns what the history records of one attempt.
+    fn list_events(&self, invoke_us: Micros, complete_us: Micros, outcome: Outcome) -> Vec<Event> {
+        match (&self.request, self.extended_keyspace) {
+            (AdminRequest::RetireKeyspace { keyspace, discard_events }, _) => {
+                let (keyspace, preserves_events) = (keyspace.clone(), !discard_events);
+                vec![Event::Retirement(Retirement { keyspace, preserves_events, invoke_us, complete_us, outcome })]
+            }
+            (&AdminRequest::ApplySchema { backfill: Some(has_backfill), .. }, Some(keyspace)) => {
+                let create_event = |&(trigger, _): &(&str, &str)| {
+                    let (trigger, group, outcome) = (trigger.to_owned(), ADDED_FEED_GROUP.to_owned(), outcome.clone());
+                    Event::GroupAddition(GroupAddition {
+                        trigger,
+                        group,
+                        has_backfill,
+                        invoke_us,
+                        complete_us,
+                        outcome,
+                    })
+                };
+                keyspace.triggers.iter().map(create_event).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 }
 
@@ -112,12 +139,20 @@ impl Operator {
             OperationKind::AddFeedGroup => {
                 let candidates = clients.list_keyspaces().filter(|keyspace| !keyspace.triggers.is_empty());
                 let Some(keyspace) = self.random.choose_from(candidates) else { return Vec::new() };
-                let schema = keyspace.format_toml(HOME_REGION).replace("groups = [", "groups = [\"auditor\", ");
-                AdminRequest::ApplySchema { schema, backfill: Some(self.random.draw_percent(50)) }
+                // A second operator may repeat the change with the other choice.
+                let create_task = |_| {
+                    let schema = keyspace.format_extended_toml(HOME_REGION);
+                    let request = AdminRequest::ApplySchema { schema, backfill: Some(self.random.draw_percent(40)) };
+                    Task { extended_keyspace: Some(keyspace), ..Task::new(request) }
+                };
+                return (0..2).map(create_task).collect();
             }
             OperationKind::RetireKeyspace => {
                 let keyspace = self.random.choose_from(clients.list_keyspaces()).expect("a workload has keyspaces");
-                AdminRequest::RetireKeyspace { keyspace: keyspace.name.to_owned() }
+                AdminRequest::RetireKeyspace {
+                    keyspace: keyspace.name.to_owned(),
+                    discard_events: self.random.draw_percent(50),
+                }
             }
         };
         vec![Task::new(request)]
@@ -178,16 +213,12 @@ impl Operator {
             Reply::ConnectionRefused => Some(ErrorCode::Refused),
             Reply::ConnectionLost | Reply::Response(_) => Some(ErrorCode::Unknown),
         };
-        if let AdminRequest::RetireKeyspace { keyspace } = &task.request {
-            let outcome = match error_code {
-                None => Outcome::Acknowledged,
-                Some(ErrorCode::Unknown) => Outcome::Unknown("UNKNOWN".to_owned()),
-                Some(code) => Outcome::Refused(code.as_str().to_owned()),
-            };
-            let retirement =
-                Retirement { keyspace: keyspace.clone(), invoke_us, complete_us: cluster.get_time(), outcome };
-            clients.history.push(Event::Retirement(retirement));
-        }
+        let outcome = match error_code {
+            None => Outcome::Acknowledged,
+            Some(ErrorCode::Unknown) => Outcome::Unknown("UNKNOWN".to_owned()),
+            Some(code) => Outcome::Refused(code.as_str().to_owned()),
+        };
+        clients.history.extend(task.list_events(invoke_us, cluster.get_time(), outcome));
         match error_code {
             None => self.handle_success(cluster, clients, &task)?,
             Some(ErrorCode::Unknown | ErrorCode::Refused) if task.attempt_count < MAX_ATTEMPT_COUNT => {

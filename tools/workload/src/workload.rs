@@ -86,11 +86,12 @@ impl Workload {
     pub async fn retire_keyspace(&self) -> bool {
         let (keyspace, log) = (self.recorder.qualify_name("season"), &self.recorder.log);
         let invoke_us = log.get_time_us();
-        let request = AdminRequest::RetireKeyspace { keyspace: keyspace.clone() };
+        let request = AdminRequest::RetireKeyspace { keyspace: keyspace.clone(), discard_events: true };
         let reply = self.recorder.endpoints[0].send_admin(request, ATTEMPT_TIMEOUT).await;
         let is_acknowledged = reply.is_ok();
         let outcome = reply.map_or_else(|error| convert_error_code(error.code.as_str()), |_| Outcome::Acknowledged);
         log.append_event(&Event::Retirement(Retirement {
+            preserves_events: false,
             keyspace,
             invoke_us,
             complete_us: log.get_time_us(),

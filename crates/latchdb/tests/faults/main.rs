@@ -5,6 +5,7 @@
 mod backup;
 mod command_line;
 mod disk;
+mod feeds;
 mod membership;
 mod network;
 mod operator;

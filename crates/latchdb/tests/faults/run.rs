@@ -29,7 +29,12 @@ const SMALL_SETTINGS: &[&str] = &[
 const UPDATES_PER_PHASE: u64 = 200;
 
 /// The checks that a short run does not always exercise.
-const OPTIONAL_CHECKS: &[Check] = &[Check::RetirementIsJustified, Check::RetirementPersists];
+const OPTIONAL_CHECKS: &[Check] = &[
+    Check::OldEventsAreExcluded,
+    Check::RetirementPreservesEvents,
+    Check::RetirementIsJustified,
+    Check::RetirementPersists,
+];
 
 /// `regions` are in alphabetical order, and the first is the home region.
 pub fn build_cluster_options(regions: &[&str], replicas_per_region: usize) -> ClusterOptions {

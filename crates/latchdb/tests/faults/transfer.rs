@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use latchdb_client::{Client, ErrorCode, FeedOptions, Finality, Operation, Path, Update, UpdateBatch, Verdict};
+use latchdb_client::{
+    Client, ErrorCode, FeedOptions, Finality, Operation, Outcome, Path, Update, UpdateBatch, Verdict,
+};
 use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_until};
 
 use crate::operator::run_operator_command;
@@ -22,6 +24,9 @@ type = 'slots(2)'
 [keyspaces.shots]
 type = 'counter'
 sealable = true
+
+[keyspaces.visits]
+type = 'tally'
 ";
 
 /// Reads in a new session, because a session that has seen part of a state delta waits for the rest.
@@ -87,22 +92,31 @@ async fn refuses_growth_at_memory_limit_and_keeps_serving() {
     client.fill_slot("rounds:started", 0, "a").await.into_result().unwrap();
     assert_eq!(cluster.get_status("eu-1", false).await.unwrap().alarms, Vec::<String>::new());
 
-    let mut key_indexes = 0..2_000_000;
-    let error = loop {
-        let mut batch = UpdateBatch::default();
-        for index in key_indexes.by_ref().take(2000) {
-            let operation = Operation::Tally { event_id: b"match-1", amount: 1 };
-            batch.push(&Update { key: format!("all_wins:{index}").as_bytes(), path: Path::ROOT, operation }).unwrap();
-        }
-        assert!(!batch.is_empty(), "the limit was never reached");
-        match client.submit_updates(batch).await.into_result() {
-            Err(error) if error.message.contains("memory limit") => break error,
-            _ => {}
-        }
-    };
-    assert_eq!(error.code, ErrorCode::Overloaded);
-    let status = cluster.get_status("eu-1", false).await.unwrap();
-    assert!(status.alarms.iter().any(|alarm| alarm.contains("has reached memory_limit_bytes")), "{status:?}");
+    client.fill_slot("rounds:disputed", 0, "a").await.into_result().unwrap();
+    for (keyspace, alarm_text) in [("visits", "has reached 90% of"), ("all_wins", "has reached memory_limit_bytes")] {
+        let mut key_indexes = 0..2_000_000;
+        let error = loop {
+            let mut batch = UpdateBatch::default();
+            for index in key_indexes.by_ref().take(2000) {
+                let operation = Operation::Tally { event_id: b"match-1", amount: 1 };
+                batch
+                    .push(&Update { key: format!("{keyspace}:{index}").as_bytes(), path: Path::ROOT, operation })
+                    .unwrap();
+            }
+            assert!(!batch.is_empty(), "the limit was never reached");
+            match client.submit_updates(batch).await.into_result() {
+                Err(error) if error.message.contains("memory limit") => break error,
+                _ => {}
+            }
+        };
+        assert_eq!(error.code, ErrorCode::Overloaded);
+        let status = cluster.get_status("eu-1", false).await.unwrap();
+        assert!(status.alarms.iter().any(|alarm| alarm.contains(alarm_text)), "{status:?}");
+    }
+
+    client.fill_slot("rounds:disputed", 0, "b").await.into_result().unwrap();
+    client.fill_slot("rounds:disputed", 1, "c").await.into_result().unwrap();
+    assert_eq!(client.get_final("rounds:disputed", WAIT_TIMEOUT).await.unwrap(), Finality::Final(Outcome::Conflict));
 
     client.increment_counter("shots:old", 1).await.into_result().unwrap();
     client.seal_key("shots:old").await.into_result().unwrap();

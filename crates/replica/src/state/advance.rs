@@ -6,7 +6,7 @@ use latchdb_store::{DecodeError, Delta};
 use latchdb_stream::Entry;
 
 use super::ReplicatedState;
-use crate::catalog::{CatalogChange, read_final_change};
+use crate::catalog::{CatalogChange, read_final_change, select_new_changes};
 
 /// About half a millisecond of joins. A commit waits for five turns, at its origin and at its mirror.
 const APPLY_BYTES_PER_TURN: usize = 32 << 10;
@@ -54,11 +54,9 @@ impl ReplicatedState {
         self.propagate_frontier();
     }
 
-    /// Applies the changes beyond the current version in `changes`, which starts at genesis.
-    pub fn extend_catalog(&mut self, changes: Vec<CatalogChange>) {
-        changes
-            .into_iter()
-            .skip(self.catalog.get_version() as usize)
+    /// Applies those of `changes`, which follow `previous_version`, that continue the current version.
+    pub fn extend_catalog(&mut self, previous_version: u32, changes: Vec<CatalogChange>) {
+        select_new_changes(self.catalog.get_version(), previous_version, changes)
             .for_each(|change| self.apply_catalog_change(change));
     }
 

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use latchdb_command::{PackedUpdates, RegionId, StreamId, WriterId};
 use latchdb_replication::Replicator;
-use latchdb_store::{DeltaBuilder, Exception, OriginContext, Store, StreamSuccession};
+use latchdb_store::{DeltaBuilder, Exception, MemoryPressure, OriginContext, Store, StreamSuccession};
 use latchdb_stream::{BatchOutcome, Scope};
 
 use super::ReplicatedState;
@@ -22,7 +22,7 @@ pub(crate) struct OpenBatch<'a> {
 
 /// What the requester of some updates may do.
 pub(crate) struct UpdatePermissions {
-    pub may_allocate: bool,
+    pub memory_pressure: MemoryPressure,
     pub is_privileged: bool,
     pub is_baseline: bool,
 }
@@ -67,8 +67,8 @@ impl OpenBatch<'_> {
     }
 
     pub fn add_updates(&mut self, updates: &PackedUpdates, permissions: UpdatePermissions) -> Validation {
-        let UpdatePermissions { may_allocate, is_privileged, is_baseline } = permissions;
-        let context = OriginContext { is_memory_exhausted: !may_allocate, is_privileged, is_baseline, ..self.context };
+        let UpdatePermissions { memory_pressure, is_privileged, is_baseline } = permissions;
+        let context = OriginContext { memory_pressure, is_privileged, is_baseline, ..self.context };
         let mut exceptions = Vec::new();
         let depends_on_batch = self.store.prepare_updates(updates, &context, self.payload, &mut exceptions);
         self.is_needed |= depends_on_batch;
@@ -95,7 +95,7 @@ impl ReplicatedState {
             replica_regions: self.replicator.get_membership().get_member_regions(),
             is_admitted_globally: self.replicator.is_admitted(Scope::Global),
             is_admitted_regionally: self.replicator.is_admitted(Scope::Regional),
-            is_memory_exhausted: false,
+            memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,
         };

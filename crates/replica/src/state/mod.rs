@@ -27,6 +27,8 @@ use crate::catalog::Catalog;
 
 pub(crate) struct ReplicatedState {
     now: Micros,
+    /// The wall clock minus `now`, modulo 2^64.
+    wall_clock_offset: Timestamp,
     id: ReplicaId,
     region: RegionId,
     cluster_id: ClusterId,
@@ -56,6 +58,7 @@ impl ReplicatedState {
     ) -> ReplicatedState {
         ReplicatedState {
             now,
+            wall_clock_offset: options.wall_clock.wrapping_sub(now),
             id: options.replica,
             region: options.membership.get_region(options.replica),
             cluster_id,

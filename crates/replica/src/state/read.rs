@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use latchdb_command::{Answer, CommandError, Frontier, PackedQueries, SessionToken};
+use latchdb_command::{Answer, CommandError, Frontier, PackedQueries, PackedUpdates, SessionToken};
 use latchdb_repair::SnapshotPosition;
 use latchdb_store::{Epoch, ScanId, SnapshotStep, WatchId};
 
 use super::ReplicatedState;
-use crate::catalog::{is_change_proposed, read_final_change};
+use crate::catalog::is_change_proposed;
 
 impl ReplicatedState {
     pub fn get_token(&mut self) -> Arc<SessionToken> {
@@ -50,9 +50,9 @@ impl ReplicatedState {
         self.store.take_triggered_watches()
     }
 
-    /// Whether the key of the last catalog change is final here. A change can also be learned from a peer.
-    pub fn is_last_change_final(&mut self) -> bool {
-        read_final_change(&mut self.store, self.catalog.get_version()).is_some()
+    /// See `Store::list_old_events`.
+    pub fn list_old_events(&mut self, group_indexes: &[u32]) -> Option<PackedUpdates> {
+        self.store.list_old_events(group_indexes)
     }
 
     pub fn is_next_change_proposed(&mut self) -> bool {

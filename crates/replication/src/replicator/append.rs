@@ -78,9 +78,23 @@ impl Replicator {
         self.origin.get_descriptor().map(|descriptor| descriptor.stream)
     }
 
+    /// Returns the position of the last batch in this replica's current stream.
+    pub fn get_last_appended(&self) -> Option<(StreamId, u64)> {
+        self.origin.get_stream().map(|own| (own.get_descriptor().stream, own.get_last_sequence()))
+    }
+
+    /// Whether this replica serves, but reaches no majority of its region.
+    pub fn is_in_minority(&self) -> bool {
+        self.majority_bytes.is_some()
+    }
+
     /// Returns when `append_batch` may be called, or `None` until earlier batches are committed and broadcast.
+    ///
+    /// The first batch of a stream is an empty heartbeat. Its commit makes the stream known to a mirror, and the mirror's
+    /// catalog to the origin, before any update is validated. A barrier on the catalog relies on that.
     pub fn get_append_time(&self) -> Option<Micros> {
-        self.origin.get_append_time(&self.view).filter(|_| !self.gatherer.is_window_full())
+        let is_established = self.origin.get_stream()?.get_committed_sequence() > 0;
+        self.origin.get_append_time(&self.view).filter(|_| is_established && !self.gatherer.is_window_full())
     }
 
     /// Appends `payload`, which was validated with no call to `apply_entries` or `adopt_streams` since. Returns the

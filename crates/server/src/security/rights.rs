@@ -99,7 +99,7 @@ impl Rights {
                 Ok(())
             }
             AdminRequest::CreateWriter => self.require_right(Right::Write, ALL_KEYSPACES.as_bytes()),
-            AdminRequest::RetireKeyspace { keyspace } => self.require_right(Right::Admin, keyspace.as_bytes()),
+            AdminRequest::RetireKeyspace { keyspace, .. } => self.require_right(Right::Admin, keyspace.as_bytes()),
             _ => self.require_right(Right::Admin, ALL_KEYSPACES.as_bytes()),
         }
     }

@@ -11,7 +11,7 @@ use latchdb_command::{
     ClusterId, Condition, PackedUpdates, Path, Query, QueryPacker, RegionId, RegionSet, StreamId, Threshold, Timestamp,
 };
 use latchdb_schema::SchemaChange;
-use latchdb_store::{Delta, DeltaBuilder, Epoch, OriginContext, SnapshotStep, Store};
+use latchdb_store::{Delta, DeltaBuilder, Epoch, MemoryPressure, OriginContext, SnapshotStep, Store};
 
 use crate::timer::Timer;
 use crate::workload::{REGIONS, WRITER_COUNT, Workload, get_writer_id};
@@ -103,7 +103,7 @@ fn prepare_payload(
         replica_regions: &REGIONS,
         is_admitted_globally: true,
         is_admitted_regionally: true,
-        is_memory_exhausted: false,
+        memory_pressure: MemoryPressure::Normal,
         is_privileged: false,
         is_baseline: false,
     };

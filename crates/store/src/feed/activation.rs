@@ -3,7 +3,7 @@
 //! An origin that knows of the group logs a **mark** with each update, and a replica records the mark before it joins
 //! the update, unless the key has already fired. Snapshots carry a key's marks directly before the key. So at any
 //! replica and any time, **a key that has fired and is not marked has fired from updates that precede the group**. Its
-//! event is old, and any replica may acknowledge it. Marks are local, and are dropped when the group is activated.
+//! event is old, and any replica may acknowledge it. Marks are local, and are dropped once the activation is decided.
 //!
 //! See `journal/backfill.md` for the alternatives.
 
@@ -82,11 +82,23 @@ impl Store {
         }
     }
 
-    /// Returns the acknowledgements of some old events of the inactive groups that `is_selected` accepts by index. They
-    /// are empty if there is no such event, and `None` if a later call may find one.
-    pub fn list_old_events(&mut self, is_selected: impl Fn(u32) -> bool) -> Option<PackedUpdates> {
+    /// Returns the indexes of the groups whose activation is not decided.
+    pub fn list_marking_groups(&self) -> Vec<u32> {
+        self.inactive_groups.iter().map(|group| group.group_index).collect()
+    }
+
+    /// Call it as soon as the activation of a group is decided, even if `ActivateGroup` is deferred: updates without
+    /// marks can arrive from then on, and would make new events appear old.
+    pub fn stop_marking(&mut self, trigger: &str, group: &str) {
+        let group_index = self.schema.find_group(trigger, group).map(|group| group.index);
+        self.remove_inactive_groups(|group| Some(group.group_index) == group_index);
+    }
+
+    /// Returns the acknowledgements of some old events of the groups with `group_indexes`. They are empty if there is no
+    /// such event, and `None` if a later call may find one.
+    pub fn list_old_events(&mut self, group_indexes: &[u32]) -> Option<PackedUpdates> {
         let mut packer = UpdatePacker::default();
-        for group in self.inactive_groups.iter_mut().filter(|group| is_selected(group.group_index)) {
+        for group in self.inactive_groups.iter_mut().filter(|group| group_indexes.contains(&group.group_index)) {
             let keyspace = &self.keyspaces[group.keyspace_index as usize];
             let operation = Operation::FeedAck {
                 trigger: &self.schema.get_triggers()[group.trigger_index as usize].name,

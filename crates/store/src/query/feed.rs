@@ -1,7 +1,8 @@
 //! Pages of feed events, and their number.
 
+use latchdb_command::admin::FeedBacklog;
 use latchdb_command::{Answer, CommandError, FeedEvent};
-use latchdb_schema::Trigger;
+use latchdb_schema::{Keyspace as Definition, Trigger};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{ELEMENT_BYTES, Evaluation};
@@ -12,14 +13,6 @@ use crate::watch::WatchId;
 
 /// Bounds the work of one page, whatever its `COUNT`.
 const MAX_PAGE_EVENTS: usize = 4096;
-
-/// The number of events that have fired here and that a group has not acknowledged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Backlog<'a> {
-    pub trigger: &'a str,
-    pub group: &'a str,
-    pub event_count: u64,
-}
 
 impl Evaluation<'_> {
     pub(super) fn evaluate_feed(
@@ -54,43 +47,43 @@ impl Evaluation<'_> {
 }
 
 impl Store {
-    fn iter_backlogs<'a>(&'a self, keyspace: &'a Keyspace) -> impl Iterator<Item = Backlog<'a>> {
+    fn iter_backlogs<'a>(&'a self, keyspace: &'a Keyspace) -> impl Iterator<Item = FeedBacklog> {
         keyspace.triggers.iter().flat_map(move |trigger| {
-            self.schema.iter_groups(trigger).filter(|group| group.is_active).map(move |group| Backlog {
-                trigger: &trigger.name,
-                group: &group.name,
+            self.schema.iter_groups(trigger).filter(|group| group.is_active).map(move |group| FeedBacklog {
+                trigger: trigger.name.clone(),
+                group: group.name.clone(),
                 event_count: self.observers.feeds.get_feed(group.index).get_pending_count(),
             })
         })
     }
 
     /// Returns the backlog of every active group, except in retired keyspaces.
-    pub fn list_backlogs(&self) -> impl Iterator<Item = Backlog<'_>> {
+    pub fn list_backlogs(&self) -> impl Iterator<Item = FeedBacklog> {
         let keyspaces = self.keyspaces.iter_resident().filter(|keyspace| !keyspace.is_retired());
         keyspaces.flat_map(|keyspace| self.iter_backlogs(keyspace))
     }
 
-    /// Returns the non-empty backlogs of the keyspace with `schema_index`, or `None` while the applied updates can still
+    /// Returns the non-empty backlogs of the keyspace with `schema_index`.
+    pub fn list_keyspace_backlogs(&self, schema_index: u32) -> Vec<FeedBacklog> {
+        let keyspace = &self.keyspaces[Keyspaces::convert_schema_index(schema_index)];
+        self.iter_backlogs(keyspace).filter(|backlog| backlog.event_count > 0).collect()
+    }
+
+    /// Returns `list_keyspace_backlogs`, or `None` while the applied updates can still
     /// add an event: a group is inactive, a trigger is being evaluated, or an outcome is not final.
-    pub fn find_complete_backlogs(&self, schema_index: u32) -> Option<Vec<Backlog<'_>>> {
+    pub fn find_complete_backlogs(&self, schema_index: u32) -> Option<Vec<FeedBacklog>> {
         let keyspace = &self.keyspaces[Keyspaces::convert_schema_index(schema_index)];
         let is_complete = |trigger: &Trigger| {
             self.schema.iter_groups(trigger).all(|group| group.is_active)
                 && !self.maintenance.is_backfilling(trigger.index)
                 && (trigger.condition.as_threshold().is_some() || keyspace.closed_keys.is_empty())
         };
-        let backlogs = self.iter_backlogs(keyspace).filter(|backlog| backlog.event_count > 0);
-        keyspace.triggers.iter().all(is_complete).then(|| backlogs.collect())
+        keyspace.triggers.iter().all(is_complete).then(|| self.list_keyspace_backlogs(schema_index))
     }
 
-    /// Returns up to `limit` fired and unacknowledged keys of a group, active or not, or `None` while maintenance has
-    /// yet to add some of them. A group that is unknown or retired has none.
-    pub fn list_unacknowledged_keys(&self, trigger: &str, group: &str, limit: usize) -> Option<Vec<Vec<u8>>> {
-        let Ok((group, keyspace)) = self.find_group(trigger, group, true) else { return Some(Vec::new()) };
-        if self.maintenance.is_backfilling(group.trigger_index) || keyspace.find_unprocessed_key().is_some() {
-            return None;
-        }
-        let events = self.observers.feeds.get_feed(group.index).list_events(Shard::ALL, 0);
-        Some(events.take(limit).map(|(_, name)| keyspace.format_key(name)).collect())
+    /// Returns the keyspaces between `BeginRetirement` and its completion.
+    pub fn list_retiring_keyspaces(&self) -> Vec<&Definition> {
+        let definitions = self.keyspaces.iter_resident().map(|keyspace| &keyspace.definition);
+        definitions.filter(|definition| definition.is_retiring).collect()
     }
 }

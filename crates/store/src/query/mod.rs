@@ -7,7 +7,6 @@ mod rankings;
 mod report;
 
 use arrayvec::ArrayVec;
-pub use feed::Backlog;
 use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries, Query, Threshold};
 pub use rankings::Rankings;
 pub use report::{KeyReport, KeyState};

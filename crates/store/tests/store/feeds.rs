@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use latchdb_command::admin::FeedBacklog;
 use latchdb_command::{ErrorCode, Operation, Query, RegionSet};
 use latchdb_schema::SchemaChange;
-use latchdb_store::Backlog;
 
 use crate::harness::{Batch, Outcome, Replica, create_feed_query, create_increment, create_tally, create_update};
 
@@ -138,7 +138,10 @@ fn pages_and_backlogs_omit_acknowledged_events_in_either_order() {
     for mut store in [origin, replica] {
         assert!(store.read_feed("veteran", "badges").into_iter().eq((0..KEY_COUNT).step_by(101).map(format_key)));
         let backlogs: Vec<_> = store.list_backlogs().filter(|backlog| backlog.event_count > 0).collect();
-        assert_eq!(backlogs, [Backlog { trigger: "veteran", group: "badges", event_count: KEY_COUNT.div_ceil(101) }]);
+        assert_eq!(
+            backlogs,
+            [FeedBacklog { trigger: "veteran".into(), group: "badges".into(), event_count: KEY_COUNT.div_ceil(101) }]
+        );
     }
 }
 
@@ -227,7 +230,8 @@ fn add_inactive_group(replica: &mut Replica) {
 
 fn list_old_keys(replica: &mut Replica) -> Vec<String> {
     replica.finish_maintenance();
-    let updates = std::iter::repeat_with(|| replica.list_old_events(|_| true)).flatten().next().unwrap();
+    let group_indexes = replica.list_marking_groups();
+    let updates = std::iter::repeat_with(|| replica.list_old_events(&group_indexes)).flatten().next().unwrap();
     updates.iter().map(|update| String::from_utf8(update.key.to_vec()).unwrap()).collect()
 }
 
@@ -238,7 +242,8 @@ fn group_without_backfill_receives_the_events_that_fire_before_its_activation() 
     replica.commit_update("best:new", Operation::Max(9), 1);
     add_inactive_group(&mut replica);
     replica.commit_update("best:new", Operation::Max(10), 2);
-    assert!(replica.list_old_events(|_| true).is_none());
+    let group_indexes = replica.list_marking_groups();
+    assert!(replica.list_old_events(&group_indexes).is_none());
     assert_eq!(list_old_keys(&mut replica), ["best:old"]);
     assert_eq!(replica.run_query(&create_feed_query("ten", "new", b"", 1)), Err(ErrorCode::Lagging));
     let acknowledgement = create_update("best:old", Operation::FeedAck { trigger: "ten", group: "new" });
@@ -258,6 +263,19 @@ fn old_event_stays_old_at_a_replica_that_applies_a_later_update_first() {
     replica.apply_batches([&origin.commit_update("best:old", Operation::Max(11), 2), &old_batch]);
     replica.apply_schema_change(&SchemaChange::ActivateGroup { trigger: "ten".into(), group: "new".into() }).unwrap();
     assert!(replica.read_feed("ten", "new").is_empty());
+}
+
+#[test]
+fn unmarked_update_is_not_old_while_a_decided_activation_is_deferred() {
+    let (mut origin, mut replica) = (Replica::new(0), Replica::new(1));
+    [&mut origin, &mut replica].into_iter().for_each(add_inactive_group);
+    let activation = SchemaChange::ActivateGroup { trigger: "ten".into(), group: "new".into() };
+    origin.apply_schema_change(&activation).unwrap();
+    replica.stop_marking("ten", "new");
+    replica.apply_batches([&origin.commit_update("best:new", Operation::Max(10), 1)]);
+    replica.commit_update("best:new", Operation::Max(11), 2);
+    replica.apply_schema_change(&activation).unwrap();
+    assert_eq!(replica.read_feed("ten", "new"), ["best:new"]);
 }
 
 #[test]

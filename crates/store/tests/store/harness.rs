@@ -8,7 +8,8 @@ use latchdb_command::{
 };
 use latchdb_schema::SchemaChange;
 use latchdb_store::{
-    Delta, DeltaBuilder, Epoch, Exception, OriginContext, ScanId, SnapshotStep, Store, WatchId, WriterOwner,
+    Delta, DeltaBuilder, Epoch, Exception, MemoryPressure, OriginContext, ScanId, SnapshotStep, Store, WatchId,
+    WriterOwner,
 };
 
 pub const REGION_NAMES: [&str; 3] = ["eu", "us", "ap"];
@@ -134,7 +135,7 @@ impl Replica {
             replica_regions: &REPLICA_REGIONS,
             is_admitted_globally: true,
             is_admitted_regionally: true,
-            is_memory_exhausted: false,
+            memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,
         };

@@ -120,7 +120,7 @@ fn keys_that_become_final_together_all_answer_at_once_and_all_fire() {
     let (_, watches) = replica.watch_query(&create_final_query(&keys[4999]));
     replica.advance_finality(1, &[]);
     assert!(keys.iter().all(|key| replica.check_at_least(key, 1) == Err(ErrorCode::Never)));
-    assert_eq!(replica.list_unacknowledged_keys("closed", "ledger", 10), None);
+    assert_eq!(replica.find_complete_backlogs(replica.get_schema().find_keyspace(b"prizes").unwrap().index), None);
     replica.finish_maintenance();
     assert_eq!(replica.take_triggered_watches(), watches);
     assert_eq!(replica.read_feed("closed", "ledger"), keys);

@@ -2,6 +2,7 @@
 
 use latchdb_command::{Answer, ErrorCode, Operation, RegionId};
 use latchdb_store::Exception;
+use latchdb_store::MemoryPressure;
 use proptest::prelude::*;
 
 use crate::harness::{Outcome, Replica, create_fill, create_increment, create_tally, create_update};
@@ -79,8 +80,12 @@ fn memory_limit_refuses_only_growth() {
         create_update("rounds:disputed", create_fill(0, "y")),
     ];
     replica.commit_updates(&updates, 1);
-    replica.context.is_memory_exhausted = true;
     let overloaded = Outcome::Rejected(ErrorCode::Overloaded);
+    replica.context.memory_pressure = MemoryPressure::High;
+    assert_eq!(replica.validate_update(create_update("best:a", Operation::Max(1))), overloaded);
+    assert_eq!(replica.validate_update(create_update("wins:b", create_tally("e1"))), Outcome::Added);
+    assert_eq!(replica.validate_update(board_update("bob", 2)), Outcome::Added);
+    replica.context.memory_pressure = MemoryPressure::Exhausted;
     for (update, expected) in [
         (create_update("shots:a", create_increment(0, 2, 1)), Outcome::Added),
         (create_update("shots:b", create_increment(0, 2, 1)), overloaded),

@@ -4,23 +4,28 @@ use std::collections::BTreeMap;
 
 use hashbrown::{HashMap, HashSet};
 
+use super::backfill::AddedGroups;
 use super::upper_bound::may_take_effect;
 use crate::claim::{Claim, ClaimCollector, KeyClaim};
-use crate::history::{Answer, Event, FeedEvent, Operation, Query, Request};
+use crate::history::{Answer, Event, FeedEvent, Operation, Outcome, Query, Request};
 use crate::model::KeyBound;
 use crate::record::Record;
 use crate::schema::{Keyspace, Trigger, TriggerCondition};
 use crate::{Check, Report};
 
-/// An event that a group's feed must deliver.
+/// An event that has certainly fired, for one group of its trigger.
 pub(crate) struct Firing {
-    trigger: String,
-    group: String,
-    key: String,
+    pub trigger: String,
+    pub group: String,
+    pub key: String,
     /// When the acknowledgements and answers first implied that the trigger fires.
     fired_us: u64,
+    /// When the first update to the key was sent.
+    pub first_update_us: u64,
+    /// A time by which the trigger had fired and every update to the key had ended, if one is known.
+    pub settled_us: Option<u64>,
     /// When the first `FEEDACK` that was not refused was sent.
-    acknowledged_us: Option<u64>,
+    pub acknowledged_us: Option<u64>,
 }
 
 /// Watches the growing lower bound of one key for triggers that must fire.
@@ -44,11 +49,18 @@ impl<'c, 'a> FiringDetector<'c, 'a> {
             TriggerCondition::Conflict => bound.is_conflict_outcome || bound.is_closed() && bound.has_disputed_slot(),
         };
         for trigger in self.unfired_triggers.extract_if(.., has_fired) {
+            let (first_update_us, last_update_us) = find_update_interval(self.claims);
+            // An outcome fires when its key is final, which can be long after it is closed.
+            let is_visible = matches!(trigger.condition, TriggerCondition::Threshold(_))
+                || bound.is_sealed_outcome
+                || bound.is_conflict_outcome;
             self.firings.extend(trigger.groups.iter().map(|group| Firing {
                 trigger: trigger.name.clone(),
                 group: group.clone(),
                 key: self.claims[0].key.to_owned(),
                 fired_us: time_us,
+                first_update_us,
+                settled_us: is_visible.then_some(last_update_us.max(time_us)),
                 acknowledged_us: find_first_feed_ack_us(self.claims, &trigger.name, group),
             }));
         }
@@ -57,6 +69,19 @@ impl<'c, 'a> FiringDetector<'c, 'a> {
     pub fn into_firings(self) -> Vec<Firing> {
         self.firings
     }
+}
+
+/// Returns the times between which the value of a key can have changed. An unknown outcome has no upper bound.
+fn find_update_interval(claims: &[KeyClaim]) -> (u64, u64) {
+    let intervals = claims.iter().filter_map(|claim| match claim.claim {
+        Claim::Write { operation: Operation::FeedAck { .. }, .. } => None,
+        Claim::Write { outcome: Outcome::Acknowledged, .. } => {
+            Some((claim.record.get_start_us(), claim.record.get_end_us()))
+        }
+        Claim::Write { outcome: Outcome::Unknown(_), .. } => Some((claim.record.get_start_us(), u64::MAX)),
+        _ => None,
+    });
+    intervals.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1))).unwrap_or((0, u64::MAX))
 }
 
 fn find_first_feed_ack_us(claims: &[KeyClaim], trigger_name: &str, group_name: &str) -> Option<u64> {
@@ -175,8 +200,29 @@ impl<'a> Feeds<'a> {
         }
     }
 
+    pub fn check_old_events(&self, firings: &[Firing], added_groups: &AddedGroups, report: &mut Report) {
+        let exclusions: HashMap<_, _> = (firings.iter())
+            .filter_map(|firing| {
+                Some(((&firing.trigger[..], &firing.group[..], &firing.key), added_groups.find_exclusion(firing)?))
+            })
+            .collect();
+        for &(trigger, group, _) in exclusions.keys() {
+            let mut scans = self.finished_scans.range((trigger, group, 0)..=(trigger, group, u64::MAX));
+            report.count_observation_if(Check::OldEventsAreExcluded, scans.next().is_some());
+        }
+        for page @ &Page { record, trigger, group, .. } in &self.pages {
+            for FeedEvent { key, .. } in page.get_events() {
+                if let Some(addition) = exclusions.get(&(trigger, group, key)) {
+                    let message = format!("group {group:?} received key {key:?}, which fired before it was added");
+                    let evidence = vec![record.to_evidence("page"), addition.to_evidence("addition")];
+                    report.add_violation(Check::OldEventsAreExcluded, message, evidence);
+                }
+            }
+        }
+    }
+
     pub fn check_completeness(&self, firings: &[Firing], report: &mut Report) {
-        for Firing { trigger, group, key, fired_us, acknowledged_us } in firings {
+        for Firing { trigger, group, key, fired_us, acknowledged_us, .. } in firings {
             let scans = self.finished_scans.range((&trigger[..], &group[..], 0)..=(&trigger[..], &group[..], u64::MAX));
             for ((_, _, scan_id), scan) in scans {
                 let is_due = |page: &Record| {

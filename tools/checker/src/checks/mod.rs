@@ -4,6 +4,7 @@
 //! partitions. The few *shared* events (compound queries, feed pages, markers) contribute claims to several keys, and
 //! their own checks run last, on what the keys' checks found.
 
+mod backfill;
 mod compound;
 mod convergence;
 mod feeds;
@@ -19,6 +20,7 @@ use crate::claim::{ClaimCollector, KeyClaim, get_single_key};
 use crate::history::Event;
 use crate::record::{Record, Source};
 use crate::{CheckError, Report, Schema};
+use backfill::AddedGroups;
 use compound::CompoundQueries;
 use feeds::{Feeds, Firing};
 use retirement::Retirements;
@@ -89,7 +91,7 @@ impl<'a> Checker<'a> {
         claims.sort_by_key(|claim| (claim.key, claim.record.get_start_us()));
         for key_claims in claims.chunk_by_mut(|left, right| left.key == right.key) {
             if let Some(keyspace) = self.schema.find_keyspace_of(key_claims[0].key) {
-                let needs_firings = self.feeds.has_finished_scan() && !self.retirements.may_be_retired(keyspace);
+                let needs_firings = self.feeds.has_finished_scan() || self.retirements.has_attempts();
                 let firings = key::check_key(keyspace, key_claims, &mut findings.report);
                 findings.firings.extend(firings.into_iter().filter(|_| needs_firings));
             }
@@ -110,6 +112,11 @@ impl<'a> Checker<'a> {
         }
         self.compound_queries.check_answers(&mut report);
         self.feeds.check_event_ids(&mut report);
+        let added_groups = AddedGroups::new(self.shared_records);
+        self.feeds.check_old_events(&firings, &added_groups, &mut report);
+        firings.retain(|firing| added_groups.is_required(firing));
+        firings.iter().for_each(|firing| self.retirements.check_firing(firing, &mut report));
+        firings.retain(|firing| !self.retirements.may_be_retired(&firing.key));
         self.feeds.check_completeness(&firings, &mut report);
         convergence::check_convergence(self.shared_records, update_intervals, &mut report);
         report

@@ -1,9 +1,9 @@
-//! Checks that keyspaces answer `RETIRED` after their retirement, and only then.
+//! Checks that keyspaces answer `RETIRED` after their retirement, and only then, and that it loses no event.
 
+use super::feeds::Firing;
 use crate::claim::get_single_key;
 use crate::history::{Answer, Condition, Event, Outcome, Query, Request, Retirement, Update};
 use crate::record::Record;
-use crate::schema::Keyspace;
 use crate::{Check, Report, Schema};
 
 pub(super) struct Retirements<'a> {
@@ -22,8 +22,25 @@ impl<'a> Retirements<'a> {
         Retirements { schema, attempts: attempts.collect() }
     }
 
-    pub fn may_be_retired(&self, keyspace: &Keyspace) -> bool {
-        self.attempts.iter().any(|(_, retirement)| retirement.keyspace == keyspace.name)
+    pub fn has_attempts(&self) -> bool {
+        !self.attempts.is_empty()
+    }
+
+    pub fn may_be_retired(&self, key: &str) -> bool {
+        self.attempts.iter().any(|(_, retirement)| is_key_in(key, &retirement.keyspace))
+    }
+
+    pub fn check_firing(&self, Firing { trigger, group, key, acknowledged_us, .. }: &Firing, report: &mut Report) {
+        let mut attempts = self.attempts.iter().filter(|(_, retirement)| is_key_in(key, &retirement.keyspace));
+        if attempts.clone().all(|(_, retirement)| retirement.preserves_events)
+            && let Some((record, _)) = attempts.find(|(_, retirement)| retirement.outcome == Outcome::Acknowledged)
+        {
+            report.count_observation(Check::RetirementPreservesEvents);
+            if acknowledged_us.is_none_or(|sent_us| sent_us > record.get_end_us()) {
+                let message = format!("group {group:?} of trigger {trigger:?} had not acknowledged key {key:?}");
+                report.add_violation(Check::RetirementPreservesEvents, message, vec![record.to_evidence("retirement")]);
+            }
+        }
     }
 
     pub fn check_record(&self, record: Record, report: &mut Report) {

@@ -31,6 +31,7 @@ pub enum Event {
     Update(Update),
     Query(Query),
     Retirement(Retirement),
+    GroupAddition(GroupAddition),
     /// A fault begins. Convergence is not expected until the next `Heal`.
     Fault {
         time_us: u64,
@@ -75,6 +76,21 @@ impl SessionOrder {
 #[serde(deny_unknown_fields)]
 pub struct Retirement {
     pub keyspace: String,
+    /// Whether the request must fail while a group has an unacknowledged event.
+    #[serde(default)]
+    pub preserves_events: bool,
+    pub invoke_us: u64,
+    pub complete_us: u64,
+    pub outcome: Outcome,
+}
+
+/// A request to add a group to a keyspace that exists. The schema of the history must include the group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GroupAddition {
+    pub trigger: String,
+    pub group: String,
+    pub has_backfill: bool,
     pub invoke_us: u64,
     pub complete_us: u64,
     pub outcome: Outcome,

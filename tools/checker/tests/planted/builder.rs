@@ -149,7 +149,7 @@ impl History {
         assert_eq!(violated.collect::<Vec<_>>(), expected, "{report}");
     }
 
-    fn get_next_position(&self) -> (Option<SessionOrder>, u64, u64) {
+    pub fn get_next_position(&self) -> (Option<SessionOrder>, u64, u64) {
         let step = self.events.len() as u64;
         (self.session_id.map(|id| SessionOrder::sequential(id, step)), step * 100, step * 100 + 50)
     }

@@ -1,5 +1,5 @@
 use latchdb_checker::Check;
-use latchdb_checker::history::{Answer, Event, FeedEvent, Operation, Outcome, Request, Retirement};
+use latchdb_checker::history::{Answer, Event, FeedEvent, GroupAddition, Operation, Outcome, Request, Retirement};
 
 use crate::builder::*;
 
@@ -18,6 +18,28 @@ fn add_page(history: &History, feed: (&str, &str), events: &[(&str, &str)]) -> H
 
 fn add_two_wins(history: History, key: &str) -> History {
     history.add_acknowledged(key, build_tally("m1")).add_acknowledged(key, build_tally("m2"))
+}
+
+fn add_retirement(history: History, preserves_events: bool) -> History {
+    let (keyspace, outcome, (_, invoke_us, complete_us)) =
+        ("wins".into(), Outcome::Acknowledged, history.get_next_position());
+    history.add_event(Event::Retirement(Retirement { keyspace, preserves_events, invoke_us, complete_us, outcome }))
+}
+
+fn add_payer_group(history: History, has_backfill: bool, outcome: Outcome) -> History {
+    let (trigger, group, (_, invoke_us, complete_us)) = (PAYER.0.into(), PAYER.1.into(), history.get_next_position());
+    history.add_event(Event::GroupAddition(GroupAddition {
+        trigger,
+        group,
+        has_backfill,
+        invoke_us,
+        complete_us,
+        outcome,
+    }))
+}
+
+fn add_final_scan(history: &History, events: &[(&str, &str)]) -> History {
+    add_page(&add_page(&history.clone().begin_final_reads(), PAYER, events), PAYER, &[])
 }
 
 fn build_feed_ack() -> Operation {
@@ -87,10 +109,36 @@ fn expects_retired_exactly_after_retirement() {
     let retired = Answer::Error("RETIRED".into());
     let history = add_two_wins(History::default(), "wins:a").begin_final_reads();
     history.add_at_least("wins:a", 1, retired.clone()).assert_violates(Check::RetirementIsJustified);
-    let retirement =
-        Retirement { keyspace: "wins".into(), invoke_us: 200, complete_us: 250, outcome: Outcome::Acknowledged };
-    let history = history.add_event(Event::Retirement(retirement));
+    let history = add_retirement(history, false);
     history.add_at_least("wins:a", 1, retired.clone()).assert_passes(Check::RetirementPersists);
     history.add_at_least("wins:a", 1, Answer::Yes).assert_violates(Check::RetirementPersists);
     history.add_at_least("best:a", 1, retired).assert_violates(Check::RetirementIsJustified);
+}
+
+#[test]
+fn expects_only_new_events_in_a_group_without_backfill() {
+    let history = add_payer_group(add_two_wins(History::default(), "wins:old"), false, Outcome::Acknowledged);
+    let history = add_two_wins(history, "wins:new");
+    add_final_scan(&history, &[("wins:new", "e2")]).assert_passes(Check::OldEventsAreExcluded);
+    add_final_scan(&history, &[("wins:old", "e1"), ("wins:new", "e2")]).assert_violates(Check::OldEventsAreExcluded);
+    add_final_scan(&history, &[]).assert_violates(Check::FeedsAreComplete);
+}
+
+#[test]
+fn expects_old_events_once_an_addition_with_backfill_succeeds() {
+    let history =
+        add_payer_group(add_two_wins(History::default(), "wins:old"), false, Outcome::Unknown("UNKNOWN".into()));
+    add_final_scan(&history, &[]).assert_valid();
+    add_final_scan(&add_payer_group(history, true, Outcome::Acknowledged), &[])
+        .assert_violates(Check::FeedsAreComplete);
+}
+
+#[test]
+fn rejects_retirement_that_discards_an_event_without_permission() {
+    let history = add_two_wins(History::default(), "wins:a").add_acknowledged("wins:a", build_feed_ack());
+    add_retirement(history.clone(), false).assert_valid();
+    add_retirement(history.clone(), true).assert_violates(Check::RetirementPreservesEvents);
+    let history =
+        history.add_unknown("wins:a", Operation::FeedAck { trigger: "prize".into(), group: "auditor".into() });
+    add_retirement(history, true).assert_passes(Check::RetirementPreservesEvents);
 }

@@ -1,26 +1,69 @@
-//! Groups that are added without backfill.
+//! The schema changes that need a barrier: groups without backfill, and retirements that preserve events.
+
+use std::collections::BTreeSet;
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{Answer, Query, QueryPacker, Request, ResponseBody};
+use latchdb_command::{
+    Answer, ErrorCode, Operation, Path, Query, QueryPacker, Request, ResponseBody, Update, UpdatePacker,
+};
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
+use crate::cluster::NodeIndex;
+use crate::random::Random;
 use crate::time::{MILLISECOND, SECOND};
+
+const MAJORITY: [NodeIndex; 4] = [0, 1, 2, 3];
+const MINORITY: [NodeIndex; 2] = [4, 5];
+const FIRING_UPDATE: Operation<'static> = Operation::Max(1);
 
 fn build_request(group: &str) -> AdminRequest {
     let schema = format!("[keyspaces.best]\ntype = 'max'\ntriggers.scored = {{ at_least = 1, groups = ['{group}'] }}");
     AdminRequest::ApplySchema { schema, backfill: Some(false) }
 }
 
-fn count_events(script: &mut Script, group: &str) -> usize {
+fn build_retirement() -> AdminRequest {
+    AdminRequest::RetireKeyspace { keyspace: "best".into(), discard_events: false }
+}
+
+/// Returns the error code of the update, if it is not acknowledged.
+fn run_update(script: &mut Script, node: NodeIndex, key: &str, operation: Operation<'_>) -> Option<ErrorCode> {
+    let mut packer = UpdatePacker::default();
+    packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).unwrap();
+    let id = script.cluster.submit_request(node, Request::Updates(packer.finish()));
+    match script.wait_for_response(id).body {
+        ResponseBody::Updates { failures } => failures.first().map(|(_, error)| error.code),
+        body => panic!("key {key} got {body:?}"),
+    }
+}
+
+fn list_events(script: &mut Script, group: &str) -> BTreeSet<String> {
     let mut packer = QueryPacker::default();
-    let query = Query::Feed { trigger: "scored", group, shard_index: 0, shard_count: 1, cursor: b"", count: 100 };
+    let query = Query::Feed { trigger: "scored", group, shard_index: 0, shard_count: 1, cursor: b"", count: 4096 };
     packer.push(&query).unwrap();
     let id = script.cluster.submit_request(0, Request::Queries { queries: packer.finish(), after: None, wait_ms: 0 });
     match &script.wait_for_response(id).body {
-        ResponseBody::Queries(results) if let [Ok(Answer::Feed { events, .. })] = &results[..] => events.len(),
+        ResponseBody::Queries(results) if let [Ok(Answer::Feed { events, .. })] = &results[..] => {
+            events.iter().map(|event| String::from_utf8(event.key.clone()).unwrap()).collect()
+        }
         body => panic!("group {group} got {body:?}"),
     }
+}
+
+/// Returns whether the group is active at `node`, or `None` if it is unknown there.
+fn find_activity(script: &Script, node: NodeIndex, group: &str) -> Option<bool> {
+    script.cluster.get_replica(node)?.get_schema().find_group("scored", group).map(|group| group.is_active)
+}
+
+/// Cuts off a pair of replicas one at a time, so that the majority closes their streams, and seals do not wait for them.
+fn cut_off_minority(script: &mut Script) {
+    script.cut(&MINORITY[..1], &MINORITY[1..]);
+    for node in MINORITY {
+        script.cut(&MAJORITY, &[node]);
+        script.run_for(3 * SECOND);
+    }
+    script.heal(&MINORITY[..1], &MINORITY[1..]);
+    script.run_for(3 * SECOND);
 }
 
 #[test]
@@ -35,7 +78,101 @@ fn concurrent_schema_change_does_not_activate_a_group_before_its_old_events_are_
             script.wait_until(|script| script.run_admin_request(1, build_request(&groups[1])).is_ok());
             script.run_for(4 * SECOND);
             script.wait_until(|script| script.run_admin_request(0, build_request(&groups[0])).is_ok());
-            assert_eq!(groups.each_ref().map(|group| count_events(script, group)), [0, 0], "delay_ms {delay_ms}");
+            assert_eq!(groups.each_ref().map(|group| list_events(script, group).len()), [0, 0], "delay_ms {delay_ms}");
         }
     });
+}
+
+#[test]
+fn group_receives_exactly_the_new_events_after_a_minority_was_cut_off() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        let update = script.submit_scores(0, 30_000);
+        script.wait_for_acknowledgement(update);
+        cut_off_minority(script);
+        ["best:old", "best:both"]
+            .into_iter()
+            .for_each(|key| assert_eq!(run_update(script, 4, key, FIRING_UPDATE), None));
+        let error = script.run_admin_request(1, build_request("late")).unwrap_err();
+        assert!(MINORITY.iter().all(|&node| error.message.contains(script.cluster.get_name(node))), "{error}");
+        ["best:new", "best:both"]
+            .into_iter()
+            .for_each(|key| assert_eq!(run_update(script, 2, key, Operation::Max(2)), None));
+        script.restart_node(0);
+        script.heal(&MAJORITY, &MINORITY);
+        script.wait_until(|script| find_activity(script, 0, "late") == Some(true));
+        assert_eq!(list_events(script, "late"), BTreeSet::from(["best:new".to_owned()]));
+    });
+}
+
+#[test]
+fn event_is_new_exactly_if_its_origin_knew_of_the_group_under_random_faults() {
+    run_scripts(&[6, 3], &Settings::default(), |script| {
+        let mut random = Random::new(script.cluster.get_fingerprint());
+        for group in (0..6).map(|index| format!("group{index}")) {
+            let (mut new_keys, mut old_keys) = (BTreeSet::new(), BTreeSet::new());
+            let first_node = random.draw_index(5);
+            let (left, right): (Vec<_>, Vec<_>) = (0..9).partition(|node| (first_node..first_node + 2).contains(node));
+            script.cut(&left, &right);
+            for step in 0..60 {
+                script.run_for(random.draw_logarithmic(MILLISECOND..=SECOND));
+                let (node, key) = (random.draw_index(9), format!("best:{group}-{step}"));
+                if step > 20 && step % 5 == 0 {
+                    script.cluster.submit_admin_request(node, build_request(&group));
+                }
+                let was_known = find_activity(script, node, &group).is_some();
+                if run_update(script, node, &key, FIRING_UPDATE).is_none() {
+                    match (was_known, find_activity(script, node, &group)) {
+                        (true, _) => new_keys.insert(key),
+                        (false, None) => old_keys.insert(key),
+                        (false, Some(_)) => continue,
+                    };
+                }
+                if step > 20 && random.draw_percent(8) {
+                    script.restart_node(node);
+                }
+            }
+            script.heal(&left, &right);
+            if random.draw_percent(50) {
+                (0..9).for_each(|node| script.restart_node(node));
+            }
+            script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+            script.wait_until(|script| script.run_admin_request(0, build_request(&group)).is_ok());
+            let events = list_events(script, &group);
+            let (missing, excess) = (&new_keys - &events, &old_keys & &events);
+            assert!(missing.is_empty() && excess.is_empty(), "{group} lacks {missing:?} and has {excess:?}");
+            script.wait_until(|script| script.list_statuses().all(|status| status.restart_blocker.is_none()));
+        }
+    });
+}
+
+#[test]
+fn retirement_counts_the_events_of_a_cut_off_minority() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        script.run_admin_request(0, build_request("payer")).unwrap();
+        cut_off_minority(script);
+        assert_eq!(run_update(script, 4, "best:ada", FIRING_UPDATE), None);
+        assert_eq!(script.run_admin_request(1, build_retirement()).unwrap_err().code, ErrorCode::Refused);
+        assert_eq!(run_update(script, 1, "best:bob", Operation::Max(0)), None);
+        script.heal(&MAJORITY, &MINORITY);
+        let error = script.run_admin_request(1, build_retirement()).unwrap_err();
+        assert!(error.message.contains("1 for group \"payer\" of trigger \"scored\""), "{error}");
+        assert_eq!(run_update(script, 1, "best:ada", Operation::FeedAck { trigger: "scored", group: "payer" }), None);
+        script.wait_until(|script| script.run_admin_request(5, build_retirement()).is_ok());
+        assert_eq!(run_update(script, 5, "best:bob", FIRING_UPDATE), Some(ErrorCode::Retired));
+    });
+}
+
+#[test]
+fn retirement_and_concurrent_firing_do_not_both_succeed() {
+    for delay_ms in (0..600).step_by(40) {
+        run_scripts(&[3, 3], &Settings::default(), |script| {
+            script.run_admin_request(0, build_request("payer")).unwrap();
+            script.cluster.submit_admin_request(1, build_retirement());
+            script.run_for(delay_ms * MILLISECOND);
+            let is_acknowledged = run_update(script, 4, "best:ada", FIRING_UPDATE).is_none();
+            script.run_for(4 * SECOND);
+            let expected = (!is_acknowledged).then_some(ErrorCode::Retired);
+            assert_eq!(run_update(script, 4, "best:bob", FIRING_UPDATE), expected, "delay_ms {delay_ms}");
+        });
+    }
 }

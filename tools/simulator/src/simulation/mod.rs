@@ -158,7 +158,11 @@ impl Simulation {
 
     fn check_history(&mut self) -> Result<(), Violation> {
         let keyspaces = self.clients.list_keyspaces().chain([PROBE_KEYSPACE]);
-        let text: String = keyspaces.map(|keyspace| keyspace.format_toml(HOME_REGION)).collect();
+        let text =
+            String::from_iter(keyspaces.map(|keyspace| match self.clients.list_group_additions(keyspace).next() {
+                Some(_) => keyspace.format_extended_toml(HOME_REGION),
+                None => keyspace.format_toml(HOME_REGION),
+            }));
         let report = Schema::parse(&text)
             .and_then(|schema| check_events(&schema, &self.clients.history))
             .map_err(|error| violation!("invalid_history", "{error}"))?;

@@ -19,6 +19,11 @@ const MAX_AWAITED_CHECKPOINT_INTERVAL: Micros = 4 * SECOND;
 /// Why the cluster has not reached a goal yet.
 type Obstacle = Option<Violation>;
 
+fn has_incomplete_schema_change(replica: &Replica) -> bool {
+    let schema = replica.get_schema();
+    !schema.list_inactive_groups().is_empty() || schema.get_keyspaces().iter().any(|keyspace| keyspace.is_retiring)
+}
+
 impl Simulation {
     /// Runs until `find_obstacle` returns `None`, and returns the time that this took. After `timeout`, the obstacle is
     /// the violation. A replica that joins meanwhile restarts the timeout.
@@ -62,6 +67,8 @@ impl Simulation {
                     "{name} has {closed_key_count} closed keys: {:?}",
                     status.seal_blockers
                 ))
+            } else if has_all_members && has_incomplete_schema_change(replica) {
+                Some(violation!("schema_change_stalled", "{name} has an inactive group or a retiring keyspace"))
             } else if status.is_repairing {
                 Some(violation!("still_repairing", "{name} is repairing"))
             } else {

@@ -9,7 +9,7 @@ use latchdb_command::{Answer, CommandError, ErrorCode, Request, Response, Respon
 use latchdb_replica::RequestId;
 
 use super::generator::{Generator, UpdateItem};
-use super::keyspaces::{FEED_GROUP, Keyspace, PROBE_KEYSPACE};
+use super::keyspaces::{ADDED_FEED_GROUP, FEED_GROUP, Keyspace, PROBE_KEYSPACE};
 use super::translate::{convert_answer, pack_queries, pack_updates};
 use crate::cluster::{Cluster, NodeIndex, Reply, Timer};
 use crate::random::Random;
@@ -194,7 +194,7 @@ impl Clients {
         if self.random.draw_percent(15) {
             let triggers = self.list_triggers();
             if let Some(trigger) = self.random.choose_from(triggers) {
-                self.start_feed_scan(cluster, client, trigger, false);
+                self.start_feed_scan(cluster, client, trigger, FEED_GROUP, false);
             }
         }
     }
@@ -209,13 +209,14 @@ impl Clients {
         cluster: &mut Cluster,
         client: usize,
         (keyspace, trigger): (&'static Keyspace, &str),
+        group: &str,
         is_final_read: bool,
     ) {
         self.scan_count += 1;
         let (shard_count, scan_id) = (self.random.draw_range(1..=2) as u32, self.scan_count);
         let wait_ms = if is_final_read { 0 } else { self.random.choose_item(&[0, 300]) };
         for shard_index in 0..shard_count {
-            let (trigger, group) = (trigger.to_owned(), FEED_GROUP.to_owned());
+            let (trigger, group) = (trigger.to_owned(), group.to_owned());
             let requests = vec![history::Request::Feed { trigger, group, shard_index, shard_count, scan_id }];
             let feed_scan = Some(FeedScan { keyspace, cursor: Vec::new() });
             self.send_queries(cluster, client, QueryCall { requests, wait_ms, is_final_read, feed_scan });
@@ -301,8 +302,21 @@ impl Clients {
             self.send_queries(cluster, 0, QueryCall { requests, is_final_read: true, ..QueryCall::default() });
         }
         for trigger in self.list_triggers() {
-            self.start_feed_scan(cluster, 0, trigger, true);
+            self.start_feed_scan(cluster, 0, trigger, FEED_GROUP, true);
+            if self.list_group_additions(trigger.0).any(|outcome| *outcome == Outcome::Acknowledged) {
+                self.start_feed_scan(cluster, 0, trigger, ADDED_FEED_GROUP, true);
+            }
         }
+    }
+
+    /// Returns the outcomes of the attempts to add `ADDED_FEED_GROUP` to the triggers of `keyspace`.
+    pub fn list_group_additions(&self, keyspace: &Keyspace) -> impl Iterator<Item = &Outcome> {
+        self.history.iter().filter_map(|event| match event {
+            Event::GroupAddition(addition) if keyspace.triggers.iter().any(|trigger| trigger.0 == addition.trigger) => {
+                Some(&addition.outcome)
+            }
+            _ => None,
+        })
     }
 
     /// Fills `key`, which is in `PROBE_KEYSPACE`, at one of `nodes`.

@@ -17,6 +17,8 @@ pub const ANY_MEMBER: &str = "*";
 
 /// The consumer group of every trigger.
 pub const FEED_GROUP: &str = "payer";
+/// The group that an operator adds to the triggers of a keyspace.
+pub const ADDED_FEED_GROUP: &str = "auditor";
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Keyspace {
@@ -130,6 +132,11 @@ impl Keyspace {
     /// Whether its keys can become final.
     pub fn is_closable(&self) -> bool {
         self.is_sealable || matches!(self.leaves[0].1, Leaf::Slots { .. })
+    }
+
+    /// Returns the definition with `ADDED_FEED_GROUP`.
+    pub fn format_extended_toml(&self, home_region: &str) -> String {
+        self.format_toml(home_region).replace("groups = [", &format!("groups = [{ADDED_FEED_GROUP:?}, "))
     }
 
     pub fn format_toml(&self, home_region: &str) -> String {

@@ -1,0 +1,116 @@
+//! Waits until this replica has applied every update that any member validated under an older catalog.
+//!
+//! A watermark cannot tell that, because a cut-off pair of replicas commits updates on a stream that is not counted. So
+//! every member syncs the catalog, and then reports every open stream that it holds. Each of those must be applied
+//! through its `Close`, or through the last batch that its origin had appended when it reported.
+//!
+//! No stream is missed, even if one disk is lost: a stream carries updates only after a mirror has synced its empty first
+//! batch. That mirror either reports the stream, or has given the catalog to the origin with its reply.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use latchdb_command::{Frontier, ReplicaId, StreamId};
+use latchdb_replication::Micros;
+use latchdb_stream::BatchOutcome;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use crate::outbox::Outbox;
+use crate::peer_reports::REQUEST_INTERVAL;
+use crate::state::ReplicatedState;
+use crate::wire::{OldEventCheck, PeerMessage, StreamReport};
+
+/// Covers the catalog version of this replica at its creation, and every update that was acknowledged before then.
+pub(super) struct Barrier {
+    id: u64,
+    catalog_version: u32,
+    old_event_check: Option<OldEventCheck>,
+    reporters: BTreeSet<ReplicaId>,
+    /// The join of the reported frontiers.
+    frontier: Frontier,
+    /// The last batch to wait for in each reported stream. It is `u64::MAX` until the origin reports.
+    last_sequences: BTreeMap<StreamId, u64>,
+    next_request_at: Micros,
+}
+
+impl Barrier {
+    /// With `old_event_check`, each peer reports only once it passes that check.
+    pub fn new(state: &ReplicatedState, random: &mut ChaCha8Rng, old_event_check: Option<OldEventCheck>) -> Barrier {
+        Barrier {
+            id: random.random(),
+            catalog_version: state.get_catalog().get_version(),
+            old_event_check,
+            reporters: BTreeSet::new(),
+            frontier: Frontier::default(),
+            last_sequences: BTreeMap::new(),
+            next_request_at: 0,
+        }
+    }
+
+    /// Whether the catalog has changed since the barrier was created.
+    pub fn is_outdated(&self, state: &ReplicatedState) -> bool {
+        self.catalog_version != state.get_catalog().get_version()
+    }
+
+    pub fn handle_report(&mut self, source: ReplicaId, barrier_id: u64, report: &StreamReport) {
+        if barrier_id != self.id {
+            return;
+        }
+        if self.reporters.insert(source) {
+            self.frontier.join(&report.frontier);
+            for &stream in report.held_streams.iter().chain(report.last_appended.iter().map(|(stream, _)| stream)) {
+                self.last_sequences.entry(stream).or_insert(u64::MAX);
+            }
+        }
+        // An origin reports again if a mirror has named a stream that was opened after its first report.
+        if let Some((stream, sequence)) = report.last_appended {
+            self.last_sequences.entry(stream).and_modify(|last| *last = sequence.min(*last));
+        }
+    }
+
+    /// Sends the requests that are due. Returns the replicas whose report or batches are missing: none once complete.
+    pub fn poll_awaited_replicas(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> BTreeSet<ReplicaId> {
+        let (own_id, membership) = (state.get_id(), state.get_membership());
+        if let Some(report) = build_report(state, outbox) {
+            self.handle_report(own_id, self.id, &report);
+        }
+        let last_positions = self.last_sequences.iter().map(|(&stream, &sequence)| (stream, sequence));
+        let origins = (last_positions.chain(self.frontier.get_positions().iter().copied()))
+            .filter(|&position| !is_decided(state, position))
+            .map(|(stream, _)| stream.get_origin());
+        let awaited: BTreeSet<_> =
+            membership.list_members().filter(|member| !self.reporters.contains(member)).chain(origins).collect();
+        let peers =
+            Vec::from_iter(awaited.iter().copied().filter(|&peer| peer != own_id && membership.is_member(peer)));
+        if state.get_time() >= self.next_request_at && !peers.is_empty() {
+            self.next_request_at = state.get_time() + REQUEST_INTERVAL;
+            let request = PeerMessage::RequestStreams { id: self.id, old_event_check: self.old_event_check.clone() };
+            outbox.multicast_message(state, peers, &request);
+        }
+        awaited
+    }
+}
+
+/// Whether a position is applied, or its stream has been closed before it.
+pub(super) fn is_decided(state: &ReplicatedState, (stream, sequence): (StreamId, u64)) -> bool {
+    state.get_table().get_batch_outcome(stream, sequence) != BatchOutcome::Undecided
+}
+
+/// Returns `None`, and logs the catalog, while that is not on disk.
+fn build_report(state: &ReplicatedState, outbox: &mut Outbox) -> Option<StreamReport> {
+    outbox.sync_catalog(state.get_catalog()).then(|| {
+        let held_streams = state.get_replicator().get_held_streams().list_streams();
+        StreamReport {
+            frontier: state.get_visible_frontier(),
+            held_streams: held_streams.filter(|&stream| state.get_table().get_close(stream).is_none()).collect(),
+            last_appended: state.get_replicator().get_last_appended(),
+        }
+    })
+}
+
+/// Answers a request of the barrier `id` if it can. The request is repeated otherwise.
+pub(super) fn send_stream_report(state: &ReplicatedState, outbox: &mut Outbox, requester: ReplicaId, id: u64) {
+    if let Some(report) = build_report(state, outbox) {
+        outbox.send_message(state, requester, PeerMessage::ReportStreams { id, report });
+    }
+}

@@ -1,0 +1,101 @@
+//! Completes the schema changes that need a barrier, whether or not their request is still open.
+//!
+//! The catalog records what is incomplete, so the work resumes after any restart. The first member does it: a barrier
+//! needs every member, so no other could succeed while that one is down. Two members that both try do no harm.
+
+use latchdb_command::{CommandError, ReplicaId};
+use latchdb_schema::SchemaChange;
+
+use super::barrier::{is_decided, send_stream_report};
+use super::task::Task;
+use crate::catalog::CatalogChange;
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
+use crate::updates::UpdatePipeline;
+use crate::wire::OldEventCheck;
+
+pub(super) struct Completion<'a> {
+    pub task: &'a mut Task,
+    pub state: &'a mut ReplicatedState,
+    pub outbox: &'a mut Outbox,
+    pub updates: &'a mut UpdatePipeline,
+}
+
+impl Completion<'_> {
+    pub fn run_step(&mut self) -> Result<(), CommandError> {
+        if !self.task.poll_ready(self.state, self.outbox, self.updates)?
+            || self.state.get_membership().list_members().next() != Some(self.state.get_id())
+        {
+            return Ok(());
+        }
+        let group_indexes = self.state.get_store().list_marking_groups();
+        let change =
+            if group_indexes.is_empty() { self.plan_retirements() } else { self.plan_activation(group_indexes) };
+        if let Some(change) = change {
+            self.task.propose_change(self.state, change, Vec::new());
+        }
+        Ok(())
+    }
+
+    /// Activates groups without backfill once no member knows of an old event that is not acknowledged. This replica
+    /// acknowledges first, so that the others are left with only the events that it cannot tell to be old.
+    fn plan_activation(&mut self, group_indexes: Vec<u32>) -> Option<CatalogChange> {
+        if !self.acknowledge_old_events(&group_indexes) {
+            return None;
+        }
+        let frontier = self.state.get_visible_frontier();
+        let check = OldEventCheck { group_indexes: group_indexes.clone(), frontier: frontier.clone() };
+        if self.task.poll_barrier(self.state, self.outbox, Some(check)).is_some() {
+            return None;
+        }
+        let schema = self.state.get_store().get_schema();
+        let groups = group_indexes.into_iter().map(|index| &schema.get_groups()[index as usize]);
+        let changes = groups.map(|group| SchemaChange::ActivateGroup {
+            trigger: schema.get_triggers()[group.trigger_index as usize].name.clone(),
+            group: group.name.clone(),
+        });
+        Some(CatalogChange::Activate { changes: changes.collect(), frontier })
+    }
+
+    /// Submits the next acknowledgements. Returns whether this replica knows of no old event that needs one.
+    fn acknowledge_old_events(&mut self, group_indexes: &[u32]) -> bool {
+        match self.state.list_old_events(group_indexes) {
+            Some(packed) if packed.get_count() == 0 => return true,
+            Some(packed) => self.task.submit_updates(self.state, self.outbox, self.updates, packed),
+            None => {}
+        }
+        false
+    }
+
+    /// Retires the keyspaces that refuse updates and have no unacknowledged event, and reopens those that have one.
+    fn plan_retirements(&mut self) -> Option<CatalogChange> {
+        let store = self.state.get_store();
+        let keyspaces = store.list_retiring_keyspaces();
+        if keyspaces.is_empty()
+            || self.task.poll_barrier(self.state, self.outbox, None).is_some()
+            || self.state.is_installing()
+        {
+            return None;
+        }
+        let changes = Vec::from_iter(keyspaces.into_iter().filter_map(|definition| {
+            let keyspace = definition.name.clone();
+            Some(match store.find_complete_backlogs(definition.index)?.is_empty() {
+                true => SchemaChange::RetireKeyspace { keyspace },
+                false => SchemaChange::CancelRetirement { keyspace },
+            })
+        }));
+        (!changes.is_empty()).then_some(CatalogChange::Schema(changes))
+    }
+
+    /// Answers the barrier `id` of `requester` if this replica passes `check`, and otherwise does a step toward that.
+    pub fn handle_stream_request(&mut self, requester: ReplicaId, id: u64, check: Option<OldEventCheck>) {
+        let is_passed = |check: OldEventCheck| {
+            check.frontier.get_positions().iter().all(|&position| is_decided(self.state, position))
+                && self.task.poll_ready(self.state, self.outbox, self.updates) == Ok(true)
+                && self.acknowledge_old_events(&check.group_indexes)
+        };
+        if check.is_none_or(is_passed) {
+            send_stream_report(self.state, self.outbox, requester, id);
+        }
+    }
+}

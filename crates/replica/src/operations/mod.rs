@@ -1,0 +1,324 @@
+//! Operator requests that change the schema or add members.
+//!
+//! Each step plans against the current catalog, so a request that timed out or lost a race can simply be repeated.
+
+mod barrier;
+mod completion;
+mod task;
+
+use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, MemberDefinition};
+use latchdb_command::{CommandError, ErrorCode, ReplicaId};
+use latchdb_replication::{Micros, SECOND};
+use latchdb_schema::{Schema, SchemaChange, SchemaError};
+use rand_chacha::ChaCha8Rng;
+
+use self::completion::Completion;
+use self::task::Task;
+use crate::catalog::CatalogChange;
+use crate::interface::RequestId;
+use crate::outbox::Outbox;
+use crate::peer_reports::ReportCollector;
+use crate::state::ReplicatedState;
+use crate::updates::UpdatePipeline;
+use crate::wire::{OldEventCheck, PeerReport, StreamReport, encode_value};
+
+const OPERATION_TIMEOUT: Micros = 4 * SECOND;
+/// How long a final schema change waits for the other members to confirm it, within `OPERATION_TIMEOUT`.
+const CONFIRMATION_TIMEOUT: Micros = 2 * SECOND;
+const MAX_OPERATION_COUNT: usize = 16;
+const NOT_FINAL: CommandError = CommandError {
+    code: ErrorCode::Unknown,
+    message: std::borrow::Cow::Borrowed("the change is not final yet; repeat the request"),
+};
+
+enum Step {
+    Done,
+    /// With the reply if the request times out during this wait.
+    Wait(CommandError),
+    Propose(CatalogChange, Vec<String>),
+}
+
+struct CatalogOperation {
+    id: RequestId,
+    request: AdminRequest,
+    deadline: Micros,
+    timeout_error: CommandError,
+    task: Task,
+    /// The changes that `Completion` must make before the request succeeds.
+    awaited_changes: Vec<SchemaChange>,
+    /// Starts once the schema is final here. A peer answers only when it has this replica's catalog version.
+    collector: Option<ReportCollector>,
+}
+
+pub(crate) struct Operations {
+    running: Vec<CatalogOperation>,
+    completion_task: Task,
+    random: ChaCha8Rng,
+}
+
+impl Operations {
+    pub fn new(mut random: ChaCha8Rng) -> Operations {
+        Operations { running: Vec::new(), completion_task: Task::new(&mut random), random }
+    }
+
+    pub fn submit_request(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        id: RequestId,
+        request: AdminRequest,
+    ) {
+        if self.running.len() >= MAX_OPERATION_COUNT {
+            return outbox.send_admin_response(
+                id,
+                Err(CommandError::new(ErrorCode::Overloaded, "too many catalog changes are in progress")),
+            );
+        }
+        self.running.push(CatalogOperation {
+            id,
+            request,
+            deadline: state.get_time() + OPERATION_TIMEOUT,
+            timeout_error: NOT_FINAL,
+            task: Task::new(&mut self.random),
+            awaited_changes: Vec::new(),
+            collector: None,
+        });
+    }
+
+    pub fn handle_report(&mut self, source: ReplicaId, collector_id: u64, report: &PeerReport) {
+        for collector in self.running.iter_mut().filter_map(|operation| operation.collector.as_mut()) {
+            collector.handle_report(source, collector_id, report);
+        }
+    }
+
+    fn iter_tasks(&mut self) -> impl Iterator<Item = &mut Task> {
+        self.running.iter_mut().map(|operation| &mut operation.task).chain([&mut self.completion_task])
+    }
+
+    pub fn handle_stream_request(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        source: ReplicaId,
+        barrier_id: u64,
+        check: Option<OldEventCheck>,
+    ) {
+        Completion { task: &mut self.completion_task, state, outbox, updates }
+            .handle_stream_request(source, barrier_id, check);
+    }
+
+    pub fn handle_stream_report(
+        &mut self,
+        state: &ReplicatedState,
+        source: ReplicaId,
+        barrier_id: u64,
+        report: &StreamReport,
+    ) {
+        let positions = report.frontier.get_positions().iter().chain(&report.last_appended);
+        let mut streams = positions.map(|(stream, _)| stream).chain(&report.held_streams);
+        if streams.all(|stream| usize::from(stream.get_origin().0) < state.get_catalog().get_members().len()) {
+            self.iter_tasks().for_each(|task| task.handle_stream_report(source, barrier_id, report));
+        }
+    }
+
+    pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, updates: &mut UpdatePipeline) {
+        for (task_id, result) in updates.open.take_operation_results() {
+            self.iter_tasks().for_each(|task| task.handle_update_result(state.get_time(), task_id, &result));
+        }
+        if let Err(error) = (Completion { task: &mut self.completion_task, state, outbox, updates }).run_step() {
+            tracing::error!(%error, "cannot complete a schema change");
+        }
+        self.running.retain_mut(|operation| {
+            let response = match operation.advance(state, outbox, updates, &mut self.random) {
+                Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.task.report))),
+                Ok(false) if state.get_time() < operation.deadline => return true,
+                Ok(false) => Err(operation.timeout_error.clone()),
+                Err(error) => Err(error),
+            };
+            outbox.send_admin_response(operation.id, response);
+            false
+        });
+    }
+}
+
+impl CatalogOperation {
+    /// Returns whether the operation is complete.
+    fn advance(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        random: &mut ChaCha8Rng,
+    ) -> Result<bool, CommandError> {
+        if self.collector.is_some() {
+            return Ok(self.poll_confirmations(state, outbox));
+        }
+        if !self.task.poll_ready(state, outbox, updates)? {
+            return Ok(false);
+        }
+        match self.plan_step(state, outbox)? {
+            Step::Done => {
+                self.task.report.extend(self.awaited_changes.iter().map(ToString::to_string));
+                if matches!(self.request, AdminRequest::ApplySchema { .. }) {
+                    self.collector = Some(ReportCollector::new(random, |_| true));
+                    self.deadline = self.deadline.min(state.get_time() + CONFIRMATION_TIMEOUT);
+                }
+                return Ok(self.poll_confirmations(state, outbox));
+            }
+            Step::Wait(timeout_error) => self.timeout_error = timeout_error,
+            Step::Propose(change, description) => {
+                self.timeout_error = NOT_FINAL;
+                self.task.propose_change(state, change, description);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether the wait has ended. The change is final, so a timeout only adds a line to the report.
+    fn poll_confirmations(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> bool {
+        let Some(collector) = &mut self.collector else { return true };
+        let missing_peers = collector.list_missing_peers(state);
+        if missing_peers.is_empty() {
+            return true;
+        }
+        if state.get_time() < self.deadline {
+            collector.send_requests(state, outbox);
+            return false;
+        }
+        let names: Vec<_> =
+            missing_peers.iter().map(|&peer| state.get_catalog().get_member(peer).name.as_str()).collect();
+        self.task.report.push(format!("the schema is final, but not yet confirmed by: {}", names.join(", ")));
+        true
+    }
+
+    fn plan_step(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> Result<Step, CommandError> {
+        match &self.request {
+            AdminRequest::AddReplicas { replicas } => plan_additions(state, replicas),
+            AdminRequest::ApplySchema { schema: text, backfill } if self.awaited_changes.is_empty() => {
+                let (schema, regions) = (state.get_store().get_schema(), state.get_catalog().get_regions());
+                let changes = schema.plan_changes(text, regions, *backfill).map_err(convert_schema_error)?;
+                if !changes.is_empty() {
+                    return Ok(propose_schema_changes(changes));
+                }
+                let requested = Schema::parse(text, regions).map_err(convert_schema_error)?;
+                self.awaited_changes = (schema.list_inactive_groups().into_iter())
+                    .filter(|(trigger, group)| requested.find_group(trigger, group).is_some())
+                    .map(|(trigger, group)| SchemaChange::ActivateGroup { trigger, group })
+                    .collect();
+                Ok(self.await_activations(state, outbox))
+            }
+            AdminRequest::ApplySchema { .. } => Ok(self.await_activations(state, outbox)),
+            AdminRequest::RetireKeyspace { keyspace, discard_events } => {
+                self.plan_retirement(state, outbox, keyspace.clone(), *discard_events)
+            }
+            _ => Ok(Step::Done),
+        }
+    }
+
+    fn await_activations(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> Step {
+        let is_inactive = |change: &SchemaChange| {
+            matches!(change, SchemaChange::ActivateGroup { trigger, group }
+                if state.get_store().get_schema().find_group(trigger, group).is_some_and(|group| !group.is_active))
+        };
+        if self.awaited_changes.iter().any(is_inactive) {
+            self.await_completion(state, outbox, "the groups are added, and their activation")
+        } else {
+            Step::Done
+        }
+    }
+
+    /// Waits for `Completion`, which may run at another replica. A barrier here finds the replicas that delay it.
+    fn await_completion(&mut self, state: &ReplicatedState, outbox: &mut Outbox, subject: &str) -> Step {
+        let message = match self.task.poll_barrier(state, outbox, None) {
+            Some(names) => format!("{subject} waits for these replicas: {names}; repeat the request"),
+            None => format!("{subject} is in progress; repeat the request"),
+        };
+        Step::Wait(CommandError::new(ErrorCode::Unknown, message))
+    }
+
+    /// Counts the events before it stops updates, so that a retirement that cannot succeed refuses no update.
+    fn plan_retirement(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        keyspace: String,
+        discard_events: bool,
+    ) -> Result<Step, CommandError> {
+        let schema = state.get_store().get_schema();
+        let Some(retirement) = schema.plan_retirement(&keyspace).map_err(convert_schema_error)? else {
+            return Ok(Step::Done);
+        };
+        let definition = schema.find_keyspace(keyspace.as_bytes()).expect("its retirement is planned");
+        if discard_events || schema.iter_triggers(definition).all(|trigger| trigger.group_indexes.is_empty()) {
+            return Ok(propose_schema_changes(vec![retirement]));
+        }
+        self.awaited_changes = vec![retirement];
+        if definition.is_retiring {
+            return Ok(self.await_completion(state, outbox, "the keyspace refuses updates, and its retirement"));
+        }
+        let backlogs = state.get_store().list_keyspace_backlogs(definition.index).into_iter();
+        let counts = Vec::from_iter(backlogs.map(|backlog| {
+            format!("{} for group {:?} of trigger {:?}", backlog.event_count, backlog.group, backlog.trigger)
+        }));
+        let backlog_error = CommandError::new_malformed(format!(
+            "keyspace {keyspace:?} has unacknowledged events: {}. Acknowledge them, or pass --discard-events",
+            counts.join(", ")
+        ));
+        match (self.task.poll_barrier(state, outbox, None), counts.is_empty()) {
+            (None, true) => {
+                Ok(Step::Propose(CatalogChange::Schema(vec![SchemaChange::BeginRetirement { keyspace }]), Vec::new()))
+            }
+            (None, false) => Err(backlog_error),
+            (Some(_), false) => Ok(Step::Wait(backlog_error)),
+            (Some(names), true) => Ok(Step::Wait(CommandError::new(
+                ErrorCode::Refused,
+                format!(
+                    "cannot count the unacknowledged events of keyspace {keyspace:?} without these replicas: {names}. \
+                     Start or remove them, or pass --discard-events"
+                ),
+            ))),
+        }
+    }
+}
+
+fn convert_schema_error(error: SchemaError) -> CommandError {
+    CommandError::new_malformed(error.to_string())
+}
+
+fn propose_schema_changes(changes: Vec<SchemaChange>) -> Step {
+    let description = changes.iter().map(ToString::to_string).collect();
+    Step::Propose(CatalogChange::Schema(changes), description)
+}
+
+fn plan_additions(state: &ReplicatedState, replicas: &[MemberDefinition]) -> Result<Step, CommandError> {
+    let membership = state.get_membership();
+    let is_present = |replica: &MemberDefinition| {
+        state
+            .get_catalog()
+            .find_member(&replica.name)
+            .is_some_and(|id| membership.is_member(id) && state.get_catalog().get_member(id) == replica)
+    };
+    let added: Vec<MemberDefinition> = replicas.iter().filter(|replica| !is_present(replica)).cloned().collect();
+    if added.is_empty() {
+        return Ok(Step::Done);
+    }
+    state.get_catalog().validate_members(&added).map_err(CommandError::new_malformed)?;
+    let description =
+        added.iter().map(|replica| format!("added replica {} to region {}", replica.name, replica.region)).collect();
+    Ok(Step::Propose(CatalogChange::AddReplicas(added), description))
+}
+
+/// Returns what the directory of a new replica needs.
+pub(crate) fn describe_join(state: &ReplicatedState) -> Result<AdminResponse, CommandError> {
+    if !state.get_replicator().is_serving() {
+        return Err(CommandError::new(ErrorCode::Refused, "this replica is catching up"));
+    }
+    let streams = state.get_table().list_active_streams();
+    let unstarted = streams.filter(|stream| stream.descriptor.is_genesis() && stream.close.is_none());
+    let founders = unstarted.flat_map(|stream| stream.descriptor.holders);
+    Ok(AdminResponse::JoinCatalog {
+        catalog: Binary(encode_value(&state.get_catalog().get_changes())),
+        founders: founders.map(|founder| state.get_catalog().get_member(founder.replica).name.clone()).collect(),
+    })
+}

@@ -1,0 +1,117 @@
+//! Executes the steps of one catalog operation: proposals, privileged updates and barriers.
+
+use latchdb_command::{CommandError, Operation, PackedUpdates, Path, ReplicaId, Update, UpdatePacker};
+use latchdb_replication::{MILLISECOND, Micros};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::barrier::Barrier;
+use crate::catalog::{CatalogChange, format_catalog_key};
+use crate::open_requests::Requester;
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
+use crate::timing::draw_deadline;
+use crate::updates::UpdatePipeline;
+use crate::wire::{OldEventCheck, StreamReport, encode_value};
+
+const RETRY_DELAY: Micros = 150 * MILLISECOND;
+
+pub(super) struct Task {
+    id: u64,
+    random: ChaCha8Rng,
+    next_step_at: Micros,
+    /// The version that this task has proposed, with the change and its description.
+    proposal: Option<(u32, CatalogChange, Vec<String>)>,
+    has_updates_in_flight: bool,
+    barrier: Option<Barrier>,
+    /// The descriptions of the proposals that were decided.
+    pub report: Vec<String>,
+}
+
+impl Task {
+    pub fn new(random: &mut ChaCha8Rng) -> Task {
+        Task {
+            id: random.random(),
+            random: ChaCha8Rng::from_rng(random),
+            next_step_at: 0,
+            proposal: None,
+            has_updates_in_flight: false,
+            barrier: None,
+            report: Vec::new(),
+        }
+    }
+
+    /// Repeats the proposal until its version is decided. Returns whether the next step can be planned.
+    pub fn poll_ready(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+    ) -> Result<bool, CommandError> {
+        self.barrier.take_if(|barrier| barrier.is_outdated(state));
+        if let Some((version, change, description)) =
+            self.proposal.take_if(|proposal| proposal.0 <= state.get_catalog().get_version())
+        {
+            if state.get_catalog().get_changes()[version as usize - 1] == change {
+                self.report.extend(description);
+                self.next_step_at = state.get_time();
+            } else {
+                self.next_step_at = draw_deadline(&mut self.random, state.get_time(), RETRY_DELAY);
+            }
+        }
+        if self.has_updates_in_flight || state.get_time() < self.next_step_at || !state.get_replicator().is_serving() {
+            return Ok(false);
+        }
+        let Some((version, change, _)) = &self.proposal else { return Ok(true) };
+        let (key, value) = (format_catalog_key(*version), encode_value(change));
+        let mut packer = UpdatePacker::default();
+        packer.push(&Update { key: &key, path: Path::ROOT, operation: Operation::Fill { index: 0, value: &value } })?;
+        self.submit_updates(state, outbox, updates, packer.finish());
+        Ok(false)
+    }
+
+    /// Proposes `change` as the next version, so it takes effect only on the catalog that it was planned against.
+    pub fn propose_change(&mut self, state: &ReplicatedState, change: CatalogChange, description: Vec<String>) {
+        self.proposal = Some((state.get_catalog().get_version() + 1, change, description));
+    }
+
+    pub fn submit_updates(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+        packed: PackedUpdates,
+    ) {
+        self.has_updates_in_flight = true;
+        updates.submit_request(state, outbox, Requester::Operation(self.id), packed);
+    }
+
+    pub fn handle_update_result(&mut self, now: Micros, task_id: u64, result: &Result<(), CommandError>) {
+        if task_id == self.id {
+            self.has_updates_in_flight = false;
+            if result.is_err() || self.proposal.is_some() {
+                self.next_step_at = draw_deadline(&mut self.random, now, RETRY_DELAY);
+            }
+        }
+    }
+
+    /// Runs a barrier for the current catalog. Returns the names of the replicas that it waits for, or `None` once it is
+    /// complete. `old_event_check` is used only by the call that starts it.
+    pub fn poll_barrier(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        old_event_check: Option<OldEventCheck>,
+    ) -> Option<String> {
+        let barrier = self.barrier.get_or_insert_with(|| Barrier::new(state, &mut self.random, old_event_check));
+        let awaited = barrier.poll_awaited_replicas(state, outbox);
+        let names: Vec<_> = awaited.into_iter().map(|replica| state.get_member_name(replica)).collect();
+        (!names.is_empty()).then(|| names.join(", "))
+    }
+
+    pub fn handle_stream_report(&mut self, source: ReplicaId, barrier_id: u64, report: &StreamReport) {
+        if let Some(barrier) = &mut self.barrier {
+            barrier.handle_report(source, barrier_id, report);
+        }
+    }
+}
