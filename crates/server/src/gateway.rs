@@ -10,7 +10,7 @@ use latchdb_command::{
 };
 use latchdb_protocol::{ReplicaIdentity, SessionStart};
 use latchdb_replica::RequestId;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use crate::budget::ByteBudget;
@@ -20,6 +20,7 @@ use crate::security::{Identity, Rights, Security};
 
 /// Bounds the large input and output buffers of all client connections together.
 const CLIENT_BUFFER_BUDGET_BYTES: usize = 1 << 30;
+const MAX_CONCURRENT_LARGE_REPLIES: usize = 4;
 
 pub(crate) struct Gateway {
     pub identity: ReplicaIdentity,
@@ -28,6 +29,8 @@ pub(crate) struct Gateway {
     pub security: Arc<Security>,
     pub metrics: Arc<Metrics>,
     pub client_buffers: Arc<ByteBudget>,
+    /// Bounds the large HTTP replies that are being built, which are not in `client_buffers` yet.
+    pub large_reply_permits: Semaphore,
     /// Cancelled when the replica starts to hand over its streams. It still serves.
     pub shutdown_started: CancellationToken,
     /// Cancelled when connections must stop reading, send their last replies, and close.
@@ -73,6 +76,7 @@ impl Gateway {
             security,
             metrics,
             client_buffers: Arc::new(ByteBudget::new(CLIENT_BUFFER_BUDGET_BYTES)),
+            large_reply_permits: Semaphore::new(MAX_CONCURRENT_LARGE_REPLIES),
             shutdown_started: CancellationToken::new(),
             draining: CancellationToken::new(),
         }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use latchdb_command::limits::{MAX_WAIT_MS, validate_wait_ms};
-use latchdb_command::{Answer, CommandError, PackedQueries, Query, QueryPacker, Response, ResponseBody, SessionToken};
+use latchdb_command::{
+    Answer, CommandError, ErrorCode, PackedQueries, Query, QueryPacker, Response, ResponseBody, SessionToken,
+};
 use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
 use tokio::time::Instant;
 
@@ -73,7 +75,7 @@ impl Client {
                 Ok(route) if probes_left > 0 && !route.is_known_to_cover(self.session.get_token().as_deref()) => {
                     probes_left -= 1;
                     match self.exchange_queries(route, &queries, Duration::ZERO, schedule.deadline).await {
-                        Ok(results) if results.iter().flatten().any(Answer::is_undecided) => {
+                        Ok(results) if has_undecided_answer(&results) => {
                             probes_left = 0;
                             schedule.forget_attempts();
                             continue;
@@ -83,7 +85,17 @@ impl Client {
                 }
                 Ok(route) => {
                     let remaining_wait = wait_end.saturating_duration_since(Instant::now());
-                    self.exchange_queries(route, &queries, remaining_wait, schedule.deadline).await
+                    match self.exchange_queries(route.clone(), &queries, remaining_wait, schedule.deadline).await {
+                        results if is_retryable(&results) => results,
+                        // Only an isolated or lagging replica ends a wait early. The margin allows for its clock rate.
+                        Ok(results)
+                            if has_undecided_answer(&results) && Instant::now() + remaining_wait / 100 < wait_end =>
+                        {
+                            route.record_staleness();
+                            continue;
+                        }
+                        results => results,
+                    }
                 }
                 Err(error) => Err(error),
             };
@@ -144,6 +156,15 @@ impl Client {
     }
 }
 
+fn has_undecided_answer(results: &[Result<Answer, CommandError>]) -> bool {
+    results.iter().flatten().any(Answer::is_undecided)
+}
+
 fn is_retryable(results: &QueryResults) -> bool {
-    results.as_ref().is_err_and(|error| error.code.is_transient())
+    match results {
+        Ok(results) => {
+            results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging))
+        }
+        Err(error) => error.code.is_transient(),
+    }
 }

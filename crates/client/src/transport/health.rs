@@ -8,6 +8,8 @@ use tokio::time::Instant;
 const REFUSAL_PENALTY: Duration = Duration::from_millis(500);
 /// How long a stalled replica is avoided if it sends no reply. A live replica answers every request within this time.
 const STALL_PENALTY: Duration = Duration::from_secs(5);
+/// How long other replicas are preferred after one has shown that it is isolated or lagging.
+const STALENESS_PENALTY: Duration = Duration::from_secs(5);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The kinds of request that are hedged. Each has its own latency estimate.
@@ -59,8 +61,12 @@ impl Health {
     }
 
     pub(super) fn record_refusal(&mut self, now: Instant) {
-        self.penalty_end = Some(now + REFUSAL_PENALTY);
+        self.penalty_end = self.penalty_end.max(Some(now + REFUSAL_PENALTY));
         self.stall_end = None;
+    }
+
+    pub(super) fn record_staleness(&mut self, now: Instant) {
+        self.penalty_end = Some(now + STALENESS_PENALTY);
     }
 
     /// Call it while a request of `class` is overdue. Marks the replica as stalled if no such request has succeeded

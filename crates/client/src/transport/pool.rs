@@ -61,6 +61,11 @@ impl Route {
         &self.connection.identity
     }
 
+    /// Makes later requests prefer other replicas, because this one is isolated or lagging.
+    pub(crate) fn record_staleness(&self) {
+        self.connection.access_health(|health| health.record_staleness(Instant::now()));
+    }
+
     pub(crate) fn is_known_to_cover(&self, token: Option<&SessionToken>) -> bool {
         self.connection.is_known_to_cover(token)
     }

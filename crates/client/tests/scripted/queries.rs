@@ -141,6 +141,24 @@ async fn waiting_query_does_not_wait_at_a_lagging_replica() {
 }
 
 #[tokio::test]
+async fn waiting_query_and_later_updates_leave_a_replica_that_ends_the_wait_early() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    replicas[0].set_reaction(answer_with(Ok(Answer::Pending)));
+    let client = connect_client(&replicas, |options| options.is_hedging_enabled = false).await;
+    assert_eq!(client.check_at_least("wins:a", 1, LONG_TIMEOUT).await, Ok(Verdict::Yes));
+    let request_count = replicas[0].list_requests().len();
+    assert!(client.raise_max("best:a", 1).await.is_acknowledged());
+    assert_eq!(replicas[0].list_requests().len(), request_count);
+}
+
+#[tokio::test]
+async fn query_fails_over_if_only_its_own_result_is_lagging() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    replicas[0].set_reaction(answer_with(Err(ErrorCode::Lagging)));
+    assert_eq!(connect_client(&replicas, |_| {}).await.check_at_least("wins:a", 1, NO_WAIT).await, Ok(Verdict::Yes));
+}
+
+#[tokio::test]
 async fn answer_of_the_wrong_kind_is_an_error_and_never_a_verdict() {
     let replicas = start_replicas(["eu-a-1"]).await;
     let client = connect_client(&replicas, |_| {}).await;

@@ -1,5 +1,6 @@
 //! Runs the turns of the replica: on the engine thread, or for a small query on the thread that submits it.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
@@ -21,6 +22,8 @@ use crate::system::{minimize_timer_slack, spawn_thread};
 
 /// A turn does about a millisecond of work, so a much longer one points to a starved or swapping machine.
 const SLOW_TURN_DURATION: Duration = Duration::from_millis(100);
+/// About a millisecond of work. A closed connection can cancel any number of requests at once.
+const CANCELLATIONS_PER_TURN: usize = 512;
 
 pub(super) struct Driver {
     replica: Replica,
@@ -34,6 +37,7 @@ pub(super) struct Driver {
     log: Sender<Vec<LogCommand>>,
     checkpoint: Sender<CheckpointCommand>,
     routes: HashMap<RequestId, Route>,
+    cancellations: VecDeque<RequestId>,
     completions: Vec<(RequestId, Completion)>,
     published_catalog_version: Option<u32>,
     /// When the engine thread will run its next turn at the latest.
@@ -62,6 +66,7 @@ pub(crate) fn start_engine(
         expected_repair_bytes,
         peers,
         routes: HashMap::new(),
+        cancellations: VecDeque::new(),
         completions: Vec::new(),
         published_catalog_version: None,
         wake_time: 0,
@@ -77,7 +82,7 @@ fn run_engine_turns(handle: &EngineHandle) {
     loop {
         let mut driver = handle.driver.wait().lock().unwrap();
         let turn_end = driver.run_turn(events.drain(..));
-        driver.wake_time = driver.replica.get_next_deadline();
+        driver.wake_time = if driver.cancellations.is_empty() { driver.replica.get_next_deadline() } else { 0 };
         driver.expected_repair_bytes.store(driver.replica.get_expected_repair_bytes(), Ordering::Relaxed);
         let timeout = driver.wake_time.saturating_sub(driver.convert_instant(turn_end));
         drop(driver);
@@ -102,6 +107,7 @@ impl Driver {
         for event in events {
             self.handle_event(now, event);
         }
+        self.cancel_requests(now);
         // Frames and commits leave before the joins of this turn, which take most of its time.
         if has_events {
             self.replica.send_due_messages();
@@ -127,11 +133,7 @@ impl Driver {
                 self.routes.insert(id, route);
                 self.replica.handle_input(now, input);
             }
-            Event::Cancel(id) => {
-                if self.remove_route(id).is_some() {
-                    self.replica.handle_input(now, Input::CancelRequest { id });
-                }
-            }
+            Event::Cancel(id) => self.cancellations.push_back(id),
             Event::Messages { source, messages, permit } => {
                 for message in messages {
                     self.replica.handle_input(now, Input::Message { source, message });
@@ -140,6 +142,15 @@ impl Driver {
             }
             Event::Input(input) => self.replica.handle_input(now, input),
             Event::Wake => {}
+        }
+    }
+
+    fn cancel_requests(&mut self, now: Micros) {
+        for _ in 0..CANCELLATIONS_PER_TURN {
+            let Some(id) = self.cancellations.pop_front() else { return };
+            if self.remove_route(id).is_some() {
+                self.replica.handle_input(now, Input::CancelRequest { id });
+            }
         }
     }
 

@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::error::{ApiError, ErrorReply};
 use super::guard::get_header;
-use super::queries::{Event, QueryItem, execute_queries};
+use super::queries::{Event, QueryItem, execute_queries, pack_queries};
 use super::scalars::parse_session;
 use crate::gateway::Gateway;
 use crate::security::Identity;
@@ -63,7 +63,8 @@ impl Subscription {
         let (trigger, group, cursor) = (self.trigger.clone(), self.group.clone(), self.parameters.cursor.take());
         let items = vec![QueryItem::Feed { trigger, group, shard_index, shard_count, cursor, count }];
         let (mut results, token) =
-            execute_queries(&self.gateway, &self.identity.rights, items, self.token.take(), wait_ms).await?;
+            execute_queries(&self.gateway, &self.identity.rights, pack_queries(items)?, self.token.take(), wait_ms)
+                .await?;
         // The access token may have been revoked during the wait.
         self.gateway.security.refresh_identity(&mut self.identity)?;
         let Answer::Feed { cursor, events } = results.remove(0)? else { unreachable!("FEED answers with a page") };

@@ -7,8 +7,8 @@ use axum::extract::State;
 use axum::response::Response;
 use latchdb_command::limits::validate_wait_ms;
 use latchdb_command::{
-    Answer, CommandError, Condition, ErrorCode, FeedEvent, FinalValue, Query, QueryPacker, Request, ResponseBody,
-    SessionToken, Threshold, quote_bytes,
+    Answer, CommandError, Condition, ErrorCode, FeedEvent, FinalValue, PackedQueries, Query, QueryPacker, Request,
+    ResponseBody, SessionToken, Threshold, quote_bytes,
 };
 use latchdb_protocol::{DEFAULT_FEED_COUNT, format_feed_cursor, parse_feed_cursor};
 use serde::{Deserialize, Serialize};
@@ -17,8 +17,11 @@ use utoipa::ToSchema;
 use super::error::{ApiError, ErrorDetail, ErrorReply, add_item_context};
 use super::guard::{JsonBody, build_reserved_response};
 use super::scalars::{ByteString, Integer, pack_path, parse_session};
-use crate::gateway::Gateway;
+use crate::gateway::{Gateway, build_shutdown_error};
 use crate::security::{Identity, Rights};
+
+/// Converting more elements to JSON would delay the other connections of a network thread by milliseconds.
+const MAX_INLINE_ELEMENT_COUNT: u32 = 1 << 14;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -285,20 +288,23 @@ impl From<Result<Answer, CommandError>> for QueryResult {
     }
 }
 
-/// Returns one result per item of `items`, and the session's next token.
-pub(super) async fn execute_queries(
-    gateway: &Gateway,
-    rights: &Rights,
-    items: Vec<QueryItem>,
-    after: Option<Arc<SessionToken>>,
-    wait_ms: u32,
-) -> Result<(Vec<Result<Answer, CommandError>>, Arc<SessionToken>), CommandError> {
+pub(super) fn pack_queries(items: Vec<QueryItem>) -> Result<PackedQueries, CommandError> {
     let mut packer = QueryPacker::default();
     for (index, item) in items.into_iter().enumerate() {
         item.pack_into(&mut packer).map_err(|error| add_item_context("queries", index, error))?;
     }
-    let response =
-        gateway.execute_request(rights, Request::Queries { queries: packer.finish(), after, wait_ms }).await?;
+    Ok(packer.finish())
+}
+
+/// Returns one result per query, and the session's next token.
+pub(super) async fn execute_queries(
+    gateway: &Gateway,
+    rights: &Rights,
+    queries: PackedQueries,
+    after: Option<Arc<SessionToken>>,
+    wait_ms: u32,
+) -> Result<(Vec<Result<Answer, CommandError>>, Arc<SessionToken>), CommandError> {
+    let response = gateway.execute_request(rights, Request::Queries { queries, after, wait_ms }).await?;
     match response.body {
         ResponseBody::Queries(results) => Ok((results, response.token)),
         ResponseBody::Failed(error) => Err(error),
@@ -323,7 +329,21 @@ pub(super) async fn answer_queries(
 ) -> Result<Response, ApiError> {
     let after = parse_session(&gateway, request.after.as_deref())?;
     let wait_ms = validate_wait_ms(request.wait_ms)?;
-    let (results, token) = execute_queries(&gateway, &identity.rights, request.queries, after, wait_ms).await?;
-    let results = results.into_iter().map(QueryResult::from).collect();
-    build_reserved_response(&gateway, &QueriesReply { results, token: token.format_text() })
+    let queries = pack_queries(request.queries)?;
+    let is_large = queries.get_page_element_count() > MAX_INLINE_ELEMENT_COUNT;
+    let acquire_permit =
+        async |is_needed| if is_needed { gateway.large_reply_permits.acquire().await.ok() } else { None };
+    // A permit must not be held during a wait.
+    let _early_permit = acquire_permit(is_large && wait_ms == 0).await;
+    let (results, token) = execute_queries(&gateway, &identity.rights, queries, after, wait_ms).await?;
+    let _late_permit = acquire_permit(is_large && wait_ms > 0).await;
+    let gateway = gateway.clone();
+    let build_response = move || {
+        let results = results.into_iter().map(QueryResult::from).collect();
+        build_reserved_response(&gateway, &QueriesReply { results, token: token.format_text() })
+    };
+    match is_large {
+        true => tokio::task::spawn_blocking(build_response).await.map_err(|_| build_shutdown_error())?,
+        false => build_response(),
+    }
 }

@@ -82,10 +82,15 @@ class _QueryOperation(_ReadOperation):
         sent_token = self._session.token
         items = b"".join([self._items[index] for index in self._open_indexes])
         wait_ms = math.ceil(min(self._get_remaining_seconds(), _MAX_REQUEST_WAIT_SECONDS) * 1000)
+        start_time = self._router.transport.get_time()
         reply = await route.exchange_request(QueryRequest(items, len(self._open_indexes), wait_ms, sent_token))
         if reply.token is not None:
             self._session.advance_token(sent_token, reply.token)
         self._record_results(reply.results)
+        # Only an isolated or lagging replica ends a wait early. The margin allows for its clock rate.
+        elapsed_ms = (self._router.transport.get_time() - start_time) * 1000
+        if elapsed_ms < 0.99 * wait_ms and any(map(_is_undecided, reply.results)):
+            route.demote_replica()
 
 
 def _is_undecided(result: object) -> bool:

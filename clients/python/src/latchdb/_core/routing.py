@@ -59,6 +59,8 @@ class Route:
     region: str
     exchange_request: Callable[[Request], Awaitable[Reply]]
     """If the connection fails, every result of the reply is an `UnknownOutcomeError`."""
+    demote_replica: Callable[[], None]
+    """Makes later attempts prefer other replicas."""
 
 
 class Operation(Protocol):
@@ -148,7 +150,7 @@ class Router:
             endpoint.region = identity.region
             if operation.accepts_region(identity.region):
                 await operation.run_attempt(
-                    Route(endpoint.address, identity.cluster_id, identity.region, exchange_request)
+                    Route(endpoint.address, identity.cluster_id, identity.region, exchange_request, demote_endpoint)
                 )
             return None
         finally:
