@@ -142,9 +142,7 @@ impl RedundancyMonitor {
         let disks = RegionDisks::new(&view.membership, &view.table, view.region, audit.reports);
         let mut has_single_copy = false;
         for region in audit.regions.iter() {
-            let mut frontier = audit.frontier.clone();
-            frontier.retain(|stream, _| view.membership.get_stream_region(stream) == region);
-            let missing = disks.find_missing_copies(&frontier);
+            let missing = disks.find_missing_copies(region, &audit.frontier);
             if missing.is_empty() && audit.current_regions.contains(region) {
                 self.verified.insert(region);
             }

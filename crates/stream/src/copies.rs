@@ -43,11 +43,10 @@ pub struct RegionDisks<'a> {
 
 /// The batches of one stream that lack a log in two failure groups.
 struct LogGaps {
-    descriptor: Descriptor,
     /// In the logs of at most one group.
     unmirrored: RangeSet<u64>,
-    /// The last batch that is in no log, or 0.
-    last_unlogged: u64,
+    /// In no log.
+    unlogged: RangeSet<u64>,
 }
 
 impl<'a> RegionDisks<'a> {
@@ -65,26 +64,28 @@ impl<'a> RegionDisks<'a> {
     /// Returns the copies that `frontier` lacks, which are none exactly if it has two. Each comes with the reporter
     /// that should write it, if there is one.
     ///
-    /// `frontier` is applied in the table, and lists the streams of one region, retired ones included. That may be
-    /// another region, whose own disks are lost.
-    pub fn find_missing_copies(&self, frontier: &Frontier) -> Vec<(Option<ReplicaId>, MissingCopy)> {
+    /// Only the streams of `region` are considered, which may be another region whose own disks are lost. `frontier` is
+    /// applied in the table, and lists retired streams too.
+    pub fn find_missing_copies(&self, region: RegionId, frontier: &Frontier) -> Vec<(Option<ReplicaId>, MissingCopy)> {
+        let frontier = self.join_frontiers(region, [frontier]);
         let states = frontier
             .get_positions()
             .iter()
             .filter_map(|&(stream, sequence)| Some((self.table.get_stream(stream)?, sequence)));
-        let gaps = Vec::from_iter(
-            states
-                .clone()
-                .map(|(state, sequence)| self.find_log_gaps(state.descriptor, sequence.min(state.get_batch_count()))),
-        );
         let mut missing = Vec::new();
-
-        let owners = self.list_checkpoint_owners(&gaps, |gaps| gaps.unmirrored.last().map_or(0, |last| last.end - 1));
+        // As in truncation, the majority must cover what other reporters have checkpointed too. Otherwise two audits
+        // could rely on two majorities that share only the next disk to be lost.
+        let checkpoints = self.reports.values().map(|report| &report.checkpoint);
+        let joined = self.join_frontiers(region, checkpoints.chain([&frontier]));
+        let mut owners = self.list_checkpoint_owners(&joined, |gaps| gaps.unmirrored);
+        owners.retain(|owner| self.reports[owner].is_voter);
         if !self.membership.is_majority(self.region, |member| owners.contains(&member))
             || !self.spans_two_groups(&owners)
         {
-            let owners = self.list_checkpoint_owners(&gaps, |gaps| gaps.last_unlogged);
-            missing.extend(gaps.iter().flat_map(|gaps| self.list_batch_copies(gaps)));
+            missing.extend(
+                states.clone().flat_map(|(state, sequence)| self.list_batch_copies(state.descriptor, sequence)),
+            );
+            let owners = self.list_checkpoint_owners(&frontier, |gaps| gaps.unlogged);
             if !self.spans_two_groups(&owners) {
                 // These checkpoints will have every `Close` too.
                 missing.extend(
@@ -98,13 +99,19 @@ impl<'a> RegionDisks<'a> {
         missing
     }
 
+    fn join_frontiers<'b>(&self, region: RegionId, frontiers: impl IntoIterator<Item = &'b Frontier>) -> Frontier {
+        let positions = frontiers.into_iter().flat_map(Frontier::get_positions).copied();
+        positions.filter(|&(stream, _)| self.membership.get_stream_region(stream) == region).collect()
+    }
+
     fn list_logs(&self, stream: StreamId) -> impl Iterator<Item = (ReplicaId, RangeSet<u64>)> {
         let logs = self.reports.iter().filter_map(move |(&owner, report)| Some((owner, report.log.get(&stream)?)));
         logs.map(|(owner, logged)| (owner, logged.batches.iter().filter(|range| !range.is_empty()).cloned().collect()))
     }
 
-    fn find_log_gaps(&self, descriptor: Descriptor, batch_count: u64) -> LogGaps {
-        let logs = Vec::from_iter(self.list_logs(descriptor.stream));
+    /// Considers the batches of `stream` up to the entry at `sequence`.
+    fn find_log_gaps(&self, stream: StreamId, sequence: u64) -> LogGaps {
+        let logs = Vec::from_iter(self.list_logs(stream));
         let (mut logged, mut mirrored) = (RangeSet::new(), RangeSet::new());
         for (index, (owner, batches)) in logs.iter().enumerate() {
             logged.extend(batches.iter().cloned());
@@ -114,14 +121,20 @@ impl<'a> RegionDisks<'a> {
                 mirrored.extend(batches.intersection(others));
             }
         }
-        let sequences = 1..batch_count + 1;
-        let last_unlogged = logged.gaps(&sequences).last().map_or(0, |gap| gap.end - 1);
-        LogGaps { descriptor, unmirrored: mirrored.gaps(&sequences).collect(), last_unlogged }
+        let sequences = 1..self.table.get_close(stream).map_or(sequence, |close| close.length.min(sequence)) + 1;
+        LogGaps { unmirrored: mirrored.gaps(&sequences).collect(), unlogged: logged.gaps(&sequences).collect() }
     }
 
-    /// Returns the reporters whose checkpoint reaches `get_sequence` in every stream.
-    fn list_checkpoint_owners(&self, gaps: &[LogGaps], get_sequence: impl Fn(&LogGaps) -> u64) -> Vec<ReplicaId> {
-        let frontier = gaps.iter().map(|gaps| (gaps.descriptor.stream, get_sequence(gaps))).collect();
+    /// Returns the reporters whose checkpoint has the batches of `frontier` that `select_batches` returns.
+    fn list_checkpoint_owners(
+        &self,
+        frontier: &Frontier,
+        select_batches: fn(LogGaps) -> RangeSet<u64>,
+    ) -> Vec<ReplicaId> {
+        let find_last_batch = |&(stream, sequence): &(StreamId, u64)| {
+            Some((stream, select_batches(self.find_log_gaps(stream, sequence)).last()?.end - 1))
+        };
+        let frontier = frontier.get_positions().iter().filter_map(find_last_batch).collect();
         self.reports
             .iter()
             .filter(|(_, report)| report.checkpoint.dominates(&frontier))
@@ -129,11 +142,16 @@ impl<'a> RegionDisks<'a> {
             .collect()
     }
 
-    fn list_batch_copies(&self, gaps: &LogGaps) -> impl Iterator<Item = (Option<ReplicaId>, MissingCopy)> {
-        self.list_logs(gaps.descriptor.stream).filter_map(|(source, batches)| {
+    fn list_batch_copies(
+        &self,
+        descriptor: Descriptor,
+        sequence: u64,
+    ) -> impl Iterator<Item = (Option<ReplicaId>, MissingCopy)> {
+        let gaps = self.find_log_gaps(descriptor.stream, sequence);
+        self.list_logs(descriptor.stream).filter_map(move |(source, batches)| {
             let sequences = batches.intersection(&gaps.unmirrored).reduce(|first, last| first.start..last.end)?;
-            let writer = self.select_writer(&[source], Some(gaps.descriptor));
-            Some((writer, MissingCopy::Batches { descriptor: gaps.descriptor, source, sequences }))
+            let writer = self.select_writer(&[source], Some(descriptor));
+            Some((writer, MissingCopy::Batches { descriptor, source, sequences }))
         })
     }
 

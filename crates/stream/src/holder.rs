@@ -250,13 +250,14 @@ impl HeldStreams {
     }
 
     /// Returns what the disk has once every record so far is synced. A replica whose log has failed reports nothing.
-    pub fn build_disk_report(&self, checkpoint: &Frontier) -> DiskReport {
+    pub fn build_disk_report(&self, checkpoint: &Frontier, is_voter: bool) -> DiskReport {
         let describe = |held: &HeldStream| LoggedEntries {
             batches: held.logged_batches.iter().cloned().collect(),
             has_close: held.is_close_logged,
         };
         DiskReport {
             checkpoint: checkpoint.clone(),
+            is_voter,
             log: self.streams.iter().map(|(&stream, held)| (stream, describe(held))).collect(),
         }
     }

@@ -62,5 +62,7 @@ pub struct LoggedEntries {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskReport {
     pub checkpoint: Frontier,
+    /// Whether `checkpoint` counts toward a majority; see `may_report_checkpoint`.
+    pub is_voter: bool,
     pub log: BTreeMap<StreamId, LoggedEntries>,
 }

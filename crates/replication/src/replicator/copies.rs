@@ -38,7 +38,7 @@ impl Replicator {
 
     pub(super) fn report_disk(&mut self, auditor: ReplicaId, audit_id: u64) {
         if self.disk.is_log_working() {
-            let report = self.held.build_disk_report(self.disk.get_checkpoint());
+            let report = self.held.build_disk_report(self.disk.get_checkpoint(), self.catch_up.is_voter());
             self.outbox.send_after_sync(auditor, Message::ReportDisk { audit_id, report });
         }
     }
