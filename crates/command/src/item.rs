@@ -1,7 +1,8 @@
 //! Updates and queries, borrowed from the buffer of their request.
 
+use latchdb_encoding::{Reader, put_bytes};
+
 use crate::Dot;
-use crate::encoding::{Reader, put_bytes};
 
 /// The `AT` segments that descend into a map or record, in packed form.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -3,7 +3,6 @@
 //! RESP, HTTP and the client libraries all translate to a [`Request`], whose items are in one packed encoding.
 
 pub mod admin;
-pub mod encoding;
 mod error;
 mod frontier;
 mod ids;

@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use crate::encoding::Reader;
+use latchdb_encoding::Reader;
+
 use crate::{CommandError, Condition, Operation, Path, Query, Threshold, Update};
 
 pub const MAX_KEY_BYTES: usize = 1 << 10;

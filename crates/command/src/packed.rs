@@ -1,8 +1,8 @@
 //! Sequences of packed request items, and the packers that build them. `docs/batch-format.md` defines the bytes.
 
 use bytes::Bytes;
+use latchdb_encoding::Reader;
 
-use crate::encoding::Reader;
 use crate::limits::{
     DEFAULT_PAGE_COUNT, MAX_ITEM_BYTES, MAX_REQUEST_BYTES, MAX_REQUEST_ITEMS, validate_query, validate_range,
     validate_update,

@@ -1,6 +1,7 @@
 //! The byte format of one query: a tag, the key and path if the query has them, then its other fields.
 
-use crate::encoding::{Reader, put_bytes, put_signed, put_varint};
+use latchdb_encoding::{Reader, put_bytes, put_signed, put_varint};
+
 use crate::limits::{MAX_CONDITION_DEPTH, MAX_CONDITION_THRESHOLDS};
 use crate::update_codec::{PATH_FLAG, put_target, read_target};
 use crate::{Condition, Path, Query, Threshold};

@@ -2,9 +2,9 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use latchdb_encoding::{Reader, put_fixed, put_varint};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{Reader, put_fixed, put_varint};
 use crate::limits::{MAX_TOKEN_STREAMS, MAX_TOKEN_TEXT_BYTES};
 use crate::{ClusterId, CommandError, Frontier, StreamId, quote_bytes};
 

@@ -2,7 +2,8 @@
 //!
 //! An increment carries its dot only if the dot does not directly follow that of the request's previous increment.
 
-use crate::encoding::{Reader, put_bytes, put_fixed, put_signed, put_varint};
+use latchdb_encoding::{Reader, put_bytes, put_fixed, put_signed, put_varint};
+
 use crate::{Dot, Operation, Path, Update, WriterId};
 
 const TALLY: u8 = 0;

@@ -1,7 +1,6 @@
 //! The packed item format and its limits.
 
 use bytes::Bytes;
-use latchdb_command::encoding::{Reader, put_signed, put_varint};
 use latchdb_command::limits::*;
 use latchdb_command::*;
 use proptest::collection::vec;
@@ -103,16 +102,6 @@ fn build_increment(writer_id: u64, sequence: u64, amount: u64) -> Update<'static
 }
 
 proptest! {
-    #[test]
-    fn integers_round_trip(unsigned: u64, shift in 0..64u32, signed: i64) {
-        let mut bytes = Vec::new();
-        put_varint(&mut bytes, unsigned >> shift);
-        put_signed(&mut bytes, signed >> shift);
-        let mut reader = Reader::new(&bytes);
-        prop_assert_eq!((reader.read_varint(), reader.read_signed()), (Some(unsigned >> shift), Some(signed >> shift)));
-        prop_assert!(reader.is_empty());
-    }
-
     #[test]
     fn items_round_trip(items in vec(generate_fields(), 0..30)) {
         let updates = pack_updates(items.iter().map(Fields::build_update))?;

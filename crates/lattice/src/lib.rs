@@ -41,7 +41,7 @@
 
 #![forbid(unsafe_code)]
 
-mod codec;
+mod decode;
 mod dynamic;
 mod lattice;
 mod member;
@@ -49,7 +49,7 @@ mod pieces;
 mod trie;
 mod types;
 
-pub use codec::DecodeError;
+pub use decode::DecodeError;
 pub use dynamic::check::{Threshold, TypeError, Update};
 pub use dynamic::digest::Digester;
 pub use dynamic::lattice_type::{Field, LatticeType};
@@ -59,6 +59,7 @@ pub use dynamic::ranking::{Ranking, RankingBuilder};
 pub use dynamic::record::Record;
 pub use dynamic::release::Releaser;
 pub use dynamic::value::Value;
+pub use latchdb_encoding::Reader;
 pub use lattice::{Lattice, MAX_TOTAL};
 pub use member::Member;
 pub use pieces::Splitter;

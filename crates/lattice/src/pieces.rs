@@ -1,6 +1,6 @@
 //! Resumable encoding. A piece is the encoding of a smaller value, and a complete encoding is a piece without a limit.
 
-use crate::codec::iter_varint_bytes;
+use latchdb_encoding::varint::iter_varint_bytes;
 
 /// Locates an item of a list: by its index, or by its hash and its index among the items with that hash.
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,7 +1,7 @@
 //! The meaning of each lattice, which the laws alone do not fix.
 
 use latchdb_lattice::{
-    Counter, Lattice, LatticeType, MAX_TOTAL, RankingBuilder, Slots, Tally, Threshold, TopK, Update, Value,
+    Counter, Lattice, LatticeType, MAX_TOTAL, RankingBuilder, Reader, Slots, Tally, Threshold, TopK, Update, Value,
 };
 
 fn parse_type(text: &str) -> LatticeType {
@@ -34,7 +34,7 @@ fn tally_counts_larger_amount_of_event_and_drops_events_at_cap() {
 #[test]
 fn frozen_tally_ignores_events_without_claiming_to_contain_them() {
     let frozen_encoding = [1, 3, 1];
-    let Ok(Value::Tally(mut tally)) = Value::decode(&parse_type("tally"), &mut &frozen_encoding[..]) else {
+    let Ok(Value::Tally(mut tally)) = Value::decode(&parse_type("tally"), &mut Reader::new(&frozen_encoding)) else {
         panic!("expected a tally");
     };
     assert!(!tally.add(2, 1, MAX_TOTAL) && !tally.contains(2, 1) && !tally.contains(1, 1));

@@ -1,7 +1,7 @@
 //! The value of a key that does not fit in its table entry.
 
 use latchdb_command::Timestamp;
-use latchdb_command::encoding::{Reader, put_varint};
+use latchdb_encoding::{Reader, put_varint};
 use latchdb_lattice::{Lattice, LatticeType, Value};
 use latchdb_schema::Keyspace as Definition;
 
@@ -82,8 +82,8 @@ impl Cell {
         if close_timestamp != OPEN && !definition.is_sealable {
             return None;
         }
-        let (is_closed_earlier, mut input) = (self.close_at(close_timestamp), reader.get_remainder());
-        let is_changed = self.value.join_encoded(&definition.lattice_type, &mut input, column_mask).ok()?;
-        input.is_empty().then_some(is_changed || is_closed_earlier)
+        let is_closed_earlier = self.close_at(close_timestamp);
+        let is_changed = self.value.join_encoded(&definition.lattice_type, &mut reader, column_mask).ok()?;
+        reader.is_empty().then_some(is_changed || is_closed_earlier)
     }
 }

@@ -1,6 +1,6 @@
 //! The effect of deltas that the store may not apply, because they are not known to be committed.
 
-use latchdb_command::encoding::Reader;
+use latchdb_encoding::Reader;
 
 use crate::Store;
 use crate::codec::DecodeError;

@@ -1,7 +1,7 @@
 //! Adapts snapshot chunks to a cluster with other regions.
 
-use latchdb_command::encoding::put_varint;
 use latchdb_command::{RegionId, StreamId};
+use latchdb_encoding::put_varint;
 use latchdb_lattice::{Counter, inline_counter};
 
 use crate::Store;

@@ -2,7 +2,7 @@
 
 use std::panic::catch_unwind;
 
-use latchdb_command::encoding::put_varint;
+use latchdb_encoding::put_varint;
 use latchdb_fuzz_targets::{TARGETS, find_target};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};

@@ -1,7 +1,9 @@
 //! The encoding of a value: 0 for bottom, or 1 followed by the encoding of its lattice.
 
+use latchdb_encoding::{Reader, put_signed};
+
 use super::value::Variant;
-use crate::codec::{DecodeError, read_bounded, read_bytes, read_list, read_signed, write_signed};
+use crate::decode::{DecodeError, read_bounded, read_list};
 use crate::pieces::{PieceWriter, Split, append_encoding};
 use crate::{Counter, Lattice, LatticeType, MAX_TOTAL, Map, Max, Min, Record, Set, Slots, Tally, TopK, Value};
 
@@ -17,7 +19,7 @@ impl Value {
     ///
     /// Memory is proportional to the length of `input`, and recursion is bounded by the type. Elements are joined as
     /// they are read, so any input yields a valid value or an error, even if its order is not canonical.
-    pub fn decode(lattice_type: &LatticeType, input: &mut &[u8]) -> Result<Value, DecodeError> {
+    pub fn decode(lattice_type: &LatticeType, input: &mut Reader<'_>) -> Result<Value, DecodeError> {
         let mut value = Value::Bottom;
         value.join_encoded(lattice_type, input, Counter::ALL_COLUMNS)?;
         Ok(value)
@@ -29,7 +31,7 @@ impl Value {
     pub fn join_encoded(
         &mut self,
         lattice_type: &LatticeType,
-        input: &mut &[u8],
+        input: &mut Reader<'_>,
         column_mask: u32,
     ) -> Result<bool, DecodeError> {
         if read_bounded(input, "value tag", 2)? == 0 {
@@ -47,12 +49,12 @@ impl Value {
     fn join_encoded_content(
         &mut self,
         lattice_type: &LatticeType,
-        input: &mut &[u8],
+        input: &mut Reader<'_>,
         column_mask: u32,
     ) -> Result<bool, DecodeError> {
         let other: Value = match lattice_type {
-            LatticeType::Max => Max::new(read_signed(input)?).into(),
-            LatticeType::Min => Min::new(read_signed(input)?).into(),
+            LatticeType::Max => Max::new(input.read_signed().ok_or(DecodeError::Malformed)?).into(),
+            LatticeType::Min => Min::new(input.read_signed().ok_or(DecodeError::Malformed)?).into(),
             LatticeType::Counter => Counter::decode(input)?.into(),
             LatticeType::Tally { .. } => unreachable!("join_encoded handles tallies"),
             LatticeType::Set => Set::decode(input)?.into(),
@@ -89,13 +91,13 @@ impl Value {
 fn join_encoded_map(
     map: &mut Map<Value>,
     element: &LatticeType,
-    input: &mut &[u8],
+    input: &mut Reader<'_>,
     column_mask: u32,
 ) -> Result<bool, DecodeError> {
     let mut is_changed = false;
     read_list(input, |input| {
         let mut result = Ok(false);
-        map.update(read_bytes(input)?, |value| {
+        map.update(input.read_bytes().ok_or(DecodeError::Malformed)?, |value| {
             result = value.join_encoded(element, input, column_mask);
             true
         });
@@ -110,8 +112,8 @@ impl Split for Value {
         writer.output.push(u8::from(!self.is_bottom()));
         match self {
             Value::Bottom => {}
-            Value::Max(max) => write_signed(writer.output, max.get().expect("Value::Max is not bottom")),
-            Value::Min(min) => write_signed(writer.output, min.get().expect("Value::Min is not bottom")),
+            Value::Max(max) => put_signed(writer.output, max.get().expect("Value::Max is not bottom")),
+            Value::Min(min) => put_signed(writer.output, min.get().expect("Value::Min is not bottom")),
             Value::Counter(counter) => counter.encode(writer.output),
             Value::Tally(tally) => return tally.write_piece(writer),
             Value::Set(set) => return set.write_piece(writer),

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use latchdb_encoding::{Reader, put_varint};
+
 use super::lattice_type::Field;
-use crate::codec::{DecodeError, read_bounded, read_list, write_varint};
+use crate::decode::{DecodeError, read_bounded, read_list};
 use crate::lattice::get_arc_size;
 use crate::pieces::{PieceWriter, Split};
 use crate::{Counter, Lattice, Value};
@@ -44,7 +46,7 @@ impl Record {
         })
     }
 
-    pub(crate) fn decode(input: &mut &[u8], fields: &[Field]) -> Result<Record, DecodeError> {
+    pub(crate) fn decode(input: &mut Reader<'_>, fields: &[Field]) -> Result<Record, DecodeError> {
         let mut record = Record::default();
         read_list(input, |input| {
             let index = read_bounded(input, "field index", fields.len() as u64)? as usize;
@@ -60,7 +62,7 @@ impl Record {
 impl Split for Record {
     fn write_piece(&self, writer: &mut PieceWriter<'_>) -> bool {
         writer.write_slice(&self.values, |writer, index, value| {
-            write_varint(writer.output, index as u64);
+            put_varint(writer.output, index as u64);
             value.write_piece(writer)
         })
     }

@@ -1,6 +1,8 @@
 //! A grow-only counter with one column per source.
 
-use crate::codec::{DecodeError, read_bounded, write_varint};
+use latchdb_encoding::{Reader, put_varint};
+
+use crate::decode::{DecodeError, read_bounded};
 use crate::{Lattice, MAX_TOTAL};
 
 /// A sum of columns, joined by the maximum of each column. Columns and the total saturate at [`MAX_TOTAL`].
@@ -75,11 +77,11 @@ impl Counter {
     }
 
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
-        write_varint(output, self.columns.len() as u64);
-        self.columns.iter().for_each(|&value| write_varint(output, value));
+        put_varint(output, self.columns.len() as u64);
+        self.columns.iter().for_each(|&value| put_varint(output, value));
     }
 
-    pub(crate) fn decode(input: &mut &[u8]) -> Result<Counter, DecodeError> {
+    pub(crate) fn decode(input: &mut Reader<'_>) -> Result<Counter, DecodeError> {
         let column_count = read_bounded(input, "column count", u64::from(Self::COLUMN_LIMIT) + 1)? as usize;
         let mut columns = [0; Self::COLUMN_LIMIT as usize];
         for value in &mut columns[..column_count] {

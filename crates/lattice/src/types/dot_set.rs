@@ -2,10 +2,11 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use latchdb_encoding::{Reader, put_varint};
 use smallvec::{SmallVec, smallvec};
 
 use crate::Lattice;
-use crate::codec::{DecodeError, read_bounded, read_list, read_u64, read_varint, write_varint};
+use crate::decode::{DecodeError, read_bounded, read_list};
 use crate::pieces::{PieceWriter, Split, append_encoding};
 use crate::trie::{Entry, Trie};
 
@@ -166,14 +167,14 @@ impl DotSet {
     }
 
     /// Decodes one set or piece from the start of `input`, and advances `input` past it.
-    pub fn decode(input: &mut &[u8]) -> Result<DotSet, DecodeError> {
+    pub fn decode(input: &mut Reader<'_>) -> Result<DotSet, DecodeError> {
         let mut dots = DotSet::default();
         read_list(input, |input| {
-            let writer = read_u64(input)?;
+            let writer = input.read_fixed().ok_or(DecodeError::Malformed)?;
             read_list(input, |input| {
-                let first = read_varint(input)?;
+                let first = input.read_varint().ok_or(DecodeError::Malformed)?;
                 let span = match first {
-                    0 => read_varint(input)?,
+                    0 => input.read_varint().ok_or(DecodeError::Malformed)?,
                     _ => read_bounded(input, "run span", first.wrapping_neg())?,
                 };
                 dots.insert_run(writer, first..=first + span, |_| {});
@@ -189,8 +190,8 @@ impl Split for DotSet {
         self.writers.write_entries(writer, |writer, dots| {
             writer.output.extend_from_slice(&dots.writer.to_le_bytes());
             writer.write_slice(&dots.intervals, |writer, _, interval| {
-                write_varint(writer.output, interval.first);
-                write_varint(writer.output, interval.last - interval.first);
+                put_varint(writer.output, interval.first);
+                put_varint(writer.output, interval.last - interval.first);
                 true
             })
         })

@@ -1,8 +1,7 @@
 //! The events of a small tally.
 
 use arrayvec::ArrayVec;
-
-use crate::codec::{DecodeError, read_u64, read_varint};
+use latchdb_encoding::Reader;
 
 const INLINE_CAPACITY: usize = 2;
 /// The heap capacity grows in steps of this many words, so most insertions do not reach the allocator.
@@ -64,8 +63,8 @@ fn insert_word(words: &mut Box<[u64]>, used_count: usize, position: usize, word:
 
 /// Reads one event of an encoded tally, as `(hash, amount)`.
 #[inline(always)]
-pub fn read_event(input: &mut &[u8], has_amounts: bool) -> Result<(u64, u64), DecodeError> {
-    Ok((read_u64(input)?, if has_amounts { read_varint(input)? } else { 1 }))
+pub fn read_event(input: &mut Reader<'_>, has_amounts: bool) -> Option<(u64, u64)> {
+    Some((input.read_fixed()?, if has_amounts { input.read_varint()? } else { 1 }))
 }
 
 impl EventList {
@@ -152,13 +151,13 @@ impl EventList {
     /// returns whether `self` changed. Returns `None`, and changes neither, if the input is not canonical, or if the
     /// result would reach `cap` or exceed `MAX_LENGTH` or `MAX_TOTAL`.
     #[inline]
-    pub fn join_encoded(&mut self, input: &mut &[u8], has_amounts: bool, cap: u64) -> Option<bool> {
-        let (mut remainder, mut total) = (*input, self.get_total());
+    pub fn join_encoded(&mut self, input: &mut Reader<'_>, has_amounts: bool, cap: u64) -> Option<bool> {
+        let (mut remainder, mut total) = (input.clone(), self.get_total());
         let mut joined = ArrayVec::<(u64, u64), { Self::MAX_LENGTH }>::new();
         let mut own_events = self.iter_events_from(0);
         let mut next_own = own_events.next();
-        for _ in 0..read_varint(&mut remainder).ok()? {
-            let (hash, amount) = read_event(&mut remainder, has_amounts).ok()?;
+        for _ in 0..remainder.read_varint()? {
+            let (hash, amount) = read_event(&mut remainder, has_amounts)?;
             if !(1..=Self::MAX_TOTAL).contains(&amount) || joined.last().is_some_and(|last| last.0 >= hash) {
                 return None;
             }

@@ -14,15 +14,18 @@
 
 use std::hint::select_unpredictable;
 
+use latchdb_encoding::varint::{HIGH_BITS, get_varint_size, iter_varint_bytes};
+use latchdb_encoding::{Reader, put_varint};
+
 use super::counter::{Counter, add_amount};
 use crate::MAX_TOTAL;
-use crate::codec::{HIGH_BITS, get_varint_size, iter_varint_bytes, read_varint, write_varint};
 
 const ONES: u64 = HIGH_BITS >> 7;
 
 #[inline]
-fn iter_columns(mut buffer: &[u8]) -> impl Iterator<Item = u64> {
-    std::iter::from_fn(move || read_varint(&mut buffer).ok())
+fn iter_columns(buffer: &[u8]) -> impl Iterator<Item = u64> {
+    let mut reader = Reader::new(buffer);
+    std::iter::from_fn(move || reader.read_varint())
 }
 
 #[inline]
@@ -85,7 +88,7 @@ fn add_to_any_column(buffer: &mut [u8], column: u8, amount: u64) -> Option<bool>
         start += 1;
     }
     let tail = &mut buffer[start..];
-    let old_value = read_varint(&mut &*tail).ok()?;
+    let old_value = Reader::new(tail).read_varint()?;
     let new_value = add_amount(old_value, amount);
     let (old_size, new_size) = (get_varint_size(old_value), get_varint_size(new_value));
     if new_size > old_size {
@@ -256,7 +259,7 @@ fn join_long_counters(buffer: &[u8], other: &[u8], column_mask: u32, joined: &mu
         };
         let is_raised = column_mask >> column & 1 == 1 && other_value > value;
         is_changed |= is_raised;
-        write_varint(joined, if is_raised { other_value } else { value });
+        put_varint(joined, if is_raised { other_value } else { value });
     }
     joined.truncate(trim_padding(joined).len());
     is_changed
@@ -281,7 +284,7 @@ mod tests {
             // Values just below a power of 2 make carries frequent.
             let mut expected = Vec::new();
             for (bit_count, distance) in columns {
-                write_varint(&mut expected, ((1u64 << bit_count) - 1).saturating_sub(distance));
+                put_varint(&mut expected, ((1u64 << bit_count) - 1).saturating_sub(distance));
             }
             expected.resize(expected.len() + padding_length, 0);
             let mut actual = expected.clone();
@@ -297,8 +300,8 @@ mod tests {
         ) {
             let (mut buffer, mut other, mut expected) = (Vec::new(), Vec::new(), Vec::new());
             for (size, bits) in columns {
-                write_varint(&mut buffer, bits[0] >> (64 - 7 * size));
-                write_varint(&mut other, bits[1] >> (64 - 7 * size));
+                put_varint(&mut buffer, bits[0] >> (64 - 7 * size));
+                put_varint(&mut other, bits[1] >> (64 - 7 * size));
             }
             buffer.resize(buffer.len() + 8, 0);
             other.truncate(other_length);
@@ -319,7 +322,7 @@ mod tests {
             padding_length in 0..12usize,
         ) {
             let mut buffer = Vec::new();
-            columns.iter().for_each(|&value| write_varint(&mut buffer, value));
+            columns.iter().for_each(|&value| put_varint(&mut buffer, value));
             buffer.resize(buffer.len() + padding_length, 0);
             let (mut actual, mut expected) = (Vec::new(), Vec::new());
             assert_eq!(

@@ -1,8 +1,8 @@
 //! A map from byte strings to lattices.
 
+use latchdb_encoding::put_bytes;
 use triomphe::Arc;
 
-use crate::codec::write_bytes;
 use crate::lattice::get_arc_size;
 use crate::member::hash_member;
 use crate::pieces::{PieceWriter, Position, Split};
@@ -102,7 +102,7 @@ impl<V: Lattice> Map<V> {
 impl<V: Lattice + Split> Split for Map<V> {
     fn write_piece(&self, writer: &mut PieceWriter<'_>) -> bool {
         self.entries.write_entries(writer, |writer, entry| {
-            write_bytes(writer.output, &entry.member);
+            put_bytes(writer.output, &entry.member);
             entry.value.write_piece(writer)
         })
     }

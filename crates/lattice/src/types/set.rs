@@ -1,7 +1,9 @@
 //! A grow-only set of byte strings.
 
+use latchdb_encoding::Reader;
+
 use super::map::MapEntry;
-use crate::codec::{DecodeError, read_bytes, read_list};
+use crate::decode::{DecodeError, read_list};
 use crate::pieces::{PieceWriter, Position, Split};
 use crate::trie::Descent;
 use crate::{Lattice, Map, Member};
@@ -73,9 +75,11 @@ impl Set {
         self.0.release_leaf().is_some()
     }
 
-    pub(crate) fn decode(input: &mut &[u8]) -> Result<Set, DecodeError> {
+    pub(crate) fn decode(input: &mut Reader<'_>) -> Result<Set, DecodeError> {
         let mut set = Set::default();
-        read_list(input, |input| read_bytes(input).map(|member| _ = set.insert(member)))?;
+        read_list(input, |input| {
+            input.read_bytes().ok_or(DecodeError::Malformed).map(|member| _ = set.insert(member))
+        })?;
         Ok(set)
     }
 }

@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 
+use latchdb_encoding::{Reader, put_varint};
 use triomphe::Arc;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::counter::add_amount;
 use super::event_list::{EventList, read_event};
-use crate::codec::{DecodeError, read_bounded, read_list, write_varint};
+use crate::decode::{DecodeError, read_bounded, read_list};
 use crate::lattice::{get_address_range, get_arc_size};
 use crate::pieces::{PieceWriter, Position, Split};
 use crate::trie::{Entry, Trie};
@@ -213,7 +214,7 @@ impl Tally {
 
     /// Joins the encoded tally at the start of `input`, and advances `input` past it. Returns whether `self` changed.
     #[inline]
-    pub(crate) fn join_encoded(&mut self, input: &mut &[u8], cap: u64) -> Result<bool, DecodeError> {
+    pub(crate) fn join_encoded(&mut self, input: &mut Reader<'_>, cap: u64) -> Result<bool, DecodeError> {
         let has_amounts = match read_bounded(input, "tally tag", u64::from(FROZEN_TAG) + 1)? as u8 {
             UNIT_EVENTS_TAG => false,
             WEIGHTED_EVENTS_TAG => true,
@@ -227,7 +228,7 @@ impl Tally {
         }
         let mut is_changed = false;
         read_list(input, |input| {
-            let (hash, amount) = read_event(input, has_amounts)?;
+            let (hash, amount) = read_event(input, has_amounts).ok_or(DecodeError::Malformed)?;
             is_changed |= self.add(hash, amount, cap);
             Ok(())
         })?;
@@ -248,7 +249,7 @@ fn write_events<I: Iterator<Item = (u64, u64)>>(
         |writer, (hash, amount)| {
             writer.output.extend_from_slice(&hash.to_le_bytes());
             if has_amounts {
-                write_varint(writer.output, amount);
+                put_varint(writer.output, amount);
             }
             true
         },
@@ -279,7 +280,7 @@ impl Split for Tally {
             }
             _ => {
                 writer.output.push(FROZEN_TAG);
-                write_varint(writer.output, self.get_total());
+                put_varint(writer.output, self.get_total());
                 true
             }
         }

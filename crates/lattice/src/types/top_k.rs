@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use crate::codec::{DecodeError, read_bytes, read_list, read_signed, write_bytes, write_signed};
+use latchdb_encoding::{Reader, put_bytes, put_signed};
+
+use crate::decode::{DecodeError, read_list};
 use crate::lattice::get_arc_size;
 use crate::pieces::{PieceWriter, Split};
 use crate::{Lattice, Member};
@@ -58,10 +60,14 @@ impl TopK {
         true
     }
 
-    pub(crate) fn decode(input: &mut &[u8], capacity: u32) -> Result<TopK, DecodeError> {
+    pub(crate) fn decode(input: &mut Reader<'_>, capacity: u32) -> Result<TopK, DecodeError> {
         let mut top = TopK::default();
         read_list(input, |input| {
-            top.insert(read_bytes(input)?, read_signed(input)?, capacity);
+            top.insert(
+                input.read_bytes().ok_or(DecodeError::Malformed)?,
+                input.read_signed().ok_or(DecodeError::Malformed)?,
+                capacity,
+            );
             Ok(())
         })?;
         Ok(top)
@@ -71,8 +77,8 @@ impl TopK {
 impl Split for TopK {
     fn write_piece(&self, writer: &mut PieceWriter<'_>) -> bool {
         writer.write_slice(self.get_entries(), |writer, _, entry| {
-            write_bytes(writer.output, &entry.member);
-            write_signed(writer.output, entry.score);
+            put_bytes(writer.output, &entry.member);
+            put_signed(writer.output, entry.score);
             true
         })
     }

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::fmt::Debug;
 
 use latchdb_lattice::{
-    Counter, Digester, DotSet, Lattice, LatticeType, MAX_TOTAL, Slots, Splitter, Tally, Update, Value, inline_counter,
+    Counter, Digester, DotSet, Lattice, LatticeType, MAX_TOTAL, Reader, Slots, Splitter, Tally, Update, Value,
+    inline_counter,
 };
 use proptest::prelude::*;
 use strategies::{Seed, build_value, generate_composed_type, generate_history};
@@ -36,9 +37,10 @@ fn encode_value(value: &Value) -> Vec<u8> {
     encoding
 }
 
-fn decode_value(lattice_type: &LatticeType, mut input: &[u8]) -> Value {
+fn decode_value(lattice_type: &LatticeType, encoding: &[u8]) -> Value {
+    let mut input = Reader::new(encoding);
     let value = Value::decode(lattice_type, &mut input).unwrap();
-    assert!(input.is_empty(), "decode leaves {} bytes", input.len());
+    assert!(input.is_empty(), "decode leaves {} bytes", input.get_remainder().len());
     value
 }
 
@@ -152,7 +154,7 @@ fn check_laws(lattice_type: &LatticeType, histories: &[Vec<Seed>; 3], size_limit
         let [mut expected, other, _] = partly_frozen.clone();
         let (mut actual, encoding) = (expected.clone(), encode_value(&other));
         let is_changed = expected.join_columns(&other, lattice_type, column_mask);
-        assert_eq!(actual.join_encoded(lattice_type, &mut encoding.as_slice(), column_mask), Ok(is_changed));
+        assert_eq!(actual.join_encoded(lattice_type, &mut Reader::new(&encoding), column_mask), Ok(is_changed));
         assert_eq!(actual, expected, "join of an encoding");
     }
     for value in [&joined, &compute_join(&partly_frozen[0], &partly_frozen[1], lattice_type)] {
@@ -166,12 +168,15 @@ fn check_damaged_input(lattice_type: &LatticeType, value: &Value, edits: &[(usiz
     let mut encoding = encode_value(value);
     let length = encoding.len();
     for &(offset, byte) in edits {
-        assert!(Value::decode(lattice_type, &mut &encode_value(value)[..offset % length]).is_err(), "truncation");
+        assert!(
+            Value::decode(lattice_type, &mut Reader::new(&encode_value(value)[..offset % length])).is_err(),
+            "truncation"
+        );
         encoding[offset % length] = byte;
-        if let Ok(decoded) = Value::decode(lattice_type, &mut encoding.as_slice()) {
+        if let Ok(decoded) = Value::decode(lattice_type, &mut Reader::new(&encoding)) {
             assert_eq!(decode_value(lattice_type, &encode_value(&decoded)), decoded);
             let mut rejoined = value.clone();
-            rejoined.join_encoded(lattice_type, &mut encoding.as_slice(), u32::MAX).unwrap();
+            rejoined.join_encoded(lattice_type, &mut Reader::new(&encoding), u32::MAX).unwrap();
             assert_eq!(encode_value(&rejoined), encode_value(&compute_join(value, &decoded, lattice_type)));
         }
     }
@@ -282,7 +287,7 @@ proptest! {
                 assert_eq!(is_changed, values.insert(value) | (timestamp < *earliest));
                 *earliest = timestamp.min(*earliest);
             }
-            joined.join_encoded(&lattice_type, &mut encode_value(&part.into()).as_slice(), u32::MAX).unwrap();
+            joined.join_encoded(&lattice_type, &mut Reader::new(&encode_value(&part.into())), u32::MAX).unwrap();
         }
         let expected = model.iter().map(|(&index, slot)| (index, Vec::from_iter(slot.0.iter().map(Vec::as_slice))));
         assert_eq!(filled.list_candidates(), Vec::from_iter(expected));
@@ -297,7 +302,7 @@ proptest! {
         }
         freeze_value(&mut filled, &lattice_type);
         assert_eq!(joined.compute_digest(false), filled.compute_digest(false));
-        joined.join_encoded(&lattice_type, &mut encode_value(&filled).as_slice(), u32::MAX).unwrap();
+        joined.join_encoded(&lattice_type, &mut Reader::new(&encode_value(&filled)), u32::MAX).unwrap();
         assert_eq!(encode_value(&joined), encode_value(&filled));
     }
 
@@ -308,7 +313,7 @@ proptest! {
         let (mut splitter, mut piece, mut joined) = (Splitter::new(sets[0].clone()), Vec::new(), DotSet::default());
         while splitter.write_next_piece(&mut piece, size_limit) {
             assert!(piece.len() <= size_limit + 32);
-            joined.join(&DotSet::decode(&mut std::mem::take(&mut piece).as_slice()).unwrap());
+            joined.join(&DotSet::decode(&mut Reader::new(&std::mem::take(&mut piece))).unwrap());
         }
         assert_eq!(joined, sets[0]);
     }

@@ -1,7 +1,7 @@
 //! The result of one query in a `BATCH` reply.
 
-use latchdb_command::encoding::{Reader, put_bytes, put_signed, put_varint};
 use latchdb_command::{Answer, CommandError, ErrorCode, FeedEvent, FinalValue};
+use latchdb_encoding::{Reader, put_bytes, put_signed, put_varint};
 
 const PENDING: u8 = 0;
 const YES: u8 = 1;

@@ -1,9 +1,9 @@
 //! `BATCH` replies.
 
 use latchdb_command::admin::AdminResponse;
-use latchdb_command::encoding::{Reader, put_varint};
 use latchdb_command::limits::MAX_REQUEST_ITEMS;
 use latchdb_command::{CommandError, Response, ResponseBody};
+use latchdb_encoding::{Reader, put_varint};
 
 use super::answer::{put_error, put_result, read_error, read_result};
 use super::token::{NO_TOKEN, TokenCodec};

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::encoding::{Reader, put_varint};
 use latchdb_command::limits::validate_wait_ms;
 use latchdb_command::{CommandError, PackedQueries, PackedUpdates};
+use latchdb_encoding::{Reader, put_varint};
 
 use super::token::{NEW_SESSION, NO_TOKEN, TokenCodec};
 use crate::command::parse_admin_request;

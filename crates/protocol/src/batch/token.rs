@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use latchdb_command::SessionToken;
-use latchdb_command::encoding::{Reader, put_signed, put_varint};
+use latchdb_encoding::{Reader, put_signed, put_varint};
 
 pub(super) const NO_TOKEN: u8 = 0;
 pub(super) const NEW_SESSION: u8 = 1;

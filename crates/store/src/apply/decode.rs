@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 use latchdb_command::Path;
-use latchdb_command::encoding::Reader;
+use latchdb_encoding::Reader;
 use latchdb_lattice::Update;
 
 use super::dot_runs::DotRuns;

@@ -8,8 +8,8 @@ mod decode;
 mod dot_runs;
 
 use arrayvec::ArrayVec;
-use latchdb_command::encoding::{Reader, decode_zigzag};
 use latchdb_command::{Path, RegionId};
+use latchdb_encoding::{Reader, decode_zigzag};
 use latchdb_lattice::Update;
 
 pub use self::decode::Scratch;

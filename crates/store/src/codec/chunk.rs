@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use latchdb_command::encoding::{Reader, put_varint};
+use latchdb_encoding::{Reader, put_varint};
 
 use super::DecodeError;
 use super::name::{NameDecoder, NameEncoder, NameSpan};

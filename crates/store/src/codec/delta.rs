@@ -3,8 +3,8 @@
 //! A record is a header byte (kind, path flag and keyspace index), a front-coded name, the path if any, and the fields
 //! of its kind. A record can be skipped without the schema. The log and the transport add the version and a checksum.
 
-use latchdb_command::encoding::{Reader, put_bytes, put_fixed, put_signed, put_varint};
 use latchdb_command::{Dot, Path, RegionId, StreamId, Timestamp, WriterId};
+use latchdb_encoding::{Reader, put_bytes, put_fixed, put_signed, put_varint};
 use latchdb_lattice::Update;
 
 use super::name::{NameDecoder, NameEncoder, NameSpan};

@@ -4,8 +4,8 @@
 //! that a varint with the remainder follows. Its low nibble is the length of a suffix of decimal digits, which follows
 //! at two digits a byte; 14 means a lowercase UUID in 16 bytes instead, and 15 a length-prefixed literal.
 
-use latchdb_command::encoding::{Reader, put_bytes, put_varint};
 use latchdb_command::limits::MAX_KEY_BYTES;
+use latchdb_encoding::{Reader, put_bytes, put_varint};
 use wide::u8x16;
 
 use crate::short_slice::copy_short_slice;

@@ -7,8 +7,8 @@
 //!
 //! See `journal/backfill.md` for the alternatives.
 
-use latchdb_command::encoding::Reader;
 use latchdb_command::{Operation, PackedUpdates, Path, Update, UpdatePacker};
+use latchdb_encoding::Reader;
 use latchdb_lattice::Set;
 
 use super::Shard;

@@ -3,8 +3,8 @@
 
 use std::borrow::Cow;
 
-use latchdb_command::encoding::Reader;
 use latchdb_command::{Path, RegionSet, Timestamp};
+use latchdb_encoding::Reader;
 use latchdb_lattice::{Counter, LatticeType, Update, inline_counter};
 use latchdb_schema::Keyspace as Definition;
 

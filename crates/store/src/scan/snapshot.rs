@@ -1,7 +1,7 @@
 //! The encoding of scanned entries as snapshot chunks.
 
-use latchdb_command::encoding::put_signed;
 use latchdb_command::{RegionId, RegionSet, Timestamp};
+use latchdb_encoding::put_signed;
 use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, inline_counter};
 
 use super::Sink;

@@ -13,6 +13,7 @@ mod validation;
 mod window;
 
 use latchdb_command::{Dot, Path, RegionId, RegionSet, WriterId};
+use latchdb_encoding::Reader;
 use latchdb_lattice::{DotSet, Lattice};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -140,13 +141,13 @@ impl Writers {
 
     /// Installs a snapshot record if it is of an `adopted` region. Returns `None` if it is corrupt.
     #[cold]
-    pub fn install_record(&mut self, name: &[u8], mut payload: &[u8], adopted: RegionSet) -> Option<()> {
+    pub fn install_record(&mut self, name: &[u8], payload: &[u8], adopted: RegionSet) -> Option<()> {
         match DotRecordName::decode(name)? {
             DotRecordName::Writers(region) if adopted.contains(region) => {
                 self.staged_tables[usize::from(region.0)].decode_piece(payload)?;
             }
             DotRecordName::LegacyDots(region) if adopted.contains(region) => {
-                self.legacy_dots[usize::from(region.0)].join(&DotSet::decode(&mut payload).ok()?);
+                self.legacy_dots[usize::from(region.0)].join(&DotSet::decode(&mut Reader::new(payload)).ok()?);
             }
             _ => {}
         }

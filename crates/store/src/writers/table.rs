@@ -5,8 +5,8 @@
 use std::cell::Cell;
 
 use hashbrown::HashTable;
-use latchdb_command::encoding::{Reader, put_fixed, put_varint};
 use latchdb_command::{StreamId, Timestamp, WriterId};
+use latchdb_encoding::{Reader, put_fixed, put_varint};
 
 use super::window::{DotWindow, Run, WindowSize};
 use crate::codec::delta::Registration;

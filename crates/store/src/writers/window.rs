@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use latchdb_command::encoding::{Reader, put_fixed, put_varint};
+use latchdb_encoding::{Reader, put_fixed, put_varint};
 
 /// Each skipped range of sequences costs one run. An insertion among this many moves at most 32 KiB.
 const MAX_RUN_COUNT: usize = 4096;

@@ -1,7 +1,7 @@
 //! Corrupt payloads and chunks give an error or some valid state, and never a panic.
 
-use latchdb_command::encoding::put_varint;
 use latchdb_command::{RegionId, RegionSet};
+use latchdb_encoding::put_varint;
 use latchdb_store::Delta;
 use proptest::prelude::*;
 use proptest::sample::Index;

@@ -3,11 +3,11 @@
 //! It is a tag, the close timestamp if the array is frozen, and a list of candidates in index order. A candidate is its
 //! slot index, its value and, unless the array is frozen, the earliest timestamp of its slot.
 
+use latchdb_encoding::varint::{HIGH_BITS, gather_septets, get_varint_size};
+use latchdb_encoding::{Reader, put_bytes, put_varint};
+
 use super::Slots;
-use crate::codec::{
-    DecodeError, HIGH_BITS, gather_septets, get_varint_size, read_bounded, read_bytes, read_varint, write_bytes,
-    write_varint,
-};
+use crate::decode::{DecodeError, read_bounded};
 
 /// One value of one slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,10 +21,10 @@ pub struct Candidate<'a> {
 impl Candidate<'_> {
     #[inline(always)]
     pub fn encode(&self, output: &mut Vec<u8>, has_timestamp: bool) {
-        write_varint(output, self.index.into());
-        write_bytes(output, self.value);
+        put_varint(output, self.index.into());
+        put_bytes(output, self.value);
         if has_timestamp {
-            write_varint(output, self.timestamp);
+            put_varint(output, self.timestamp);
         }
     }
 }
@@ -68,26 +68,26 @@ impl EncodedCandidate<'_> {
 #[inline]
 pub fn write_header(output: &mut Vec<u8>, frozen_timestamp: Option<u64>) {
     output.push(frozen_timestamp.is_some().into());
-    frozen_timestamp.into_iter().for_each(|timestamp| write_varint(output, timestamp));
+    frozen_timestamp.into_iter().for_each(|timestamp| put_varint(output, timestamp));
 }
 
 /// Does what `read_varint` does. Microseconds since 1970 take 8 bytes, and a branch on that size lets the processor read
 /// the next candidate without waiting for this one.
 #[inline(always)]
-fn read_timestamp(input: &mut &[u8]) -> Result<u64, DecodeError> {
-    if let Some((&bytes, remainder)) = input.split_first_chunk()
+fn read_timestamp(input: &mut Reader<'_>) -> Result<u64, DecodeError> {
+    if let Some((&bytes, remainder)) = input.get_remainder().split_first_chunk()
         && u64::from_le_bytes(bytes) & HIGH_BITS == HIGH_BITS >> 8
     {
-        *input = remainder;
+        *input = Reader::new(remainder);
         return Ok(gather_septets(u64::from_le_bytes(bytes)));
     }
-    read_varint(input)
+    input.read_varint().ok_or(DecodeError::Malformed)
 }
 
 #[derive(Clone)]
 pub struct CandidateReader<'a> {
     /// The bytes after the last candidate that was read.
-    pub input: &'a [u8],
+    pub input: Reader<'a>,
     /// The close timestamp of a frozen array.
     pub frozen_timestamp: Option<u64>,
     pub remaining_count: u64,
@@ -96,10 +96,10 @@ pub struct CandidateReader<'a> {
 
 impl<'a> CandidateReader<'a> {
     #[inline(always)]
-    pub fn new(mut input: &'a [u8], slot_count: u32) -> Result<CandidateReader<'a>, DecodeError> {
+    pub fn new(mut input: Reader<'a>, slot_count: u32) -> Result<CandidateReader<'a>, DecodeError> {
         let is_frozen = read_bounded(&mut input, "slots tag", 2)? == 1;
-        let frozen_timestamp = is_frozen.then(|| read_varint(&mut input)).transpose()?;
-        let remaining_count = read_varint(&mut input)?;
+        let frozen_timestamp = is_frozen.then(|| input.read_varint().ok_or(DecodeError::Malformed)).transpose()?;
+        let remaining_count = input.read_varint().ok_or(DecodeError::Malformed)?;
         Ok(CandidateReader { input, frozen_timestamp, remaining_count, slot_count: slot_count.min(Slots::SLOT_LIMIT) })
     }
 
@@ -110,15 +110,15 @@ impl<'a> CandidateReader<'a> {
             return Ok(None);
         }
         self.remaining_count -= 1;
-        let input = self.input;
+        let input = self.input.get_remainder();
         let index = read_bounded(&mut self.input, "slot index", self.slot_count.into())? as u32;
-        let value = read_bytes(&mut self.input)?;
-        let value_end = input.len() - self.input.len();
+        let value = self.input.read_bytes().ok_or(DecodeError::Malformed)?;
+        let value_end = input.len() - self.input.get_remainder().len();
         let timestamp = match self.frozen_timestamp {
             Some(timestamp) => timestamp,
             None => read_timestamp(&mut self.input)?,
         };
         let candidate = Candidate { index, value, timestamp };
-        Ok(Some(EncodedCandidate { candidate, input, value_end, end: input.len() - self.input.len() }))
+        Ok(Some(EncodedCandidate { candidate, input, value_end, end: input.len() - self.input.get_remainder().len() }))
     }
 }

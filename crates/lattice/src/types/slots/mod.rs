@@ -6,13 +6,14 @@ mod packed;
 
 use std::ops::Range;
 
+use latchdb_encoding::Reader;
 use triomphe::Arc;
 
 use self::encoding::{Candidate, CandidateReader, write_header};
 use self::indexed::{INDEX_BITS, IndexedSlots};
 use self::packed::PackedSlots;
 use crate::Lattice;
-use crate::codec::DecodeError;
+use crate::decode::DecodeError;
 use crate::lattice::get_address_range;
 use crate::pieces::{PieceWriter, Position, Split};
 
@@ -161,8 +162,8 @@ impl Slots {
     }
 
     /// Joins the encoded array at the start of `input`, and advances `input` past it. Returns whether `self` changed.
-    pub(crate) fn join_encoded(&mut self, input: &mut &[u8], slot_count: u32) -> Result<bool, DecodeError> {
-        let mut reader = CandidateReader::new(input, slot_count)?;
+    pub(crate) fn join_encoded(&mut self, input: &mut Reader<'_>, slot_count: u32) -> Result<bool, DecodeError> {
+        let mut reader = CandidateReader::new(input.clone(), slot_count)?;
         let mut is_changed = self.join_frozen_timestamp(reader.frozen_timestamp);
         let mut packed_reader = reader.clone();
         if let State::Packed(packed) = &mut self.0

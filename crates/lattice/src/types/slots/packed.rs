@@ -1,8 +1,10 @@
 //! A small slot array without conflicts, stored as its encoding.
 
+use latchdb_encoding::Reader;
+use latchdb_encoding::varint::MAX_VARINT_BYTES;
+
 use super::Slots;
 use super::encoding::{Candidate, CandidateReader, EncodedCandidate, write_header};
-use crate::codec::MAX_VARINT_BYTES;
 
 /// The length of the list stays one byte.
 const MAX_CANDIDATE_COUNT: u8 = 127;
@@ -46,13 +48,14 @@ impl PackedSlots {
 
     #[inline(always)]
     fn create_reader(&self) -> CandidateReader<'_> {
-        CandidateReader::new(self.get_encoding(), Slots::SLOT_LIMIT).expect("a packed array has a valid header")
+        CandidateReader::new(Reader::new(self.get_encoding()), Slots::SLOT_LIMIT)
+            .expect("a packed array has a valid header")
     }
 
     /// Returns the offset in the encoding at which `reader` continues.
     #[inline(always)]
     fn get_offset(&self, reader: &CandidateReader<'_>) -> usize {
-        self.get_encoding().len() - reader.input.len()
+        self.get_encoding().len() - reader.input.get_remainder().len()
     }
 
     pub fn get_filled_count(&self) -> u32 {
@@ -81,10 +84,10 @@ impl PackedSlots {
     /// Appends the list of candidates as a frozen array has it.
     pub fn write_list_without_timestamps(&self, output: &mut Vec<u8>) {
         let mut reader = self.create_reader();
-        output.reserve(reader.input.len() + SPARE_BYTES);
+        output.reserve(reader.input.get_remainder().len() + SPARE_BYTES);
         output.push(reader.remaining_count as u8);
         if reader.frozen_timestamp.is_some() {
-            return output.extend_from_slice(reader.input);
+            return output.extend_from_slice(reader.input.get_remainder());
         }
         while let Some(encoded) = read_valid_candidate(&mut reader) {
             encoded.copy_bytes(output, false);
@@ -135,7 +138,8 @@ impl PackedSlots {
     pub fn join_canonical(&mut self, reader: &mut CandidateReader<'_>) -> Option<bool> {
         let mut own_reader = self.create_reader();
         let (count_offset, has_timestamps) = (self.get_offset(&own_reader) - 1, own_reader.frozen_timestamp.is_none());
-        let mut joined = Vec::with_capacity(MAX_BYTES.min(self.0.len() + reader.input.len()) + SPARE_BYTES);
+        let mut joined =
+            Vec::with_capacity(MAX_BYTES.min(self.0.len() + reader.input.get_remainder().len()) + SPARE_BYTES);
         joined.extend_from_slice(&self.get_encoding()[..=count_offset]);
         let (mut next_own, mut candidate_count, mut lowest_index) = (read_valid_candidate(&mut own_reader), 0, 0);
         while let Some(mut other) = reader.read_candidate().ok()? {

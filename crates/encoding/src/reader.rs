@@ -1,35 +1,11 @@
-//! The primitives of the packed formats: LEB128 varints, zigzag integers and length-prefixed byte strings.
+//! Reads packed bytes without copying them.
 
-#[inline]
-pub fn put_varint(output: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
-}
+use crate::varint::split_varint;
 
-#[inline]
-pub fn put_signed(output: &mut Vec<u8>, value: i64) {
-    put_varint(output, ((value << 1) ^ (value >> 63)) as u64);
-}
-
-/// Returns the integer that [`put_signed`] wrote as the varint `value`.
+/// Returns the integer that `put_signed` wrote as the varint `value`.
 #[inline]
 pub fn decode_zigzag(value: u64) -> i64 {
     (value >> 1) as i64 ^ -((value & 1) as i64)
-}
-
-/// Appends `value` as 8 little-endian bytes.
-#[inline]
-pub fn put_fixed(output: &mut Vec<u8>, value: u64) {
-    output.extend_from_slice(&value.to_le_bytes());
-}
-
-#[inline]
-pub fn put_bytes(output: &mut Vec<u8>, bytes: &[u8]) {
-    put_varint(output, bytes.len() as u64);
-    output.extend_from_slice(bytes);
 }
 
 /// A cursor over packed bytes. Each method returns `None` if the input is truncated or out of range.
@@ -57,21 +33,11 @@ impl<'a> Reader<'a> {
         self.0.split_off_first().copied()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read_varint(&mut self) -> Option<u64> {
-        let first_byte = self.read_byte()?;
-        if first_byte < 0x80 {
-            return Some(first_byte.into());
-        }
-        let mut value = u64::from(first_byte & 0x7f);
-        for shift in (7..63).step_by(7) {
-            let byte = self.read_byte()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Some(value);
-            }
-        }
-        self.read_byte().filter(|&byte| byte <= 1).map(|byte| value | u64::from(byte) << 63)
+        let (value, remainder) = split_varint(self.0)?;
+        self.0 = remainder;
+        Some(value)
     }
 
     #[inline]
