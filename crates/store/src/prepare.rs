@@ -40,6 +40,8 @@ pub struct OriginContext<'a> {
     pub is_privileged: bool,
     /// Whether each update also acknowledges the events that it would fire by itself, in the same delta.
     pub is_baseline: bool,
+    /// Whether the whole state is on two disks. Otherwise an update enters the delta even if the state contains it.
+    pub is_state_durable: bool,
 }
 
 /// Why an update is neither in the delta nor already contained in the state.
@@ -179,7 +181,10 @@ impl Preparation<'_> {
                 cell.value.contains_update(keyspace.get_type(), update.path.iter(), &lattice_update)
             }
         };
-        if is_contained {
+        // A second record of an increment would count twice.
+        if is_contained
+            && (self.context.is_state_durable || matches!(lattice_update, lattice::Update::Increment { .. }))
+        {
             if self.context.is_baseline {
                 self.acknowledge_baseline(update, &lattice_update, keyspace, target, true);
             }
@@ -187,7 +192,9 @@ impl Preparation<'_> {
         }
         // An increment of 0 changes no key.
         let is_changing_key = !matches!(lattice_update, lattice::Update::Increment { amount: 0, .. });
-        if is_changing_key
+        if is_contained {
+            self.admit_repetition(keyspace)?;
+        } else if is_changing_key
             && (keyspace.definition.is_sealable
                 || keyspace.definition.is_retiring
                 || self.context.memory_pressure != MemoryPressure::Normal)
@@ -246,6 +253,27 @@ impl Preparation<'_> {
         }
     }
 
+    fn is_admitted(&self, keyspace: &Keyspace) -> bool {
+        if keyspace.home_region.is_some() {
+            self.context.is_admitted_regionally
+        } else {
+            self.context.is_admitted_globally
+        }
+    }
+
+    /// Admits an update that the state contains. It changes a key only if the original is lost, and seals must then
+    /// account for it.
+    #[cold]
+    fn admit_repetition(&mut self, keyspace: &Keyspace) -> Result<(), Exception> {
+        if keyspace.definition.is_sealable {
+            if !self.is_admitted(keyspace) {
+                return Err(Exception::Deferred);
+            }
+            self.delta.mark_sealable();
+        }
+        Ok(())
+    }
+
     /// Applies the rules of sealing and the memory limit to an update that would change `cell`.
     fn admit_update(&mut self, update: &Update<'_>, keyspace: &Keyspace, cell: &Cell) -> Result<(), Exception> {
         let context = self.context;
@@ -259,8 +287,7 @@ impl Preparation<'_> {
         if keyspace.definition.is_retiring {
             return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace that is being retired"));
         }
-        let is_admitted =
-            if keyspace.home_region.is_some() { context.is_admitted_regionally } else { context.is_admitted_globally };
+        let is_admitted = self.is_admitted(keyspace);
         // Another origin may have accepted a copy of an update to a closed key, so only the final value can answer it.
         if keyspace.definition.is_sealable
             && (!is_admitted || cell.get_close_timestamp().is_some())
@@ -297,9 +324,13 @@ impl Preparation<'_> {
         let cell = keyspace.read_key(target);
         if cell.get_close_timestamp().is_none() {
             self.admit_update(update, keyspace, &cell)?;
-            self.store.put_marks(keyspace.index, target.key.name, self.delta);
-            self.delta.put_record(keyspace.index, target.key.name, update.path, &Change::Seal { timestamp: 0 }, None);
+        } else if self.context.is_state_durable {
+            return Ok(());
+        } else {
+            self.admit_repetition(keyspace)?;
         }
+        self.store.put_marks(keyspace.index, target.key.name, self.delta);
+        self.delta.put_record(keyspace.index, target.key.name, update.path, &Change::Seal { timestamp: 0 }, None);
         Ok(())
     }
 
@@ -337,8 +368,8 @@ impl Preparation<'_> {
             return Err(reject_update(ErrorCode::Malformed, update.key, &problem));
         }
         match self.store.observers.feeds.get_feed(group.index).get_event_state(target.key) {
-            EventState::Acknowledged => return Ok(()),
-            EventState::Pending => {}
+            EventState::Acknowledged if self.context.is_state_durable => return Ok(()),
+            EventState::Acknowledged | EventState::Pending => {}
             EventState::Absent => {
                 // Maintenance may not have added the event yet.
                 let cell = keyspace.read_key(target);

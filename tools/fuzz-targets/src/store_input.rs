@@ -43,6 +43,7 @@ pub(crate) fn prepare_delta(store: &mut Store, updates: &PackedUpdates) -> Vec<u
         memory_pressure: MemoryPressure::Normal,
         is_privileged: false,
         is_baseline: false,
+        is_state_durable: true,
     };
     let mut builder = DeltaBuilder::default();
     store.prepare_updates(updates, &context, &mut builder, &mut Vec::new());

@@ -98,6 +98,7 @@ impl ReplicatedState {
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,
+            is_state_durable: self.replicator.has_two_copies_of_state(&self.unapplied_positions),
         };
         let mut batch = OpenBatch { store: &mut self.store, payload: &mut self.payload, context, is_needed: false };
         fill_batch(&mut batch);

@@ -138,6 +138,7 @@ impl Replica {
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,
+            is_state_durable: true,
         };
         let mut replica = Replica { store: Store::new(ClusterId(11), 22), context };
         REGION_NAMES.iter().for_each(|name| replica.add_region(name));

@@ -139,3 +139,29 @@ fn every_piece_of_a_large_sealed_value_closes_the_key() {
         assert_eq!(state, KeyState::Closed { close_timestamp: 2, home_region: None });
     }
 }
+
+#[test]
+fn contained_update_is_repeated_without_effect_while_the_state_is_not_durable() {
+    let build_updates = || {
+        [
+            create_update("rounds:a", create_fill(0, "x")),
+            create_update("rounds:a", create_fill(1, "y")),
+            create_update("spend:a", Operation::Seal),
+        ]
+    };
+    let mut replica = Replica::new(0);
+    replica.commit_updates(&build_updates(), 4);
+    replica.finalize_keys(4);
+    let digest = replica.compute_digest();
+
+    replica.context.is_state_durable = false;
+    let repetition = replica.commit_updates(&build_updates(), 9);
+    assert_eq!(replica.compute_digest(), digest);
+    let mut restarted = Replica::new(0);
+    restarted.apply_batches([&repetition]);
+    restarted.finalize_keys(9);
+    assert_eq!(["rounds:a", "spend:a"].map(|key| get_state(&restarted, key)), [KeyState::Final, KeyState::Final]);
+
+    replica.context.is_admitted_globally = false;
+    assert!(build_updates().into_iter().all(|update| replica.validate_update(update) == Outcome::Deferred));
+}
