@@ -204,9 +204,11 @@ impl OpenRequests {
                 outbox.send_response(state, id, body);
             }
             Requester::Peer { source, issuer, id, .. } => {
-                // Only batches of this region can contain the updates.
+                // Only batches of this region can contain the updates, but finality can rest on any region's.
                 let mut frontier = state.get_visible_frontier();
-                frontier.retain(|stream, _| state.is_local(stream.get_origin()));
+                if failures.iter().all(|failure| failure.1.code != ErrorCode::Sealed) {
+                    frontier.retain(|stream, _| state.is_local(stream.get_origin()));
+                }
                 outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
             }
             Requester::Baseline(id) => outbox.send_admin_response(id, Ok(AdminResponse::Imported { failures })),
