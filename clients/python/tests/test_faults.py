@@ -71,6 +71,34 @@ def test_dot_of_an_unknown_increment_is_not_reused(
     assert seal_and_read(client, f"shots:{name}") == 105
 
 
+def test_dot_of_a_refused_increment_is_not_reused(
+    create_client: ClientFactory, proxy: DroppingProxy, name: str
+) -> None:
+    client = create_client(proxy.address, SINGLE_ATTEMPT_OPTIONS)
+    seal_and_read(client, f"shots:sealed-{name}")
+    with pytest.raises(latchdb.SealedError):
+        client.increment_counter(f"shots:sealed-{name}")
+    increment = lose_increment_reply(client, proxy, f"shots:{name}").update
+    assert isinstance(increment, latchdb.Increment)
+    assert increment.dot is not None
+    assert increment.dot.sequence == 2
+
+
+def test_retry_is_acknowledged_after_its_fingerprint_is_forgotten(
+    cluster: LocalCluster, create_client: ClientFactory, proxy: DroppingProxy, name: str
+) -> None:
+    retry = lose_increment_reply(create_client(proxy.address, SINGLE_ATTEMPT_OPTIONS), proxy, f"shots:{name}")
+    assert isinstance(retry.update, latchdb.Increment)
+    assert retry.update.dot is not None
+    client, writer = create_client(cluster.list_addresses("eu-1")), retry.update.dot.writer
+    dots = [latchdb.Dot(writer, sequence) for sequence in range(2, 20_002)]
+    client.submit_updates([latchdb.Increment(f"shots:{name}", dot=dot) for dot in dots])
+    client.submit_update(pickle.loads(pickle.dumps(retry)))
+    with pytest.raises(latchdb.DuplicateError):
+        client.submit_update(retry.update)
+    assert seal_and_read(client, f"shots:{name}") == 20_005
+
+
 def test_retry_that_cannot_be_sent_stays_unknown(
     cluster: LocalCluster, create_client: ClientFactory, proxy: DroppingProxy, name: str
 ) -> None:

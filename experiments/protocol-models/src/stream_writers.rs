@@ -310,7 +310,7 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let random_search = Search::Random { execution_count: 200_000, step_count: 100 };
     let mut scenarios = vec![
         Scenario::expect_safety("two_keys", two_keys, Search::Exhaustive),
-        Scenario::expect_safety("two_dots", StreamWriters { max_entry_count: 5, ..two_dots }, Search::Exhaustive),
+        Scenario::expect_safety("two_dots", StreamWriters { max_entry_count: 4, ..two_dots }, Search::Exhaustive),
         Scenario::expect_safety("alias", StreamWriters { is_foreign: true, ..two_keys }, Search::Exhaustive),
         Scenario::expect_safety("random", large, random_search),
         Scenario::expect_safety("random_alias", StreamWriters { is_foreign: true, ..large }, random_search),

@@ -4,6 +4,7 @@ mod browser;
 mod clients;
 #[path = "../common/mod.rs"]
 mod common;
+mod counters;
 mod data_files;
 mod http;
 mod lifecycle;

@@ -6,7 +6,7 @@ use super::SessionOrder;
 
 /// One update: either a single attempt, or a client library call with all its retries.
 ///
-/// Records with the same dot or event ID denote the same increment or event, which must count once.
+/// Records of one key and path with the same dot and amount, or event ID, denote one update, which must count once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Update {

@@ -11,7 +11,8 @@ use crate::schema::Type;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Contribution<'a> {
     Event(&'a str),
-    Dot(Dot),
+    /// With the amount: if a client reuses a dot, each increment that is acknowledged must count.
+    Dot(Dot, u64),
     Value(i64),
 }
 
@@ -20,7 +21,7 @@ impl<'a> Contribution<'a> {
     pub fn from_retryable(operation: &'a Operation) -> Option<Contribution<'a>> {
         match operation {
             Operation::Tally { event_id, .. } => Some(Contribution::Event(event_id)),
-            Operation::Increment { dot, .. } => dot.map(Contribution::Dot),
+            Operation::Increment { dot, amount } => dot.map(|dot| Contribution::Dot(dot, *amount)),
             _ => None,
         }
     }

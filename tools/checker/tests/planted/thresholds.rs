@@ -37,6 +37,16 @@ fn rejects_dot_or_event_that_counts_twice() {
 }
 
 #[test]
+fn rejects_acknowledged_increment_that_is_dropped_for_its_reused_dot() {
+    let history = History::default()
+        .add_acknowledged("shots:a", build_increment(5, 1))
+        .add_acknowledged("shots:a", build_increment(7, 1))
+        .begin_final_reads();
+    history.add_progress("shots:a", 12).assert_valid();
+    history.add_progress("shots:a", 7).assert_violates(Check::AcknowledgedUpdatesPersist);
+}
+
+#[test]
 fn counts_larger_amount_of_repeated_event() {
     let history = History::default()
         .add_acknowledged("wins:a", Operation::Tally { event_id: "m1".into(), amount: 2 })

@@ -8,6 +8,7 @@ use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::{Answer, CommandError, ErrorCode, Request, Response, ResponseBody, SessionToken};
 use latchdb_replica::RequestId;
 
+use super::dots::interpret_outcome;
 use super::generator::{Generator, UpdateItem};
 use super::keyspaces::{ADDED_FEED_GROUP, FEED_GROUP, Keyspace, PROBE_KEYSPACE};
 use super::translate::{convert_answer, pack_queries, pack_updates};
@@ -353,7 +354,12 @@ impl Clients {
             }
             (Purpose::CreateWriter, _) => {}
             (Purpose::Updates { items, attempt_number }, reply) => {
-                let outcomes = self.interpret_update_reply(attempt.client, items.len(), reply)?;
+                let mut outcomes = self.interpret_update_reply(attempt.client, items.len(), reply)?;
+                for (item, outcome) in items.iter().zip(&mut outcomes) {
+                    if let Operation::Increment { dot: Some(dot), .. } = item.operation {
+                        *outcome = interpret_outcome(dot, *outcome, &mut cluster.coverage)?;
+                    }
+                }
                 self.record_updates(cluster, &attempt, session, items, &outcomes);
                 self.follow_updates(cluster, attempt.client, items, &outcomes, *attempt_number);
             }

@@ -2,6 +2,7 @@
 
 use latchdb_checker::history::{Condition, Dot, Operation, Request, Threshold};
 
+use super::dots::draw_dot;
 use super::keyspaces::{ANY_MEMBER, Keyspace, Leaf};
 use crate::random::Random;
 
@@ -105,7 +106,7 @@ impl Generator {
         &self.items
     }
 
-    /// An increment takes `next_dot` and advances it.
+    /// An increment gets a dot of the writer of `next_dot`.
     pub fn generate_update(&mut self, next_dot: &mut Dot) -> UpdateItem {
         let random = &mut self.random;
         let active = &mut self.keyspaces[random.choose_weighted(&self.weights)];
@@ -161,9 +162,7 @@ fn generate_operation(random: &mut Random, leaf: Leaf, serial: u64, next_dot: &m
             amount: if random.draw_percent(70) { 1 } else { random.draw_range(1..=cap.map_or(50, |_| 2)) },
         },
         Leaf::Counter => {
-            let dot = *next_dot;
-            next_dot.sequence += 1;
-            Operation::Increment { amount: random.draw_range(1..=100), dot: Some(dot) }
+            Operation::Increment { amount: random.draw_range(1..=100), dot: Some(draw_dot(random, next_dot)) }
         }
         Leaf::Max => Operation::Max(value),
         Leaf::Min => Operation::Min(-value),
