@@ -162,6 +162,10 @@ fn generate_rounds(random: &mut Random, has_several_regions: bool) -> Vec<Round>
     if random.draw_percent(8) {
         rounds.push(generate_fault_round(random));
     }
+    // A group has old events only if it is added after an earlier round has converged.
+    if random.draw_percent(5) {
+        rounds.push(Round::Faults { duration: SHORT_ROUND, operations: vec![OperationKind::AddFeedGroup] });
+    }
     let outage = match random.draw_range(0..=99) {
         0..4 => Some(Round::Outage {
             extent: random.choose_item(&[OutageExtent::Replica, OutageExtent::FailureGroup]),
