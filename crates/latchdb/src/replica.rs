@@ -1,6 +1,6 @@
 //! `latchdb replica`: changes the members of a running cluster. Every action is safe to repeat.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -26,7 +26,11 @@ enum Action {
     /// Add replicas or a region, and write a directory for each new replica.
     Add(Addition),
     /// Remove a stopped replica. No acknowledged update is lost.
-    Remove { name: String },
+    Remove {
+        name: String,
+        #[command(flatten)]
+        removal: Removal,
+    },
     /// Add replicas, wait until they have been started and are ready, and then remove the stopped replica NAME.
     Replace {
         name: String,
@@ -40,6 +44,8 @@ enum Action {
     DeclareDestroyed {
         #[arg(required = true)]
         names: Vec<String>,
+        #[command(flatten)]
+        removal: Removal,
         /// Do not ask for confirmation.
         #[arg(long)]
         yes: bool,
@@ -64,24 +70,37 @@ struct Addition {
     cluster_directory: PathBuf,
 }
 
+#[derive(Args)]
+struct Removal {
+    /// The output directory of `latchdb init`, whose join-catalog.bin then records the removal.
+    #[arg(long, value_name = "DIRECTORY")]
+    cluster_directory: Option<PathBuf>,
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let connection = arguments.connection.open_connection()?;
     match arguments.action {
         Action::Add(addition) => drop(add_replicas(&connection, &addition)?),
-        Action::Remove { name } => apply_change(&connection, &AdminRequest::RemoveReplica { name })?,
+        Action::Remove { name, removal } => {
+            remove_replicas(&connection, &AdminRequest::RemoveReplica { name }, removal.cluster_directory.as_deref())?
+        }
         Action::Replace { name, addition, start_timeout_seconds } => {
             let is_member = connection.get_status()?.members.iter().any(|member| member.name == name);
             ensure!(is_member, "no member is named {name:?}; if it is already removed, use `replica add`");
             for replica in add_replicas(&connection, &addition)? {
                 wait_until_ready(&arguments.connection, &replica, Duration::from_secs(start_timeout_seconds))?;
             }
-            apply_change(&connection, &AdminRequest::RemoveReplica { name })?;
+            remove_replicas(&connection, &AdminRequest::RemoveReplica { name }, Some(&addition.cluster_directory))?;
         }
-        Action::DeclareDestroyed { names, yes } => {
+        Action::DeclareDestroyed { names, removal, yes } => {
             if !yes {
                 require_confirmation(&describe_destruction(&names), &names.join(" "))?;
             }
-            apply_change(&connection, &AdminRequest::DeclareDestroyed { names })?;
+            remove_replicas(
+                &connection,
+                &AdminRequest::DeclareDestroyed { names },
+                removal.cluster_directory.as_deref(),
+            )?;
         }
         Action::AcceptLoss { yes } => {
             if !yes {
@@ -117,27 +136,54 @@ fn apply_change(connection: &Connection, request: &AdminRequest) -> anyhow::Resu
     Ok(())
 }
 
-fn add_replicas(connection: &Connection, addition: &Addition) -> anyhow::Result<Vec<TopologyReplica>> {
-    let (topology, directory) =
-        (Topology::load(&addition.topology)?, ClusterDirectory::open(&addition.cluster_directory)?);
-    topology.validate()?;
-    ensure!(!topology.replicas.is_empty(), "{:?} lists no replica", addition.topology);
+fn open_cluster_directory(connection: &Connection, path: &Path) -> anyhow::Result<ClusterDirectory> {
+    let directory = ClusterDirectory::open(path)?;
     let (expected_id, status) = (directory.get_genesis().cluster_id.to_string(), connection.get_status()?);
     ensure!(
         status.cluster_id == expected_id,
         "--address leads to cluster {}, but --cluster-directory belongs to cluster {expected_id}",
         status.cluster_id
     );
+    Ok(directory)
+}
+
+/// Returns the join catalog, and the founders of the regions that have not started.
+fn fetch_join_catalog(connection: &Connection) -> anyhow::Result<(Vec<u8>, Vec<String>)> {
+    match connection.retry_request(&AdminRequest::GetJoinCatalog)? {
+        AdminResponse::JoinCatalog { catalog, founders } => Ok((catalog.0.into(), founders)),
+        response => Err(build_response_error(&response)),
+    }
+}
+
+fn write_join_catalog(directory: &ClusterDirectory, catalog: &[u8]) -> anyhow::Result<()> {
+    let path = directory.update_join_catalogs(catalog)?;
+    println!("Copy {} into the directory of every other replica. None needs a restart.", path.display());
+    Ok(())
+}
+
+fn remove_replicas(
+    connection: &Connection,
+    request: &AdminRequest,
+    cluster_directory: Option<&Path>,
+) -> anyhow::Result<()> {
+    let Some(path) = cluster_directory else { return apply_change(connection, request) };
+    let directory = open_cluster_directory(connection, path)?;
+    apply_change(connection, request)?;
+    write_join_catalog(&directory, &fetch_join_catalog(connection)?.0)
+}
+
+fn add_replicas(connection: &Connection, addition: &Addition) -> anyhow::Result<Vec<TopologyReplica>> {
+    let topology = Topology::load(&addition.topology)?;
+    topology.validate()?;
+    ensure!(!topology.replicas.is_empty(), "{:?} lists no replica", addition.topology);
+    let directory = open_cluster_directory(connection, &addition.cluster_directory)?;
     let replicas = topology.replicas.iter().map(TopologyReplica::to_member).collect();
     apply_change(connection, &AdminRequest::AddReplicas { replicas })?;
 
-    let (catalog, founders) = match connection.retry_request(&AdminRequest::GetJoinCatalog)? {
-        AdminResponse::JoinCatalog { catalog, founders } => (catalog.0, founders),
-        response => return Err(build_response_error(&response)),
-    };
+    let (catalog, founders) = fetch_join_catalog(connection)?;
     for replica in topology.replicas.iter().filter(|replica| !directory.get_config_path(&replica.name).exists()) {
         let options = JoinOptions {
-            join_catalog: catalog.to_vec(),
+            join_catalog: catalog.clone(),
             is_region_founder: founders.contains(&replica.name),
             backup_file: None,
             limits: topology.limits.clone(),
@@ -145,12 +191,11 @@ fn add_replicas(connection: &Connection, addition: &Addition) -> anyhow::Result<
         };
         directory.create_replica_directory(replica, &options)?;
     }
-    let catalog_path = directory.update_join_catalogs(&catalog)?;
     println!("Move each directory to its machine, and run `latchdb serve --config DIRECTORY` there:");
     for replica in &topology.replicas {
         println!("  {}", directory.get_replica_directory(&replica.name).display());
     }
-    println!("Copy {} into the directory of every other replica. None needs a restart.", catalog_path.display());
+    write_join_catalog(&directory, &catalog)?;
     Ok(topology.replicas)
 }
 

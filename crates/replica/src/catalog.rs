@@ -212,9 +212,9 @@ fn evaluate_catalog_query(store: &mut Store, query: &Query<'_>) -> Option<Result
     results.pop()
 }
 
-/// Whether `store` has a proposal for change `version`, which closes its key.
-pub(crate) fn is_change_proposed(store: &mut Store, version: u32) -> bool {
-    let answer = evaluate_catalog_query(store, &Query::Filled { key: &format_catalog_key(version) });
+/// Whether the catalog key `key` has a value in `store`, final or not.
+pub(crate) fn is_key_filled(store: &mut Store, key: &[u8]) -> bool {
+    let answer = evaluate_catalog_query(store, &Query::Filled { key });
     matches!(answer, Some(Ok(Answer::Filled(indexes))) if !indexes.is_empty())
 }
 

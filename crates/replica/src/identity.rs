@@ -1,15 +1,19 @@
 //! Ties a data directory to one replica of one genesis.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use latchdb_command::ClusterId;
 use latchdb_storage::{DataDirectory, FileSystem, IDENTITY_FILE, Owner, read_small_file, write_small_file};
+use latchdb_stream::LogId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::genesis::{Genesis, StartError};
 use crate::wire::encode_value;
+
+const LOG_ID_FILE: &str = "log_id";
 
 /// The contents of the identity file. In storage version 1, no other file names its owner.
 #[derive(Serialize, Deserialize)]
@@ -41,12 +45,37 @@ pub fn initialize_data_directory(
     Ok(Arc::new(directory))
 }
 
+/// Decodes the small file `name`. Returns `None` if it is absent or corrupt.
+pub(crate) fn read_value<T: DeserializeOwned>(file_system: &dyn FileSystem, name: &str) -> io::Result<Option<T>> {
+    match read_small_file(file_system, name) {
+        Err(error) if error.kind() == ErrorKind::InvalidData => Ok(None),
+        result => Ok(result?.and_then(|bytes| postcard::from_bytes(&bytes).ok())),
+    }
+}
+
+/// Returns the ID of the log in `directory`. That becomes `new_id` if the log is new, or `has_lost_records`.
+pub(crate) fn update_log_id(
+    directory: &DataDirectory,
+    new_id: LogId,
+    is_log_empty: bool,
+    has_lost_records: bool,
+) -> io::Result<LogId> {
+    let log_id = match read_value(directory, LOG_ID_FILE)? {
+        _ if has_lost_records => new_id,
+        Some(stored) => return Ok(stored),
+        None if is_log_empty => new_id,
+        None => LogId::UNKNOWN,
+    };
+    // A replica must start on a full disk too.
+    if let Err(error) = write_small_file(directory, LOG_ID_FILE, &encode_value(&log_id)) {
+        tracing::warn!(%error, "cannot write the file {LOG_ID_FILE}");
+    }
+    Ok(log_id)
+}
+
 /// Returns `None` if the file is absent or corrupt. Fails if it names another replica than `owner`.
 pub(crate) fn read_identity(file_system: &dyn FileSystem, owner: &Owner) -> Result<Option<Identity>, StartError> {
-    let identity = match read_small_file(file_system, IDENTITY_FILE) {
-        Err(error) if error.kind() == ErrorKind::InvalidData => None,
-        result => result?.and_then(|bytes| postcard::from_bytes::<Identity>(&bytes).ok()),
-    };
+    let identity = read_value(file_system, IDENTITY_FILE)?;
     if let Some(Identity { cluster_id, name, .. }) = &identity {
         Owner { cluster_id: cluster_id.0, replica_name: name.clone(), ..*owner }.check_equal(owner, IDENTITY_FILE)?;
     }

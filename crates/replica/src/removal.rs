@@ -1,8 +1,14 @@
 //! Removes replicas. Removal is not a catalog change, because it must work while seals are stuck.
+//!
+//! An unreachable replica may still run, and commit batches that this replica has never heard of. Each such batch is
+//! also in the log of a *witness*: a member of another failure group of its region. A removal without loss therefore
+//! checks twice that every witness answers, and that what they have logged has two copies on the remaining disks. The
+//! first check decides the removal. The second covers the batches that were committed before the witnesses knew of it.
 
 use latchdb_command::admin::AdminResponse;
-use latchdb_command::{CommandError, ErrorCode, ReplicaId};
+use latchdb_command::{CommandError, ErrorCode, Frontier, ReplicaId};
 use latchdb_replication::Micros;
+use latchdb_stream::BatchOutcome;
 use rand_chacha::ChaCha8Rng;
 
 use crate::interface::RequestId;
@@ -12,12 +18,23 @@ use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
 use crate::wire::PeerReport;
 
-/// A removal that has taken effect here, and whose response waits until it is on two disks.
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    /// Nothing has changed yet.
+    FirstCheck,
+    SecondCheck,
+    /// The disks are declared destroyed, and the response waits only until the removal is on two disks.
+    Destroyed,
+}
+
 struct PendingRemoval {
     id: RequestId,
-    names: Vec<String>,
+    replicas: Vec<ReplicaId>,
+    phase: Phase,
     deadline: Micros,
     collector: ReportCollector,
+    /// The join of what this replica and the witnesses have logged, committed or not.
+    logged: Frontier,
 }
 
 pub(crate) struct Removals {
@@ -38,27 +55,55 @@ impl Removals {
         names: Vec<String>,
         is_destroyed: bool,
     ) {
-        if let Err(error) = remove_replicas(state, &names, is_destroyed) {
-            return outbox.send_admin_response(id, Err(error));
-        }
-        let collector = ReportCollector::new(&mut self.random, |report| report.are_removals_durable);
-        self.pending.push(PendingRemoval { id, names, deadline: state.get_time() + REQUEST_TIMEOUT, collector });
+        let replicas = match validate_request(state, &names, is_destroyed) {
+            Ok(replicas) => replicas,
+            Err(error) => return outbox.send_admin_response(id, Err(error)),
+        };
+        let phase = if is_destroyed {
+            state.remove_members(&replicas);
+            Phase::Destroyed
+        } else if replicas.iter().any(|&replica| state.get_membership().is_member(replica)) {
+            Phase::FirstCheck
+        } else {
+            Phase::SecondCheck
+        };
+        let (deadline, collector) = (state.get_time() + REQUEST_TIMEOUT, create_collector(&mut self.random));
+        let logged = state.get_replicator().get_held_streams().get_lengths();
+        self.pending.push(PendingRemoval { id, replicas, phase, deadline, collector, logged });
     }
 
-    pub fn handle_report(&mut self, source: ReplicaId, collector_id: u64, report: &PeerReport) {
-        self.pending.iter_mut().for_each(|removal| removal.collector.handle_report(source, collector_id, report));
+    pub fn handle_report(
+        &mut self,
+        state: &ReplicatedState,
+        source: ReplicaId,
+        collector_id: u64,
+        report: &PeerReport,
+    ) {
+        for removal in &mut self.pending {
+            if removal.collector.is_expected(source, collector_id, report) && removal.is_witness(state, source) {
+                removal.logged.join(&report.log_lengths);
+            }
+            removal.collector.handle_report(source, collector_id, report);
+        }
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.pending.retain_mut(|removal| {
-            let response = if is_durable(state, &removal.collector) {
-                Ok(AdminResponse::Done(removal.names.iter().map(|name| format!("removed replica {name}")).collect()))
-            } else if state.get_time() >= removal.deadline {
-                let message = "the removal is not yet logged in two failure groups; repeat the request";
-                Err(CommandError::new(ErrorCode::Unknown, message))
-            } else {
-                removal.collector.send_requests(state, outbox);
-                return true;
+            let response = match removal.advance(state, &mut self.random) {
+                Ok(()) => {
+                    let describe = |&replica| format!("removed replica {}", state.get_member_name(replica));
+                    Ok(AdminResponse::Done(removal.replicas.iter().map(describe).collect()))
+                }
+                Err(_) if state.get_time() < removal.deadline => {
+                    removal.collector.send_requests(state, outbox);
+                    return true;
+                }
+                Err(reason) if removal.phase == Phase::FirstCheck => Err(CommandError::new(ErrorCode::Refused, reason)),
+                Err(reason) => {
+                    let message =
+                        format!("the removal has begun, but {reason}. Keep the disks, and repeat the request");
+                    Err(CommandError::new(ErrorCode::Unknown, message))
+                }
             };
             outbox.send_admin_response(removal.id, response);
             false
@@ -66,61 +111,115 @@ impl Removals {
     }
 }
 
-/// Whether the removal is logged here and in another failure group, if the cluster still has one.
-fn is_durable(state: &ReplicatedState, collector: &ReportCollector) -> bool {
-    let membership = state.get_membership();
-    let is_independent = |&peer: &ReplicaId| {
-        !state.is_local(peer) || membership.get_failure_group(peer) != membership.get_failure_group(state.get_id())
-    };
-    let mut witnesses = membership.list_members().filter(is_independent).peekable();
-    state.get_replicator().are_removals_durable()
-        && (witnesses.peek().is_none() || witnesses.any(|witness| collector.has_report(witness)))
+fn create_collector(random: &mut ChaCha8Rng) -> ReportCollector {
+    ReportCollector::new(random, |report| report.are_removals_durable)
 }
 
-/// Unless their disks are declared destroyed, no open stream may depend on them, and three failure groups must remain.
-fn remove_replicas(state: &mut ReplicatedState, names: &[String], is_destroyed: bool) -> Result<(), CommandError> {
-    let refuse = |message: String| Err(CommandError::new(ErrorCode::Refused, message));
-    let membership = state.get_membership();
+impl PendingRemoval {
+    /// Fails with what the removal waits for.
+    fn advance(&mut self, state: &mut ReplicatedState, random: &mut ChaCha8Rng) -> Result<(), String> {
+        if self.phase == Phase::FirstCheck {
+            self.check_copies(state)?;
+            // Another removal may have taken effect meanwhile.
+            self.replicas.iter().try_for_each(|&replica| check_removable(state, replica, false))?;
+            state.remove_members(&self.replicas);
+            self.logged.join(&state.get_replicator().get_held_streams().get_lengths());
+            (self.phase, self.collector) = (Phase::SecondCheck, create_collector(random));
+        }
+        if self.phase == Phase::SecondCheck {
+            self.check_copies(state)?;
+        }
+        self.check_durability(state)
+    }
+
+    fn is_witness(&self, state: &ReplicatedState, peer: ReplicaId) -> bool {
+        let membership = state.get_membership();
+        self.replicas.iter().any(|&replica| {
+            membership.get_region(replica) == membership.get_region(peer)
+                && !membership.is_same_failure_group(replica, peer)
+        })
+    }
+
+    fn check_copies(&self, state: &mut ReplicatedState) -> Result<(), String> {
+        let mut missing_witnesses = self.collector.list_missing_peers(state);
+        missing_witnesses.retain(|&peer| self.is_witness(state, peer));
+        if !missing_witnesses.is_empty() {
+            let names = Vec::from_iter(missing_witnesses.iter().map(|&peer| state.get_member_name(peer))).join(", ");
+            return Err(format!(
+                "no answer came from {names}, which may have acknowledged updates together with the replica that \
+                 leaves: start or reconnect them, or declare their disks destroyed"
+            ));
+        }
+        let is_decided =
+            |&(stream, sequence): &_| state.get_table().get_batch_outcome(stream, sequence) != BatchOutcome::Undecided;
+        if !self.logged.get_positions().iter().all(is_decided) {
+            return Err("this replica has not yet applied all that its region has logged".to_owned());
+        }
+        if !state.has_two_copies_without(&self.replicas) {
+            return Err("the remaining replicas do not yet have two copies of every update".to_owned());
+        }
+        Ok(())
+    }
+
+    /// The removal must be logged here and in another failure group, if the cluster still has one.
+    fn check_durability(&self, state: &ReplicatedState) -> Result<(), String> {
+        let membership = state.get_membership();
+        let is_independent = |&peer: &ReplicaId| {
+            !state.is_local(peer) || membership.get_failure_group(peer) != membership.get_failure_group(state.get_id())
+        };
+        let mut peers = membership.list_members().filter(is_independent).peekable();
+        let is_durable = state.get_replicator().are_removals_durable()
+            && (peers.peek().is_none() || peers.any(|peer| self.collector.has_report(peer)));
+        if is_durable { Ok(()) } else { Err("it is not yet logged in two failure groups".to_owned()) }
+    }
+}
+
+fn validate_request(
+    state: &ReplicatedState,
+    names: &[String],
+    is_destroyed: bool,
+) -> Result<Vec<ReplicaId>, CommandError> {
     let find_member = |name: &String| {
-        state
-            .get_catalog()
-            .find_member(name)
-            .ok_or_else(|| CommandError::new_malformed(format!("no replica is named {name:?}")))
+        let member = state.get_catalog().find_member(name);
+        member.ok_or_else(|| CommandError::new_malformed(format!("no replica is named {name:?}")))
     };
     let replicas: Vec<ReplicaId> = names.iter().map(find_member).collect::<Result<_, _>>()?;
     // The last survivor of a region cannot catch up until the destroyed replicas are removed.
     let may_remove = state.get_replicator().is_serving() || (is_destroyed && state.get_replicator().has_probed_peers());
     if !may_remove {
-        return refuse("this replica is catching up".to_owned());
+        return Err(CommandError::new(ErrorCode::Refused, "this replica is catching up"));
     }
-    for (name, &replica) in names.iter().zip(&replicas).filter(|(_, replica)| membership.is_member(**replica)) {
-        if state.get_replicator().is_reachable(replica) == Some(true) {
-            return refuse(format!("replica {name:?} is running; stop it first"));
-        }
-        let region = membership.get_region(replica);
-        if region != state.get_region() && !state.list_reachable_members(region).is_empty() {
-            return refuse(format!(
-                "send the request to a replica in the region of {name:?}, which can tell whether it is running"
-            ));
-        }
-        if is_destroyed {
-            continue;
-        }
-        if membership.list_failure_groups(region).iter().filter(|group| **group != [replica]).count() < 3 {
-            return refuse(format!(
-                "without {name:?} its region would have fewer than 3 failure groups; add a replica first"
-            ));
-        }
-        let mut streams = state.get_table().list_active_streams();
-        if streams.any(|stream| {
-            stream.close.is_none()
-                && stream.descriptor.holders.iter().any(|holder| holder.replica == replica && holder.incarnation != 0)
-        }) {
-            return refuse(format!(
-                "replica {name:?} still holds an open stream; retry shortly, or declare its disk destroyed"
-            ));
-        }
+    for &replica in &replicas {
+        check_removable(state, replica, is_destroyed)
+            .map_err(|reason| CommandError::new(ErrorCode::Refused, reason))?;
     }
-    state.remove_members(&replicas);
+    Ok(replicas)
+}
+
+/// Unless its disk is declared destroyed, no open stream may depend on `replica`, and three failure groups must remain.
+fn check_removable(state: &ReplicatedState, replica: ReplicaId, is_destroyed: bool) -> Result<(), String> {
+    let (membership, name) = (state.get_membership(), state.get_member_name(replica));
+    let (region, is_member) = (membership.get_region(replica), membership.is_member(replica));
+    if is_member && state.get_replicator().is_reachable(replica) == Some(true) {
+        return Err(format!("replica {name:?} is running; stop it first"));
+    }
+    let needs_its_region = !is_destroyed || (is_member && !state.list_reachable_members(region).is_empty());
+    if region != state.get_region() && needs_its_region {
+        return Err(format!(
+            "send the request to a replica in the region of {name:?}, which can tell whether it is running"
+        ));
+    }
+    if is_destroyed || !is_member {
+        return Ok(());
+    }
+    if membership.list_failure_groups(region).iter().filter(|group| **group != [replica]).count() < 3 {
+        return Err(format!("without {name:?} its region would have fewer than 3 failure groups; add a replica first"));
+    }
+    let mut open_streams = state.get_table().list_open_streams(region);
+    if open_streams.any(|stream| stream.descriptor.list_known_holders().any(|holder| holder.replica == replica)) {
+        return Err(format!(
+            "replica {name:?} still holds an open stream; retry shortly, or declare its disk destroyed"
+        ));
+    }
     Ok(())
 }

@@ -21,6 +21,8 @@ use crate::disk::{CheckpointWorker, DiskEvent, DiskOutcome, LogWorker};
 use crate::forward::NOT_CONFIRMED;
 use crate::genesis::StartError;
 use crate::interface::{Input, Output, RequestId};
+use crate::join_catalog::JoinCatalog;
+use crate::loss_alarm::check_lost_logs;
 use crate::memory::check_memory;
 use crate::open_requests::Requester;
 use crate::operations::{Operations, describe_join};
@@ -34,7 +36,7 @@ use crate::startup::{StartOptions, load_state};
 use crate::state::ReplicatedState;
 use crate::status::{build_status, explain_key};
 use crate::updates::UpdatePipeline;
-use crate::wire::{PeerMessage, encode_value};
+use crate::wire::PeerMessage;
 
 const CATALOG_REQUEST_INTERVAL: Micros = 50 * MILLISECOND;
 const MAX_POSTPONED_BYTES: usize = 32 << 20;
@@ -141,7 +143,7 @@ impl Replica {
 
     /// Returns the value of `StartOptions::join_catalog` for the members that this replica knows.
     pub fn encode_join_catalog(&self) -> Vec<u8> {
-        encode_value(&self.state.get_catalog().get_changes()).into()
+        JoinCatalog::encode(&self.state).into()
     }
 
     /// Whether the store holds nothing beyond the applied frontier, so that its digest is a function of that frontier.
@@ -315,7 +317,7 @@ impl Replica {
             PeerMessage::RequestReport { id, removed } => send_report(state, outbox, source, id, &removed),
             PeerMessage::Report { id, report } => {
                 self.operations.handle_report(source, id, &report);
-                self.removals.handle_report(source, id, &report);
+                self.removals.handle_report(state, source, id, &report);
                 self.backups.handle_report(state, source, id, &report);
             }
             PeerMessage::RequestStreams { id, old_event_check } => {
@@ -423,6 +425,7 @@ impl Replica {
             self.checkpointer.request_checkpoint(state.get_time());
         }
         self.checkpointer.run_timers(state, outbox);
+        check_lost_logs(state, alarms);
         if state.get_replicator().find_refusal() != Some(Refusal::LogFailed) {
             alarms.clear_alarm("log_failed");
         }

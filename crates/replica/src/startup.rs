@@ -8,16 +8,19 @@ use latchdb_replication::{Micros, ReplicatorOptions};
 use latchdb_storage::{
     CheckpointError, CheckpointReader, DataDirectory, FileSystem, Log, LogOptions, Migration, Owner, discard_checkpoint,
 };
-use latchdb_stream::Record;
+use latchdb_stream::{LogId, Record};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::alarms::Alarms;
 use crate::catalog::{Catalog, CatalogChange, select_new_changes};
 use crate::checkpoint::CheckpointHeader;
 use crate::disk::LogPayload;
 use crate::genesis::{Genesis, StartError};
-use crate::identity::{derive_owner, read_identity, update_identity};
+use crate::identity::{derive_owner, read_identity, update_identity, update_log_id};
+use crate::join_catalog::JoinCatalog;
+use crate::removal_marker::{describe_removal, read_removal_marker};
 use crate::settings::Settings;
 use crate::state::ReplicatedState;
 
@@ -40,6 +43,7 @@ pub struct StartOptions {
 struct Loader<'a> {
     options: &'a StartOptions,
     may_vote_on_genesis: bool,
+    log_id: LogId,
     /// The longest catalog in the join file and the log.
     catalog: Vec<CatalogChange>,
     now: Micros,
@@ -64,6 +68,7 @@ impl Loader<'_> {
             membership,
             initial_region_count,
             may_vote_on_genesis: self.may_vote_on_genesis,
+            log_id: self.log_id,
             settings: options.settings.replication.clone(),
             seed: random.random(),
             wall_clock: options.wall_clock,
@@ -105,7 +110,7 @@ fn migrate_directory(
 ) -> Result<(), StartError> {
     let Some(migration) = Migration::find(&**file_system, owner)? else { return Ok(()) };
     read_identity(&**file_system, owner)?;
-    let loader = Loader { options, may_vote_on_genesis: false, catalog: Vec::new(), now: 0 };
+    let loader = Loader { options, may_vote_on_genesis: false, log_id: LogId::UNKNOWN, catalog: Vec::new(), now: 0 };
     if migration.includes_checkpoint()
         && let Err(CheckpointError::Io(error)) = loader.load_checkpoint(file_system.clone())
     {
@@ -133,11 +138,10 @@ pub(crate) fn load_state(
     }
     let directory = Arc::new(directory);
     let may_vote_on_genesis = update_identity(&directory, &owner, options.is_founder)?;
-    let mut catalog: Vec<CatalogChange> = match options.join_catalog.as_slice() {
-        [] => Vec::new(),
-        bytes => postcard::from_bytes(bytes)
-            .map_err(|error| StartError(format!("the join catalog is malformed: {error}")))?,
-    };
+    if let Some(informant) = read_removal_marker(&*directory)? {
+        return Err(StartError(describe_removal(&options.name, &informant)));
+    }
+    let JoinCatalog { changes: mut catalog, removed } = JoinCatalog::decode(&options.join_catalog)?;
     let mut records: Vec<(u32, Record)> = Vec::new();
     let mut malformed_count = 0;
     let log_options = LogOptions { segment_bytes: options.settings.log_segment_bytes };
@@ -151,7 +155,10 @@ pub(crate) fn load_state(
             Err(_) => malformed_count += 1,
         })?;
 
-    let loader = Loader { options, may_vote_on_genesis, catalog, now };
+    let has_lost_records = !damage.is_empty() || !corruptions.is_empty();
+    let new_log_id = LogId::from_random_bits(xxh3_64(&options.seed));
+    let log_id = update_log_id(&directory, new_log_id, records.is_empty(), has_lost_records)?;
+    let loader = Loader { options, may_vote_on_genesis, log_id, catalog, now };
     let mut state = match loader.load_checkpoint(directory.clone()) {
         Ok(Some(state)) => state,
         Ok(None) => loader.create_state(&[])?,
@@ -165,6 +172,10 @@ pub(crate) fn load_state(
             loader.create_state(&[])?
         }
     };
+    if removed.contains(&state.get_id()) {
+        return Err(StartError(describe_removal(&options.name, "join_catalog_file")));
+    }
+    state.remove_members(&removed);
     for (catalog_version, record) in records {
         if catalog_version > state.get_catalog().get_version() || !state.replay_record(record) {
             malformed_count += 1;

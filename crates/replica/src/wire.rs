@@ -96,6 +96,8 @@ pub(crate) struct PeerReport {
     pub frontier: Option<Frontier>,
     /// Whether the peer has logged every removal that the request named.
     pub are_removals_durable: bool,
+    /// The last batch of each stream in its log, committed or not.
+    pub log_lengths: Frontier,
 }
 
 impl PeerMessage {

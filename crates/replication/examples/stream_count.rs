@@ -59,6 +59,7 @@ fn measure_costs(region_size: u16) {
         membership,
         initial_region_count: REGION_COUNT.into(),
         may_vote_on_genesis: false,
+        log_id: latchdb_stream::LogId::UNKNOWN,
         settings: Default::default(),
         seed: [0; 32],
         wall_clock: 0,

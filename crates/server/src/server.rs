@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant, SystemTime};
 
 use latchdb_protocol::ReplicaIdentity;
-use latchdb_replica::{Input, Replica, StartOptions};
+use latchdb_replica::{Input, Replica, StartOptions, describe_removal, write_removal_marker};
 use latchdb_storage::DataDirectory;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -191,7 +191,15 @@ impl Server {
         } = self;
         tokio::select! {
             () = signals.wait_for_termination() => {}
-            error = wait_for_file_loss(data_directory) => return Err(ServerError::from_file(&config.data_directory, error)),
+            error = wait_for_file_loss(data_directory.clone()) => {
+                return Err(ServerError::from_file(&config.data_directory, error));
+            }
+            informant = transport.wait_for_removal() => {
+                if let Err(error) = write_removal_marker(&*data_directory, informant) {
+                    tracing::warn!(%error, "cannot record the removal of this replica");
+                }
+                return Err(ServerError::Removed(describe_removal(&config.name, informant)));
+            }
         }
         tracing::info!("shutting down: handing over streams");
         let shut_down = async {

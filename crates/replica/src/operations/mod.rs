@@ -7,7 +7,7 @@ mod completion;
 mod task;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, MemberDefinition};
-use latchdb_command::{CommandError, ErrorCode, ReplicaId};
+use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId};
 use latchdb_replication::{Micros, SECOND};
 use latchdb_schema::{Schema, SchemaChange, SchemaError};
 use rand_chacha::ChaCha8Rng;
@@ -16,11 +16,12 @@ use self::completion::Completion;
 use self::task::Task;
 use crate::catalog::CatalogChange;
 use crate::interface::RequestId;
+use crate::join_catalog::JoinCatalog;
 use crate::outbox::Outbox;
 use crate::peer_reports::ReportCollector;
 use crate::state::ReplicatedState;
 use crate::updates::UpdatePipeline;
-use crate::wire::{OldEventCheck, PeerReport, StreamReport, encode_value};
+use crate::wire::{OldEventCheck, PeerReport, StreamReport};
 
 const OPERATION_TIMEOUT: Micros = 4 * SECOND;
 /// How long a final schema change waits for the other members to confirm it, within `OPERATION_TIMEOUT`.
@@ -36,6 +37,8 @@ enum Step {
     /// With the reply if the request times out during this wait.
     Wait(CommandError),
     Propose(CatalogChange, Vec<String>),
+    /// Submits privileged updates, and then plans again.
+    Submit(PackedUpdates),
 }
 
 struct CatalogOperation {
@@ -167,6 +170,7 @@ impl CatalogOperation {
                 return Ok(self.poll_confirmations(state, outbox));
             }
             Step::Wait(timeout_error) => self.timeout_error = timeout_error,
+            Step::Submit(packed) => self.task.submit_updates(state, outbox, updates, packed),
             Step::Propose(change, description) => {
                 self.timeout_error = NOT_FINAL;
                 self.task.propose_change(state, change, description);
@@ -212,6 +216,7 @@ impl CatalogOperation {
             AdminRequest::RetireKeyspace { keyspace, discard_events } => {
                 self.plan_retirement(state, outbox, keyspace.clone(), *discard_events)
             }
+            AdminRequest::AcceptLoss => plan_loss_acceptance(state),
             _ => Ok(Step::Done),
         }
     }
@@ -291,6 +296,17 @@ fn propose_schema_changes(changes: Vec<SchemaChange>) -> Step {
     Step::Propose(CatalogChange::Schema(changes), description)
 }
 
+fn plan_loss_acceptance(state: &ReplicatedState) -> Result<Step, CommandError> {
+    if let Some(acceptances) = state.pack_loss_acceptances()? {
+        return Ok(Step::Submit(acceptances));
+    }
+    if state.get_replicator().is_loss_suspected() {
+        let message = "a stream with lost logs is not closed yet, which needs every member; repeat the request";
+        return Ok(Step::Wait(CommandError::new(ErrorCode::Unknown, message)));
+    }
+    Ok(Step::Done)
+}
+
 fn plan_additions(state: &ReplicatedState, replicas: &[MemberDefinition]) -> Result<Step, CommandError> {
     let membership = state.get_membership();
     let is_present = |replica: &MemberDefinition| {
@@ -318,7 +334,7 @@ pub(crate) fn describe_join(state: &ReplicatedState) -> Result<AdminResponse, Co
     let unstarted = streams.filter(|stream| stream.descriptor.is_genesis() && stream.close.is_none());
     let founders = unstarted.flat_map(|stream| stream.descriptor.holders);
     Ok(AdminResponse::JoinCatalog {
-        catalog: Binary(encode_value(&state.get_catalog().get_changes())),
+        catalog: Binary(JoinCatalog::encode(state)),
         founders: founders.map(|founder| state.get_catalog().get_member(founder.replica).name.clone()).collect(),
     })
 }

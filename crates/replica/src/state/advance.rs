@@ -79,10 +79,13 @@ impl ReplicatedState {
 
     /// Updates everything that is derived from the stream table.
     fn propagate_frontier(&mut self) {
+        self.update_accepted_losses();
         let (global, regional) = self.get_finality_watermarks();
         self.store.advance_finality(global, &regional);
         let table = self.replicator.get_table();
-        self.unapplied_positions.retain(|stream, sequence| table.get_sequence(stream) < sequence);
+        self.unapplied_positions.retain(|stream, sequence| {
+            table.get_sequence(stream) < sequence && !table.is_lost_position(stream, sequence)
+        });
         self.catalog.apply_due_activations(&mut self.store, |frontier| table.dominates(frontier));
     }
 }

@@ -7,17 +7,20 @@
 //! |---|---|
 //! | `advance` | Every change to the table: committed batches, snapshots and catalog changes |
 //! | `append` | Validates updates and appends their batch, in one step |
+//! | `loss` | Holds finality back after a detected loss of logs |
 //! | `read` | Session tokens, queries and scans |
 //! | `protocol` | The inputs of the replication protocol that do not move the frontier |
 
 mod advance;
 mod append;
+mod loss;
 mod protocol;
 mod read;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use latchdb_command::{ClusterId, Frontier, RegionId, ReplicaId, SessionToken, Timestamp};
+use latchdb_command::{ClusterId, Frontier, RegionId, ReplicaId, SessionToken, StreamId, Timestamp};
 use latchdb_replication::{Micros, Replicator, ReplicatorOptions};
 use latchdb_store::{DeltaBuilder, Store};
 use latchdb_stream::{Membership, Scope, StreamTable};
@@ -41,6 +44,8 @@ pub(crate) struct ReplicatedState {
     unapplied_positions: Frontier,
     is_installing: bool,
     /// Outside `append_batch`, it holds only the dots of the own batches that are not decided.
+    /// The streams whose acceptance keys have been found in the store.
+    accepted_losses: BTreeSet<StreamId>,
     payload: DeltaBuilder,
     /// The last token, with the table version that it was made from.
     token: Option<(u64, Arc<SessionToken>)>,
@@ -68,6 +73,7 @@ impl ReplicatedState {
             catalog,
             unapplied_positions: Frontier::default(),
             is_installing: false,
+            accepted_losses: BTreeSet::new(),
             payload: DeltaBuilder::default(),
             token: None,
         }
@@ -140,7 +146,15 @@ impl ReplicatedState {
 
     /// Returns a frontier that covers everything in the store.
     pub fn get_visible_frontier(&self) -> Frontier {
-        let mut frontier = self.get_table().get_frontier();
+        self.add_unapplied_positions(self.get_table().get_frontier())
+    }
+
+    /// Returns the visible frontier in the form that session tokens have.
+    fn get_session_frontier(&self) -> Frontier {
+        self.add_unapplied_positions(self.get_table().get_session_frontier())
+    }
+
+    fn add_unapplied_positions(&self, mut frontier: Frontier) -> Frontier {
         if !self.unapplied_positions.is_empty() {
             frontier.join(&self.unapplied_positions);
         }
@@ -151,7 +165,10 @@ impl ReplicatedState {
     pub fn get_finality_watermarks(&self) -> (Timestamp, Vec<Timestamp>) {
         let table = self.get_table();
         let regions = self.get_membership().list_regions();
-        let regional = regions.map(|region| table.get_finality_watermark(Scope::Regional, region));
-        (table.get_finality_watermark(Scope::Global, self.region), regional.collect())
+        let regional = regions.map(|region| {
+            self.limit_finality(table.get_finality_watermark(Scope::Regional, region), Scope::Regional, region)
+        });
+        let global = table.get_finality_watermark(Scope::Global, self.region);
+        (self.limit_finality(global, Scope::Global, self.region), regional.collect())
     }
 }

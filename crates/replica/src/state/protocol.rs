@@ -49,6 +49,10 @@ impl ReplicatedState {
         self.replicator.set_pause(pause);
     }
 
+    pub fn has_two_copies_without(&mut self, replicas: &[ReplicaId]) -> bool {
+        self.replicator.has_two_copies_without(replicas)
+    }
+
     pub fn remove_members(&mut self, replicas: &[ReplicaId]) {
         self.replicator.remove_members(replicas);
     }

@@ -7,7 +7,7 @@ use latchdb_repair::SnapshotPosition;
 use latchdb_store::{Epoch, ScanId, SnapshotStep, WatchId};
 
 use super::ReplicatedState;
-use crate::catalog::is_change_proposed;
+use crate::catalog::{format_catalog_key, is_key_filled};
 
 impl ReplicatedState {
     pub fn get_token(&mut self) -> Arc<SessionToken> {
@@ -20,7 +20,7 @@ impl ReplicatedState {
             // A state delta brings only a part of the unapplied batches, so this state does not cover such a token.
             issuer: if self.unapplied_positions.is_empty() { self.issuer } else { 0 },
             catalog_version: self.catalog.get_version(),
-            frontier: self.get_visible_frontier(),
+            frontier: self.get_session_frontier(),
         });
         self.token = Some((version, token.clone()));
         token
@@ -56,7 +56,7 @@ impl ReplicatedState {
     }
 
     pub fn is_next_change_proposed(&mut self) -> bool {
-        is_change_proposed(&mut self.store, self.catalog.get_version() + 1)
+        is_key_filled(&mut self.store, &format_catalog_key(self.catalog.get_version() + 1))
     }
 
     /// Does a step of the store's deferred work, and returns whether more remains.
@@ -73,7 +73,7 @@ impl ReplicatedState {
     pub fn begin_snapshot(&mut self, since: Epoch) -> (ScanId, SnapshotPosition) {
         assert!(!self.is_installing, "a snapshot started during the installation of a state delta");
         let position =
-            SnapshotPosition { streams: self.get_table().get_streams().to_vec(), visible: self.get_visible_frontier() };
+            SnapshotPosition { streams: self.get_table().get_streams().to_vec(), visible: self.get_session_frontier() };
         (self.store.begin_snapshot(since), position)
     }
 

@@ -232,6 +232,7 @@ mod tests {
             membership,
             initial_region_count: 1,
             may_vote_on_genesis: true,
+            log_id: latchdb_stream::LogId::UNKNOWN,
             settings: Default::default(),
             seed: [0; 32],
             wall_clock: 0,

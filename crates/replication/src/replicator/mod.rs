@@ -47,6 +47,7 @@ pub struct ReplicatorOptions {
     /// The number of regions at the cluster's genesis.
     pub initial_region_count: usize,
     pub may_vote_on_genesis: bool,
+    pub log_id: LogId,
     pub settings: ReplicationSettings,
     pub seed: [u8; 32],
     pub wall_clock: Timestamp,
@@ -96,7 +97,7 @@ pub struct Replicator {
 impl Replicator {
     pub fn new(options: ReplicatorOptions, now: Micros) -> Replicator {
         let mut random = ChaCha8Rng::from_seed(options.seed);
-        let incarnation = LogId::UNKNOWN.create_incarnation(random.random());
+        let incarnation = options.log_id.create_incarnation(random.random());
         let mut view = ClusterView {
             now,
             replica: options.replica,

@@ -22,6 +22,8 @@ pub const WIRE_VERSION: u16 = 4;
 
 const PREAMBLE_MAGIC: &[u8; 4] = b"LTCH";
 const PREAMBLE_BYTES: usize = 24;
+/// The verdict for a dialer that is a removed member. It stops for good when it reads this.
+const REMOVED_VERDICT: &str = "the dialer has been removed from the cluster";
 const HELLO_MAGIC: &[u8; 4] = b"GNSS";
 
 #[derive(Clone, Copy)]
@@ -64,6 +66,8 @@ impl Preamble {
             Err(format!("wire version {wire_version} is not supported: expected {WIRE_VERSION}"))
         } else if destination != transport.local_id {
             Err(format!("the address of replica {} leads to replica {}", destination.0, transport.local_id.0))
+        } else if transport.is_removed(source) {
+            Err(REMOVED_VERDICT.to_owned())
         } else {
             transport.get_member(source).ok_or_else(|| format!("replica {} is not a member", source.0))
         }
@@ -89,8 +93,16 @@ pub(super) async fn initiate_handshake(
 pub(super) async fn read_verdict(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
     let mut reason = vec![0; reader.read_u8().await?.into()];
     reader.read_exact(&mut reason).await?;
-    if reason.is_empty() { Ok(()) } else { Err(build_error(format!("rejected: {}", reason.escape_ascii()))) }
+    match reason.as_slice() {
+        [] => Ok(()),
+        reason if reason == REMOVED_VERDICT.as_bytes() => Err(io::Error::other(DialerRemoved)),
+        reason => Err(build_error(format!("rejected: {}", reason.escape_ascii()))),
+    }
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("{REMOVED_VERDICT}")]
+pub(super) struct DialerRemoved;
 
 /// Returns the stream only if its dialer is the member `source` of this cluster.
 pub(super) async fn accept_handshake(mut socket: TcpStream, transport: &Transport) -> io::Result<(Stream, Preamble)> {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, ReplicaId};
 use latchdb_replica::{Genesis, Lane};
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -53,6 +53,8 @@ pub(crate) struct Transport {
     /// Once it is cancelled, each writer ends when its queue is empty.
     shutdown: CancellationToken,
     writers: TaskTracker,
+    /// The name of a member that has rejected this replica as removed.
+    removal_informant: SetOnce<String>,
 }
 
 impl Transport {
@@ -73,6 +75,7 @@ impl Transport {
             metrics,
             shutdown: CancellationToken::new(),
             writers: TaskTracker::new(),
+            removal_informant: SetOnce::new(),
         }
     }
 
@@ -81,6 +84,15 @@ impl Transport {
         self.shutdown.cancel();
         self.writers.close();
         self.writers.wait().await;
+    }
+
+    /// Returns the name of a member once it reports that this replica has been removed.
+    pub async fn wait_for_removal(&self) -> &str {
+        self.removal_informant.wait().await
+    }
+
+    fn is_removed(&self, id: ReplicaId) -> bool {
+        self.members.borrow().get(usize::from(id.0)).is_some_and(Option::is_none)
     }
 
     pub fn get_member(&self, id: ReplicaId) -> Option<MemberDefinition> {

@@ -16,7 +16,7 @@ use tokio::time::{interval, sleep, timeout};
 
 use super::buffers::enlarge_send_buffer;
 use super::frame::{Frame, MAX_FRAMES_PER_WRITE, write_frames};
-use super::handshake::{Preamble, WIRE_VERSION, initiate_handshake, read_verdict};
+use super::handshake::{DialerRemoved, Preamble, WIRE_VERSION, initiate_handshake, read_verdict};
 use super::{Transport, get_queue_limit};
 use crate::budget::ByteBudget;
 use crate::engine::Event;
@@ -104,6 +104,11 @@ pub(super) async fn run_writer(link: Arc<Link>, transport: Arc<Transport>) {
             (reconnect_delay, logged_error) = (MIN_RECONNECT_DELAY, None);
         }
         let Err(error) = result else { continue };
+        if error.get_ref().is_some_and(|cause| cause.is::<DialerRemoved>()) {
+            // Only the first informant is kept.
+            let _ = transport.removal_informant.set(peer.clone());
+            return;
+        }
 
         transport.metrics.failed_peer_connections.inc();
         transport.metrics.dropped_peer_messages[lane as usize].inc_by(link.take_frames().frames.len() as u64);

@@ -1,0 +1,45 @@
+//! What a replica with an empty disk knows about the members, besides the genesis.
+
+use bytes::Bytes;
+use latchdb_command::ReplicaId;
+
+use crate::catalog::CatalogChange;
+use crate::genesis::StartError;
+use crate::state::ReplicatedState;
+use crate::wire::encode_value;
+
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct JoinCatalog {
+    pub changes: Vec<CatalogChange>,
+    pub removed: Vec<ReplicaId>,
+}
+
+impl JoinCatalog {
+    pub fn encode(state: &ReplicatedState) -> Bytes {
+        encode_value(&(state.get_catalog().get_changes(), state.get_membership().list_removed()))
+    }
+
+    /// `bytes` is empty for an initial member, and ends after the changes in storage version 1.
+    pub fn decode(bytes: &[u8]) -> Result<JoinCatalog, StartError> {
+        let describe_error = |error| StartError(format!("the join catalog is malformed: {error}"));
+        if bytes.is_empty() {
+            return Ok(JoinCatalog::default());
+        }
+        let (changes, remainder) = postcard::take_from_bytes(bytes).map_err(describe_error)?;
+        let removed = if remainder.is_empty() { Ok(Vec::new()) } else { postcard::from_bytes(remainder) };
+        Ok(JoinCatalog { changes, removed: removed.map_err(describe_error)? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decodes_a_join_catalog_with_and_without_removals() {
+        let build_expected = |removed| JoinCatalog { changes: vec![CatalogChange::Void], removed };
+        assert_eq!(JoinCatalog::decode(&[1, 0]).unwrap(), build_expected(Vec::new()));
+        assert_eq!(JoinCatalog::decode(&[1, 0, 1, 5]).unwrap(), build_expected(vec![ReplicaId(5)]));
+        assert!(JoinCatalog::decode(&[1, 0, 2, 5]).is_err());
+    }
+}
