@@ -20,6 +20,8 @@ struct Inode {
     cached: Vec<u8>,
     /// What is certain to survive a power loss.
     durable: Vec<u8>,
+    /// Counts the changes of `durable`.
+    version: u64,
     unsynced_writes: Vec<(usize, Vec<u8>)>,
     /// Whether `cached` holds writes that a failed sync has dropped.
     has_lost_writes: bool,
@@ -41,6 +43,7 @@ impl Inode {
             for (index, sector) in bytes.chunks(SECTOR_BYTES).enumerate() {
                 if random.random_bool(probability) {
                     apply_write(&mut self.durable, offset + index * SECTOR_BYTES, sector);
+                    self.version += 1;
                 }
             }
         }
@@ -205,10 +208,14 @@ impl MemoryFileSystem {
         state.inodes.entry(state.entries[name]).and_modify(|inode| inode.unreadable_offset = Some(offset));
     }
 
-    /// Passes the name and the contents of each file that is certain to survive a power loss to `visit`.
-    pub fn visit_durable_files(&self, mut visit: impl FnMut(&str, &[u8])) {
+    /// Passes the name, the version and the contents of each file that is certain to survive a power loss to `visit`. On
+    /// one disk, equal versions imply equal contents.
+    pub fn visit_durable_files(&self, mut visit: impl FnMut(&str, (u64, u64), &[u8])) {
         let state = lock_state(&self.state);
-        state.durable_entries.iter().for_each(|(name, number)| visit(name, &state.inodes[number].durable));
+        for (name, number) in &state.durable_entries {
+            let inode = &state.inodes[number];
+            visit(name, (*number, inode.version), &inode.durable);
+        }
     }
 
     /// Flips one bit of a file on the disk. Returns `false` if the file has no durable byte at `offset`.
@@ -217,6 +224,7 @@ impl MemoryFileSystem {
         let Some(inode) = state.entries.get(name).and_then(|number| state.inodes.get_mut(number)) else { return false };
         let Some(byte) = inode.durable.get_mut(offset) else { return false };
         *byte ^= 1 << bit_index;
+        inode.version += 1;
         inode.reload_cache();
         true
     }
@@ -365,6 +373,7 @@ impl File for MemoryFile {
         }
         for (offset, bytes) in inode.unsynced_writes.drain(..) {
             apply_write(&mut inode.durable, offset, &bytes);
+            inode.version += 1;
         }
         result
     }

@@ -2,14 +2,15 @@
 //!
 //! The checks see every record on its way to a log, and the stream table of a replica after each of its turns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, SessionToken, StreamId};
-use latchdb_replica::{DiskEvent, LogCommand, Replica, Settings};
+use latchdb_replica::{LogCommand, Replica, Settings};
 use latchdb_stream::{Batch, BatchOutcome, Close, Record, Scope, StreamBounds, StreamState, StreamTable};
 
 use crate::cluster::{Node, NodeIndex};
 use crate::coverage::Coverage;
+use crate::durability::{check_copies, get_stream_region, list_batches};
 use crate::time::Micros;
 use crate::violation::{Violation, ensure, violation};
 
@@ -36,20 +37,33 @@ impl ProcessView {
     }
 }
 
-struct StoredBatch {
-    batch: Batch,
-    synced_nodes: Vec<NodeIndex>,
-}
-
 /// Everything that any replica has logged or applied of one stream.
 #[derive(Default)]
 struct StreamHistory {
-    batches: BTreeMap<u64, StoredBatch>,
+    region: usize,
+    batches: BTreeMap<u64, Batch>,
+    /// The sequences of the batches that are not empty.
+    update_sequences: BTreeSet<u64>,
     applied_count: u64,
     close: Option<Close>,
 }
 
+fn get_history<'a>(
+    streams: &'a mut BTreeMap<StreamId, StreamHistory>,
+    nodes: &[Node],
+    stream: StreamId,
+) -> &'a mut StreamHistory {
+    streams
+        .entry(stream)
+        .or_insert_with(|| StreamHistory { region: get_stream_region(nodes, stream), ..StreamHistory::default() })
+}
+
 impl StreamHistory {
+    /// Returns the sequence of the last batch with updates among the first `batch_count`, or 0.
+    fn find_last_update(&self, batch_count: u64) -> u64 {
+        self.update_sequences.range(..=batch_count).next_back().copied().unwrap_or(0)
+    }
+
     fn check_close(&mut self, node: NodeIndex, close: &Close) -> Result<(), Violation> {
         let first = *self.close.get_or_insert(*close);
         ensure!(first == *close, "two_closes", "n{node} has {close:?}, but another replica has {first:?}");
@@ -66,6 +80,10 @@ pub struct Invariants {
     max_held_bytes: usize,
     max_inbox_bytes: usize,
     max_entry_bytes: usize,
+    /// The region that has lost more than one failure group, and whose updates may have one copy for now.
+    pub damaged_region: Option<usize>,
+    /// The same region, if it may also have lost applied entries.
+    pub lossy_region: Option<usize>,
 }
 
 impl Invariants {
@@ -76,31 +94,31 @@ impl Invariants {
             max_held_bytes: 2 * settings.replication.log_limit_bytes,
             max_inbox_bytes: 2 * settings.replication.inbox_bytes,
             max_entry_bytes: size_of::<Close>(),
+            damaged_region: None,
+            lossy_region: None,
         }
     }
 
     /// Checks the records that `node` is about to write. Returns the positions of their batches.
     pub fn check_log_commands(
         &mut self,
+        nodes: &[Node],
         node: NodeIndex,
         commands: &[LogCommand],
     ) -> Result<Vec<(StreamId, u64)>, Violation> {
         let mut positions = Vec::new();
-        for record in commands.iter().filter_map(LogCommand::get_record) {
-            let batches = match record {
-                Record::Batch { batch, .. } => std::slice::from_ref(batch),
-                Record::Accept { value, .. } => &value.tail,
-                Record::Close(close) => {
-                    self.streams.entry(close.descriptor.stream).or_default().check_close(node, close)?;
-                    continue;
+        for record in commands.iter().filter_map(LogCommand::get_record).filter(|_| !nodes[node].is_lost) {
+            if let Record::Close(close) = record {
+                let history = get_history(&mut self.streams, nodes, close.descriptor.stream);
+                if self.lossy_region != Some(history.region) {
+                    history.check_close(node, close)?;
                 }
-                _ => continue,
-            };
-            for batch in batches {
-                let entry = self.streams.entry(batch.stream).or_default().batches.entry(batch.sequence);
-                let first =
-                    &entry.or_insert_with(|| StoredBatch { batch: batch.clone(), synced_nodes: Vec::new() }).batch;
+            }
+            for batch in list_batches(record) {
+                let history = get_history(&mut self.streams, nodes, batch.stream);
+                let first = &*history.batches.entry(batch.sequence).or_insert_with(|| batch.clone());
                 ensure!(first == batch, "forked_stream", "n{node} logs {batch:?}, but another log has {first:?}");
+                history.update_sequences.extend((!batch.payload.is_empty()).then_some(batch.sequence));
                 positions.push((batch.stream, batch.sequence));
                 self.max_entry_bytes = self.max_entry_bytes.max(batch.get_size());
             }
@@ -108,12 +126,36 @@ impl Invariants {
         Ok(positions)
     }
 
-    /// `positions` is the result of `check_log_commands` for the commands that `event` completes.
-    pub fn record_log_result(&mut self, node: NodeIndex, positions: &[(StreamId, u64)], event: &DiskEvent) {
-        for (stream, sequence) in positions.iter().filter(|_| event.is_success()) {
-            if let Some(stored) = self.streams.get_mut(stream).and_then(|history| history.batches.get_mut(sequence)) {
-                stored.synced_nodes.push(node);
-            }
+    /// Returns the last batch with updates that any replica has applied of each stream.
+    pub fn get_applied_updates(&self) -> Frontier {
+        let streams = self.streams.iter().filter(|(_, history)| self.damaged_region != Some(history.region));
+        streams.map(|(&stream, history)| (stream, history.find_last_update(history.applied_count))).collect()
+    }
+
+    /// Returns the last batch with updates that `table` has of each stream.
+    pub fn get_updates_in_table(&self, table: &StreamTable) -> Frontier {
+        let streams = self.streams.iter().filter_map(|(&stream, history)| {
+            Some((stream, history.find_last_update(table.get_stream(stream)?.get_batch_count())))
+        });
+        streams.collect()
+    }
+
+    /// Returns the positions of the logged batches whose payload contains `bytes`.
+    pub fn list_batches_containing(&self, bytes: &[u8]) -> impl Iterator<Item = (StreamId, u64)> {
+        (self.streams.values())
+            .flat_map(|history| history.update_sequences.iter().filter_map(|sequence| history.batches.get(sequence)))
+            .filter(move |batch| batch.payload.windows(bytes.len()).any(|window| window == bytes))
+            .map(|batch| (batch.stream, batch.sequence))
+    }
+
+    /// Replaces what was applied of the streams of `lossy_region` with what has survived in `tables`.
+    pub fn resume_region_checks(&mut self, tables: &[&StreamTable]) {
+        self.damaged_region = None;
+        let region = self.lossy_region.take();
+        for (&stream, history) in self.streams.iter_mut().filter(|(_, history)| region == Some(history.region)) {
+            let state = tables.iter().filter_map(|table| table.get_stream(stream)).max_by_key(|state| state.sequence);
+            history.applied_count = state.map_or(0, StreamState::get_batch_count);
+            history.close = state.and_then(|state| state.close);
         }
     }
 
@@ -155,41 +197,35 @@ impl Invariants {
     }
 
     fn check_stream(&mut self, nodes: &[Node], node: NodeIndex, state: &StreamState) -> Result<(), Violation> {
-        let stream = state.descriptor.stream;
-        let history = self.streams.entry(stream).or_default();
+        let history = get_history(&mut self.streams, nodes, state.descriptor.stream);
         let batch_count = state.get_batch_count();
-        for sequence in history.applied_count + 1..=batch_count {
-            let holders = history.batches.get(&sequence).map_or(&[][..], |stored| &stored.synced_nodes);
-            let mut domains =
-                holders.iter().map(|&holder| (nodes[holder].region, &nodes[holder].definition.failure_group));
-            let first_domain = domains.next();
-            let lost_holder_count = state
-                .descriptor
-                .holders
-                .iter()
-                .filter(|holder| nodes.get(usize::from(holder.replica.0)).is_some_and(|state| state.is_lost))
-                .count();
-            // An operator who declares two holders destroyed accepts the remaining copy.
-            if !domains.any(|domain| Some(domain) != first_domain) && lost_holder_count < 2 {
-                return Err(violation!("single_copy", "n{node} applied {stream:?}:{sequence}, synced by {holders:?}"));
-            }
-        }
+        // The data of a restored backup counts as the one batch of a genesis stream, and is in no log.
+        let is_restored = state.descriptor.is_genesis() && batch_count == 1;
+        history.update_sequences.extend(is_restored.then_some(1));
+        let has_new_update = history.find_last_update(batch_count) > history.applied_count;
         history.applied_count = history.applied_count.max(batch_count);
-        let logged_timestamp = history.batches.get(&batch_count).map_or(0, |stored| stored.batch.timestamp);
+        let logged_timestamp = history.batches.get(&batch_count).map_or(0, |batch| batch.timestamp);
         ensure!(
-            logged_timestamp == state.get_timestamp(),
+            is_restored || logged_timestamp == state.get_timestamp(),
             "forked_stream",
             "n{node} applied an unlogged batch: {state:?}"
         );
-        state.close.or(history.close).map_or(Ok(()), |close| history.check_close(node, &close))
+        if self.lossy_region == Some(history.region) {
+            return Ok(());
+        }
+        state.close.or(history.close).map_or(Ok(()), |close| history.check_close(node, &close))?;
+        if has_new_update { check_copies(nodes, &self.get_applied_updates(), None, "single_copy") } else { Ok(()) }
     }
 
     /// Checks the deadlines, the limits and the digests of all processes.
     pub fn check_cluster(&mut self, nodes: &mut [Node], now: Micros, coverage: &mut Coverage) -> Result<(), Violation> {
         let (mut positions, slack) = (Vec::new(), LIMIT_SLACK_ENTRY_COUNT * self.max_entry_bytes);
-        for (node, process) in
-            nodes.iter_mut().enumerate().filter_map(|(node, state)| Some((node, state.process.as_mut()?)))
-        {
+        if self.lossy_region.is_some() {
+            // A `Close` may take the position of a lost batch.
+            self.digests.clear();
+        }
+        let remaining_nodes = nodes.iter_mut().enumerate().filter(|(_, state)| !state.is_lost);
+        for (node, process) in remaining_nodes.filter_map(|(node, state)| Some((node, state.process.as_mut()?))) {
             let reading = process.clock.get_reading(now);
             let overdue = process.request_deadlines.iter().find(|request| *request.1 < reading);
             if let Some((id, _)) = overdue.filter(|_| process.paused_inputs.is_none()) {
@@ -239,7 +275,7 @@ impl Invariants {
     /// Returns the position of a batch with updates that was logged, and that is undecided in `table`.
     pub fn find_undecided_update(&self, table: &StreamTable) -> Option<(StreamId, u64)> {
         self.streams.iter().find_map(|(&stream, history)| {
-            let (&sequence, _) = history.batches.iter().rfind(|(_, stored)| !stored.batch.payload.is_empty())?;
+            let &sequence = history.update_sequences.last()?;
             let is_known = table.get_stream(stream).is_some();
             (is_known && table.get_batch_outcome(stream, sequence) == BatchOutcome::Undecided)
                 .then_some((stream, sequence))

@@ -12,12 +12,14 @@
 //! | `workload` | Runs clients and records their history for `latchdb_checker` |
 //! | `operator` | Changes the schema and the membership |
 //! | `invariants` | Checks the replicas' internal state after every turn |
+//! | `durability` | Checks that the disks have two copies of every applied update |
 //! | `runner` | Runs many schedules in parallel |
 //! | `load` | Measures latency, traffic and processor time in a large cluster under steady load |
 //! | `scripted` | Tests fault sequences that schedules reach too rarely |
 
 mod cluster;
 mod coverage;
+mod durability;
 mod faults;
 mod invariants;
 mod load;

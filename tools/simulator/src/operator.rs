@@ -164,7 +164,7 @@ impl Operator {
         define_member(self.member_count - 1, region, group_index)
     }
 
-    /// Removes the lost `nodes`, which are in one region, from the cluster.
+    /// Removes `nodes`, which are in one region, from the cluster.
     pub fn remove_nodes(&mut self, cluster: &mut Cluster, nodes: &[NodeIndex], is_declared_destroyed: bool) {
         let names: Vec<_> = nodes.iter().map(|&node| cluster.get_name(node).to_owned()).collect();
         let requests = match is_declared_destroyed {
@@ -239,6 +239,10 @@ impl Operator {
             AdminRequest::DeclareDestroyed { .. } => "operator.declared_destroyed",
             _ => "operator.schema_applied",
         });
+        if let AdminRequest::RemoveReplica { name } = &task.request {
+            let node = (0..cluster.get_node_count()).find(|&node| cluster.get_name(node) == name);
+            cluster.check_removal(node.expect("the operator removes only existing nodes"))?;
+        }
         if let Some(keyspace) = task.new_keyspace {
             match self.rival_winner.replace(keyspace) {
                 None => clients.add_keyspace(keyspace),

@@ -9,7 +9,7 @@ use crate::operator::{OPERATION_KINDS, OperationKind};
 use crate::random::Random;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::workload::ClientOptions;
-use crate::workload::keyspaces::{KEYSPACES, Keyspace, PROBE_KEYSPACE, ROUNDS_KEYSPACE};
+use crate::workload::keyspaces::{KEYSPACES, Keyspace, PROBE_KEYSPACE, RESENT_KEYSPACE, ROUNDS_KEYSPACE};
 
 const REGION_NAMES: [&str; 5] = ["eu", "us", "ap", "sa", "af"];
 
@@ -29,7 +29,15 @@ pub enum Round {
     /// Machines of a healthy cluster fail for good. With `is_replaced`, an operator then replaces them.
     Outage { extent: OutageExtent, is_replaced: bool },
     /// Machines fail for good amid other faults, and an operator declares their disks destroyed.
-    Destruction(OutageExtent),
+    Destruction(OutageExtent, DestructionKind),
+    /// An operator tries to remove replicas amid faults, without making sure that they have stopped.
+    Removal,
+    /// A region is split, and loses one disk after another meanwhile.
+    Split,
+    /// Two disks of a region are wiped at once, and an operator accepts the loss.
+    DoubleLoss,
+    /// A cluster that is restored from a backup takes over.
+    Restore,
     /// Two replicas of a healthy cluster are cut off, one right after the other.
     Isolations,
     /// Nothing happens, and the cluster must go quiet.
@@ -51,6 +59,15 @@ pub enum OutageExtent {
     Region,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DestructionKind {
+    /// The survivors have checkpointed everything, so no update is lost whatever the extent.
+    AfterCheckpoints,
+    UnderLoad,
+    /// The machines are only cut off. They keep running, and return after the declaration.
+    Partitioned,
+}
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     /// Seeds every choice during the run.
@@ -59,6 +76,8 @@ pub struct Scenario {
     pub settings: Settings,
     pub keyspaces: Vec<(&'static Keyspace, u32)>,
     pub clients: ClientOptions,
+    /// The share of the polls at which the `Resender` sends an update.
+    pub resend_percent: u32,
     pub faults: FaultOptions,
     /// Whether the first round begins while the cluster is still forming.
     pub has_faults_at_genesis: bool,
@@ -85,13 +104,13 @@ impl Scenario {
     pub fn generate(seed: u64) -> Scenario {
         let random = &mut Random::new(seed);
         let members = generate_members(random);
-        let rounds = generate_rounds(random, members.iter().any(|member| member.region != HOME_REGION));
+        let rounds = generate_rounds(random, &members);
         let mut keyspaces = random.choose_swarm(KEYSPACES, 25);
         let has_large_values = random.draw_percent(3);
         if has_large_values && keyspaces.iter().all(|entry| entry.0 != ROUNDS_KEYSPACE) {
             keyspaces.push((ROUNDS_KEYSPACE, 4));
         }
-        let definitions = keyspaces.iter().map(|entry| entry.0).chain([PROBE_KEYSPACE]);
+        let definitions = keyspaces.iter().map(|entry| entry.0).chain([PROBE_KEYSPACE, RESENT_KEYSPACE]);
         let schema = definitions.map(|keyspace| keyspace.format_toml(HOME_REGION)).collect();
         let cluster_id = ClusterId(random.draw_u64());
         let has_long_round =
@@ -114,6 +133,7 @@ impl Scenario {
                 slot_padding_bytes: if has_large_values { LARGE_VALUE_BYTES } else { 0 },
                 is_waiting_limited,
             },
+            resend_percent: random.choose_item(&[0, 30, 100]),
             faults: FaultOptions {
                 kinds: random.choose_swarm(FAULT_KINDS, enabled_percent),
                 max_gap: random.draw_logarithmic(300 * MILLISECOND..=3 * SECOND) * if has_long_round { 3 } else { 1 },
@@ -127,7 +147,7 @@ impl Scenario {
 }
 
 /// Small clusters are the most frequent, because they are cheap and most protocol bugs need few replicas.
-fn generate_members(random: &mut Random) -> Vec<MemberDefinition> {
+pub fn generate_members(random: &mut Random) -> Vec<MemberDefinition> {
     let region_count = random.choose_weighted(&[(1, 140), (2, 48), (3, 10), (5, 2)]);
     let mut members = Vec::new();
     for (region_index, region) in REGION_NAMES[..region_count].iter().enumerate() {
@@ -136,8 +156,8 @@ fn generate_members(random: &mut Random) -> Vec<MemberDefinition> {
             [(3, 40), (4, 6 * larger_weight), (5, 2 * larger_weight), (6, larger_weight), (7, larger_weight / 2)];
         // Above 12 replicas, a region fans out through a grid.
         let is_large = match region_index {
-            0 => region_count <= 2 && random.draw_range(1..=200) == 1,
-            _ => members.len() > 12 && random.draw_percent(60),
+            0 => region_count <= 2 && random.draw_percent(18),
+            _ => members.len() > 12 && random.draw_percent(25),
         };
         let size = if is_large { random.draw_range(13..=17) as usize } else { random.choose_weighted(&sizes) };
         let group_count = if size > 3 && random.draw_percent(25) { 4 } else { 3 };
@@ -148,7 +168,8 @@ fn generate_members(random: &mut Random) -> Vec<MemberDefinition> {
     members
 }
 
-fn generate_rounds(random: &mut Random, has_several_regions: bool) -> Vec<Round> {
+fn generate_rounds(random: &mut Random, members: &[MemberDefinition]) -> Vec<Round> {
+    let home_size = members.iter().filter(|member| member.region == HOME_REGION).count();
     let generate_fault_round = |random: &mut Random| {
         // A long round outlasts every cache, timeout and checkpoint interval.
         let max_duration = if random.draw_percent(2) { 40 * SECOND } else { SHORT_ROUND };
@@ -166,25 +187,42 @@ fn generate_rounds(random: &mut Random, has_several_regions: bool) -> Vec<Round>
     if random.draw_percent(5) {
         rounds.push(Round::Faults { duration: SHORT_ROUND, operations: vec![OperationKind::AddFeedGroup] });
     }
-    let outage = match random.draw_range(0..=99) {
-        0..4 => Some(Round::Outage {
-            extent: random.choose_item(&[OutageExtent::Replica, OutageExtent::FailureGroup]),
-            is_replaced: random.draw_percent(40),
-        }),
-        4..7 => Some(Round::Destruction(random.choose_weighted(&[
-            (OutageExtent::Replica, 2),
-            (OutageExtent::FailureGroup, 2),
-            (OutageExtent::TwoFailureGroups, 1),
-            (OutageExtent::Region, 2 * u32::from(has_several_regions)),
-        ]))),
-        7 => Some(Round::Isolations),
-        _ => None,
+    let extent = random.choose_weighted(&[
+        (OutageExtent::Replica, 1),
+        (OutageExtent::FailureGroup, 2),
+        (OutageExtent::TwoFailureGroups, 2),
+        (OutageExtent::Region, 6 * u32::from(home_size < members.len())),
+    ]);
+    let kind = random.choose_weighted(&[
+        (DestructionKind::AfterCheckpoints, 1),
+        (DestructionKind::UnderLoad, 0),
+        (DestructionKind::Partitioned, 0),
+    ]);
+    let outage = Round::Outage {
+        extent: random.choose_item(&[OutageExtent::Replica, OutageExtent::FailureGroup]),
+        is_replaced: random.draw_percent(40),
     };
-    if let Some(outage) = outage {
-        let is_repaired = !matches!(outage, Round::Outage { is_replaced: false, .. });
-        rounds.push(outage);
-        if is_repaired && random.draw_percent(30) {
+    let incidents = [
+        (&outage, 4),
+        (&Round::Destruction(extent, kind), 6),
+        (&Round::Isolations, 1),
+        (&Round::Removal, 0),
+        (&Round::Split, 4),
+        (&Round::DoubleLoss, 0),
+        (&Round::Restore, 0),
+    ];
+    for _ in 0..random.choose_weighted(&[(0, 78), (1, 18), (2, 4)]) {
+        let incident = random.choose_weighted(&incidents);
+        rounds.push(incident.clone());
+        if !matches!(incident, Round::Outage { is_replaced: false, .. }) && random.draw_percent(30) {
             rounds.push(generate_fault_round(random));
+        }
+        // After these, the cluster may lack the machines for another incident.
+        if matches!(
+            incident,
+            Round::Outage { is_replaced: false, .. } | Round::Destruction(OutageExtent::Region, _) | Round::Restore
+        ) {
+            break;
         }
     }
     if random.draw_percent(3) {
@@ -198,7 +236,9 @@ fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round],
     // The time in which seals resume is promised for the default timeouts and limits. Heartbeats alone reach tiny ones.
     let is_timed = rounds.iter().any(Round::is_timed);
     let mut settings = Settings { log_segment_bytes: random.draw_logarithmic(512..=8_192), ..Settings::default() };
-    if random.draw_percent(85) || rounds.iter().any(|round| matches!(round, Round::Destruction(_))) {
+    if random.draw_percent(85)
+        || rounds.iter().any(|round| matches!(round, Round::Destruction(_, DestructionKind::AfterCheckpoints)))
+    {
         settings.checkpoint_interval_ms = random.draw_logarithmic(200..=4_000);
     }
     if !is_timed && random.draw_percent(3) {

@@ -88,6 +88,7 @@ impl Cluster {
             ProcessEvent::WriteCheckpoint => {
                 let command = process.checkpoint_queue.pop_front().expect("a command was queued");
                 let input = Input::Disk(process.checkpoint_worker.execute(command));
+                self.read_disk(node)?;
                 self.schedule_disk_event(node, ProcessEvent::CheckpointWritten(input));
             }
             ProcessEvent::LogWritten(input) => {
@@ -108,11 +109,11 @@ impl Cluster {
     /// Executes the queued log commands, and returns the event for the replica.
     pub(super) fn write_log(&mut self, node: NodeIndex) -> Result<Input, Violation> {
         let commands = std::mem::take(&mut self.get_process(node).log_queue);
-        let written = self.invariants.check_log_commands(node, &commands)?;
+        let written = self.invariants.check_log_commands(&self.nodes, node, &commands)?;
         self.logged_batch_count += written.len() as u64;
         let event = self.get_process(node).log_worker.execute(commands);
         self.trace_event(node, || format!("log {written:?}: {event:?}"));
-        self.invariants.record_log_result(node, &written, &event);
+        self.read_disk(node)?;
         Ok(Input::Disk(event))
     }
 
@@ -155,7 +156,11 @@ impl Cluster {
         );
         match model {
             Some(model) => self.get_process(node).usage.charge_work(model, now),
-            None => self.invariants.check_turn(&mut self.nodes, node)?,
+            None if self.nodes[node].is_lost => {}
+            None => {
+                self.invariants.check_turn(&mut self.nodes, node)?;
+                self.check_own_repair(node)?;
+            }
         }
 
         let process = self.get_process(node);

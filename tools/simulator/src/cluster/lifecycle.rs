@@ -9,6 +9,7 @@ use latchdb_storage::MemoryFileSystem;
 
 use super::node::{Node, Process};
 use super::{Cluster, NodeIndex, Notice, ProcessEvent, Reply};
+use crate::durability::DiskContents;
 use crate::time::{Clock, MILLISECOND, Micros, SECOND};
 use crate::violation::{Violation, violation};
 
@@ -39,13 +40,29 @@ impl Cluster {
                 join_catalog: join_catalog.to_vec(),
                 is_founder: region >= known_region_count,
                 disk,
+                contents: DiskContents::default(),
+                disk_losses: Vec::new(),
                 max_disk_latency: self.random.draw_logarithmic(100..=5 * MILLISECOND),
                 start_count: 0,
                 process: None,
                 recent_messages: VecDeque::new(),
                 is_host_up: false,
                 is_lost: false,
+                is_removal_requested: false,
+                is_removed: false,
             });
+        }
+    }
+
+    pub fn build_start_options(&mut self, node: NodeIndex, wall_clock_error: i64) -> StartOptions {
+        StartOptions {
+            genesis: self.genesis.clone(),
+            name: self.get_name(node).to_owned(),
+            join_catalog: self.nodes[node].join_catalog.clone(),
+            is_founder: self.nodes[node].is_founder,
+            settings: self.settings.clone(),
+            seed: self.random.draw_seed(),
+            wall_clock: (WALL_CLOCK_ORIGIN + self.now).saturating_add_signed(wall_clock_error),
         }
     }
 
@@ -53,19 +70,16 @@ impl Cluster {
     pub fn start_process(&mut self, node: NodeIndex, wall_clock_error: i64) -> Result<(), Violation> {
         self.trace_event(node, || format!("START wall_clock_error {wall_clock_error}"));
         let reading = self.random.draw_logarithmic(1..=1_000 * SECOND);
+        let result =
+            Replica::start(self.build_start_options(node, wall_clock_error), self.nodes[node].disk.clone(), reading);
+        self.read_disk(node)?;
         let state = &mut self.nodes[node];
-        let options = StartOptions {
-            genesis: self.genesis.clone(),
-            name: state.definition.name.clone(),
-            join_catalog: state.join_catalog.clone(),
-            is_founder: std::mem::take(&mut state.is_founder),
-            settings: self.settings.clone(),
-            seed: self.random.draw_seed(),
-            wall_clock: (WALL_CLOCK_ORIGIN + self.now).saturating_add_signed(wall_clock_error),
+        let started = match result {
+            Err(error) if state.is_removal_requested && error.to_string().contains("removed") => return Ok(()),
+            result => result.map_err(|error| violation!("start_failed", "n{node} does not start: {error}"))?,
         };
-        let started = Replica::start(options, state.disk.clone(), reading)
-            .map_err(|error| violation!("start_failed", "n{node} does not start: {error}"))?;
         state.process = Some(Box::new(Process::new(started, Clock::new(self.now, reading))));
+        state.is_founder = false;
         state.start_count += 1;
         state.is_host_up = true;
         self.schedule_turn(node, 0);
@@ -103,7 +117,7 @@ impl Cluster {
             StopKind::PowerLoss => disk.lose_power(),
         }
         self.nodes[node].is_host_up = kind == StopKind::Kill;
-        Ok(())
+        self.read_disk(node)
     }
 
     /// Adds the totals of the process on `node` to the coverage. Call it once, at the end of the process.

@@ -1,5 +1,6 @@
 //! Replica processes, their disks and the network between them, driven by one event queue.
 
+mod disks;
 mod driver;
 mod lifecycle;
 mod network;
@@ -61,6 +62,10 @@ pub enum Notice {
         node: NodeIndex,
     },
     ShutdownReady {
+        node: NodeIndex,
+    },
+    /// The replicas report that what the disk of `node` has lost has two copies again.
+    Repaired {
         node: NodeIndex,
     },
 }
@@ -153,6 +158,18 @@ impl Cluster {
         cluster
     }
 
+    /// Discards every machine and pending event, and initializes the members of `genesis` instead.
+    pub fn replace_machines(&mut self, genesis: Genesis) {
+        *self = Cluster {
+            now: self.now,
+            next_request_id: self.next_request_id,
+            fingerprint: self.fingerprint.clone(),
+            turn_count: self.turn_count,
+            coverage: std::mem::take(&mut self.coverage),
+            ..Cluster::new(self.random.fork(), genesis, self.settings.clone(), self.is_tracing)
+        };
+    }
+
     pub fn get_time(&self) -> Micros {
         self.now
     }
@@ -211,9 +228,9 @@ impl Cluster {
         self.list_nodes().filter(|&node| self.get_region(node) == region).collect()
     }
 
-    /// Returns the nodes that have a process, paused or not.
+    /// Returns the nodes that are not lost and have a process, paused or not.
     pub fn list_running_nodes(&self) -> impl Iterator<Item = NodeIndex> {
-        (0..self.nodes.len()).filter(|&node| self.nodes[node].process.is_some())
+        self.list_nodes().filter(|&node| self.nodes[node].process.is_some())
     }
 
     pub fn trace_event(&self, node: NodeIndex, describe: impl FnOnce() -> String) {
@@ -300,6 +317,20 @@ impl Cluster {
 
     /// Checks the invariants that are too expensive for every turn.
     pub fn check_periodic_invariants(&mut self) -> Result<(), Violation> {
+        self.check_reported_redundancy()?;
         self.invariants.check_cluster(&mut self.nodes, self.now, &mut self.coverage)
+    }
+
+    /// Suspends the checks of the streams of `region`, before a fault beyond the fault model.
+    pub fn suspend_region_checks(&mut self, region: usize, may_lose_entries: bool) {
+        self.invariants.damaged_region = Some(region);
+        self.invariants.lossy_region = may_lose_entries.then_some(region);
+    }
+
+    /// Resumes those checks. The cluster must have converged.
+    pub fn resume_region_checks(&mut self) {
+        let processes = self.nodes.iter().filter(|node| !node.is_lost).filter_map(|node| node.process.as_ref());
+        let tables = Vec::from_iter(processes.map(|process| process.replica.get_replicator().get_table()));
+        self.invariants.resume_region_checks(&tables);
     }
 }

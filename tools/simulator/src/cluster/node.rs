@@ -9,6 +9,7 @@ use latchdb_replica::{CheckpointCommand, CheckpointWorker, Input, LogCommand, Lo
 use latchdb_storage::MemoryFileSystem;
 
 use super::{NodeIndex, ProcessorUsage};
+use crate::durability::{DiskContents, DiskLoss};
 use crate::invariants::ProcessView;
 use crate::time::{Clock, Micros};
 
@@ -20,6 +21,9 @@ pub struct Node {
     /// What `StartOptions::is_founder` gets. The first start clears it.
     pub is_founder: bool,
     pub disk: Arc<MemoryFileSystem>,
+    /// What is durable on `disk`.
+    pub contents: DiskContents,
+    pub disk_losses: Vec<DiskLoss>,
     /// The longest time that one write and sync takes.
     pub max_disk_latency: Micros,
     /// Counts process starts. An event for an earlier process is dropped.
@@ -31,6 +35,17 @@ pub struct Node {
     pub is_host_up: bool,
     /// Whether the node has left the cluster for good.
     pub is_lost: bool,
+    /// Whether an operator has tried to remove the node, so that its process may refuse to start.
+    pub is_removal_requested: bool,
+    /// Whether `replica remove` has succeeded.
+    pub is_removed: bool,
+}
+
+impl Node {
+    /// Returns `contents`, unless the disk no longer belongs to the cluster.
+    pub fn get_counted_contents(&self) -> Option<&DiskContents> {
+        (!self.is_lost && !self.is_removed).then_some(&self.contents)
+    }
 }
 
 /// A replica with the threads that the server would give it.

@@ -68,4 +68,21 @@ define_faults! {
     /// Restarts a replica from an earlier copy of its disk.
     DiskRollback = "disk_rollback", weight 2;
     DiskWipe = "disk_wipe", weight 2;
+    /// Deletes every file of a running replica, and restarts it later.
+    DeletedDataDirectory = "deleted_data_directory", weight 1;
+
+    /// A log segment or the checkpoint of another replica is in the data directory.
+    FileOfOtherReplica = "file_of_other_replica", weight 1;
+    /// One is left in the data directory of a new cluster.
+    FileOfOtherCluster = "file_of_other_cluster", weight 1;
+    EditedGenesis = "edited_genesis", weight 1;
+}
+
+impl FaultKind {
+    pub fn is_disk_loss(self) -> bool {
+        matches!(
+            self,
+            FaultKind::BitFlip | FaultKind::DiskRollback | FaultKind::DiskWipe | FaultKind::DeletedDataDirectory
+        )
+    }
 }

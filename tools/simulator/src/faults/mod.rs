@@ -1,12 +1,12 @@
 //! Injects faults within the fault model, and reverts them.
 //!
-//! The fault model has one limit: between two recoveries, only one replica of each region loses disk contents.
+//! The fault model has one limit: a region loses the contents of a second disk only once the first is reported as repaired.
 
+mod disks;
 mod kinds;
 mod network;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use latchdb_replica::Lane;
 use latchdb_storage::MemoryFileSystem;
@@ -41,6 +41,7 @@ enum Action {
     RestoreLinks(Vec<Link>),
     ResetConditions,
     Start(NodeIndex),
+    Restart(NodeIndex),
     Stop {
         node: NodeIndex,
         downtime: Micros,
@@ -51,13 +52,6 @@ enum Action {
     RepairDisk(NodeIndex),
 }
 
-/// The replica of a region that may lose disk contents.
-struct DiskVictim {
-    node: NodeIndex,
-    /// Earlier states of its disk.
-    copies: Vec<MemoryFileSystem>,
-}
-
 pub struct FaultInjector {
     random: Random,
     options: FaultOptions,
@@ -65,10 +59,9 @@ pub struct FaultInjector {
     action_count: u64,
     /// The time at which the current fault phase ends, or 0 outside of one.
     phase_end: Micros,
-    /// By region.
-    disk_victims: BTreeMap<usize, DiskVictim>,
-    is_disk_loss_allowed: bool,
-    has_lost_disk_contents: bool,
+    /// The nodes that may lose disk contents, with earlier states of their disks.
+    disk_copies: BTreeMap<NodeIndex, Vec<MemoryFileSystem>>,
+    is_wipe_forced: bool,
     /// The nodes whose disks fail or are slow, with their normal latency.
     degraded_disks: BTreeMap<NodeIndex, Micros>,
     /// How wrong the wall clock of each machine is, in microseconds.
@@ -83,31 +76,11 @@ impl FaultInjector {
             actions: BTreeMap::new(),
             action_count: 0,
             phase_end: 0,
-            disk_victims: BTreeMap::new(),
-            is_disk_loss_allowed: false,
-            has_lost_disk_contents: false,
+            disk_copies: BTreeMap::new(),
+            is_wipe_forced: false,
             degraded_disks: BTreeMap::new(),
             wall_clock_errors: BTreeMap::new(),
         }
-    }
-
-    /// Whether a disk lost contents in the last fault phase.
-    pub fn has_lost_disk_contents(&self) -> bool {
-        self.has_lost_disk_contents
-    }
-
-    pub fn allow_disk_loss(&mut self, is_allowed: bool) {
-        self.is_disk_loss_allowed = is_allowed;
-    }
-
-    /// Chooses the disk victims of the next fault phase, and copies their disks.
-    pub fn choose_disk_victims(&mut self, cluster: &Cluster) {
-        self.has_lost_disk_contents = false;
-        let choose_victim = |region| {
-            let node = self.random.choose_from(cluster.list_region_nodes(region))?;
-            Some((region, DiskVictim { node, copies: vec![cluster.get_node(node).disk.clone_disk()] }))
-        };
-        self.disk_victims = (0..cluster.get_region_count()).filter_map(choose_victim).collect();
     }
 
     /// Injects faults for `duration`. Call `end_phase` then.
@@ -119,6 +92,7 @@ impl FaultInjector {
     /// Reverts every fault, and starts every process that is down.
     pub fn end_phase(&mut self, cluster: &mut Cluster) -> Result<(), Violation> {
         self.phase_end = 0;
+        self.is_wipe_forced = false;
         for action in std::mem::take(&mut self.actions).into_values() {
             if !matches!(action, Action::InjectFault | Action::CutLinks { .. } | Action::Stop { .. }) {
                 self.run_action(cluster, action)?;
@@ -182,6 +156,10 @@ impl FaultInjector {
             }
             Action::ResetConditions => cluster.network.conditions = Conditions::default(),
             Action::Start(node) => self.start_node(cluster, node)?,
+            Action::Restart(node) => {
+                cluster.stop_process(node, StopKind::Kill)?;
+                self.start_node(cluster, node)?;
+            }
             Action::Stop { node, downtime } => self.stop_node(cluster, node, downtime)?,
             Action::ForceShutdown(node) if cluster.is_shutting_down(node) => {
                 let downtime = self.draw_duration();
@@ -212,12 +190,7 @@ impl FaultInjector {
         cluster.trace_phase(|| format!("fault {kind:?}, node n{node}, duration {duration} us"));
         cluster.coverage.count_event(kind.get_name());
         // Any moment may be the one to which a disk is rolled back.
-        if let Some(victim) = self.disk_victims.get_mut(&cluster.get_region(node))
-            && self.options.kinds.iter().any(|enabled| enabled.0 == FaultKind::DiskRollback)
-            && victim.copies.len() < 4
-        {
-            victim.copies.push(cluster.get_node(victim.node).disk.clone_disk());
-        }
+        cluster.list_region_nodes(cluster.get_region(node)).into_iter().for_each(|peer| self.copy_disk(cluster, peer));
         match kind {
             FaultKind::Pause => cluster.pause_process(node, duration),
             FaultKind::ClockJump => {
@@ -269,9 +242,10 @@ impl FaultInjector {
                 self.degrade_disk(cluster, node, kind);
                 self.schedule_action(cluster, duration, Action::RepairDisk(node));
             }
-            FaultKind::BitFlip | FaultKind::DiskRollback | FaultKind::DiskWipe => {
-                self.damage_disk(cluster, cluster.get_region(node), kind, duration)?;
+            FaultKind::FileOfOtherReplica | FaultKind::FileOfOtherCluster | FaultKind::EditedGenesis => {
+                self.check_foreign_start(cluster, node, kind)?;
             }
+            _ if kind.is_disk_loss() => self.inject_disk_loss(cluster, node, kind, duration)?,
             _ => self.inject_network_fault(cluster, kind, node, duration),
         }
         Ok(())
@@ -283,7 +257,9 @@ impl FaultInjector {
             return Ok(());
         }
         let result = cluster.start_process(node, self.wall_clock_errors.get(&node).copied().unwrap_or(0));
-        if result.is_err() && self.degraded_disks.contains_key(&node) {
+        if result.as_ref().is_err_and(|violation| violation.check == "start_failed")
+            && self.degraded_disks.contains_key(&node)
+        {
             self.schedule_action(cluster, 300 * MILLISECOND, Action::Start(node));
             return Ok(());
         }
@@ -311,34 +287,5 @@ impl FaultInjector {
         state.max_disk_latency = self.degraded_disks.remove(&node).unwrap_or(state.max_disk_latency);
         state.disk.set_sync_failing(false);
         state.disk.set_full(false);
-    }
-
-    fn damage_disk(
-        &mut self,
-        cluster: &mut Cluster,
-        region: usize,
-        kind: FaultKind,
-        downtime: Micros,
-    ) -> Result<(), Violation> {
-        // A region that joined in this phase has no victim yet.
-        let victim = self.disk_victims.get(&region).filter(|_| self.is_disk_loss_allowed);
-        let Some(node) = victim.map(|victim| victim.node) else { return Ok(()) };
-        cluster.trace_event(node, || format!("DISK {kind:?}"));
-        self.has_lost_disk_contents = true;
-        self.stop_node(cluster, node, downtime)?;
-        let state = cluster.get_node_mut(node);
-        match kind {
-            FaultKind::BitFlip => {
-                drop(state.disk.flip_random_bit(self.random.choose_item(&["log-", "checkpoint", ""])))
-            }
-            FaultKind::DiskRollback => {
-                let copies = &self.disk_victims[&region].copies;
-                state.disk = Arc::new(copies[self.random.draw_index(copies.len())].clone_disk());
-                state.disk.lose_power();
-            }
-            _ => state.disk = Arc::new(MemoryFileSystem::new(self.random.draw_u64())),
-        }
-        self.repair_disk(cluster, node);
-        Ok(())
     }
 }

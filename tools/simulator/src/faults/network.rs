@@ -5,13 +5,7 @@ use crate::cluster::{Cluster, Link, NodeIndex, list_links, list_two_way_links};
 use crate::time::{MILLISECOND, Micros, SECOND};
 
 impl FaultInjector {
-    pub(super) fn inject_network_fault(
-        &mut self,
-        cluster: &mut Cluster,
-        kind: FaultKind,
-        node: NodeIndex,
-        duration: Micros,
-    ) {
+    pub fn inject_network_fault(&mut self, cluster: &mut Cluster, kind: FaultKind, node: NodeIndex, duration: Micros) {
         let conditions = &mut cluster.network.conditions;
         match kind {
             FaultKind::Loss => conditions.loss_percent = self.random.draw_logarithmic(1..=60) as u32,

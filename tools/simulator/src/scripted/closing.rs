@@ -11,6 +11,7 @@ use crate::time::{MILLISECOND, SECOND};
 #[test]
 fn batch_that_only_its_origin_stores_is_applied_but_not_acknowledged() {
     run_scripts(&[3], &Settings::default(), |script| {
+        script.cluster.suspend_region_checks(0, false);
         script.destroy_node(1);
         script.destroy_node(2);
         let update = script.submit_scores(0, 1);

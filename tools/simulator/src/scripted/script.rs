@@ -18,6 +18,8 @@ use crate::time::{MILLISECOND, Micros, SECOND};
 
 const SCHEMA: &str = "[keyspaces.best]\ntype = \"max\"\n[keyspaces.rounds]\ntype = \"slots(1)\"\n";
 const POLL_INTERVAL: Micros = 20 * MILLISECOND;
+/// The check of the disks decodes a whole segment after each append.
+const MAX_SEGMENT_BYTES: u64 = 16 << 10;
 pub const TIMEOUT: Micros = 10 * SECOND;
 
 pub struct Script {
@@ -29,6 +31,8 @@ pub struct Script {
 /// Runs `test` on several clusters that differ in their delays. Each has started and become idle.
 pub fn run_scripts(region_sizes: &[usize], settings: &Settings, test: impl Fn(&mut Script)) {
     let members = define_members(region_sizes);
+    let settings =
+        Settings { log_segment_bytes: MAX_SEGMENT_BYTES.min(settings.log_segment_bytes), ..settings.clone() };
     for seed in 0..4 {
         println!("seed {seed}");
         let genesis =
@@ -95,7 +99,7 @@ impl Script {
 
     pub fn destroy_node(&mut self, node: NodeIndex) {
         self.cluster.stop_process(node, StopKind::PowerLoss).unwrap();
-        self.cluster.get_node_mut(node).is_lost = true;
+        self.cluster.lose_node(node);
     }
 
     pub fn restart_node(&mut self, node: NodeIndex) {

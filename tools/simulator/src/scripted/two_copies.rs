@@ -24,7 +24,7 @@ fn start_nodes(script: &mut Script, nodes: &[NodeIndex]) {
 }
 
 fn wipe_disk(script: &mut Script, node: NodeIndex) {
-    script.cluster.get_node_mut(node).disk = Arc::new(MemoryFileSystem::new(0));
+    script.cluster.damage_disk(node, |disk| *disk = Arc::new(MemoryFileSystem::new(0)));
 }
 
 /// Restarts `nodes` together, so that nothing survives in their memory, and `victim` with an empty disk.

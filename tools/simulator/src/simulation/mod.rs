@@ -1,12 +1,18 @@
 //! Runs the rounds of one schedule, and checks its history.
 
+mod disk_loss;
 mod outage;
 mod recovery;
+mod removal;
+mod restore;
 
 use latchdb_checker::history::Event;
 use latchdb_checker::{Schema, check_events};
+use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::{CommandError, ErrorCode};
+use latchdb_replica::RequestId;
 
-use crate::cluster::{Cluster, Notice, Timer};
+use crate::cluster::{Cluster, NodeIndex, Notice, Reply, Timer};
 use crate::faults::FaultInjector;
 use crate::operator::{OperationKind, Operator};
 use crate::random::Random;
@@ -14,8 +20,8 @@ use crate::runner::Outcome;
 use crate::scenario::{HOME_REGION, Round, Scenario};
 use crate::time::{MILLISECOND, Micros};
 use crate::violation::{Violation, violation};
-use crate::workload::Clients;
 use crate::workload::keyspaces::PROBE_KEYSPACE;
+use crate::workload::{Clients, Resender};
 
 /// The interval between two checks of the whole cluster.
 const POLL_INTERVAL: Micros = 200 * MILLISECOND;
@@ -25,8 +31,13 @@ pub struct Simulation {
     random: Random,
     cluster: Cluster,
     clients: Clients,
+    resender: Resender,
     operator: Operator,
     faults: FaultInjector,
+    /// The request that `run_admin_request` waits for, and its reply.
+    admin_call: (RequestId, Option<Reply>),
+    /// Whether a liveness check has failed.
+    has_timed_out: bool,
     max_convergence_time: Micros,
     max_seal_delay: Micros,
 }
@@ -37,10 +48,13 @@ impl Simulation {
         Simulation {
             cluster: Cluster::new(random.fork(), scenario.genesis.clone(), scenario.settings.clone(), is_tracing),
             clients: Clients::new(random.fork(), scenario.clients.clone(), &scenario.keyspaces),
+            resender: Resender::new(random.fork()),
             operator: Operator::new(random.fork(), scenario.genesis.members.len()),
             faults: FaultInjector::new(random.fork(), scenario.faults.clone()),
             random,
             scenario,
+            admin_call: (0, None),
+            has_timed_out: false,
             max_convergence_time: 0,
             max_seal_delay: 0,
         }
@@ -62,25 +76,34 @@ impl Simulation {
     }
 
     fn run_rounds(&mut self) -> Result<(), Violation> {
-        self.faults.choose_disk_victims(&self.cluster);
-        self.faults.start_stopped_nodes(&mut self.cluster)?;
         // No cluster can form without the three initial disks of a region, so none of them is lost before it has.
-        self.faults.allow_disk_loss(!self.scenario.has_faults_at_genesis);
+        self.faults.allow_disk_loss(&self.cluster, !self.scenario.has_faults_at_genesis);
+        self.faults.start_stopped_nodes(&mut self.cluster)?;
         if !self.scenario.has_faults_at_genesis {
             self.wait_until_ready()?;
         }
         for (index, round) in self.scenario.rounds.clone().into_iter().enumerate() {
             self.cluster.trace_phase(|| format!("round {round:?}"));
             if index > 0 {
-                self.prepare_for_disk_loss()?;
+                self.faults.allow_disk_loss(&self.cluster, true);
             }
-            match round {
-                Round::Faults { duration, operations } => self.run_fault_round(duration, &operations)?,
-                Round::Outage { extent, is_replaced } => self.run_outage_round(extent, is_replaced)?,
-                Round::Destruction(extent) => self.run_destruction_round(extent)?,
-                Round::Isolations => self.run_isolation_round()?,
-                Round::Idle => self.run_idle_round()?,
+            let result = match round.clone() {
+                Round::Faults { duration, operations } => self.run_fault_round(duration, &operations),
+                Round::Outage { extent, is_replaced } => self.run_outage_round(extent, is_replaced),
+                Round::Destruction(extent, kind) => self.run_destruction_round(extent, kind),
+                Round::Removal => self.run_removal_round(),
+                Round::Split => self.run_split_round(),
+                Round::DoubleLoss => self.run_double_loss_round(),
+                Round::Restore => self.run_restore_round(),
+                Round::Isolations => self.run_isolation_round(),
+                Round::Idle => self.run_idle_round(),
+            };
+            if self.has_timed_out && self.cluster.has_irreconcilable_states() {
+                // `docs/guarantees.md` lists this as not survived. The history is still checked.
+                self.cluster.coverage.count_event("limit.irreconcilable_states");
+                return Ok(());
             }
+            result.map_err(|Violation { check, detail }| violation!(check, "in {round:?}: {detail}"))?;
         }
         Ok(())
     }
@@ -92,13 +115,13 @@ impl Simulation {
         self.begin_fault_phase(duration);
         self.run_for(duration)?;
         self.end_fault_phase()?;
-        self.wait_until_converged()?;
-        self.run_final_reads()
+        self.finish_round()
     }
 
     fn begin_fault_phase(&mut self, duration: Micros) {
         self.clients.history.push(Event::Fault { time_us: self.cluster.get_time(), description: String::new() });
         self.operator.set_running(true);
+        self.resender.is_running = true;
         self.clients.start_workload(&mut self.cluster);
         self.faults.begin_phase(&mut self.cluster, duration);
     }
@@ -106,6 +129,7 @@ impl Simulation {
     fn end_fault_phase(&mut self) -> Result<(), Violation> {
         self.cluster.trace_phase(|| "heal".to_owned());
         self.operator.set_running(false);
+        self.resender.is_running = false;
         self.clients.stop_workload(&mut self.cluster);
         self.clients.history.push(Event::Heal { time_us: self.cluster.get_time() });
         self.faults.end_phase(&mut self.cluster)
@@ -118,27 +142,50 @@ impl Simulation {
             self.run_until(end.min(self.cluster.get_time() + POLL_INTERVAL))?;
             self.cluster.check_periodic_invariants()?;
             self.start_added_members()?;
+            if self.resender.is_running && self.random.draw_percent(self.scenario.resend_percent) {
+                let node = self.random.draw_index(self.cluster.get_node_count());
+                self.resender.send_update(&mut self.cluster, node);
+            }
         }
         Ok(())
     }
 
     fn run_until(&mut self, time: Micros) -> Result<(), Violation> {
-        let Simulation { cluster, clients, operator, faults, .. } = self;
+        let Simulation { cluster, clients, resender, operator, faults, admin_call, .. } = self;
         while let Some(notice) = cluster.advance_to_notice(time)? {
             match notice {
                 Notice::Timer(Timer::Client(timer)) => clients.handle_timer(cluster, timer),
                 Notice::Timer(Timer::Fault(timer)) => faults.handle_timer(cluster, timer)?,
                 Notice::Timer(Timer::Operator(task)) => operator.handle_timer(cluster, task),
+                Notice::Reply { id, reply } if id == admin_call.0 => admin_call.1 = Some(reply),
                 Notice::Reply { id, reply } if clients.is_awaiting(id) => clients.handle_reply(cluster, id, reply)?,
                 Notice::Reply { id, reply } if operator.is_awaiting(id) => {
                     operator.handle_reply(cluster, clients, id, reply)?;
                 }
-                Notice::Reply { .. } => {}
+                Notice::Reply { id, reply } => resender.handle_reply(cluster, id, &reply)?,
+                Notice::Repaired { node } => faults.handle_repair(cluster, node)?,
                 Notice::WatchedSend { node } => faults.handle_watched_send(cluster, node)?,
                 Notice::ShutdownReady { node } => faults.handle_shutdown_ready(cluster, node)?,
             }
         }
         Ok(())
+    }
+
+    /// Runs until `node` has answered `request`.
+    fn run_admin_request(
+        &mut self,
+        node: NodeIndex,
+        request: AdminRequest,
+    ) -> Result<Result<AdminResponse, CommandError>, Violation> {
+        self.admin_call = (self.cluster.submit_admin_request(node, request), None);
+        loop {
+            self.run_for(POLL_INTERVAL)?;
+            match self.admin_call.1.take() {
+                None => {}
+                Some(Reply::Admin(result)) => return Ok(result),
+                Some(reply) => return Ok(Err(CommandError::new(ErrorCode::Unknown, format!("{reply:?}")))),
+            }
+        }
     }
 
     /// Creates and starts the machines of the members that some replica has in its catalog.
@@ -170,6 +217,14 @@ impl Simulation {
             self.cluster.coverage.add_count(counts.check.get_name(), counts.observation_count);
         }
         report.violations.first().map_or(Ok(()), |first| Err(violation!(first.check.get_name(), "{first}")))
+    }
+
+    /// Checks the history so far, and then releases the cluster from its acknowledgements and answers since `time`.
+    fn give_up_history(&mut self, time: Micros) -> Result<(), Violation> {
+        self.wait_for_replies()?;
+        self.check_history()?;
+        self.clients.give_up_history(time);
+        Ok(())
     }
 
     fn trace_replicas(&self) {

@@ -30,48 +30,11 @@ impl Simulation {
             self.replace_nodes(&victims)?;
             self.remove_nodes(&victims, false)?;
         }
-        self.wait_until_converged()?;
-        self.run_final_reads()
-    }
-
-    /// Loses machines while other faults occur, so that streams may stay open until an operator declares the disks
-    /// destroyed. More faults then race with the forced closes.
-    pub(super) fn run_destruction_round(&mut self, extent: OutageExtent) -> Result<(), Violation> {
-        let victims = self.choose_victims(extent);
-        let [before_loss, before_declaration, after_declaration] =
-            [(); 3].map(|()| self.random.draw_range(1..=3 * SECOND));
-        self.faults.allow_disk_loss(false);
-        if matches!(extent, OutageExtent::Replica | OutageExtent::FailureGroup) {
-            self.begin_fault_phase(before_loss + before_declaration);
-            self.run_for(before_loss)?;
-        } else {
-            // Beyond one failure group, an update survives only if it has reached the disk of another replica.
-            self.wait_until_checkpointed()?;
-            self.begin_fault_phase(before_declaration);
-        }
-        self.lose_nodes(&victims)?;
-        self.run_for(before_declaration)?;
-        self.end_fault_phase()?;
-        self.remove_nodes(&victims, true)?;
-        self.begin_fault_phase(after_declaration);
-        self.run_for(after_declaration)?;
-        self.end_fault_phase()?;
-        if extent != OutageExtent::Region {
-            self.replace_nodes(&victims)?;
-        }
-        if extent == OutageExtent::TwoFailureGroups {
-            // A replica whose configuration names no living peer could not rejoin with an empty disk.
-            let join_catalog = self.cluster.get_node(self.cluster.get_node_count() - 1).join_catalog.clone();
-            for node in Vec::from_iter(self.cluster.list_nodes()) {
-                self.cluster.get_node_mut(node).join_catalog.clone_from(&join_catalog);
-            }
-        }
-        self.wait_until_converged()?;
-        self.run_final_reads()
+        self.finish_round()
     }
 
     /// Waits until every replica has checkpointed the frontier that all of them are at.
-    fn wait_until_checkpointed(&mut self) -> Result<(), Violation> {
+    pub(super) fn wait_until_checkpointed(&mut self) -> Result<(), Violation> {
         for _ in 0..MAX_CHECKPOINT_WAIT_COUNT {
             self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_different_position())?;
             let logged_batch_count = self.cluster.logged_batch_count;
@@ -100,21 +63,20 @@ impl Simulation {
         }
         self.cluster.coverage.count_event("check.seals_resume_after_isolations");
         self.clients.stop_workload(&mut self.cluster);
-        self.wait_until_converged()?;
-        self.run_final_reads()
+        self.finish_round()
     }
 
-    fn lose_nodes(&mut self, nodes: &[NodeIndex]) -> Result<(), Violation> {
+    pub(super) fn lose_nodes(&mut self, nodes: &[NodeIndex]) -> Result<(), Violation> {
         self.cluster.trace_phase(|| format!("lose {nodes:?}"));
         let kind = self.random.choose_item(&[StopKind::Kill, StopKind::PowerLoss]);
         for &node in nodes {
             self.cluster.stop_process(node, kind)?;
-            self.cluster.get_node_mut(node).is_lost = true;
+            self.cluster.lose_node(node);
         }
         Ok(())
     }
 
-    fn choose_victims(&mut self, extent: OutageExtent) -> Vec<NodeIndex> {
+    pub(super) fn choose_victims(&mut self, extent: OutageExtent) -> Vec<NodeIndex> {
         let cluster = &self.cluster;
         // The first region is the home of some keyspaces, and stays.
         let candidates =
@@ -159,22 +121,8 @@ impl Simulation {
         Err(violation!("seals_stalled", "{key} is not final everywhere {limit} us after a failure"))
     }
 
-    /// Repeats the request until every replica has removed `nodes`.
-    fn remove_nodes(&mut self, nodes: &[NodeIndex], is_declared_destroyed: bool) -> Result<(), Violation> {
-        self.wait_until(CONVERGENCE_LIMIT_US, |Simulation { cluster, operator, .. }| {
-            let has_member = |node: &NodeIndex| {
-                let members = cluster.get_replica(*node).map(|replica| replica.get_replicator().get_membership());
-                members.is_some_and(|members| members.list_members().any(|member| nodes.contains(&member.0.into())))
-            };
-            let node = cluster.list_running_nodes().find(has_member)?;
-            operator.remove_nodes(cluster, nodes, is_declared_destroyed);
-            Some(violation!("removal_stalled", "n{node} still has one of {nodes:?} as a member"))
-        })
-        .map(drop)
-    }
-
     /// Repeats the request until the replacements of `nodes` run.
-    fn replace_nodes(&mut self, nodes: &[NodeIndex]) -> Result<(), Violation> {
+    pub(super) fn replace_nodes(&mut self, nodes: &[NodeIndex]) -> Result<(), Violation> {
         let node_count = self.cluster.get_node_count();
         let task = self.operator.plan_replacement(&self.cluster, nodes);
         self.wait_until(CONVERGENCE_LIMIT_US, |Simulation { cluster, operator, .. }| {

@@ -4,7 +4,7 @@ use latchdb_checker::CONVERGENCE_LIMIT_US;
 use latchdb_replica::Replica;
 
 use super::{POLL_INTERVAL, Simulation};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Node};
 use crate::invariants::get_position;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::violation::{Violation, violation};
@@ -36,6 +36,7 @@ impl Simulation {
         while let Some(obstacle) = find_obstacle(self) {
             let remaining = (started_at + timeout).saturating_sub(self.cluster.get_time());
             if remaining == 0 {
+                self.has_timed_out = true;
                 return Err(obstacle);
             }
             self.run_for(POLL_INTERVAL.min(remaining))?;
@@ -46,7 +47,7 @@ impl Simulation {
         Ok(self.cluster.get_time() - started_at)
     }
 
-    fn list_replicas(&self) -> impl Iterator<Item = &Replica> {
+    pub(super) fn list_replicas(&self) -> impl Iterator<Item = &Replica> {
         self.cluster.list_running_nodes().filter_map(|node| self.cluster.get_replica(node))
     }
 
@@ -116,7 +117,8 @@ impl Simulation {
     }
 
     fn find_open_request(&self) -> Obstacle {
-        (!self.clients.is_idle() || !self.operator.is_idle()).then(|| violation!("late_reply", "a request is open"))
+        (!self.clients.is_idle() || !self.resender.is_idle() || !self.operator.is_idle())
+            .then(|| violation!("late_reply", "a request is open"))
     }
 
     /// Waits until every replica is ready and has the same state, in which every closed key is final.
@@ -141,10 +143,26 @@ impl Simulation {
         Some(violation!("stream_not_closed", "batch {sequence} of {stream:?} is neither applied nor discarded"))
     }
 
-    pub(super) fn run_final_reads(&mut self) -> Result<(), Violation> {
+    pub(super) fn wait_for_replies(&mut self) -> Result<(), Violation> {
+        self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_open_request()).map(drop)
+    }
+
+    /// Returns a node whose disk loss the replicas know of, and have not repaired.
+    fn find_unrepaired_node(&self) -> Obstacle {
+        let is_known = |node: &Node| !node.is_lost || node.is_removal_requested;
+        let node = self.cluster.list_unrepaired_nodes().find(|&node| is_known(self.cluster.get_node(node)))?;
+        Some(violation!("not_repaired", "the disk loss of n{node} is not reported as repaired"))
+    }
+
+    /// Waits for convergence, reads every update back, and waits for the repair of the lost disks.
+    pub(super) fn finish_round(&mut self) -> Result<(), Violation> {
+        self.wait_until_converged()?;
         self.clients.send_final_reads(&mut self.cluster);
         self.run_until(self.cluster.get_time() + 10 * MILLISECOND)?;
-        self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_open_request()).map(drop)
+        self.wait_for_replies()?;
+        self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_unrepaired_node())?;
+        self.cluster.resume_region_checks();
+        Ok(())
     }
 
     fn get_checkpoint_interval(&self) -> Option<Micros> {
@@ -155,16 +173,6 @@ impl Simulation {
     /// A replica checkpoints within 2 s of catching up or of a removal, and within two intervals of any other change.
     pub(super) fn wait_for_checkpoints(&mut self) -> Result<(), Violation> {
         self.run_for(2 * self.get_checkpoint_interval().unwrap_or(0).max(SECOND) + SECOND)
-    }
-
-    /// Lets the cluster checkpoint what it has recovered from a lost disk, after which any replica may be next.
-    pub(super) fn prepare_for_disk_loss(&mut self) -> Result<(), Violation> {
-        if self.faults.has_lost_disk_contents() || self.cluster.list_nodes().count() < self.cluster.get_node_count() {
-            self.wait_for_checkpoints()?;
-        }
-        self.faults.allow_disk_loss(true);
-        self.faults.choose_disk_victims(&self.cluster);
-        Ok(())
     }
 
     /// Waits until the result of `count_activity` has not changed for `QUIET_PERIOD`.

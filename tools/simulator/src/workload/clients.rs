@@ -18,6 +18,7 @@ use crate::time::{MILLISECOND, Micros};
 use crate::violation::{Violation, ensure, violation};
 
 const MAX_ATTEMPT_COUNT: u32 = 4;
+const REDELIVERY_COUNT: usize = 30;
 
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
@@ -36,6 +37,7 @@ pub struct ClientOptions {
 pub enum ClientTimer {
     StartBurst { client: usize, phase_number: u32 },
     SendUpdates { client: usize, items: Vec<UpdateItem>, attempt_number: u32 },
+    Redeliver(UpdateItem),
     Cancel { id: RequestId },
 }
 
@@ -128,9 +130,48 @@ impl Clients {
 
     /// Stops new requests and retries, and disconnects from waiting queries.
     pub fn stop_workload(&mut self, cluster: &mut Cluster) {
-        self.phase_number += 1;
+        self.phase_number += u32::from(self.is_running());
         for id in Vec::from_iter(self.attempts.keys().copied()) {
             self.cancel_query(cluster, id);
+        }
+    }
+
+    /// Gives each client a new session.
+    pub fn end_sessions(&mut self) {
+        for event in &mut self.history {
+            match event {
+                Event::Update(update) => update.session = None,
+                Event::Query(query) => query.session = None,
+                _ => {}
+            }
+        }
+        self.clients.iter_mut().for_each(|client| client.token = None);
+    }
+
+    /// Forgets the answers since `time`, and makes the outcome of the updates since then unknown. Each client gets a
+    /// new session and a new writer.
+    pub fn give_up_history(&mut self, time: Micros) {
+        self.end_sessions();
+        self.history.retain_mut(|event| match event {
+            Event::Update(history::Update { complete_us, outcome, .. })
+            | Event::Retirement(history::Retirement { complete_us, outcome, .. })
+                if *complete_us >= time =>
+            {
+                !matches!(std::mem::replace(outcome, Outcome::Unknown("LOST".to_owned())), Outcome::Refused(_))
+            }
+            Event::Query(query) => query.complete_us < time,
+            _ => true,
+        });
+        self.clients.fill_with(Client::default);
+        self.verified_item_count = 0;
+    }
+
+    /// Sends some earlier updates again within `max_delay`, each to a replica of any region.
+    pub fn redeliver_updates(&mut self, cluster: &mut Cluster, max_delay: Micros) {
+        for _ in 0..REDELIVERY_COUNT {
+            let Some(item) = self.random.choose_from(self.generator.get_items()) else { return };
+            let timer = ClientTimer::Redeliver(item.clone());
+            cluster.set_timer(self.random.draw_range(1..=max_delay), Timer::Client(timer));
         }
     }
 
@@ -160,8 +201,12 @@ impl Clients {
             ClientTimer::SendUpdates { client, items, attempt_number } if self.is_running() => {
                 self.send_updates(cluster, client, items, attempt_number);
             }
+            ClientTimer::Redeliver(item) if self.is_running() => {
+                let node = self.choose_node(cluster, None);
+                self.send_updates_to(cluster, 0, node, vec![item], MAX_ATTEMPT_COUNT);
+            }
             ClientTimer::Cancel { id } => self.cancel_query(cluster, id),
-            ClientTimer::StartBurst { .. } | ClientTimer::SendUpdates { .. } => {}
+            ClientTimer::StartBurst { .. } | ClientTimer::SendUpdates { .. } | ClientTimer::Redeliver(_) => {}
         }
     }
 
@@ -229,7 +274,7 @@ impl Clients {
         let is_in_region = |&node: &NodeIndex| region.is_none_or(|region| cluster.get_region(node) == region);
         (self.random.choose_from(cluster.list_running_nodes().filter(is_in_region)))
             .or_else(|| (0..cluster.get_node_count()).find(is_in_region))
-            .expect("every region has a node")
+            .unwrap_or(0)
     }
 
     fn begin_attempt(&mut self, cluster: &Cluster, id: RequestId, client: usize, node: NodeIndex, purpose: Purpose) {

@@ -122,6 +122,9 @@ pub const KEYSPACES: &[(&Keyspace, u32)] = &[
 /// Every schema has this keyspace. The liveness checks use it to time seals.
 pub const PROBE_KEYSPACE: &Keyspace = &define_keyspace("probes", "slots(1)", &[(&[], Leaf::Slots { slot_count: 1 })]);
 
+/// Every schema has this keyspace. Only the `Resender` uses it, and the history omits it.
+pub const RESENT_KEYSPACE: &Keyspace = &define_keyspace("resent", "max", &[(&[], Leaf::Max)]);
+
 /// Two definitions of one name, which operators race to apply.
 pub const RIVAL_KEYSPACES: [&Keyspace; 2] = [
     &Keyspace { has_progress_cap: true, ..define_keyspace("late", "counter", COUNTER) },

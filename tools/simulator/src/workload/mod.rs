@@ -4,6 +4,8 @@ mod clients;
 mod dots;
 mod generator;
 pub mod keyspaces;
+mod resender;
 mod translate;
 
 pub use clients::{ClientOptions, ClientTimer, Clients};
+pub use resender::Resender;

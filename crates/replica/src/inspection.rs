@@ -1,0 +1,29 @@
+//! Decodes a data directory without starting a replica, so that the simulator can count the copies of a batch.
+
+use std::sync::Arc;
+
+use latchdb_command::Frontier;
+use latchdb_storage::{CheckpointReader, FileSystem, Log, LogOptions};
+use latchdb_stream::Record;
+
+use crate::checkpoint::CheckpointHeader;
+use crate::disk::LogPayload;
+
+/// Returns the intact replication records of the log.
+pub fn read_log_records(file_system: Arc<dyn FileSystem>) -> std::io::Result<Vec<Record>> {
+    let mut records = Vec::new();
+    Log::open(file_system, LogOptions::default(), |record| {
+        if let Ok(LogPayload::Replication { record, .. }) = postcard::from_bytes(&record.payload) {
+            records.push(record);
+        }
+    })?;
+    Ok(records)
+}
+
+/// Returns the number of batches of each stream in the checkpoint, or `None` if it is absent or corrupt.
+pub fn read_checkpointed_batch_counts(file_system: Arc<dyn FileSystem>) -> Option<Frontier> {
+    let mut reader = CheckpointReader::open(file_system).ok()??;
+    let header: CheckpointHeader = postcard::from_bytes(&reader.read_chunk().ok()??).ok()?;
+    while reader.read_chunk().ok()?.is_some() {}
+    Some(header.position.streams.iter().map(|state| (state.descriptor.stream, state.get_batch_count())).collect())
+}
