@@ -8,7 +8,7 @@ use latchdb_replica::{Input, Lane, Output, RequestId, describe_message};
 
 use super::network::Transmission;
 use super::node::Process;
-use super::{Cluster, Event, MAX_NODE_COUNT, NodeIndex, Notice, ProcessEvent, Reply};
+use super::{Cluster, Event, Link, MAX_NODE_COUNT, NodeIndex, Notice, ProcessEvent, ProcessorModel, Reply};
 use crate::invariants::check_token;
 use crate::time::Micros;
 use crate::violation::{Violation, ensure};
@@ -35,7 +35,7 @@ impl Cluster {
     pub(super) fn schedule_turn(&mut self, node: NodeIndex, delay: Micros) {
         let now = self.now;
         let process = self.get_process(node);
-        let time = (now + delay).max(process.usage.busy_until);
+        let time = (now + delay).max(process.usage.engine_busy_until);
         if time < process.wake_time {
             process.wake_time = time;
             self.schedule_event(node, time - now, ProcessEvent::Turn);
@@ -43,14 +43,13 @@ impl Cluster {
     }
 
     pub(super) fn deliver_input(&mut self, node: NodeIndex, input: Input) {
-        let (now, model) = (self.now, self.processor_model);
+        let now = self.now;
         let process = self.get_process(node);
         if let Some(inputs) = &mut process.paused_inputs {
             return inputs.push(input);
         }
         process.busy_turn_count = 0;
-        process.usage.message_count += u64::from(matches!(input, Input::Message { .. }));
-        process.usage.measure_work(model, || process.replica.handle_input(process.clock.get_reading(now), input));
+        process.replica.handle_input(process.clock.get_reading(now), input);
         let delay = if self.max_turn_delay == 0 { 0 } else { self.random.draw_range(0..=self.max_turn_delay) };
         self.schedule_turn(node, delay);
     }
@@ -101,6 +100,7 @@ impl Cluster {
                 self.deliver_input(node, input);
                 self.start_disk_work(node);
             }
+            ProcessEvent::Received(input) => self.deliver_input(node, input),
             ProcessEvent::Resume => self.resume_process(node),
         }
         Ok(())
@@ -139,11 +139,11 @@ impl Cluster {
         let (now, model) = (self.now, self.processor_model);
         let process = self.get_process(node);
         let reading = process.clock.get_reading(now);
-        let deadline = process.usage.measure_work(model, || {
-            process.replica.send_due_messages();
-            process.replica.run_turn(reading);
-            process.replica.get_next_deadline()
-        });
+        process.replica.send_due_messages();
+        process.replica.run_turn(reading);
+        let deadline = process.replica.get_next_deadline();
+        let applied_bytes = process.replica.get_replicator().get_table().get_region_bytes().iter().sum();
+        process.usage.charge_turn(now, applied_bytes, deadline <= reading);
         while let Some(output) = self.get_process(node).replica.poll_output() {
             self.handle_output(node, output)?;
         }
@@ -154,13 +154,9 @@ impl Cluster {
             "message_storm",
             "{event_count} events are pending"
         );
-        match model {
-            Some(model) => self.get_process(node).usage.charge_work(model, now),
-            None if self.nodes[node].is_lost => {}
-            None => {
-                self.invariants.check_turn(&mut self.nodes, node)?;
-                self.check_own_repair(node)?;
-            }
+        if model.is_none() && !self.nodes[node].is_lost {
+            self.invariants.check_turn(&mut self.nodes, node)?;
+            self.check_own_repair(node)?;
         }
 
         let process = self.get_process(node);
@@ -203,7 +199,6 @@ impl Cluster {
     fn send_message(&mut self, source: NodeIndex, destinations: &[ReplicaId], lane: Lane, message: &Bytes) {
         self.fingerprint.write_u64(self.now);
         self.fingerprint.write(message);
-        self.get_process(source).usage.message_count += destinations.len() as u64;
         self.repair_message_count += u64::from(lane == Lane::Repair);
         if let Some(watch) = self.send_watch.as_mut().filter(|watch| watch.lane == lane) {
             watch.remaining_count -= 1;
@@ -219,10 +214,39 @@ impl Cluster {
             }
             let regions = (self.get_region(source), self.get_region(destination));
             let transmission = Transmission { link: (source, destination), regions, lane, byte_count: message.len() };
+            if let Some(model) = self.processor_model {
+                self.send_packets(model, transmission, message);
+                continue;
+            }
             for time in self.network.route_message(self.now, &transmission).into_iter().flatten() {
                 let input = Input::Message { source: ReplicaId(source as u16), message: message.clone() };
                 self.queue.push_event(time, Event::Arrival { source, destination, input });
             }
+        }
+    }
+
+    /// Sends `message` once the network core has time. Until then, later messages on its connection share its packet.
+    fn send_packets(&mut self, model: ProcessorModel, transmission: Transmission, message: &Bytes) {
+        let (now, Transmission { link, lane, byte_count, .. }) = (self.now, transmission);
+        let is_coalesced = self.network.get_departure_time(link, lane) > now;
+        let departure = self.get_process(link.0).usage.charge_message(model, now, lane, byte_count, is_coalesced);
+        for time in self.network.route_message(departure, &transmission).into_iter().flatten() {
+            self.queue.push_event(time, Event::Packets { model, link, lane, message: message.clone(), is_coalesced });
+        }
+    }
+
+    pub(super) fn receive_packets(
+        &mut self,
+        model: ProcessorModel,
+        link: Link,
+        lane: Lane,
+        message: Bytes,
+        is_coalesced: bool,
+    ) {
+        if let Some(process) = self.nodes[link.1].process.as_mut().filter(|_| !self.network.is_cut(link)) {
+            let delay = process.usage.charge_message(model, self.now, lane, message.len(), is_coalesced) - self.now;
+            let input = Input::Message { source: ReplicaId(link.0 as u16), message };
+            self.schedule_event(link.1, delay, ProcessEvent::Received(input));
         }
     }
 

@@ -78,7 +78,11 @@ impl Cluster {
             Err(error) if state.is_removal_requested && error.to_string().contains("removed") => return Ok(()),
             result => result.map_err(|error| violation!("start_failed", "n{node} does not start: {error}"))?,
         };
-        state.process = Some(Box::new(Process::new(started, Clock::new(self.now, reading))));
+        let process = state.process.insert(Box::new(Process::new(started, Clock::new(self.now, reading))));
+        if let Some(model) = self.processor_model {
+            process.usage.cost_percent =
+                model.cost_percent * self.random.draw_range(100..=100 + model.cost_spread_percent) / 100;
+        }
         state.is_founder = false;
         state.start_count += 1;
         state.is_host_up = true;

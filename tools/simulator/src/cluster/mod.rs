@@ -11,6 +11,7 @@ mod tcp;
 use std::collections::VecDeque;
 use std::hash::Hasher;
 
+use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
 use latchdb_command::{CommandError, Request, Response};
 use latchdb_replica::{Genesis, Input, Lane, Replica, RequestId, Settings};
@@ -78,6 +79,14 @@ enum Event {
         destination: NodeIndex,
         input: Input,
     },
+    /// A message whose reception takes processor time.
+    Packets {
+        model: ProcessorModel,
+        link: Link,
+        lane: Lane,
+        message: Bytes,
+        is_coalesced: bool,
+    },
     Process {
         node: NodeIndex,
         start_count: u32,
@@ -89,6 +98,7 @@ enum ProcessEvent {
     Turn,
     WriteLog,
     WriteCheckpoint,
+    Received(Input),
     LogWritten(Input),
     CheckpointWritten(Input),
     Resume,
@@ -115,7 +125,7 @@ pub struct Cluster {
     send_watch: Option<SendWatch>,
     /// The longest time between an input and the turn that it causes. Inputs within it share a turn.
     pub max_turn_delay: Micros,
-    /// With a model, the processor time of each replica is measured, and the checks of every turn are skipped.
+    /// With a model, replicas take virtual time, and the checks of every turn are skipped.
     pub processor_model: Option<ProcessorModel>,
     /// Hashes every message with its time, to detect nondeterminism.
     fingerprint: Xxh3,
@@ -306,6 +316,9 @@ impl Cluster {
             match event {
                 Event::Timer(timer) => return Ok(Some(Notice::Timer(timer))),
                 Event::Arrival { source, destination, input } => self.handle_arrival(source, destination, input),
+                Event::Packets { model, link, lane, message, is_coalesced } => {
+                    self.receive_packets(model, link, lane, message, is_coalesced)
+                }
                 Event::Process { node, start_count, event } => {
                     if self.nodes[node].start_count == start_count && self.nodes[node].process.is_some() {
                         self.handle_process_event(node, event)?;

@@ -19,6 +19,7 @@ pub type NodeIndex = usize;
 pub type Link = (NodeIndex, NodeIndex);
 
 /// One message to one destination.
+#[derive(Clone, Copy)]
 pub struct Transmission {
     pub link: Link,
     /// The regions of the source and the destination.
@@ -99,6 +100,11 @@ impl Network {
         self.region_delays[source_region][destination_region]
     }
 
+    /// Returns when the last message on `link` and `lane` was sent.
+    pub fn get_departure_time(&mut self, link: Link, lane: Lane) -> Micros {
+        self.get_link(link).connections[lane as usize].sent_at
+    }
+
     /// Returns the arrival time of each copy of `message`, which is sent at `now`.
     pub fn route_message(&mut self, now: Micros, message: &Transmission) -> [Option<Micros>; 2] {
         let Transmission { link, regions, lane, byte_count } = *message;
@@ -115,6 +121,7 @@ impl Network {
         if let Some(loss) = self.wide_area_loss.filter(|_| regions.0 != regions.1) {
             arrival += connection.draw_retransmission_delay(&mut self.random, loss, now, byte_count, round_trip);
         }
+        connection.sent_at = now;
         if is_reordered {
             arrival += self.random.draw_logarithmic(1..=conditions.max_reorder_delay);
         } else {

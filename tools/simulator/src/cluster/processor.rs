@@ -1,41 +1,79 @@
-//! Measures the real time that a replica computes for, and optionally makes it take virtual time.
+//! Makes joins and packets take virtual time, so that a cluster can be overloaded deterministically.
+//!
+//! A machine has one core for its engine, and one for its network. The costs are those of the two-core machines of
+//! `docs/performance.md`.
 
-use std::time::{Duration, Instant};
+use latchdb_replica::Lane;
 
 use crate::time::Micros;
 
-/// With a `slowdown` above 0, a run is no longer deterministic.
+/// 230 ns for an update of about 10 bytes, less the share that each batch's overhead adds.
+const APPLIED_BYTE_COST_NS: u64 = 20;
+/// A turn that advances the stream table by more has adopted the positions of a snapshot.
+const MAX_JOINED_BYTES_PER_TURN: u64 = 2 << 20;
+const TURN_COST_NS: u64 = 20_000;
+/// The least cost of a turn that leaves work undone, such as the scan or the installation of one chunk.
+const BUSY_TURN_COST_NS: u64 = 250_000;
+/// A packet costs 140 us, half of it at each end.
+const PACKET_COST_NS: u64 = 70_000;
+const NETWORK_BYTES_PER_US: u64 = 156;
+
 #[derive(Clone, Copy, Debug)]
 pub struct ProcessorModel {
-    /// The virtual time that a unit of real time takes.
-    pub slowdown: f64,
-    /// The virtual time that sending or receiving a message takes.
-    pub message_cost: Micros,
+    /// Scales every cost. With 0, replicas take no virtual time.
+    pub cost_percent: u64,
+    /// The costs of each machine are higher by up to this percentage, at random.
+    pub cost_spread_percent: u64,
+    pub packet_bytes: usize,
 }
 
 #[derive(Default)]
 pub struct ProcessorUsage {
-    /// The real time in `Replica`.
-    pub work_time: Duration,
+    pub cost_percent: u64,
     /// Sent and received.
     pub message_count: u64,
-    /// The virtual time that the two have taken.
-    pub busy_time: Micros,
+    pub engine_time: Micros,
+    pub network_time: Micros,
     /// The next turn starts no earlier.
-    pub busy_until: Micros,
+    pub engine_busy_until: Micros,
+    /// When the queued messages of the other lanes and of the repair lane are handled.
+    network_busy_until: [Micros; 2],
+    applied_bytes: u64,
 }
 
 impl ProcessorUsage {
-    pub fn measure_work<T>(&mut self, model: Option<ProcessorModel>, work: impl FnOnce() -> T) -> T {
-        let started_at = model.map(|_| Instant::now());
-        let result = work();
-        self.work_time += started_at.map_or(Duration::ZERO, |instant| instant.elapsed());
-        result
+    fn scale_cost(&self, cost_ns: u64) -> Micros {
+        cost_ns * self.cost_percent / 100_000
     }
 
-    /// Delays the next turn by the cost of the work and the messages since the previous call.
-    pub fn charge_work(&mut self, model: ProcessorModel, now: Micros) {
-        let total = self.work_time.mul_f64(model.slowdown).as_micros() as u64 + self.message_count * model.message_cost;
-        self.busy_until = now + (total - std::mem::replace(&mut self.busy_time, total));
+    /// Delays the next turn. `applied_bytes` is the size of all entries in the stream table.
+    pub fn charge_turn(&mut self, now: Micros, applied_bytes: u64, has_remaining_work: bool) {
+        let byte_count = applied_bytes.saturating_sub(std::mem::replace(&mut self.applied_bytes, applied_bytes));
+        let cost_ns =
+            TURN_COST_NS + if byte_count > MAX_JOINED_BYTES_PER_TURN { 0 } else { byte_count * APPLIED_BYTE_COST_NS };
+        let cost = self.scale_cost(if has_remaining_work { cost_ns.max(BUSY_TURN_COST_NS) } else { cost_ns });
+        self.engine_time += cost;
+        self.engine_busy_until = now + cost;
+    }
+
+    /// Queues a sent or received message for the network core, and returns when that has handled it. A message that
+    /// `is_coalesced` starts in the last packet of the previous one.
+    ///
+    /// Each lane has its own connections, so a large repair delays no small message: it gets the time that they leave.
+    pub fn charge_message(
+        &mut self,
+        model: ProcessorModel,
+        now: Micros,
+        lane: Lane,
+        byte_count: usize,
+        is_coalesced: bool,
+    ) -> Micros {
+        let packet_count = (byte_count / model.packet_bytes) as u64 + u64::from(!is_coalesced);
+        let cost = self.scale_cost(packet_count * PACKET_COST_NS + byte_count as u64 * 1_000 / NETWORK_BYTES_PER_US);
+        self.message_count += 1;
+        self.network_time += cost;
+        let queues = &mut self.network_busy_until[usize::from(lane == Lane::Repair)..];
+        queues.iter_mut().for_each(|busy_until| *busy_until = now.max(*busy_until) + cost);
+        queues[0]
     }
 }

@@ -12,7 +12,7 @@ pub struct TcpLoss {
 
 #[derive(Clone, Copy, Default)]
 pub struct TcpConnection {
-    sent_at: Micros,
+    pub sent_at: Micros,
     arrived_at: Micros,
 }
 
@@ -22,14 +22,14 @@ impl TcpConnection {
     /// The sender notices a loss when a later packet is acknowledged, or sends a tail loss probe after two round trips.
     /// The next message is assumed to follow at the previous interval. The congestion window is not modeled.
     pub fn draw_retransmission_delay(
-        &mut self,
+        &self,
         random: &mut Random,
         loss: TcpLoss,
         now: Micros,
         byte_count: usize,
         round_trip: Micros,
     ) -> Micros {
-        let send_interval = now - std::mem::replace(&mut self.sent_at, now);
+        let send_interval = now.saturating_sub(self.sent_at);
         let packet_count = byte_count.div_ceil(loss.packet_bytes);
         let draw_packet_delay = |packet_index: usize| {
             let loss_count = (0..).take_while(|_| random.draw_bool(loss.probability)).count() as u64;

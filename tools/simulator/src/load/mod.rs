@@ -12,9 +12,9 @@ use latchdb_replica::{Genesis, RequestId, Settings};
 
 pub use options::LoadOptions;
 pub use report::LoadReport;
-use report::{MISS, list_totals};
+use report::{MISS, Outcomes, list_totals};
 
-use crate::cluster::{Cluster, NodeIndex, Notice, ProcessorModel, Reply, StopKind, TcpLoss};
+use crate::cluster::{Cluster, NodeIndex, Notice, ProcessorModel, Reply, StopKind, TcpLoss, list_two_way_links};
 use crate::random::Random;
 use crate::scenario::define_members;
 use crate::time::{MILLISECOND, Micros, SECOND};
@@ -29,7 +29,7 @@ const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
     [160, 105, 225, 1, 260],
     [115, 175, 205, 260, 1],
 ];
-const KEY_COUNT: u64 = 1_000;
+const UPDATE_BYTES: u64 = 10;
 /// A replica gets at most one request in this interval, on average.
 const REQUEST_INTERVAL: Micros = 5 * MILLISECOND;
 const OBSERVER_COUNT_PER_REGION: usize = 10;
@@ -39,7 +39,7 @@ const STEP: Micros = 100;
 
 #[derive(Clone, Copy)]
 enum Measurement {
-    Acknowledgement,
+    Acknowledgement { update_count: u64 },
     Threshold,
     Seal,
 }
@@ -48,10 +48,11 @@ struct LoadRun<'a> {
     options: &'a LoadOptions,
     cluster: Cluster,
     random: Random,
-    /// The running replicas.
+    /// The replicas that get requests.
     nodes: Vec<NodeIndex>,
-    /// The measured requests without a reply, each with the time from which its latency counts.
-    pending: HashMap<RequestId, (Measurement, Micros)>,
+    keys: Vec<String>,
+    /// The measured requests without a reply, each with its second and the time from which its latency counts.
+    pending: HashMap<RequestId, (usize, (Measurement, Micros))>,
     /// The key of each unanswered update that closes one. It is sent to another replica if it fails, as by a client.
     pending_fills: HashMap<RequestId, String>,
     report: LoadReport,
@@ -61,7 +62,14 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
     let mut random = Random::new(options.seed);
     let cluster = start_cluster(options, random.fork())?;
     let nodes = cluster.list_nodes().collect();
+    let generate_key = |number| {
+        let padding =
+            (0..(options.update_weight - 1) * UPDATE_BYTES).map(|_| char::from(random.draw_range(48..=122) as u8));
+        format!("best:{number}{}", String::from_iter(padding))
+    };
+    let keys = (0..options.key_count).map(generate_key).collect();
     let mut run = LoadRun {
+        keys,
         options,
         cluster,
         random,
@@ -72,22 +80,34 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
     };
     run.wait_until_ready()?;
     for _ in 0..SECOND / STEP {
-        run.run_step(false)?;
+        run.run_step(None)?;
     }
-    for node in (0..usize::from(options.region_size)).step_by(3).take(options.failure_count) {
-        run.cluster.stop_process(node, StopKind::PowerLoss)?;
-    }
+    let failed_nodes = Vec::from_iter((0..usize::from(options.region_size)).step_by(3).take(options.failure_count));
+    failed_nodes.iter().try_for_each(|&node| run.cluster.stop_process(node, StopKind::PowerLoss))?;
     run.nodes = run.cluster.list_running_nodes().collect();
-    let initial_totals = list_totals(&run.cluster);
-    for _ in 0..options.duration_s * SECOND / STEP {
-        run.run_step(true)?;
+    let survivors = run.nodes.clone();
+    let initial_totals = list_totals(&run.cluster, &survivors);
+    let (first_region, others): (Vec<_>, Vec<_>) =
+        run.cluster.list_nodes().partition(|&node| run.cluster.get_region(node) == 0);
+    let partition = list_two_way_links(&first_region, &others);
+    for second in 0..options.duration_s {
+        if options.restart_after_s == Some(second) {
+            failed_nodes.iter().try_for_each(|&node| run.cluster.start_process(node, 0))?;
+        }
+        let links = if second < options.cut_s { &partition[..] } else { &[] };
+        run.cluster.network.cut_links(links);
+        run.report.outcomes_by_second.push(Outcomes::default());
+        for _ in 0..SECOND / STEP {
+            run.run_step(Some(second as usize))?;
+        }
+        run.cluster.network.restore_links(links);
     }
-    let totals = list_totals(&run.cluster).into_iter().zip(initial_totals);
+    let totals = list_totals(&run.cluster, &survivors).into_iter().zip(initial_totals);
     run.report.rates =
         totals.map(|((name, last), (_, first))| (name, (last - first) / options.duration_s as f64)).collect();
     // Every request gets a reply, at the latest at its timeout.
     while !run.pending.is_empty() {
-        run.run_step(false)?;
+        run.run_step(None)?;
     }
     Ok(run.report)
 }
@@ -96,15 +116,15 @@ fn start_cluster(options: &LoadOptions, random: Random) -> Result<Cluster, Viola
     let members = define_members(&vec![options.region_size.into(); options.region_count.into()]);
     let mut settings = Settings::default();
     settings.replication.wide_area_copies = options.wide_area_copies.into();
-    // All replicas share the memory of one machine.
-    settings.replication.cache_bytes_per_region = 2 << 20;
+    settings.replication.cache_bytes_per_region = usize::from(options.cache_mib) << 20;
     settings.log_segment_bytes = 256 << 10;
     let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema: SCHEMA.to_owned() };
     let mut cluster = Cluster::new(random, genesis, settings, false);
     cluster.max_turn_delay = 200;
     cluster.processor_model = Some(ProcessorModel {
-        slowdown: f64::from(options.slowdown_percent) / 100.0,
-        message_cost: options.message_cost_us.into(),
+        cost_percent: options.cost_percent.into(),
+        cost_spread_percent: options.cost_spread_percent.into(),
+        packet_bytes: options.packet_bytes as usize,
     });
     cluster.network.region_delays = ROUND_TRIPS_MS.map(|row| row.map(|ms| ms * MILLISECOND / 2).to_vec()).to_vec();
     cluster.network.wide_area_loss = Some(TcpLoss {
@@ -129,20 +149,23 @@ impl LoadRun<'_> {
         Ok(())
     }
 
-    /// Submits the requests of one `STEP`, at random replicas.
-    fn run_step(&mut self, is_measured: bool) -> Result<(), Violation> {
+    /// Submits the requests of one `STEP`, at random replicas. Their outcomes count toward `second`, if that is given.
+    fn run_step(&mut self, second: Option<usize>) -> Result<(), Violation> {
         let now = self.cluster.get_time();
         let count_due = |rate: u64| (now + STEP) * rate / SECOND - now * rate / SECOND;
-        let update_count = self.options.rate.div_ceil(self.nodes.len() as u64 * SECOND / REQUEST_INTERVAL);
-        for _ in 0..count_due(self.options.rate / update_count) {
+        let LoadOptions { rate, update_weight, .. } = *self.options;
+        let key_count = rate.div_ceil(update_weight * self.nodes.len() as u64 * SECOND / REQUEST_INTERVAL);
+        let update_count = key_count * update_weight;
+        for _ in 0..count_due(rate / update_count) {
             let keys =
-                Vec::from_iter((0..update_count).map(|_| format!("best:{}", self.random.draw_range(1..=KEY_COUNT))));
+                Vec::from_iter((0..key_count).map(|_| self.keys[self.random.draw_index(self.keys.len())].clone()));
             let origin = self.random.choose_item(&self.nodes);
             let id = self.submit_updates(origin, &keys, Operation::Max(now as i64));
-            self.pending.extend(is_measured.then_some((id, (Measurement::Acknowledgement, now))));
+            self.pending
+                .extend(second.map(|second| (id, (second, (Measurement::Acknowledgement { update_count }, now)))));
         }
         for probe_index in 0..count_due(self.options.probe_rate) {
-            self.submit_probe(&format!("{now}-{probe_index}"), is_measured);
+            self.submit_probe(&format!("{now}-{probe_index}"), second);
         }
         self.run_for(STEP)
     }
@@ -162,7 +185,7 @@ impl LoadRun<'_> {
     }
 
     /// Raises one key past a threshold and closes another, and waits for both answers in every region.
-    fn submit_probe(&mut self, name: &str, is_measured: bool) {
+    fn submit_probe(&mut self, name: &str, second: Option<usize>) {
         let (now, origin) = (self.cluster.get_time(), self.random.choose_item(&self.nodes));
         let (threshold_key, seal_key) = ([format!("best:{name}")], format!("rounds:{name}"));
         self.submit_updates(origin, &threshold_key, Operation::Max(1));
@@ -170,7 +193,8 @@ impl LoadRun<'_> {
         let (key, path) = (threshold_key[0].as_bytes(), Path::ROOT);
         let threshold = Query::Condition(Condition::Threshold { key, path, threshold: Threshold::AtLeast(1) });
         let seal = Query::Final { key: seal_key.as_bytes(), path, cursor: None, count: None };
-        for _ in 0..usize::from(is_measured) * OBSERVER_COUNT_PER_REGION * self.cluster.get_region_count() {
+        let Some(second) = second else { return };
+        for _ in 0..OBSERVER_COUNT_PER_REGION * self.cluster.get_region_count() {
             let observer = self.random.choose_item(&self.nodes);
             let delay =
                 self.cluster.network.get_delay(self.cluster.get_region(origin), self.cluster.get_region(observer));
@@ -181,7 +205,7 @@ impl LoadRun<'_> {
                 packer.push(query).expect("the query is valid");
                 let wait_ms = (ANSWER_TIMEOUT / MILLISECOND) as u32;
                 let request = Request::Queries { queries: packer.finish(), after: None, wait_ms };
-                self.pending.insert(self.cluster.submit_request(observer, request), measurement);
+                self.pending.insert(self.cluster.submit_request(observer, request), (second, measurement));
             }
         }
     }
@@ -193,11 +217,15 @@ impl LoadRun<'_> {
             if let Some(key) = self.pending_fills.remove(&id).filter(|_| !is_success(&reply)) {
                 let origin = self.random.choose_item(&self.nodes);
                 self.submit_fill(origin, key);
-            } else if let Some((measurement, started_at)) = self.pending.remove(&id) {
+            } else if let Some((second, (measurement, started_at))) = self.pending.remove(&id) {
+                let outcomes = &mut self.report.outcomes_by_second[second];
                 let latencies = match measurement {
-                    Measurement::Acknowledgement => &mut self.report.acknowledgement_latencies,
-                    Measurement::Threshold => &mut self.report.threshold_excesses,
-                    Measurement::Seal => &mut self.report.seal_latencies,
+                    Measurement::Acknowledgement { update_count } => {
+                        outcomes.refused_update_count += if is_success(&reply) { 0 } else { update_count };
+                        &mut outcomes.acknowledgement_latencies
+                    }
+                    Measurement::Threshold => &mut outcomes.threshold_excesses,
+                    Measurement::Seal => &mut outcomes.seal_latencies,
                 };
                 latencies.push(if is_success(&reply) {
                     self.cluster.get_time().saturating_sub(started_at)
@@ -228,13 +256,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn costs_overload_a_cluster_in_the_same_way_in_every_run() {
+        let run_with_cost = |cost_percent: &str| {
+            let arguments = "load --region-count 1 --region-size 3 --duration-s 2 --rate 500000 --update-weight 100";
+            run_load(&LoadOptions::parse_from(arguments.split(' ').chain(["--cost-percent", cost_percent]))).unwrap()
+        };
+        let [fast, slow, repeated] = ["100", "1500", "1500"].map(run_with_cost);
+        assert_eq!(fast.outcomes_by_second[1].refused_update_count, 0, "{fast}");
+        assert!(slow.outcomes_by_second[1].refused_update_count > 0, "{slow}");
+        assert!(slow == repeated, "{slow}{repeated}");
+    }
+
+    #[test]
     fn second_copy_hides_the_retransmissions_of_the_first() {
         let count_late_answers = |copy_count: &str| {
             let arguments = "load --region-count 2 --region-size 3 --duration-s 5 --rate 1000 --loss-per-mille 5";
             let options = LoadOptions::parse_from(arguments.split(' ').chain(["--wide-area-copies", copy_count]));
             let report = run_load(&options).unwrap();
-            assert!(!report.seal_latencies.contains(&MISS) && !report.threshold_excesses.contains(&MISS), "{report}");
-            report.threshold_excesses.iter().filter(|&&excess| excess > 40 * MILLISECOND).count()
+            let outcomes = report.outcomes_by_second.iter();
+            let excesses = outcomes.clone().flat_map(|outcomes| &outcomes.threshold_excesses);
+            let mut latencies = outcomes.flat_map(|outcomes| &outcomes.seal_latencies).chain(excesses.clone());
+            assert!(latencies.all(|&latency| latency != MISS), "{report}");
+            excesses.filter(|&&excess| excess > 40 * MILLISECOND).count()
         };
         let late_counts = ["1", "2"].map(count_late_answers);
         assert!(late_counts[0] > 3 * late_counts[1], "late answers with one and two copies: {late_counts:?}");

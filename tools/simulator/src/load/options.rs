@@ -28,13 +28,28 @@ pub struct LoadOptions {
     pub loss_per_mille: u16,
     #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u32).range(1..))]
     pub packet_bytes: u32,
-    /// A replica is busy for this percentage of the real time that it computes for. Above 0, runs differ.
+    /// One simulated update, with a longer key, stands for this many updates of 10 bytes.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u64).range(1..=100))]
+    pub update_weight: u64,
+    /// The number of simulated keys. With their length, it bounds the size of a state delta.
+    #[arg(long, default_value_t = 1_000, value_parser = value_parser!(u64).range(1..))]
+    pub key_count: u64,
+    /// Joins and packets take virtual time. At 100, they take as much as on an otherwise idle two-core machine.
     #[arg(long, default_value_t = 0)]
-    pub slowdown_percent: u32,
-    /// A replica is busy for this long for each message that it sends or receives.
+    pub cost_percent: u32,
+    /// The costs of each machine are higher by up to this percentage.
+    #[arg(long, default_value_t = 30)]
+    pub cost_spread_percent: u32,
+    /// Replaces `cache_bytes_per_region`, because all replicas share the memory of one machine.
+    #[arg(long, default_value_t = 2)]
+    pub cache_mib: u16,
+    /// Cuts the first region off for this long when the measurement begins.
     #[arg(long, default_value_t = 0)]
-    pub message_cost_us: u16,
+    pub cut_s: u64,
     /// Cuts the power of this many replicas of one failure group when the measurement begins.
     #[arg(long, default_value_t = 0)]
     pub failure_count: usize,
+    /// Starts those replicas again after this long.
+    #[arg(long)]
+    pub restart_after_s: Option<u64>,
 }
