@@ -98,6 +98,11 @@ pub enum Operation<'a> {
         index: u32,
         value: &'a [u8],
     },
+    /// A `Fill` that does not wait for the earlier updates of its request. An import needs it to dispute a last slot.
+    ConcurrentFill {
+        index: u32,
+        value: &'a [u8],
+    },
     Seal,
     FeedAck {
         trigger: &'a str,
@@ -113,7 +118,7 @@ impl Operation<'_> {
     /// Whether it can close its key. Every other operation has the same effect in any order.
     #[inline]
     pub fn can_close_key(&self) -> bool {
-        matches!(self, Operation::Seal | Operation::Fill { .. })
+        matches!(self, Operation::Seal | Operation::Fill { .. } | Operation::ConcurrentFill { .. })
     }
 }
 

@@ -55,7 +55,7 @@ pub fn validate_update(update: &Update<'_>) -> Result<(), CommandError> {
         }
         Operation::Max(_) | Operation::Min(_) | Operation::Seal => Ok(()),
         Operation::Add { member } | Operation::Score { member, .. } => validate_member(member),
-        Operation::Fill { value, .. } => {
+        Operation::Fill { value, .. } | Operation::ConcurrentFill { value, .. } => {
             let limit = if update.key.starts_with(b"$") { MAX_SYSTEM_SLOT_VALUE_BYTES } else { MAX_SLOT_VALUE_BYTES };
             validate_length("value length", value, limit)
         }

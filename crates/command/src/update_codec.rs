@@ -16,6 +16,7 @@ const SCORE: u8 = 6;
 const FILL: u8 = 7;
 const SEAL: u8 = 8;
 const FEED_ACK: u8 = 9;
+const CONCURRENT_FILL: u8 = 14;
 const JOIN: u8 = 15;
 
 /// Set in the tag of an update or a query whose key is followed by a path.
@@ -52,6 +53,7 @@ pub(crate) fn put_update(output: &mut Vec<u8>, update: &Update<'_>, previous_dot
         Operation::Add { .. } => ADD,
         Operation::Score { .. } => SCORE,
         Operation::Fill { .. } => FILL,
+        Operation::ConcurrentFill { .. } => CONCURRENT_FILL,
         Operation::Seal => SEAL,
         Operation::FeedAck { .. } => FEED_ACK,
         Operation::Join { .. } => JOIN,
@@ -76,7 +78,7 @@ pub(crate) fn put_update(output: &mut Vec<u8>, update: &Update<'_>, previous_dot
             put_bytes(output, member);
             put_signed(output, score);
         }
-        Operation::Fill { index, value } => {
+        Operation::Fill { index, value } | Operation::ConcurrentFill { index, value } => {
             put_varint(output, index.into());
             put_bytes(output, value);
         }
@@ -110,6 +112,7 @@ pub(crate) fn read_update<'a>(reader: &mut Reader<'a>, previous_dot: &mut Option
         ADD => Operation::Add { member: reader.read_bytes()? },
         SCORE => Operation::Score { member: reader.read_bytes()?, score: reader.read_signed()? },
         FILL => Operation::Fill { index: reader.read_u32()?, value: reader.read_bytes()? },
+        CONCURRENT_FILL => Operation::ConcurrentFill { index: reader.read_u32()?, value: reader.read_bytes()? },
         SEAL => Operation::Seal,
         FEED_ACK => Operation::FeedAck { trigger: reader.read_text()?, group: reader.read_text()? },
         JOIN => Operation::Join { payload: reader.read_bytes()? },

@@ -2,6 +2,8 @@
 //!
 //! A request starts as one *part*. Validation may split off parts that wait for finality or go to another replica. The
 //! response leaves when every part is resolved.
+//!
+//! A *blocked* part depends on earlier updates of its request. It is validated once no other part is in progress.
 
 use std::collections::BTreeMap;
 
@@ -34,6 +36,8 @@ struct OpenRequest {
     update_count: u32,
     failures: Vec<(u32, CommandError)>,
     open_part_count: u32,
+    /// A stack: a part that is blocked later was split from updates that precede those of the parts below it.
+    blocked_parts: Vec<Part>,
 }
 
 /// Updates of one request that share their fate.
@@ -83,6 +87,7 @@ pub(crate) struct UpdateCounters {
 pub(crate) struct OpenRequests {
     requests: BTreeMap<u64, OpenRequest>,
     next_key: u64,
+    unblocked_parts: Vec<Part>,
     /// The results of `Requester::Operation` requests.
     operation_results: Vec<(RequestId, Result<(), CommandError>)>,
     counters: UpdateCounters,
@@ -104,8 +109,13 @@ impl OpenRequests {
     /// Registers a request, and returns its only part.
     pub fn open_request(&mut self, requester: Requester, updates: PackedUpdates, received_at: Micros) -> Part {
         self.next_key += 1;
-        let request =
-            OpenRequest { requester, update_count: updates.get_count(), failures: Vec::new(), open_part_count: 1 };
+        let request = OpenRequest {
+            requester,
+            update_count: updates.get_count(),
+            failures: Vec::new(),
+            open_part_count: 1,
+            blocked_parts: Vec::new(),
+        };
         self.requests.insert(self.next_key, request);
         Part {
             request: self.next_key,
@@ -150,6 +160,19 @@ impl OpenRequests {
         Part { updates: packer.finish(), indexes: Some(indexes), excluded: Vec::new(), ..*part }
     }
 
+    /// Keeps `part`, which was selected from an unresolved part, until `take_unblocked_parts` returns it.
+    pub fn block_part(&mut self, part: Part) {
+        self.get_request(&part).blocked_parts.push(part);
+    }
+
+    pub fn has_unblocked_parts(&self) -> bool {
+        !self.unblocked_parts.is_empty()
+    }
+
+    pub fn take_unblocked_parts(&mut self) -> Vec<Part> {
+        std::mem::take(&mut self.unblocked_parts)
+    }
+
     /// Resolves `part`. `failures` holds offsets into it; its other updates are acknowledged.
     pub fn resolve_part(
         &mut self,
@@ -161,9 +184,12 @@ impl OpenRequests {
         let request = self.get_request(part);
         request.failures.extend(failures.into_iter().map(|(offset, error)| (part.get_index(offset), error)));
         request.open_part_count -= 1;
-        if request.open_part_count == 0
-            && let Some(request) = self.requests.remove(&part.request)
-        {
+        if request.open_part_count as usize > request.blocked_parts.len() {
+            return;
+        }
+        if let Some(blocked) = request.blocked_parts.pop() {
+            self.unblocked_parts.push(blocked);
+        } else if let Some(request) = self.requests.remove(&part.request) {
             self.send_response(state, outbox, request);
         }
     }

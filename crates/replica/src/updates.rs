@@ -148,6 +148,7 @@ impl UpdatePipeline {
         self.resolve_batches(state, outbox);
         self.writer_issuer.answer_requests(state, outbox);
         self.forwarder.resolve_replies(state, outbox, &mut self.open);
+        self.resume_unblocked_parts(state, outbox);
         if self.get_retry_time(state).is_some_and(|time| time <= state.get_time()) {
             self.next_retry_at = state.get_time() + DEFERRAL_RETRY_INTERVAL;
             self.retried_version = state.get_table().get_version();
@@ -180,6 +181,17 @@ impl UpdatePipeline {
         }
     }
 
+    fn resume_unblocked_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        for part in self.open.take_unblocked_parts() {
+            if state.get_time() < part.received_at + REQUEST_TIMEOUT {
+                self.enqueue_part(part);
+            } else {
+                let error = CommandError::new(ErrorCode::Refused, "an earlier update to the key took too long");
+                self.open.fail_part(state, outbox, &part, &error);
+            }
+        }
+    }
+
     fn needs_batch(&self) -> bool {
         !self.queue.is_empty() || self.writer_issuer.needs_batch()
     }
@@ -196,6 +208,9 @@ impl UpdatePipeline {
     }
 
     pub fn get_deadline(&self, state: &ReplicatedState) -> Option<Micros> {
+        if self.open.has_unblocked_parts() {
+            return Some(0);
+        }
         self.get_append_time(state).into_iter().chain(self.get_retry_time(state)).min()
     }
 
@@ -270,14 +285,20 @@ impl UpdatePipeline {
         // `None` collects the deferred updates.
         let mut offsets_by_home: BTreeMap<Option<RegionId>, Vec<u32>> = BTreeMap::new();
         let mut offsets_by_owner: BTreeMap<WriterOwner, Vec<u32>> = BTreeMap::new();
+        let mut blocked_offsets = Vec::new();
         for (offset, exception) in exceptions {
             part.exclude_update(offset);
             match exception {
                 Exception::Rejected(error) => self.open.reject_update(part, offset, error),
                 Exception::Undecided(owner) => offsets_by_owner.entry(owner).or_default().push(offset),
+                Exception::Blocked => blocked_offsets.push(offset),
                 Exception::Deferred => offsets_by_home.entry(None).or_default().push(offset),
                 Exception::Forward(home) => offsets_by_home.entry(Some(home)).or_default().push(offset),
             }
+        }
+        if !blocked_offsets.is_empty() {
+            let blocked = self.open.select_updates(part, &blocked_offsets);
+            self.open.block_part(blocked);
         }
         for (owner, offsets) in offsets_by_owner {
             match route_increments(state, owner, self.open.get_hop_count(part)) {

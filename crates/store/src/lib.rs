@@ -24,6 +24,7 @@ mod maintenance;
 mod prepare;
 mod preview;
 mod query;
+mod request_order;
 mod restore;
 mod scan;
 mod short_slice;

@@ -9,6 +9,7 @@ use crate::cell::Cell;
 use crate::codec::delta::{Change, DeltaBuilder};
 use crate::feed::EventState;
 use crate::keyspace::{Access, Keyspace, Layout, Target, get_inline_number};
+use crate::request_order::RequestOrder;
 use crate::store::{build_key_error, convert_type_error};
 use crate::writers::{DotValidator, StreamSuccession, WriterOwner, compute_fingerprint};
 use crate::{GROUP_LENGTH, Store};
@@ -50,6 +51,8 @@ pub enum Exception {
     Rejected(CommandError),
     /// The key is closed but not final, or the stream is not admitted. The caller submits the update again later.
     Deferred,
+    /// The outcome depends on earlier updates of the request. The caller submits it again once those have theirs.
+    Blocked,
     /// The keyspace has another home region, or a restore has moved the writer there.
     Forward(RegionId),
     /// This origin cannot tell whether the dot has counted.
@@ -67,6 +70,17 @@ fn reject_update(code: ErrorCode, key: &[u8], problem: &str) -> Exception {
     build_key_error(code, key, problem).into()
 }
 
+#[cold]
+fn reject_late_update(update: &Update<'_>, keyspace: &Keyspace, cell: &Cell) -> Exception {
+    let problem = match cell.value.get_path(keyspace.get_type(), update.path.iter()) {
+        lattice::Value::Tally(tally) if tally.is_frozen() => {
+            "was sealed by a release that dropped its event IDs: an earlier delivery of this event may have counted"
+        }
+        _ => "is sealed",
+    };
+    reject_update(ErrorCode::Sealed, update.key, problem)
+}
+
 #[inline(always)]
 fn get_access<'a>(update: &Update<'a>) -> Access<'a> {
     let root_access =
@@ -80,6 +94,7 @@ struct Preparation<'a> {
     context: &'a OriginContext<'a>,
     delta: &'a mut DeltaBuilder,
     dots: DotValidator<'a>,
+    order: RequestOrder,
 }
 
 impl Store {
@@ -94,8 +109,13 @@ impl Store {
         exceptions: &mut Vec<(u32, Exception)>,
     ) -> bool {
         let initial_size = delta.get_size();
-        let mut preparation =
-            Preparation { store: self, context, delta, dots: DotValidator::new(&self.writers, context) };
+        let mut preparation = Preparation {
+            store: self,
+            context,
+            delta,
+            dots: DotValidator::new(&self.writers, context),
+            order: RequestOrder::default(),
+        };
         let mut remaining_updates = updates.iter();
         for first_index in (0..updates.get_count()).step_by(GROUP_LENGTH) {
             let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
@@ -117,7 +137,7 @@ impl Store {
             let mut read_targets = targets.iter();
             for (index, (update, target, is_read)) in (first_index..).zip(&group) {
                 let result = match if *is_read { read_targets.next() } else { target.as_ref() } {
-                    Some(target) => preparation.prepare_update(update, target),
+                    Some(target) => preparation.prepare_in_order(update, target),
                     None => Err(self.keyspaces.reject_key(update.key, context.is_privileged).into()),
                 };
                 if let Err(exception) = result {
@@ -131,6 +151,20 @@ impl Store {
 }
 
 impl Preparation<'_> {
+    #[inline(always)]
+    fn prepare_in_order(&mut self, update: &Update<'_>, target: &Target<'_>) -> Result<(), Exception> {
+        let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
+        let is_sealable = keyspace.definition.is_sealable;
+        let result = match is_sealable && self.order.is_blocked(target, &update.operation) {
+            true => Err(Exception::Blocked),
+            false => self.prepare_update(update, target),
+        };
+        if is_sealable {
+            self.order.record_result(keyspace, target, &update.operation, &result);
+        }
+        result
+    }
+
     /// Returns `Ok` if the update is contained in the state or was added to the delta.
     #[inline(always)]
     fn prepare_update(&mut self, update: &Update<'_>, target: &Target<'_>) -> Result<(), Exception> {
@@ -151,7 +185,9 @@ impl Preparation<'_> {
             Operation::Min(number) => lattice::Update::Min(number),
             Operation::Add { member } => lattice::Update::Add { member },
             Operation::Score { member, score } => lattice::Update::Score { member, score },
-            Operation::Fill { index, value } => lattice::Update::Fill { index, value, timestamp: 0 },
+            Operation::Fill { index, value } | Operation::ConcurrentFill { index, value } => {
+                lattice::Update::Fill { index, value, timestamp: 0 }
+            }
             Operation::Seal | Operation::FeedAck { .. } if !update.path.is_root() => {
                 return Err(reject_update(ErrorCode::Malformed, update.key, "is sealed and acknowledged without AT"));
             }
@@ -278,7 +314,7 @@ impl Preparation<'_> {
     fn admit_update(&mut self, update: &Update<'_>, keyspace: &Keyspace, cell: &Cell) -> Result<(), Exception> {
         let context = self.context;
         if cell.is_final(keyspace.watermark) {
-            return Err(reject_update(ErrorCode::Sealed, update.key, "is sealed"));
+            return Err(reject_late_update(update, keyspace, cell));
         }
         if keyspace.definition.is_sealable && keyspace.home_region.is_some() && keyspace.watermark == Timestamp::MAX {
             let problem = "can no longer change: its home region was declared destroyed";
@@ -404,7 +440,7 @@ fn is_allocating(update: &Update<'_>, lattice_type: &LatticeType, cell: &Cell) -
         Operation::Increment { .. } | Operation::Max(_) | Operation::Min(_) | Operation::Seal => {
             cell.value.get_path(lattice_type, update.path.iter()).is_bottom()
         }
-        Operation::Fill { index, .. } => {
+        Operation::Fill { index, .. } | Operation::ConcurrentFill { index, .. } => {
             !matches!(&cell.value, lattice::Value::Slots(slots) if !slots.is_disputed(index))
         }
         _ => true,

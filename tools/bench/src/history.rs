@@ -229,7 +229,9 @@ fn convert_operation(operation: Operation<'_>) -> recorded::Operation {
         Operation::Min(value) => recorded::Operation::Min(value),
         Operation::Add { member } => recorded::Operation::Add { member: decode_text(member) },
         Operation::Score { member, score } => recorded::Operation::Score { member: decode_text(member), score },
-        Operation::Fill { index, value } => recorded::Operation::Fill { index, value: decode_text(value) },
+        Operation::Fill { index, value } | Operation::ConcurrentFill { index, value } => {
+            recorded::Operation::Fill { index, value: decode_text(value) }
+        }
         Operation::Join { .. } => unreachable!("only a replica sends Operation::Join"),
         Operation::Seal => recorded::Operation::Seal,
         Operation::FeedAck { trigger, group } => {

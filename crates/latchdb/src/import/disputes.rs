@@ -1,7 +1,7 @@
 //! Keeps the conflict of a slot that has several rows.
 //!
 //! A round closes with the first value of its last slot, and then rejects a rival value. So the rows of a disputed slot
-//! are sent after all other rows, and in one request, which a replica validates as a whole.
+//! are sent after all other rows, as concurrent fills in one request.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -34,8 +34,10 @@ impl DisputedSlots {
 
     /// Keeps `update` if its slot is disputed, and returns whether it did.
     pub fn postpone_update(&mut self, line_number: u64, update: &Update<'_>) -> Result<bool, CommandError> {
+        let Operation::Fill { index, value } = update.operation else { return Ok(false) };
+        let concurrent_fill = Update { operation: Operation::ConcurrentFill { index, value }, ..*update };
         let rows = hash_slot(update).and_then(|slot| self.postponed_rows.get_mut(&slot));
-        rows.map_or(Ok(false), |rows| rows.push_row(line_number, update).map(|()| true))
+        rows.map_or(Ok(false), |rows| rows.push_row(line_number, &concurrent_fill).map(|()| true))
     }
 
     /// Returns the rows of each disputed slot.

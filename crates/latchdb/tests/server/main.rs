@@ -9,6 +9,7 @@ mod data_files;
 mod http;
 mod lifecycle;
 mod monitoring;
+mod outcomes;
 mod resp;
 mod security;
 mod status_page;

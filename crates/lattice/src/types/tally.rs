@@ -187,6 +187,11 @@ impl Tally {
         matches!(self.0, State::Capped(_)) || self.get_amount(event_hash).unwrap_or(0) >= amount
     }
 
+    /// Returns whether the tally has lost its events without reaching its cap.
+    pub fn is_frozen(&self) -> bool {
+        matches!(self.0, State::Frozen(_))
+    }
+
     /// Returns a hash of the events of a small tally that has any.
     #[inline]
     pub(crate) fn hash_small_events(&self) -> Option<u128> {

@@ -179,6 +179,7 @@ impl Replica {
             (batch, exceptions) => {
                 assert_eq!(batch.payload, []);
                 match &exceptions[0].1 {
+                    Exception::Blocked => unreachable!("the request has no earlier update"),
                     Exception::Deferred => Outcome::Deferred,
                     Exception::Forward(region) => Outcome::Forwarded(region.0),
                     Exception::Undecided(owner) => Outcome::Undecided(*owner),

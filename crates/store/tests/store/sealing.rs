@@ -1,7 +1,7 @@
 //! Closing, finality and freezing.
 
 use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Query, RegionId, RegionSet};
-use latchdb_store::KeyState;
+use latchdb_store::{Exception, KeyState};
 
 use crate::harness::{
     Outcome, Replica, create_fill, create_final_query, create_increment, create_tally, create_update,
@@ -164,4 +164,27 @@ fn contained_update_is_repeated_without_effect_while_the_state_is_not_durable() 
 
     replica.context.is_admitted_globally = false;
     assert!(build_updates().into_iter().all(|update| replica.validate_update(update) == Outcome::Deferred));
+}
+
+#[test]
+fn request_blocks_only_the_updates_after_one_that_closes_their_key() {
+    let mut replica = Replica::new(0);
+    replica.commit_update("rounds:started", create_fill(0, "x"), 1);
+    let cases = [
+        ("prizes:a", create_tally("early"), false),
+        ("prizes:a", Operation::Seal, false),
+        ("prizes:b", create_tally("other"), false),
+        ("prizes:a", create_tally("late"), true),
+        ("rounds:new", create_fill(0, "x"), false),
+        ("rounds:new", create_fill(0, "disputed"), false),
+        ("rounds:new", create_fill(1, "y"), false),
+        ("rounds:new", Operation::ConcurrentFill { index: 1, value: b"disputed" }, false),
+        ("rounds:new", create_fill(1, "late"), true),
+        ("rounds:started", create_fill(0, "disputed"), false),
+        ("rounds:started", create_fill(1, "y"), false),
+        ("rounds:started", create_fill(0, "late"), true),
+    ];
+    let (_, exceptions) = replica.prepare_batch(&cases.map(|(key, operation, _)| create_update(key, operation)), 2);
+    let blocked = (0..).zip(cases).filter(|(_, case)| case.2).map(|(index, _)| (index, Exception::Blocked));
+    assert_eq!(exceptions, Vec::from_iter(blocked));
 }

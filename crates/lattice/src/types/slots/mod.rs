@@ -73,7 +73,7 @@ impl Slots {
         packed.into_iter().flatten().chain(indexed.into_iter().flatten().map(|(_, candidate)| candidate))
     }
 
-    fn get_filled_count(&self) -> u32 {
+    pub fn get_filled_count(&self) -> u32 {
         match &self.0 {
             State::Packed(packed) => packed.get_filled_count(),
             State::Indexed(indexed) => indexed.get_filled_count(),

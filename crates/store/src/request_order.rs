@@ -1,0 +1,77 @@
+//! Keeps the order of one request's updates to a sealable key.
+//!
+//! Order matters only between an update that can close a key and the other updates to that key. The store shows the key
+//! as open until the request's batch is applied, and some updates leave that batch for another origin.
+
+use hashbrown::{HashMap, HashSet};
+use latchdb_command::Operation;
+use latchdb_lattice::{LatticeType, Value};
+
+use crate::Exception;
+use crate::keyspace::{Keyspace, Target};
+
+/// The index of a keyspace, and the seeded hash of a name.
+type KeyId = (u32, u64);
+
+fn get_key_id(target: &Target<'_>) -> KeyId {
+    (target.keyspace_index, target.key.hash)
+}
+
+#[derive(Default)]
+pub struct RequestOrder {
+    /// The keys that an earlier update closes, or may close once it is validated.
+    closing_keys: HashSet<KeyId>,
+    /// The keys with an earlier update that is validated later or elsewhere.
+    postponed_keys: HashSet<KeyId>,
+    /// The slots that are empty in the store and that the request fills, and their number for each key.
+    added_slots: HashSet<(KeyId, u32)>,
+    added_slot_counts: HashMap<KeyId, u32>,
+}
+
+impl RequestOrder {
+    /// Whether `operation` has to wait for the outcome of earlier updates.
+    #[inline]
+    pub fn is_blocked(&self, target: &Target<'_>, operation: &Operation<'_>) -> bool {
+        let key = get_key_id(target);
+        !matches!(operation, Operation::ConcurrentFill { .. }) && self.closing_keys.contains(&key)
+            || *operation == Operation::Seal && self.postponed_keys.contains(&key)
+    }
+
+    #[inline]
+    pub fn record_result(
+        &mut self,
+        keyspace: &Keyspace,
+        target: &Target<'_>,
+        operation: &Operation<'_>,
+        result: &Result<(), Exception>,
+    ) {
+        let key = get_key_id(target);
+        match (*operation, result) {
+            (_, Err(Exception::Rejected(_))) => {}
+            // Every update to the key goes to its home region, in one request.
+            (_, Err(Exception::Forward(_))) if keyspace.home_region.is_some() => {}
+            (Operation::Seal, _) => _ = self.closing_keys.insert(key),
+            // The fills of one key are all postponed for the same reason, so they stay together.
+            (_, Err(_)) => _ = self.postponed_keys.insert(key),
+            (Operation::Fill { index, .. } | Operation::ConcurrentFill { index, .. }, Ok(())) => {
+                self.record_fill(keyspace, target, index);
+            }
+            _ => {}
+        }
+    }
+
+    fn record_fill(&mut self, keyspace: &Keyspace, target: &Target<'_>, index: u32) {
+        let LatticeType::Slots { slot_count } = *keyspace.get_type() else { return };
+        let stored_count = match &keyspace.read_key(target).value {
+            Value::Slots(slots) if slots.is_filled(index) => return,
+            Value::Slots(slots) => slots.get_filled_count(),
+            _ => 0,
+        };
+        let key = get_key_id(target);
+        let added_count = self.added_slot_counts.entry(key).or_default();
+        *added_count += u32::from(self.added_slots.insert((key, index)));
+        if stored_count + *added_count == slot_count {
+            self.closing_keys.insert(key);
+        }
+    }
+}
