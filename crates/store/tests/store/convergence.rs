@@ -1,7 +1,7 @@
 //! Random schedules of writes, deliveries, snapshots and finality, checked against the reference model.
 
 use latchdb_command::{Operation, RegionId, RegionSet};
-use latchdb_store::{Epoch, ScanId};
+use latchdb_store::{Epoch, Exception, ScanId};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
@@ -136,7 +136,10 @@ impl Cluster {
                 update.operation = create_increment(index as u8, node.last_sequence, amount);
             }
         }
-        let (batch, _) = node.replica.prepare_batch(&updates, self.log.len() as u64 + 1);
+        let (batch, exceptions) = node.replica.prepare_batch(&updates, self.log.len() as u64 + 1);
+        for (offset, _) in exceptions.iter().rev().filter(|(_, exception)| *exception == Exception::Blocked) {
+            updates.remove(*offset as usize);
+        }
         updates.retain(|update| node.replica.validate_update(update.clone()) == Outcome::Added);
         self.log.push((batch, updates));
         self.nodes.iter_mut().for_each(|node| node.is_applied.push(false));
