@@ -26,6 +26,11 @@ pub enum AdminRequest {
         #[serde(default)]
         discard_events: bool,
     },
+    /// Moves every key and trigger of `source` to the new keyspace `destination` of the TOML text `schema`, and retires
+    /// `source`. Returns `Done`.
+    MoveKeyspace { source: String, destination: String, schema: String },
+    /// Reopens `source` if its move has not finished, and retires the destination. Returns `Done`.
+    CancelMove { source: String },
     /// Adds replicas, and any region that they name for the first time. Returns `Done`.
     AddReplicas { replicas: Vec<MemberDefinition> },
     /// Returns `JoinCatalog`.
@@ -37,8 +42,12 @@ pub enum AdminRequest {
     /// Gives up the acknowledged updates that are still missing after a restore or a loss, so that final answers
     /// resume. Returns `Done`.
     AcceptLoss,
-    /// Catches up with every reachable member, and starts a snapshot. Returns `BackupStarted`.
-    BeginBackup,
+    /// Starts a snapshot with every update that has been acknowledged. If some may be missing, it fails with `LAGGING`,
+    /// or with `allow_incomplete` marks the header. Returns `BackupStarted`.
+    BeginBackup {
+        #[serde(default)]
+        allow_incomplete: bool,
+    },
     /// Returns `BackupChunks`. `chunk_index` is the number of chunks that the client has received.
     ReadBackup { backup_id: u64, chunk_index: u64 },
     /// Commits packed updates, each in one batch with the acknowledgements of the events that it fires by itself, so
@@ -216,4 +225,6 @@ pub struct Explanation {
     pub missing_slots: Vec<u32>,
     /// For a closed key, the streams whose watermarks have not reached its close timestamp.
     pub waiting_for: Vec<SealBlocker>,
+    /// Whether the key is closed, and waits for `AcceptLoss` after a restore.
+    pub is_held: bool,
 }

@@ -3,13 +3,12 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::ensure;
 use indicatif::HumanBytes;
 use latchdb_replica::BackupHeader;
 use latchdb_storage::create_backup_file;
 
 use crate::connection::ConnectionArguments;
-use crate::download::{Download, warn_about_unreachable_replicas};
+use crate::download::{CompletenessArguments, Download};
 use crate::output_file::OutputFile;
 
 #[derive(clap::Args)]
@@ -18,22 +17,16 @@ pub struct Arguments {
     connection: ConnectionArguments,
     /// The file to create.
     output_file: PathBuf,
-    /// Fail instead of warning if a replica is unreachable.
-    #[arg(long)]
-    require_all_replicas: bool,
+    #[command(flatten)]
+    completeness: CompletenessArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let path = &arguments.output_file;
     let output_file = OutputFile::new(path)?;
     let mut writer = create_backup_file(output_file.get_partial_path())?;
-    let mut download = Download::request_snapshot(arguments.connection.open_connection()?)?;
-    let BackupHeader { key_count, source, unreachable, .. } = BackupHeader::decode(&download.header.0)?;
-    ensure!(
-        unreachable.is_empty() || !arguments.require_all_replicas,
-        "no backup was written, because {source} cannot reach {}",
-        unreachable.join(", ")
-    );
+    let mut download = Download::request_snapshot(arguments.connection.open_connection()?, arguments.completeness)?;
+    let BackupHeader { key_count, source, .. } = arguments.completeness.decode_header(&download.header.0)?;
     writer.write_chunk(&download.header.0)?;
     while let Some(chunk) = download.read_chunk()? {
         writer.write_chunk(&chunk)?;
@@ -42,6 +35,5 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     output_file.publish_file()?;
     let size = HumanBytes(std::fs::metadata(path)?.len());
     println!("Wrote {key_count} keys from {source} to {} ({size}).", path.display());
-    warn_about_unreachable_replicas(&unreachable);
     Ok(ExitCode::SUCCESS)
 }

@@ -2,19 +2,36 @@
 
 use std::collections::VecDeque;
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use latchdb_command::ErrorCode;
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
+use latchdb_replica::BackupHeader;
 
 use crate::connection::{Connection, build_response_error};
 
-pub fn warn_about_unreachable_replicas(names: &[String]) {
-    if !names.is_empty() {
-        eprintln!(
-            "warning: the snapshot may lack updates that these unreachable replicas had acknowledged: {}",
-            names.join(", ")
-        );
+#[derive(Clone, Copy, clap::Args)]
+pub struct CompletenessArguments {
+    /// If acknowledged updates may be missing, mark the result as incomplete instead of failing.
+    #[arg(long)]
+    allow_incomplete: bool,
+}
+
+impl CompletenessArguments {
+    /// Fails if the snapshot is incomplete, unless that is allowed.
+    pub fn decode_header(self, chunk: &[u8]) -> anyhow::Result<BackupHeader> {
+        let header = BackupHeader::decode(chunk)?;
+        if let Some(description) = describe_omission(&header) {
+            ensure!(self.allow_incomplete, "{description}: pass --allow-incomplete to use it");
+            eprintln!("warning: {description}");
+        }
+        Ok(header)
     }
+}
+
+pub fn describe_omission(header: &BackupHeader) -> Option<String> {
+    let reason = header.omission.as_ref()?;
+    Some(format!("the snapshot is marked as incomplete, and may lack acknowledged updates ({reason})"))
 }
 
 /// A snapshot that a replica is serving.
@@ -29,10 +46,15 @@ pub struct Download {
 }
 
 impl Download {
-    pub fn request_snapshot(connection: Connection) -> anyhow::Result<Download> {
-        let (backup_id, header) = match connection.retry_request(&AdminRequest::BeginBackup)? {
-            AdminResponse::BackupStarted { backup_id, header } => (backup_id, header),
-            response => return Err(build_response_error(&response)),
+    pub fn request_snapshot(connection: Connection, completeness: CompletenessArguments) -> anyhow::Result<Download> {
+        let CompletenessArguments { allow_incomplete } = completeness;
+        let (backup_id, header) = match connection.retry_request(&AdminRequest::BeginBackup { allow_incomplete }) {
+            Ok(AdminResponse::BackupStarted { backup_id, header }) => (backup_id, header),
+            Ok(response) => return Err(build_response_error(&response)),
+            Err(error) if error.code == ErrorCode::Lagging && !allow_incomplete => {
+                bail!("nothing was written: {}. Try again later, or pass --allow-incomplete", error.message)
+            }
+            Err(error) => return Err(error.into()),
         };
         let style = ProgressStyle::with_template("{spinner} received {bytes} ({bytes_per_sec})")?;
         let (chunks, progress) = (VecDeque::new(), ProgressBar::new_spinner().with_style(style));

@@ -31,7 +31,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn format_explanation(explanation: &Explanation) -> String {
-    let Explanation { key, state, slot_count, missing_slots, waiting_for } = explanation;
+    let Explanation { key, state, slot_count, missing_slots, waiting_for, is_held } = explanation;
     let description = match (state.as_str(), slot_count) {
         ("not_sealable", _) => "never becomes final: its keyspace is not sealable.".to_owned(),
         ("open", Some(slot_count)) => format!(
@@ -40,6 +40,9 @@ fn format_explanation(explanation: &Explanation) -> String {
             format_ranges(missing_slots)
         ),
         ("open", None) => "is pending: this replica has not seen a SEAL for it.".to_owned(),
+        ("closed", _) if *is_held => {
+            "is pending: it is closed, but updates to it may be lost. Replay them, and run `latchdb replica accept-loss`.".to_owned()
+        }
         ("closed", _) => format!(
             "is pending: it is closed, but these streams may still carry an update to it.\n\n{}\n\
              Each must advance, or be closed by two of its holders.",

@@ -3,8 +3,11 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use latchdb_replica::BackupHeader;
 use latchdb_server::InitOptions;
+use latchdb_storage::open_backup_file;
 
+use crate::download::describe_omission;
 use crate::init::{DeploymentArguments, create_deployment};
 
 #[derive(clap::Args)]
@@ -16,6 +19,15 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let content = InitOptions { backup_file: Some(arguments.backup_file), ..InitOptions::default() };
-    create_deployment(&arguments.deployment, content)
+    let content = InitOptions { backup_file: Some(arguments.backup_file.clone()), ..InitOptions::default() };
+    let exit_code = create_deployment(&arguments.deployment, content)?;
+    let header = BackupHeader::decode(&open_backup_file(&arguments.backup_file)?.read_chunk()?.unwrap_or_default())?;
+    if let Some(description) = describe_omission(&header) {
+        eprintln!("warning: {description}");
+    }
+    println!(
+        "\nOnly the keys that were final in the backup are final. Send the updates since the backup again, and then run \
+         `latchdb replica accept-loss`."
+    );
+    Ok(exit_code)
 }

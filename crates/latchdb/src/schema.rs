@@ -34,6 +34,19 @@ enum Action {
         #[arg(long)]
         no_backfill: bool,
     },
+    /// Move every key and trigger of SOURCE to a new keyspace, and retire SOURCE. It is safe to interrupt and repeat.
+    Move {
+        source: String,
+        destination: String,
+        /// A schema file that defines DESTINATION.
+        #[arg(long, value_name = "FILE")]
+        schema: PathBuf,
+        /// Do not ask for confirmation.
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Reopen the SOURCE of an unfinished move, and retire its destination.
+    CancelMove { source: String },
     /// Irreversibly delete the data of a keyspace. Its keys then answer RETIRED.
     Retire {
         keyspace: String,
@@ -57,6 +70,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             schema: read_schema_file(&file)?,
             backfill: (backfill || no_backfill).then_some(backfill),
         },
+        Action::Move { source, destination, schema, yes } => {
+            let schema = read_schema_file(&schema)?;
+            if !yes {
+                let warning = format!(
+                    "keyspace {source:?} will accept no more updates, and applications must use {destination:?}"
+                );
+                require_confirmation(&warning, &source)?;
+            }
+            AdminRequest::MoveKeyspace { source, destination, schema }
+        }
+        Action::CancelMove { source } => AdminRequest::CancelMove { source },
         Action::Retire { keyspace, yes, discard_events } => {
             if !yes {
                 let warning =

@@ -149,7 +149,12 @@ async fn exports_and_restores_backup_of_version_1() {
     assert_eq!(sort_lines(&rows), EXPECTED_ROWS);
     let backup_file = Some(get_fixture_path("cluster.backup"));
     let options = ClusterOptions { backup_file, ..ClusterOptions::new(&["eu"], "") };
-    assert_content(&TestCluster::start(BINARY, &options).await).await;
+    let cluster = TestCluster::start(BINARY, &options).await;
+    // Keys that were final stay final during the hold.
+    let connection = RespConnection::open(&cluster, "eu-1").await;
+    assert_eq!(connection.run_command::<Vec<String>>(&format!("FINAL rounds:1 WAIT {WAIT_MS}")).await, ["ada", "bob"]);
+    run_against_cluster(&cluster, "replica accept-loss --yes").unwrap();
+    assert_content(&cluster).await;
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{
-    Answer, CommandError, ErrorCode, FinalValue, Frontier, Path, Query, QueryPacker, RegionId, ReplicaId,
+    Answer, CommandError, ErrorCode, FinalValue, Frontier, Path, Query, QueryPacker, RegionId, ReplicaId, Timestamp,
 };
 use latchdb_schema::{Schema, SchemaChange};
 use latchdb_store::{CATALOG_KEYSPACE, Store};
@@ -27,6 +27,10 @@ pub(crate) enum CatalogChange {
         frontier: Frontier,
     },
     AddReplicas(Vec<MemberDefinition>),
+    /// The first change of a restored cluster. See `Store::hold_finality`.
+    HoldFinality {
+        watermarks: Vec<Timestamp>,
+    },
 }
 
 #[derive(Debug, Default)]
@@ -184,6 +188,9 @@ impl Catalog {
                 added_members = self.add_members(added, store).into_iter().zip(groups).collect();
             }
             CatalogChange::AddReplicas(_) => {}
+            CatalogChange::HoldFinality { watermarks } => {
+                store.hold_finality(self.get_version() + 1, watermarks.clone())
+            }
         }
         self.changes.push(change);
         added_members

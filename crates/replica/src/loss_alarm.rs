@@ -1,4 +1,4 @@
-//! Reports streams whose logs two holders have lost.
+//! Reports the losses that hold final answers back: a restore, and streams whose logs two holders have lost.
 
 use std::collections::BTreeSet;
 
@@ -20,4 +20,14 @@ pub(crate) fn check_lost_logs(state: &ReplicatedState, alarms: &mut Alarms) {
         Vec::from_iter(origins).join(", ")
     );
     alarms.raise_alarm(ALARM, description);
+}
+
+pub(crate) fn check_restore_hold(state: &ReplicatedState, alarms: &mut Alarms) {
+    const RESTORE_ALARM: &str = "restore_not_accepted";
+    let description = "this cluster was restored, so updates since its backup may be lost. No further key becomes final: \
+                       send those updates again, and then run `latchdb replica accept-loss`";
+    match state.get_store().get_hold_release_key() {
+        Some(_) => alarms.raise_alarm(RESTORE_ALARM, description.to_owned()),
+        None => alarms.clear_alarm(RESTORE_ALARM),
+    }
 }

@@ -22,7 +22,7 @@ use crate::forward::NOT_CONFIRMED;
 use crate::genesis::StartError;
 use crate::interface::{Input, Output, RequestId};
 use crate::join_catalog::JoinCatalog;
-use crate::loss_alarm::check_lost_logs;
+use crate::loss_alarm::{check_lost_logs, check_restore_hold};
 use crate::memory::check_memory;
 use crate::open_requests::Requester;
 use crate::operations::{Operations, describe_join};
@@ -97,7 +97,7 @@ impl Replica {
         let replica = Replica {
             updates: UpdatePipeline::new(&options.settings, ChaCha8Rng::from_rng(&mut random)),
             queries: QueryPipeline::new(options.settings.max_waiting_requests),
-            operations: Operations::new(ChaCha8Rng::from_rng(&mut random)),
+            operations: Operations::new(options.settings.memory_limit_bytes, ChaCha8Rng::from_rng(&mut random)),
             removals: Removals::new(ChaCha8Rng::from_rng(&mut random)),
             backups: BackupSource::new(options.genesis, ChaCha8Rng::from_rng(&mut random)),
             checkpointer: Checkpointer::new(&options.settings, ChaCha8Rng::from_rng(&mut random)),
@@ -247,7 +247,9 @@ impl Replica {
             AdminRequest::DeclareDestroyed { names } => {
                 return self.removals.submit_request(state, outbox, id, names, true);
             }
-            AdminRequest::BeginBackup => return self.backups.begin_backup(state.get_time(), outbox, id),
+            AdminRequest::BeginBackup { allow_incomplete } => {
+                return self.backups.begin_backup(state, outbox, id, allow_incomplete);
+            }
             AdminRequest::ReadBackup { backup_id, chunk_index } => {
                 return self.backups.read_backup(state.get_time(), outbox, id, backup_id, chunk_index);
             }
@@ -257,6 +259,8 @@ impl Replica {
             },
             AdminRequest::ApplySchema { .. }
             | AdminRequest::RetireKeyspace { .. }
+            | AdminRequest::MoveKeyspace { .. }
+            | AdminRequest::CancelMove { .. }
             | AdminRequest::AcceptLoss
             | AdminRequest::AddReplicas { .. } => {
                 return self.operations.submit_request(state, outbox, id, request);
@@ -314,11 +318,11 @@ impl Replica {
                     self.updates.forwarder.handle_reply(id, failures, frontier);
                 }
             }
+            PeerMessage::BackupLog(message) => self.backups.handle_message(state, outbox, source, message),
             PeerMessage::RequestReport { id, removed } => send_report(state, outbox, source, id, &removed),
             PeerMessage::Report { id, report } => {
                 self.operations.handle_report(source, id, &report);
                 self.removals.handle_report(state, source, id, &report);
-                self.backups.handle_report(state, source, id, &report);
             }
             PeerMessage::RequestStreams { id, old_event_check } => {
                 self.operations.handle_stream_request(state, outbox, &mut self.updates, source, id, old_event_check)
@@ -426,6 +430,7 @@ impl Replica {
         }
         self.checkpointer.run_timers(state, outbox);
         check_lost_logs(state, alarms);
+        check_restore_hold(state, alarms);
         if state.get_replicator().find_refusal() != Some(Refusal::LogFailed) {
             alarms.clear_alarm("log_failed");
         }

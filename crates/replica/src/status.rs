@@ -114,5 +114,13 @@ pub(crate) fn explain_key(state: &ReplicatedState, key: String) -> Result<Explan
         }
         KeyState::Final => ("final", Vec::new(), Vec::new()),
     };
-    Ok(Explanation { key, state: key_state.to_owned(), slot_count: report.slot_count, missing_slots, waiting_for })
+    let is_held = key_state == "closed" && state.get_store().get_hold_release_key().is_some();
+    Ok(Explanation {
+        key,
+        state: key_state.to_owned(),
+        slot_count: report.slot_count,
+        missing_slots,
+        waiting_for,
+        is_held,
+    })
 }

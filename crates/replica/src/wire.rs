@@ -4,6 +4,7 @@ use bytes::Bytes;
 use latchdb_command::{CommandError, Frontier, ReplicaId, StreamId};
 use latchdb_repair::DeltaMessage;
 use latchdb_replication::{Lane, Message};
+use latchdb_stream::{Batch, Descriptor};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::CatalogChange;
@@ -47,6 +48,7 @@ pub(crate) enum PeerMessage {
         frontier: Frontier,
     },
     Delta(DeltaMessage),
+    BackupLog(LogMessage),
     /// The digest of a replica that is idle at the frontier and catalog version that `position_hash` stands for.
     ReportDigest {
         position_hash: u128,
@@ -100,11 +102,39 @@ pub(crate) struct PeerReport {
     pub log_lengths: Frontier,
 }
 
+/// What the source of a backup exchanges with the other members.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum LogMessage {
+    RequestReport {
+        collector_id: u64,
+    },
+    Report {
+        collector_id: u64,
+        report: LogReport,
+    },
+    /// Asks for the logged batches of `stream` from `first_sequence` on, committed or not.
+    RequestBatches {
+        stream: StreamId,
+        first_sequence: u64,
+    },
+    Batches(Vec<Batch>),
+}
+
+/// What one member has. A member reports it also while it catches up.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LogReport {
+    pub incarnation: u64,
+    pub applied: Frontier,
+    pub logged: Frontier,
+    pub descriptors: Vec<Descriptor>,
+}
+
 impl PeerMessage {
     pub fn get_lane(&self) -> Lane {
         match self {
             PeerMessage::Replication(message) => message.get_lane(),
             PeerMessage::Delta(message) if message.is_bulk() => Lane::Repair,
+            PeerMessage::BackupLog(LogMessage::Batches(_)) => Lane::Repair,
             _ => Lane::Control,
         }
     }

@@ -50,6 +50,18 @@ impl Store {
         &self.keyspaces[Keyspaces::convert_schema_index(definition.index)]
     }
 
+    /// Returns the source and the destination of the unfinished move with the oldest source.
+    pub fn find_unfinished_move(&self) -> Option<(&Definition, &Definition)> {
+        let mut sources = self.keyspaces.iter_resident().filter(|keyspace| keyspace.definition.moved_to.is_some());
+        sources
+            .find_map(|source| Some((&source.definition, self.schema.find_move_destination(&source.definition.name)?)))
+    }
+
+    /// Whether a move makes this replica refuse updates to the keyspace.
+    pub fn is_keyspace_moving(&self, definition: &Definition) -> bool {
+        self.get_keyspace(definition).is_moving
+    }
+
     pub fn get_keyspace_memory_bytes(&self, definition: &Definition) -> u64 {
         self.get_keyspace(definition).get_memory_bytes() as u64
     }

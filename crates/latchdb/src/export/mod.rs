@@ -17,7 +17,7 @@ use latchdb_store::Store;
 use self::flatten::visit_rows;
 use self::writer::RowWriter;
 use crate::connection::ConnectionArguments;
-use crate::download::{Download, warn_about_unreachable_replicas};
+use crate::download::{CompletenessArguments, Download};
 use crate::output_file::OutputFile;
 use crate::row::Format;
 
@@ -37,6 +37,8 @@ pub struct Arguments {
     /// Export only this keyspace. Repeatable.
     #[arg(long = "keyspace", value_name = "NAME")]
     keyspaces: Vec<String>,
+    #[command(flatten)]
+    completeness: CompletenessArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -45,14 +47,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         None => arguments.format.unwrap_or(Format::Jsonl),
     };
     let output_file = arguments.output_file.as_deref().map(OutputFile::new).transpose()?;
-    let store = match &arguments.backup_file {
+    let (header, store) = match &arguments.backup_file {
         Some(path) => {
             let mut reader = open_backup_file(path)?;
-            load_store(&reader.read_chunk()?.unwrap_or_default(), || Ok(reader.read_chunk()?))?
+            let header = arguments.completeness.decode_header(&reader.read_chunk()?.unwrap_or_default())?;
+            load_store(header, || Ok(reader.read_chunk()?))?
         }
         None => {
-            let mut download = Download::request_snapshot(arguments.connection.open_connection()?)?;
-            load_store(&download.header.0.clone(), || download.read_chunk())?
+            let mut download =
+                Download::request_snapshot(arguments.connection.open_connection()?, arguments.completeness)?;
+            load_store(arguments.completeness.decode_header(&download.header.0)?, || download.read_chunk())?
         }
     };
     for name in &arguments.keyspaces {
@@ -62,12 +66,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Some(output_file) => {
             let file = File::create_new(output_file.get_partial_path()).context("cannot create the export")?;
             let row_count =
-                write_rows(&store, &arguments.keyspaces, format, &file).context("cannot write the export")?;
+                write_rows(&header, &store, &arguments.keyspaces, format, &file).context("cannot write the export")?;
             file.sync_all()?;
             output_file.publish_file()?;
             row_count
         }
-        None => match write_rows(&store, &arguments.keyspaces, format, io::stdout().lock()) {
+        None => match write_rows(&header, &store, &arguments.keyspaces, format, io::stdout().lock()) {
             // The reader of a pipe, such as `head`, may stop early.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(ExitCode::SUCCESS),
             result => result.context("cannot write the export")?,
@@ -77,20 +81,30 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn load_store(header: &[u8], mut read_chunk: impl FnMut() -> anyhow::Result<Option<Vec<u8>>>) -> anyhow::Result<Store> {
-    let header = BackupHeader::decode(header)?;
-    warn_about_unreachable_replicas(&header.unreachable);
+fn load_store(
+    header: BackupHeader,
+    mut read_chunk: impl FnMut() -> anyhow::Result<Option<Vec<u8>>>,
+) -> anyhow::Result<(BackupHeader, Store)> {
     let mut store = header.create_store()?;
     while let Some(chunk) = read_chunk()? {
         store.install_chunk(&chunk, RegionSet::ALL)?;
     }
     header.apply_finality(&mut store);
-    Ok(store)
+    Ok((header, store))
 }
 
 /// Writes the keyspaces `names`, or all of them, and returns the number of rows.
-fn write_rows(store: &Store, names: &[String], format: Format, output: impl Write) -> io::Result<u64> {
+fn write_rows(
+    header: &BackupHeader,
+    store: &Store,
+    names: &[String],
+    format: Format,
+    output: impl Write,
+) -> io::Result<u64> {
     let (mut writer, mut row_count) = (RowWriter::new(format, BufWriter::new(output))?, 0);
+    if header.omission.is_some() {
+        writer.write_incomplete_marker()?;
+    }
     let keyspaces = store.get_schema().get_keyspaces().iter();
     for keyspace in keyspaces.filter(|keyspace| names.is_empty() || names.contains(&keyspace.name)) {
         store.visit_keys(keyspace, |stored| {

@@ -7,12 +7,12 @@ use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
 
 use super::flatten::{Content, Row};
-use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL, Format, escape_formula, has_outer_white_space};
+use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL, Format, INCOMPLETE_STATE, escape_formula, has_outer_white_space};
 
 const CSV_COLUMNS: [&str; 7] = ["key", "path", "member", "index", "value", "state", "encoding"];
 
 /// A number is a decimal string, which a JSON reader with 53-bit integers cannot round.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct TextRow {
     key: String,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -91,13 +91,22 @@ impl<W: Write> RowWriter<W> {
     }
 
     pub fn write_row(&mut self, row: &Row<'_>) -> io::Result<()> {
+        let format = if matches!(self, RowWriter::Csv(_)) { Format::Csv } else { Format::Jsonl };
+        self.write_text_row(TextRow::new(row, format))
+    }
+
+    pub fn write_incomplete_marker(&mut self) -> io::Result<()> {
+        self.write_text_row(TextRow { state: INCOMPLETE_STATE, ..TextRow::default() })
+    }
+
+    fn write_text_row(&mut self, row: TextRow) -> io::Result<()> {
         match self {
             RowWriter::Jsonl(output) => {
-                serde_json::to_writer(&mut *output, &TextRow::new(row, Format::Jsonl))?;
+                serde_json::to_writer(&mut *output, &row)?;
                 output.write_all(b"\n")
             }
             RowWriter::Csv(writer) => {
-                let TextRow { key, path, member, index, value, state, encoding } = TextRow::new(row, Format::Csv);
+                let TextRow { key, path, member, index, value, state, encoding } = row;
                 let path = if path.is_empty() { None } else { Some(serde_json::to_string(&path)?) };
                 writer.serialize((key, path, member, index, value, state, encoding)).map_err(convert_csv_error)
             }

@@ -28,11 +28,13 @@ async fn backs_up_updates_that_another_region_has_just_acknowledged() {
     }
 
     run.partition_network(&["eu", "us"]).await;
-    let output = run_operator_command(&run.cluster, "eu-1", "backup partitioned.backup").await.unwrap();
-    assert!(output.contains("unreachable replicas had acknowledged: us-1, us-2, us-3"));
-    run_operator_command(&run.cluster, "eu-1", "backup strict.backup --require-all-replicas").await.unwrap_err();
-    let has_file = |name: &str| run.cluster.get_directory().join(name).exists();
-    assert!(has_file("partitioned.backup") && !has_file("strict.backup") && !has_file("strict.backup.partial"));
+    let output = run_operator_command(&run.cluster, "eu-1", "backup partitioned.backup --allow-incomplete").await;
+    assert!(output.unwrap().contains("the logs of us-1, us-2, us-3 are unreachable"));
+    run_operator_command(&run.cluster, "eu-1", "backup strict.backup --timeout-seconds 5").await.unwrap_err();
+    let entries = std::fs::read_dir(run.cluster.get_directory()).unwrap();
+    let names = Vec::from_iter(entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()));
+    let has_file = |part: &str| names.iter().any(|name| name.contains(part));
+    assert!(has_file("partitioned.backup") && !has_file("strict.backup") && !has_file(".partial"), "{names:?}");
     run.heal_and_check_history().await;
 }
 
@@ -68,6 +70,7 @@ async fn restores_cluster_that_keeps_guarantees_and_repairs_wiped_replica() {
         ..build_cluster_options(&["eu"], 3)
     };
     let run = Run::start_with_options(&options, |workload| workload.run_name = "restored".into()).await;
+    run_operator_command(&run.cluster, "us-1", "replica accept-loss --yes").await.unwrap();
     assert_ne!(run.cluster.open_deployment().unwrap().get_genesis().cluster_id, source_id);
     assert_eq!(run.cluster.get_status("us-1", false).await.unwrap().members.len(), 6);
     run.wait_until_repaired().await;
@@ -119,7 +122,7 @@ async fn restores_digest_and_repairs_wiped_replica_of_idle_cluster() {
 async fn cancels_scans_of_clients_that_vanish() {
     let cluster = TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], LEDGER_SCHEMA)).await;
     let client = cluster.connect_pinned_client("eu-1").await.unwrap();
-    let begin_backup = async || client.send_admin_request(AdminRequest::BeginBackup).await;
+    let begin_backup = async || client.send_admin_request(AdminRequest::BeginBackup { allow_incomplete: false }).await;
     let Ok(AdminResponse::BackupStarted { backup_id, .. }) = begin_backup().await else { panic!("no backup started") };
     begin_backup().await.unwrap();
     assert_eq!(begin_backup().await.unwrap_err().code, ErrorCode::Overloaded);
@@ -149,6 +152,7 @@ async fn restores_counters_into_fewer_regions() {
 
     let options = ClusterOptions { backup_file: Some(backup_file), ..build_cluster_options(&["eu"], 3) };
     let mut run = Run::start_with_options(&options, |_| {}).await;
+    run_operator_command(&run.cluster, "eu-1", "replica accept-loss --yes").await.unwrap();
     add_replicas(&mut run, "eu-1", "us", &[("us-1", "us-a"), ("us-2", "us-b"), ("us-3", "us-c")]).await;
     add_everywhere(&run.cluster, &["eu", "us"], 1).await;
     let rows = run_operator_command(&run.cluster, "us-2", "export --keyspace ledger --keyspace teams").await.unwrap();

@@ -4,14 +4,18 @@
 
 mod backup;
 mod command_line;
+#[path = "../common/mod.rs"]
+mod common;
 mod disk;
 mod feeds;
+mod key_move;
 mod lost_logs;
 mod membership;
 mod network;
 mod operator;
 mod process;
 mod random;
+mod recovery;
 mod removal;
 mod run;
 mod transfer;

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 use latchdb_command::admin::MemberDefinition;
-use latchdb_command::{ClusterId, Frontier, ReplicaId, Timestamp};
+use latchdb_command::{ClusterId, Frontier, RegionId, Timestamp};
 use latchdb_repair::SnapshotPosition;
-use latchdb_store::Store;
+use latchdb_store::{Delta, Store};
 use latchdb_stream::StreamState;
 use serde::{Deserialize, Serialize};
 
@@ -14,39 +14,68 @@ use crate::genesis::{Genesis, StartError};
 use crate::state::ReplicatedState;
 use crate::wire::encode_value;
 
-/// The version of the header that this release writes and reads.
-pub const BACKUP_VERSION: u32 = 1;
+/// The version of the header that this release writes. It also reads version 1.
+pub const BACKUP_VERSION: u32 = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BackupHeader {
     genesis: Genesis,
     catalog: Vec<CatalogChange>,
-    /// Whether the snapshot has a proposal for the change after `catalog`.
-    is_next_change_proposed: bool,
     max_timestamp: Timestamp,
-    finality_watermarks: (Timestamp, Vec<Timestamp>),
+    /// The finality watermark of each keyspace, by schema index.
+    watermarks: Vec<Timestamp>,
     pub key_count: u64,
     /// The replica that took the snapshot.
     pub source: String,
-    /// The members that did not report their frontier. Updates that they had acknowledged may be missing.
-    pub unreachable: Vec<String>,
+    /// Why the backup may lack an update that was acknowledged before it began, if it may.
+    pub omission: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct HeaderVersion1 {
+    genesis: Genesis,
+    catalog: Vec<CatalogChange>,
+    _is_next_change_proposed: bool,
+    max_timestamp: Timestamp,
+    global_watermark: Timestamp,
+    regional_watermarks: Vec<Timestamp>,
+    key_count: u64,
+    source: String,
+    unreachable_names: Vec<String>,
+}
+
+impl HeaderVersion1 {
+    fn upgrade_header(self) -> Result<BackupHeader, StartError> {
+        let HeaderVersion1 { genesis, catalog, max_timestamp, key_count, source, unreachable_names: names, .. } = self;
+        let omission = (!names.is_empty()).then(|| format!("the logs of {} are unreachable", names.join(", ")));
+        let header =
+            BackupHeader { genesis, catalog, max_timestamp, watermarks: Vec::new(), key_count, source, omission };
+        let mut store = header.create_store()?;
+        store.advance_finality(self.global_watermark, &self.regional_watermarks);
+        Ok(BackupHeader { watermarks: store.list_keyspace_watermarks(), ..header })
+    }
 }
 
 impl BackupHeader {
     /// Describes a snapshot that starts in the same turn.
-    pub(super) fn new(state: &mut ReplicatedState, genesis: &Genesis, unreachable: &[ReplicaId]) -> BackupHeader {
-        let is_next_change_proposed = state.is_next_change_proposed();
-        let get_name = |&replica: &ReplicaId| state.get_catalog().get_member(replica).name.clone();
+    pub(super) fn new(state: &ReplicatedState, genesis: &Genesis, omission: Option<String>) -> BackupHeader {
         BackupHeader {
             genesis: genesis.clone(),
             catalog: state.get_catalog().get_changes().to_vec(),
-            is_next_change_proposed,
             max_timestamp: state.get_table().get_max_timestamp(),
-            finality_watermarks: state.get_finality_watermarks(),
+            watermarks: state.get_store().list_keyspace_watermarks(),
             key_count: state.get_store().get_statistics().key_count,
-            source: get_name(&state.get_id()),
-            unreachable: unreachable.iter().map(get_name).collect(),
+            source: state.get_member_name(state.get_id()).to_owned(),
+            omission,
         }
+    }
+
+    /// Accounts for `deltas`, which `store` has not applied, and returns the keys that they change.
+    pub(super) fn include_deltas(&mut self, store: &Store, deltas: &[Delta<'_>]) -> Result<Store, StartError> {
+        let mut preview = self.create_store()?;
+        self.key_count += store.preview_deltas(deltas, &mut preview).map_err(|error| StartError(error.to_string()))?;
+        self.max_timestamp = deltas.iter().map(|delta| delta.timestamp).fold(self.max_timestamp, Timestamp::max);
+        Ok(preview)
     }
 
     pub(super) fn encode(&self) -> Bytes {
@@ -57,7 +86,12 @@ impl BackupHeader {
         let describe_error = |error| StartError(format!("the backup header is malformed: {error}"));
         match postcard::take_from_bytes(chunk).map_err(describe_error)? {
             (BACKUP_VERSION, remainder) => postcard::from_bytes(remainder).map_err(describe_error),
-            (version, _) => Err(StartError(format!("the backup has version {version}: expected {BACKUP_VERSION}"))),
+            (1, remainder) => {
+                postcard::from_bytes::<HeaderVersion1>(remainder).map_err(describe_error)?.upgrade_header()
+            }
+            (version, _) => {
+                Err(StartError(format!("the backup has version {version}: expected 1 to {BACKUP_VERSION}")))
+            }
         }
     }
 
@@ -72,7 +106,8 @@ impl BackupHeader {
 
     /// Makes those keys final that were final at the source.
     pub fn apply_finality(&self, store: &mut Store) {
-        store.advance_finality(self.finality_watermarks.0, &self.finality_watermarks.1);
+        store.hold_finality(self.catalog.len() as u32 + 1, self.watermarks.clone());
+        store.advance_finality(self.max_timestamp, &[self.max_timestamp; RegionId::LIMIT]);
     }
 
     /// Returns the genesis of a new cluster that can start from this backup. Its keyspaces keep their indexes, and its
@@ -100,15 +135,17 @@ impl BackupHeader {
             }
             change => change,
         };
-        // An undecided proposal would become final in the new cluster, and could add members of the old one.
-        let overruled = self.is_next_change_proposed.then_some(CatalogChange::Void);
+        // The watermark of a destroyed home region is infinite, and must not cover the keys that close from now on.
+        let watermarks = self.watermarks.iter().map(|&watermark| watermark.min(self.max_timestamp)).collect();
+        // This also overrules an undecided proposal for its version, which could add members of the old cluster.
+        let hold = CatalogChange::HoldFinality { watermarks };
         let (_, membership, _) = Catalog::load_genesis(genesis)?;
         let streams: Vec<_> = (membership.list_regions())
             .map(|region| StreamState::new_restored(&membership, region, self.max_timestamp))
             .collect();
         let visible = streams.iter().map(|stream| (stream.descriptor.stream, stream.sequence)).collect();
         Ok(encode_value(&CheckpointHeader {
-            catalog: self.catalog.iter().map(translate_change).chain(overruled).collect(),
+            catalog: self.catalog.iter().map(translate_change).chain([hold]).collect(),
             removed: Vec::new(),
             position: SnapshotPosition { streams, visible },
         }))

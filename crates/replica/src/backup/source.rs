@@ -1,23 +1,23 @@
-//! Serves a backup: catches up with every reachable member, then scans the store at the pace of the client's reads.
+//! Serves a backup: collects every acknowledged update, then scans the store at the pace of the client's reads.
 
 use latchdb_command::admin::{AdminResponse, Binary};
-use latchdb_command::{CommandError, ErrorCode, Frontier, ReplicaId};
+use latchdb_command::{CommandError, ErrorCode, ReplicaId};
 use latchdb_replication::{Micros, SECOND};
-use latchdb_store::{ScanId, SnapshotStep};
+use latchdb_store::{Delta, ScanId, SnapshotStep, Store};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::BackupHeader;
+use super::logs::{LogCollector, read_logged_batches};
 use crate::checkpoint::STEP_INTERVAL;
 use crate::genesis::Genesis;
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
-use crate::peer_reports::ReportCollector;
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
-use crate::wire::PeerReport;
+use crate::wire::{LogMessage, LogReport, PeerMessage};
 
-/// A member that has not reported by then counts as unreachable.
+/// A member that has not reported by then counts as unreachable, and undecided batches are read from the logs.
 const REPORT_TIMEOUT: Micros = 2 * SECOND;
 /// A scan whose client has not read for this long is cancelled.
 const IDLE_TIMEOUT: Micros = 10 * SECOND;
@@ -30,8 +30,8 @@ const MIN_BACKLOG_LIMIT_BYTES: u64 = 64 << 20;
 struct Preparation {
     id: RequestId,
     started_at: Micros,
-    collector: ReportCollector,
-    target: Frontier,
+    allow_incomplete: bool,
+    collector: LogCollector,
 }
 
 /// A `ReadBackup` request.
@@ -44,6 +44,8 @@ struct Read {
 struct Transfer {
     backup_id: u64,
     scan: ScanId,
+    /// The result of the undecided batches, until its snapshot is sent.
+    preview: Option<(Box<Store>, ScanId)>,
     sent_chunk_count: u64,
     read: Option<Read>,
     /// When the last read arrived or was answered.
@@ -63,32 +65,45 @@ impl BackupSource {
         BackupSource { genesis, preparations: Vec::new(), transfers: Vec::new(), next_step_at: 0, random }
     }
 
-    pub fn begin_backup(&mut self, now: Micros, outbox: &mut Outbox, id: RequestId) {
+    pub fn begin_backup(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        id: RequestId,
+        allow_incomplete: bool,
+    ) {
         if self.preparations.len() + self.transfers.len() >= MAX_BACKUP_COUNT {
             let message = format!("this replica is serving {MAX_BACKUP_COUNT} backups already");
             return outbox.send_admin_response(id, Err(CommandError::new(ErrorCode::Overloaded, message)));
         }
-        let collector = ReportCollector::new(&mut self.random, |report| report.frontier.is_some());
-        self.preparations.push(Preparation { id, started_at: now, collector, target: Frontier::default() });
+        let collector = LogCollector::new(state, self.random.random());
+        self.preparations.push(Preparation { id, started_at: state.get_time(), allow_incomplete, collector });
     }
 
-    pub fn handle_report(
+    pub fn handle_message(
         &mut self,
         state: &mut ReplicatedState,
+        outbox: &mut Outbox,
         source: ReplicaId,
-        collector_id: u64,
-        report: &PeerReport,
+        message: LogMessage,
     ) {
-        for preparation in &mut self.preparations {
-            if preparation.collector.is_expected(source, collector_id, report)
-                && let Some(frontier) = &report.frontier
-                && state.get_membership().is_valid_frontier(frontier)
-            {
-                preparation.collector.handle_report(source, collector_id, report);
-                preparation.target.join(frontier);
-                state.handle_frontier(source, frontier);
+        let mut collectors = self.preparations.iter_mut().map(|preparation| &mut preparation.collector);
+        let reply = match message {
+            LogMessage::RequestReport { collector_id } => {
+                LogMessage::Report { collector_id, report: LogReport::new(state) }
             }
-        }
+            LogMessage::RequestBatches { stream, first_sequence } => {
+                LogMessage::Batches(read_logged_batches(state, stream, first_sequence))
+            }
+            LogMessage::Report { collector_id, report } => {
+                if let Some(collector) = collectors.find(|collector| collector.get_id() == collector_id) {
+                    collector.handle_report(state, source, report);
+                }
+                return;
+            }
+            LogMessage::Batches(batches) => return collectors.for_each(|collector| collector.handle_batches(&batches)),
+        };
+        outbox.send_message(state, source, PeerMessage::BackupLog(reply));
     }
 
     pub fn read_backup(&mut self, now: Micros, outbox: &mut Outbox, id: RequestId, backup_id: u64, chunk_index: u64) {
@@ -108,20 +123,23 @@ impl BackupSource {
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         for mut preparation in std::mem::take(&mut self.preparations) {
-            let missing_peers = preparation.collector.list_missing_peers(state);
-            if (missing_peers.is_empty() || state.get_time() >= preparation.started_at + REPORT_TIMEOUT)
-                && state.get_replicator().is_serving()
-                && state.get_table().dominates(&preparation.target)
+            let (collector, elapsed) = (&mut preparation.collector, state.get_time() - preparation.started_at);
+            let is_expired = elapsed >= REQUEST_TIMEOUT;
+            collector.send_requests(state, outbox, elapsed >= REPORT_TIMEOUT);
+            if (collector.list_missing_members(state).is_empty() || elapsed >= REPORT_TIMEOUT)
+                && (collector.find_omission(state).is_none() || (is_expired && preparation.allow_incomplete))
                 && !state.is_installing()
                 // A restore activates every group at once, so the snapshot must hold the acknowledgements.
                 && !state.get_catalog().has_deferred_activations()
             {
-                self.begin_transfer(state, outbox, preparation.id, &missing_peers);
-            } else if state.get_time() >= preparation.started_at + REQUEST_TIMEOUT {
-                let error = CommandError::new(ErrorCode::Lagging, "this replica is behind its peers");
-                outbox.send_admin_response(preparation.id, Err(error));
+                outbox.send_admin_response(preparation.id, self.begin_transfer(state, collector));
+            } else if is_expired {
+                let message = match collector.find_omission(state).filter(|_| !preparation.allow_incomplete) {
+                    Some(reason) => format!("acknowledged updates may be missing, because {reason}"),
+                    None => "this replica is behind its peers".to_owned(),
+                };
+                outbox.send_admin_response(preparation.id, Err(CommandError::new(ErrorCode::Lagging, message)));
             } else {
-                preparation.collector.send_requests(state, outbox);
                 self.preparations.push(preparation);
             }
         }
@@ -131,15 +149,27 @@ impl BackupSource {
     fn begin_transfer(
         &mut self,
         state: &mut ReplicatedState,
-        outbox: &mut Outbox,
-        id: RequestId,
-        unreachable: &[ReplicaId],
-    ) {
-        let header = Binary(BackupHeader::new(state, &self.genesis, unreachable).encode());
+        collector: &LogCollector,
+    ) -> Result<AdminResponse, CommandError> {
+        let mut header = BackupHeader::new(state, &self.genesis, collector.find_omission(state));
+        let deltas = Vec::from_iter(collector.list_undecided_batches(state).0.into_iter().map(|batch| Delta {
+            region: state.get_membership().get_stream_region(batch.stream),
+            timestamp: batch.timestamp,
+            payload: &batch.payload,
+        }));
+        let mut preview = None;
+        if !deltas.is_empty() {
+            let mut store = header
+                .include_deltas(state.get_store(), &deltas)
+                .map_err(|error| CommandError::new_malformed(error.0))?;
+            let scan = store.begin_snapshot(0);
+            preview = Some((Box::new(store), scan));
+        }
         let (backup_id, (scan, _)) = (u64::from(self.random.random::<u32>()), state.begin_snapshot(0));
-        self.transfers.push(Transfer { backup_id, scan, sent_chunk_count: 0, read: None, active_at: state.get_time() });
-        tracing::info!(backup_id, "started a backup");
-        outbox.send_admin_response(id, Ok(AdminResponse::BackupStarted { backup_id, header }));
+        let active_at = state.get_time();
+        self.transfers.push(Transfer { backup_id, scan, preview, sent_chunk_count: 0, read: None, active_at });
+        tracing::info!(backup_id, undecided_batch_count = deltas.len(), "started a backup");
+        Ok(AdminResponse::BackupStarted { backup_id, header: Binary(header.encode()) })
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
@@ -158,7 +188,13 @@ impl Transfer {
     /// Returns whether the scan is still running.
     fn advance_scan(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> bool {
         let Some(read) = &mut self.read else { return true };
-        let step = state.poll_snapshot(self.scan);
+        let step = match self.preview.as_mut().map(|(preview, scan)| preview.poll_snapshot(*scan)) {
+            None | Some(SnapshotStep::Finished) => {
+                self.preview = None;
+                state.poll_snapshot(self.scan)
+            }
+            Some(step) => step,
+        };
         let is_finished = matches!(step, SnapshotStep::Finished);
         if let SnapshotStep::Chunk(chunk) = step {
             read.byte_count += chunk.len();

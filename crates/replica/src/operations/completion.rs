@@ -21,11 +21,13 @@ pub(super) struct Completion<'a> {
     pub updates: &'a mut UpdatePipeline,
 }
 
+pub(super) fn is_completing_member(state: &ReplicatedState) -> bool {
+    state.get_membership().list_members().next() == Some(state.get_id())
+}
+
 impl Completion<'_> {
     pub fn run_step(&mut self) -> Result<(), CommandError> {
-        if !self.task.poll_ready(self.state, self.outbox, self.updates)?
-            || self.state.get_membership().list_members().next() != Some(self.state.get_id())
-        {
+        if !self.task.poll_ready(self.state, self.outbox, self.updates)? || !is_completing_member(self.state) {
             return Ok(());
         }
         let group_indexes = self.state.get_store().list_marking_groups();

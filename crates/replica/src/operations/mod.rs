@@ -4,15 +4,18 @@
 
 mod barrier;
 mod completion;
+mod key_move;
 mod task;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, MemberDefinition};
-use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId};
+use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, ReplicaId, Update, UpdatePacker};
 use latchdb_replication::{Micros, SECOND};
 use latchdb_schema::{Schema, SchemaChange, SchemaError};
+use latchdb_store::MoveCursor;
 use rand_chacha::ChaCha8Rng;
 
 use self::completion::Completion;
+use self::key_move::{KeyMover, plan_move_cancellation};
 use self::task::Task;
 use crate::catalog::CatalogChange;
 use crate::interface::RequestId;
@@ -51,17 +54,27 @@ struct CatalogOperation {
     awaited_changes: Vec<SchemaChange>,
     /// Starts once the schema is final here. A peer answers only when it has this replica's catalog version.
     collector: Option<ReportCollector>,
+    move_cursor: MoveCursor,
+    memory_limit_bytes: Option<u64>,
 }
 
 pub(crate) struct Operations {
     running: Vec<CatalogOperation>,
     completion_task: Task,
+    key_mover: KeyMover,
+    memory_limit_bytes: Option<u64>,
     random: ChaCha8Rng,
 }
 
 impl Operations {
-    pub fn new(mut random: ChaCha8Rng) -> Operations {
-        Operations { running: Vec::new(), completion_task: Task::new(&mut random), random }
+    pub fn new(memory_limit_bytes: Option<u64>, mut random: ChaCha8Rng) -> Operations {
+        Operations {
+            running: Vec::new(),
+            completion_task: Task::new(&mut random),
+            key_mover: KeyMover::new(&mut random),
+            memory_limit_bytes,
+            random,
+        }
     }
 
     pub fn submit_request(
@@ -85,6 +98,8 @@ impl Operations {
             task: Task::new(&mut self.random),
             awaited_changes: Vec::new(),
             collector: None,
+            move_cursor: MoveCursor::default(),
+            memory_limit_bytes: self.memory_limit_bytes,
         });
     }
 
@@ -95,7 +110,10 @@ impl Operations {
     }
 
     fn iter_tasks(&mut self) -> impl Iterator<Item = &mut Task> {
-        self.running.iter_mut().map(|operation| &mut operation.task).chain([&mut self.completion_task])
+        self.running
+            .iter_mut()
+            .map(|operation| &mut operation.task)
+            .chain([&mut self.completion_task, &mut self.key_mover.task])
     }
 
     pub fn handle_stream_request(
@@ -131,6 +149,9 @@ impl Operations {
         }
         if let Err(error) = (Completion { task: &mut self.completion_task, state, outbox, updates }).run_step() {
             tracing::error!(%error, "cannot complete a schema change");
+        }
+        if let Err(error) = self.key_mover.run_step(state, outbox, updates) {
+            tracing::error!(%error, "cannot move a keyspace");
         }
         self.running.retain_mut(|operation| {
             let response = match operation.advance(state, outbox, updates, &mut self.random) {
@@ -216,6 +237,11 @@ impl CatalogOperation {
             AdminRequest::RetireKeyspace { keyspace, discard_events } => {
                 self.plan_retirement(state, outbox, keyspace.clone(), *discard_events)
             }
+            AdminRequest::MoveKeyspace { source, destination, schema } => {
+                let (source, destination, schema) = (source.clone(), destination.clone(), schema.clone());
+                self.plan_move(state, outbox, [&source, &destination], &schema)
+            }
+            AdminRequest::CancelMove { source } => plan_move_cancellation(state, source),
             AdminRequest::AcceptLoss => plan_loss_acceptance(state),
             _ => Ok(Step::Done),
         }
@@ -304,7 +330,10 @@ fn plan_loss_acceptance(state: &ReplicatedState) -> Result<Step, CommandError> {
         let message = "a stream with lost logs is not closed yet, which needs every member; repeat the request";
         return Ok(Step::Wait(CommandError::new(ErrorCode::Unknown, message)));
     }
-    Ok(Step::Done)
+    let Some(key) = state.get_store().get_hold_release_key() else { return Ok(Step::Done) };
+    let mut packer = UpdatePacker::default();
+    packer.push(&Update { key, path: Path::ROOT, operation: Operation::Fill { index: 0, value: b"" } })?;
+    Ok(Step::Submit(packer.finish()))
 }
 
 fn plan_additions(state: &ReplicatedState, replicas: &[MemberDefinition]) -> Result<Step, CommandError> {

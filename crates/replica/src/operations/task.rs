@@ -23,6 +23,8 @@ pub(super) struct Task {
     /// The version that this task has proposed, with the change and its description.
     proposal: Option<(u32, CatalogChange, Vec<String>)>,
     has_updates_in_flight: bool,
+    /// Whether some of the updates that were submitted last are not acknowledged.
+    pub have_updates_failed: bool,
     barrier: Option<Barrier>,
     /// The descriptions of the proposals that were decided.
     pub report: Vec<String>,
@@ -36,6 +38,7 @@ impl Task {
             next_step_at: 0,
             proposal: None,
             has_updates_in_flight: false,
+            have_updates_failed: false,
             barrier: None,
             report: Vec::new(),
         }
@@ -89,6 +92,7 @@ impl Task {
     pub fn handle_update_result(&mut self, now: Micros, task_id: u64, result: &Result<(), CommandError>) {
         if task_id == self.id {
             self.has_updates_in_flight = false;
+            self.have_updates_failed = result.is_err();
             if result.is_err() || self.proposal.is_some() {
                 self.next_step_at = draw_deadline(&mut self.random, now, RETRY_DELAY);
             }

@@ -7,7 +7,6 @@ use latchdb_repair::SnapshotPosition;
 use latchdb_store::{Epoch, ScanId, SnapshotStep, WatchId};
 
 use super::ReplicatedState;
-use crate::catalog::{format_catalog_key, is_key_filled};
 
 impl ReplicatedState {
     pub fn get_token(&mut self) -> Arc<SessionToken> {
@@ -53,10 +52,6 @@ impl ReplicatedState {
     /// See `Store::list_old_events`.
     pub fn list_old_events(&mut self, group_indexes: &[u32]) -> Option<PackedUpdates> {
         self.store.list_old_events(group_indexes)
-    }
-
-    pub fn is_next_change_proposed(&mut self) -> bool {
-        is_key_filled(&mut self.store, &format_catalog_key(self.catalog.get_version() + 1))
     }
 
     /// Does a step of the store's deferred work, and returns whether more remains.

@@ -74,10 +74,11 @@ impl Simulation {
     /// Returns the reason instead if the backup fails or is incomplete.
     fn take_backup(&mut self) -> Result<Result<Backup, String>, Violation> {
         let (node, requested_at) = (self.choose_victims(OutageExtent::Replica)[0], self.cluster.get_time());
-        let (backup_id, header) = match self.run_admin_request(node, AdminRequest::BeginBackup)? {
-            Ok(AdminResponse::BackupStarted { backup_id, header }) => (backup_id, header),
-            response => return Ok(Err(format!("{response:?}"))),
-        };
+        let (backup_id, header) =
+            match self.run_admin_request(node, AdminRequest::BeginBackup { allow_incomplete: false })? {
+                Ok(AdminResponse::BackupStarted { backup_id, header }) => (backup_id, header),
+                response => return Ok(Err(format!("{response:?}"))),
+            };
         let header = BackupHeader::decode(&header.0).map_err(|error| violation!("malformed_reply", "{error}"))?;
         let mut backup = Backup { requested_at, header, chunks: Vec::new() };
         loop {
@@ -88,7 +89,7 @@ impl Simulation {
             };
             backup.chunks.extend(chunks);
             if is_finished {
-                return Ok(match backup.header.unreachable.as_slice() {
+                return Ok(match backup.header.omission.as_slice() {
                     [] => Ok(backup),
                     names => Err(format!("the backup may lack updates of {names:?}")),
                 });

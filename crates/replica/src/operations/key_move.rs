@@ -1,0 +1,156 @@
+//! Moves the keys of a keyspace to a new one.
+//!
+//! A request only proposes `BeginMove`. The member that runs `Completion` then waits until it has applied every update
+//! to the source, copies the keys, and proposes `FinishMove`. After a restart it copies them again, which changes nothing.
+
+use std::ops::ControlFlow;
+
+use latchdb_command::{CommandError, ErrorCode, PackedUpdates, quote_bytes};
+use latchdb_schema::SchemaChange;
+use latchdb_store::MoveCursor;
+use rand_chacha::ChaCha8Rng;
+
+use super::completion::is_completing_member;
+use super::task::Task;
+use super::{CatalogOperation, OPERATION_TIMEOUT, Step, convert_schema_error, propose_schema_changes};
+use crate::catalog::CatalogChange;
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
+use crate::updates::UpdatePipeline;
+
+impl CatalogOperation {
+    /// Looks for every reason for a failure before the source stops accepting updates.
+    pub(super) fn plan_move(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        [source_name, destination_name]: [&str; 2],
+        schema_text: &str,
+    ) -> Result<Step, CommandError> {
+        let (store, schema) = (state.get_store(), state.get_store().get_schema());
+        let reject = |reason: String| {
+            Err(CommandError::new_malformed(format!("keyspace {source_name:?} cannot be moved: {reason}")))
+        };
+        let destination = schema.find_keyspace(destination_name.as_bytes());
+        if destination.is_some_and(|destination| destination.is_retired) {
+            return reject(format!(
+                "{destination_name:?} is retired, as after `schema cancel-move`, or if a key reached its cap or k when \
+                 the move began. Choose another name"
+            ));
+        }
+        let regions = (state.get_membership().list_regions().zip(state.get_catalog().get_regions()))
+            .filter(|&(region, _)| !state.get_membership().get_region_members(region).is_empty());
+        let regions = Vec::from_iter(regions.map(|(_, name)| name.clone()));
+        let change =
+            schema.plan_move(source_name, destination_name, schema_text, &regions).map_err(convert_schema_error)?;
+        if change.is_none() && !destination.is_some_and(|destination| store.is_keyspace_moving(destination)) {
+            return Ok(Step::Done);
+        }
+        if store.get_hold_release_key().is_some() {
+            return reject("its final keys would be pending until `replica accept-loss`: run that first".to_owned());
+        }
+        self.awaited_changes = vec![SchemaChange::FinishMove { source: source_name.to_owned(), copy_timestamp: 0 }];
+        let Some(change) = change else {
+            return Ok(self.await_completion(state, outbox, "the keyspace refuses updates, and its move"));
+        };
+        let mut planned = schema.clone();
+        planned.apply_change(&change).map_err(convert_schema_error)?;
+        let [source, destination] = [source_name, destination_name]
+            .map(|name| planned.find_keyspace(name.as_bytes()).expect("the move is planned"));
+        let required_bytes = store.get_statistics().memory_bytes + store.get_keyspace_memory_bytes(source);
+        if let Some(limit) = self.memory_limit_bytes.filter(|&limit| required_bytes > limit) {
+            return reject(format!(
+                "with the copy, it needs {required_bytes} bytes, and memory_limit_bytes is {limit}"
+            ));
+        }
+        let awaited_names = self.task.poll_barrier(state, outbox, None);
+        let wait = |reason: String| Ok(Step::Wait(CommandError::new(ErrorCode::Refused, reason)));
+        match (store.find_inconvertible_key(source, &destination.lattice_type, &mut self.move_cursor), awaited_names) {
+            (ControlFlow::Break(Some(key)), _) => reject(format!(
+                "key {} has reached a cap or k of {} or of {}, so it lacks or would lose event IDs or members",
+                quote_bytes(&key),
+                source.lattice_type,
+                destination.lattice_type
+            )),
+            (_, Some(names)) => wait(format!("a move needs these replicas: {names}. Start or remove them")),
+            // `KeyMover` checks every key, so this search need not reach the end of a large keyspace.
+            (ControlFlow::Continue(()), None) if state.get_time() + OPERATION_TIMEOUT / 2 < self.deadline => {
+                wait("the keys are being checked".to_owned())
+            }
+            _ => Ok(propose_schema_changes(vec![change])),
+        }
+    }
+}
+
+pub(super) fn plan_move_cancellation(state: &ReplicatedState, source: &str) -> Result<Step, CommandError> {
+    let schema = state.get_store().get_schema();
+    if schema.find_keyspace(source.as_bytes()).is_some_and(|keyspace| keyspace.moved_to.is_none()) {
+        return Ok(Step::Done);
+    }
+    if schema.find_move_destination(source).is_none() {
+        return Err(CommandError::new_malformed(format!("keyspace {source:?} has no unfinished move")));
+    }
+    Ok(propose_schema_changes(vec![SchemaChange::CancelMove { source: source.to_owned() }]))
+}
+
+/// The progress of the move to the keyspace with `destination_index`.
+#[derive(Default)]
+struct CopyProgress {
+    destination_index: u32,
+    check_cursor: MoveCursor,
+    copy_cursor: MoveCursor,
+    submitted_updates: Option<PackedUpdates>,
+}
+
+pub(super) struct KeyMover {
+    pub task: Task,
+    progress: CopyProgress,
+}
+
+impl KeyMover {
+    pub fn new(random: &mut ChaCha8Rng) -> KeyMover {
+        KeyMover { task: Task::new(random), progress: CopyProgress::default() }
+    }
+
+    pub fn run_step(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        updates: &mut UpdatePipeline,
+    ) -> Result<(), CommandError> {
+        if !self.task.poll_ready(state, outbox, updates)? || !is_completing_member(state) {
+            return Ok(());
+        }
+        let (store, progress) = (state.get_store(), &mut self.progress);
+        let Some((source, destination)) = store.find_unfinished_move() else { return Ok(()) };
+        if store.get_hold_release_key().is_some() || self.task.poll_barrier(state, outbox, None).is_some() {
+            return Ok(());
+        }
+        if progress.destination_index != destination.index {
+            *progress = CopyProgress { destination_index: destination.index, ..CopyProgress::default() };
+        }
+        let source_name = source.name.clone();
+        let change = match store.find_inconvertible_key(source, &destination.lattice_type, &mut progress.check_cursor) {
+            ControlFlow::Continue(()) => return Ok(()),
+            ControlFlow::Break(Some(key)) => {
+                tracing::warn!(key = quote_bytes(&key), "cancelling a move, because a key has reached its cap or k");
+                // The proposal can lose to another, and the next search must then find the key again.
+                progress.check_cursor = MoveCursor::default();
+                SchemaChange::CancelMove { source: source_name }
+            }
+            ControlFlow::Break(None) => {
+                if progress.submitted_updates.is_none() || !self.task.have_updates_failed {
+                    progress.submitted_updates =
+                        store.read_moved_keys(source, destination, &mut progress.copy_cursor)?;
+                }
+                if let Some(packed) = progress.submitted_updates.clone() {
+                    self.task.submit_updates(state, outbox, updates, packed);
+                    return Ok(());
+                }
+                SchemaChange::FinishMove { source: source_name, copy_timestamp: state.get_table().get_max_timestamp() }
+            }
+        };
+        self.task.propose_change(state, CatalogChange::Schema(vec![change]), Vec::new());
+        Ok(())
+    }
+}
