@@ -16,6 +16,7 @@ from conformance.python_driver import AsyncioDriver, BlockingDriver
 from conformance.resp_driver import Resp2Driver, Resp3Driver
 from conformance.rust_driver import RustDriver
 
+import latchdb
 from latchdb.errors import ERROR_TYPES
 from latchdb.testing import LocalCluster, start_cluster
 
@@ -78,6 +79,8 @@ class CaseRunner:
             arguments = ["--address", endpoint.replica.resp_address, "--ca-file", endpoint.ca_file]
             arguments += ["--token-file", str(get_token_file(self._cluster, "admin"))]
             self._cluster.run_command("schema", "retire", step["retire"], "--yes", *arguments)
+        elif "fill_window" in step:
+            self._send_increments(range(*step["fill_window"]))
         elif "comment" not in step and self._interface not in step.get("inexpressible_in", []):
             deadline = time.monotonic() + (TIMEOUT_SECONDS if step.get("until_expected") else 0)
             while (result := self._run_command(step)) != step["expected"]:
@@ -85,6 +88,12 @@ class CaseRunner:
                     return f"{json.dumps(step)} returned {json.dumps(result)}"
                 time.sleep(0.05)
         return None
+
+    def _send_increments(self, sequences: range) -> None:
+        writer = latchdb.Writer(int(str(self._variables["writer_id"])), "eu")
+        increments = [latchdb.Increment("shots:filler", dot=latchdb.Dot(writer, sequence)) for sequence in sequences]
+        with latchdb.Client(self._cluster.list_addresses("eu-1"), self._cluster.build_client_options()) as client:
+            client.submit_updates(increments)
 
     def _run_command(self, step: Step) -> object:
         """Returns the result without the parts that differ between runs."""
