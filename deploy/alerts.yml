@@ -89,7 +89,7 @@ groups:
         expr: increase(latchdb_digest_mismatches_total[15m]) > 0
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} differed from a peer at the same frontier. A client may have reused a dot."
+          summary: "{{ $labels.instance }} differed from a peer at the same frontier. One of the two is corrupt."
 
       - alert: LatchdbLogNotTruncated
         expr: latchdb_log_bytes > 1.5 * 2^30

@@ -1,5 +1,7 @@
 # Retries, hedges and dots in the client
 
+[Counter dots](counter-dots.md) later ended the reuse of sequences, and the benefit of hedging an increment.
+
 ## Problem
 
 A replica that dies silently must not move acknowledgement p99.9 beyond 100 ms. No retry may count an increment twice,
