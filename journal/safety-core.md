@@ -44,4 +44,4 @@ Wrong guesses:
   quorum of three still has an intact holder. The rule matters from two failed logs on, which is beyond the bounds, so
   only unit tests cover it.
 
-The storage model found two faults in the first version of the [two-copies predicate](two-copies.md).
+The storage model found four faults in the first version of the [two-copies predicate](two-copies.md).

@@ -32,17 +32,22 @@ exception, since a second record would count twice. It relies on the audit of it
 ## What the model check found
 
 The first predicate passed five scripted tests and 3,000 schedules. It let a batch keep a single log once a majority had
-checkpointed it. The storage model broke that twice:
+checkpointed it. The storage model broke it four times, the last two only within its larger bounds:
 
 | Counterexample | Fix |
 |---|---|
 | Ten steps with three replicas. Two replicas have applied different streams, and each passes its audit through a majority with the third. The third is wiped, and no checkpoint dominates. | The majority must also cover what every reporter has checkpointed, as in step 2 of truncation. |
 | Eleven steps with four. A wiped replica is part of the majority before it has caught up with the one that its old disk was in. | Only replicas that may report checkpoints for truncation count. |
+| Eleven steps with four. After one loss, a truncated batch has two checkpoints but no majority. After the next, the wiped replica catches up with peers that lack it, and that majority truncates another batch. | The audit also restores the majority, as far as replicas are reachable. |
+| Thirteen steps and three losses. The first counterexample again, for that restored majority. | The same fix |
 
-The guess that this case would need four disk losses was wrong: two suffice.
+The guess that the first case would need four disk losses was wrong: two suffice.
 
 ## Left open
 
+- In a partition, an audit passes with two copies and no majority, or its alarm would last for the whole partition. Losing
+  further disks before `check-restart` passes, which needs the heal, loses no update at once, but can still end as in the
+  third counterexample.
 - Until a region is noticed as unreachable, about 2 s, others still drop the updates that they have from it.
 - A repeated update can be the first one after its original is lost with a whole region. If its key was closed and not yet
   final, a replica that lags across the forced close could see the key final without it.

@@ -148,7 +148,9 @@ impl RedundancyMonitor {
             }
             // An unreachable region probably has its disks. The regular checkpoints cover its entries soon enough.
             if list_owned_regions(view).contains(region) {
-                has_single_copy |= missing.iter().any(|(_, copy)| !matches!(copy, MissingCopy::Close(_)));
+                has_single_copy |= missing
+                    .iter()
+                    .any(|(_, copy)| matches!(copy, MissingCopy::Batches { .. } | MissingCopy::Checkpoint));
                 for (writer, copy) in missing {
                     outbox.multicast_message(Vec::from_iter(writer), Message::RequestCopy(copy));
                 }

@@ -30,6 +30,8 @@ pub enum MissingCopy {
     },
     Close(Box<Close>),
     Checkpoint,
+    /// A checkpoint of truncated batches that have two copies, but have lost their majority.
+    MajorityCheckpoint,
 }
 
 /// The disks of one region that count. A member without a report is assumed to have nothing.
@@ -61,7 +63,7 @@ impl<'a> RegionDisks<'a> {
         RegionDisks { membership, table, region, reports }
     }
 
-    /// Returns the copies that `frontier` lacks, which are none exactly if it has two. Each comes with the reporter
+    /// Returns the copies that `frontier` lacks, which are none only if it has two. Each comes with the reporter
     /// that should write it, if there is one.
     ///
     /// Only the streams of `region` are considered, which may be another region whose own disks are lost. `frontier` is
@@ -92,6 +94,14 @@ impl<'a> RegionDisks<'a> {
                     self.select_writers(owners, None).into_iter().map(|writer| (writer, MissingCopy::Checkpoint)),
                 );
                 return missing;
+            }
+            if region == self.region {
+                let owners = self.list_checkpoint_owners(&joined, |gaps| gaps.unlogged);
+                missing.extend(
+                    self.complete_majority(owners)
+                        .into_iter()
+                        .map(|writer| (Some(writer), MissingCopy::MajorityCheckpoint)),
+                );
             }
         }
         let closes = states.filter_map(|(state, sequence)| state.close.filter(|close| close.length < sequence));
@@ -171,6 +181,20 @@ impl<'a> RegionDisks<'a> {
         owners.iter().any(|&owner| !self.membership.is_same_failure_group(owner, owners[0]))
     }
 
+    /// Returns the reporters that make `owners` a majority, or all that there are. Without it, successive disk losses
+    /// could leave a majority that lacks a truncated batch, and that truncates others.
+    fn complete_majority(&self, mut owners: Vec<ReplicaId>) -> Vec<ReplicaId> {
+        let owner_count = owners.len();
+        for reporter in self.reports.keys() {
+            if !owners.contains(reporter)
+                && !self.membership.is_majority(self.region, |member| owners.contains(&member))
+            {
+                owners.push(*reporter);
+            }
+        }
+        owners.split_off(owner_count)
+    }
+
     /// Returns one writer for each failure group that `owners` are short of two.
     fn select_writers(&self, mut owners: Vec<ReplicaId>, descriptor: Option<Descriptor>) -> Vec<Option<ReplicaId>> {
         let mut writers = Vec::new();
@@ -191,5 +215,35 @@ impl<'a> RegionDisks<'a> {
         let Some(descriptor) = descriptor else { return candidates.first().copied() };
         let holder = descriptor.list_replicas().into_iter().find(|holder| candidates.contains(holder));
         holder.or_else(|| Some(candidates[descriptor.stream.0.checked_rem(candidates.len() as u64)? as usize]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_command::RegionSet;
+
+    use super::*;
+    use crate::table::StreamState;
+
+    #[test]
+    fn truncated_batch_needs_two_checkpoints_and_then_a_majority() {
+        let mut membership = Membership::default();
+        let members = ["a", "b", "c", "d", "e"].map(|group| membership.add_member(RegionId(0), group));
+        let mut table = StreamTable::new(&membership, 1);
+        table.adopt_streams(&[StreamState::new_restored(&membership, RegionId(0), 5)], RegionSet::ALL);
+        let find_missing_copies = |owner_count: u16, reporter_count: usize| {
+            let build_report = |&member: &ReplicaId| {
+                let checkpoint = if member.0 < owner_count { table.get_frontier() } else { Frontier::default() };
+                (member, DiskReport { checkpoint, is_voter: true, log: BTreeMap::new() })
+            };
+            let reports = members[..reporter_count].iter().map(build_report).collect();
+            RegionDisks::new(&membership, &table, RegionId(0), reports)
+                .find_missing_copies(RegionId(0), &table.get_frontier())
+        };
+        assert_eq!(find_missing_copies(1, 1), [(None, MissingCopy::Checkpoint)]);
+        assert_eq!(find_missing_copies(1, 5), [(Some(members[1]), MissingCopy::Checkpoint)]);
+        assert_eq!(find_missing_copies(2, 2), []);
+        assert_eq!(find_missing_copies(2, 5), [(Some(members[2]), MissingCopy::MajorityCheckpoint)]);
+        assert_eq!(find_missing_copies(3, 5), []);
     }
 }

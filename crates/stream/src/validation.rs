@@ -106,7 +106,7 @@ impl Membership {
                 self.is_valid_descriptor(descriptor) && self.is_known(*source)
             }
             MissingCopy::Close(close) => self.is_valid_close(close),
-            MissingCopy::Checkpoint => true,
+            MissingCopy::Checkpoint | MissingCopy::MajorityCheckpoint => true,
         }
     }
 

@@ -54,7 +54,7 @@ impl Replicator {
                     self.outbox.write_record(record);
                 }
             }
-            MissingCopy::Checkpoint => self.disk.request_checkpoint(&self.view),
+            MissingCopy::Checkpoint | MissingCopy::MajorityCheckpoint => self.disk.request_checkpoint(&self.view),
         }
     }
 }

@@ -32,6 +32,9 @@ struct Bounds {
     disk_loss_count: u8,
     /// Whether the steps of one truncation see the same checkpoints.
     is_truncation_atomic: bool,
+    /// Whether a disk is lost only after audits that every replica answered, as `check-restart` requires. Otherwise the
+    /// search ends with the last loss, and shows only that this loss destroyed nothing.
+    requires_all_reports: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -289,8 +292,7 @@ impl Model for StorageModel {
     }
 
     fn list_successors(&mut self, state: &State) -> Vec<(Self::Action, State)> {
-        // The search ends with the last disk loss.
-        if state.disk_loss_count == self.bounds.disk_loss_count.max(1) {
+        if !self.bounds.requires_all_reports && state.disk_loss_count == self.bounds.disk_loss_count.max(1) {
             return Vec::new();
         }
         let applied = state.replicas.map(|replica| self.replicas[replica].applied);
@@ -323,7 +325,13 @@ impl Model for StorageModel {
                     let missing = self.run_audit(state, applied[index], reporters);
                     steps.extend(missing.iter().flatten().map(|&(writer, input)| (*state, writer, input)));
                     let next = State { verified: state.verified | applied[index], ..*state };
-                    steps.extend(missing.is_empty().then_some((next, index, Input::PassAudit { reporters })));
+                    let is_sufficient = !self.bounds.requires_all_reports
+                        || reporters.count_ones() as usize == self.bounds.replica_count;
+                    steps.extend((missing.is_empty() && is_sufficient).then_some((
+                        next,
+                        index,
+                        Input::PassAudit { reporters },
+                    )));
                 }
             }
         }
@@ -353,10 +361,16 @@ const THREE_STREAMS: Bounds = Bounds {
     streams: &[[0, 1, 2], [1, 2, 0], [2, 0, 1]],
     disk_loss_count: 0,
     is_truncation_atomic: false,
+    requires_all_reports: false,
 };
 /// The holders of the second stream are a minority.
-const SPLIT_REGION: Bounds =
-    Bounds { replica_count: 4, streams: &[[0, 1, 2], [2, 3, 0]], disk_loss_count: 2, is_truncation_atomic: true };
+const SPLIT_REGION: Bounds = Bounds {
+    replica_count: 4,
+    streams: &[[0, 1, 2], [2, 3, 0]],
+    disk_loss_count: 2,
+    is_truncation_atomic: true,
+    requires_all_reports: false,
+};
 
 #[test]
 fn truncation_and_counter_adoption_are_safe() {
@@ -371,6 +385,17 @@ fn region_survives_each_disk_loss_that_follows_a_passed_audit() {
 #[test]
 fn three_streams_survive_successive_disk_losses() {
     assert_safe(StorageModel::new(Bounds { disk_loss_count: 2, is_truncation_atomic: true, ..THREE_STREAMS }, None));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn storage_is_safe_within_larger_bounds() {
+    for (bounds, disk_loss_count) in [(SPLIT_REGION, 3), (THREE_STREAMS, 2)] {
+        assert_safe(StorageModel::new(
+            Bounds { disk_loss_count, requires_all_reports: true, is_truncation_atomic: true, ..bounds },
+            None,
+        ));
+    }
 }
 
 #[test]
