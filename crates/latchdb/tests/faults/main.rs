@@ -19,3 +19,4 @@ mod recovery;
 mod removal;
 mod run;
 mod transfer;
+mod two_copies;
