@@ -58,6 +58,10 @@ pub struct Events {
     hash_sums: Slab<u64>,
 }
 
+pub(super) fn compute_partition(key: HashedName<'_>) -> usize {
+    (key.hash >> 32) as usize % PARTITION_COUNT
+}
+
 impl Events {
     pub fn get_table(&self) -> &KeyTable {
         &self.table
@@ -73,8 +77,10 @@ impl Events {
 
     /// Inserts `key`, which must be absent, as not fired.
     fn insert_key(&mut self, key: HashedName<'_>, epoch: Epoch) -> (EntryId, Location) {
-        self.partitions.resize_with(PARTITION_COUNT, Partition::default);
-        let partition = (key.hash >> 32) as usize % PARTITION_COUNT;
+        if self.partitions.is_empty() {
+            self.partitions.resize_with(PARTITION_COUNT, Partition::default);
+        }
+        let partition = compute_partition(key);
         let location = Location { partition, key_index: self.partitions[partition].key_count, event_index: None };
         self.partitions[partition].key_count += 1;
         let (id, value) = self.table.insert_entry(key, LOCATION_BYTES, epoch);

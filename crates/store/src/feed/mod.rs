@@ -16,11 +16,11 @@ use std::ops::Range;
 use acknowledgements::Acknowledgements;
 pub use activation::{InactiveGroup, MARK_PAYLOAD};
 pub use cursor::Cursor;
-use events::Location;
 pub use events::{Events, PARTITION_COUNT};
+use events::{Location, compute_partition};
 
 use crate::Epoch;
-use crate::table::{EntryId, HashedName};
+use crate::table::{EntryId, HashedName, PrefetchQueue};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EventState {
@@ -89,6 +89,14 @@ impl Feeds {
 
     pub fn get_feed(&self, group_index: u32) -> Feed<'_> {
         self.find_feed(group_index).expect("every group of the schema has a feed")
+    }
+
+    /// Queues the memory that `add_event` accesses for `key`.
+    #[inline(always)]
+    pub fn prefetch_event(&self, trigger_index: u32, key: HashedName<'_>, queue: &mut PrefetchQueue) {
+        let events = &self.triggers[trigger_index as usize].events;
+        queue.push_address(events.get_table().get_bucket_address(key));
+        queue.push_address(events.get_partition(compute_partition(key)).as_ptr_range().end.cast());
     }
 
     /// Records that the trigger has fired for `key`. Returns whether the event is new.

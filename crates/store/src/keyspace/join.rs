@@ -14,7 +14,7 @@ use crate::cell::Cell;
 use crate::feed::Feeds;
 use crate::scan::Scans;
 use crate::short_slice::copy_short_slice;
-use crate::table::{Entry, EntryId, HashedName};
+use crate::table::{Entry, EntryId, HashedName, PrefetchQueue};
 use crate::watch::{WatchId, Watches};
 
 /// Holds five columns of a typical counter, so that few entries are ever relocated.
@@ -44,6 +44,16 @@ impl Observers {
 }
 
 impl Keyspace {
+    /// Prefetches what the events of `targets` need if they fire.
+    #[inline(always)]
+    pub fn prefetch_events(&self, targets: &[Target<'_>], observers: &Observers) {
+        for trigger in &self.triggers {
+            let mut queue = PrefetchQueue::default();
+            targets.iter().for_each(|target| observers.feeds.prefetch_event(trigger.index, target.key, &mut queue));
+            queue.issue_prefetches();
+        }
+    }
+
     /// Adds each of `increments`, as `(column, amount)`, to its target. The keyspace has `Layout::Counter`.
     #[inline(never)]
     pub fn join_increments(
@@ -52,6 +62,7 @@ impl Keyspace {
         increments: impl Iterator<Item = (u8, u64)>,
         observers: &mut Observers,
     ) {
+        self.prefetch_events(targets, observers);
         self.modify_words(
             targets.iter().zip(increments),
             observers,
@@ -68,6 +79,7 @@ impl Keyspace {
         numbers: impl Iterator<Item = i64>,
         observers: &mut Observers,
     ) {
+        self.prefetch_events(targets, observers);
         let layout = self.layout;
         let raise_word =
             |word, number| Some(if layout.has_reached(word as i64, number) { word } else { number as u64 });
@@ -175,6 +187,9 @@ impl Keyspace {
         buffer: &mut Vec<u8>,
         observers: &mut Observers,
     ) -> Option<()> {
+        if matches!(self.layout, Layout::Counter | Layout::Cell) {
+            self.prefetch_events(targets, observers);
+        }
         let mut is_valid = true;
         match self.layout {
             Layout::Counter => self.modify_words(

@@ -176,3 +176,21 @@ fn retirement_and_concurrent_firing_do_not_both_succeed() {
         });
     }
 }
+
+#[test]
+fn schema_change_logs_as_much_after_many_others_and_survives_a_restart() {
+    let settings = Settings { checkpoint_interval_ms: 3_600_000, ..Settings::default() };
+    run_scripts(&[3], &settings, |script| {
+        let count_bytes =
+            |script: &Script| script.list_statuses().map(|status| status.counters.log_bytes_written).sum::<u64>();
+        let format_group = |index| format!("{index:064}");
+        let [first_bytes, second_bytes] = [0..50, 50..100].map(|indexes| {
+            let initial_bytes = count_bytes(script);
+            indexes.for_each(|index| script.run_admin_request(0, build_request(&format_group(index))).unwrap());
+            count_bytes(script) - initial_bytes
+        });
+        assert!(second_bytes < first_bytes * 5 / 4, "{first_bytes} bytes, and then {second_bytes}");
+        (0..3).for_each(|node| script.restart_node(node));
+        assert!((0..3).all(|node| find_activity(script, node, &format_group(99)).is_some()));
+    });
+}
