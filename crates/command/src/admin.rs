@@ -33,6 +33,9 @@ pub enum AdminRequest {
     CancelMove { source: String },
     /// Adds replicas, and any region that they name for the first time. Returns `Done`.
     AddReplicas { replicas: Vec<MemberDefinition> },
+    /// Lets this process vote on the start of its region. Returns `Done` once the region has started. Only `latchdb
+    /// bootstrap` may send it, because a region that starts twice has lost its data.
+    StartRegion,
     /// Returns `JoinCatalog`.
     GetJoinCatalog,
     /// Removes a replica that has stopped. Returns `Done` once two failure groups have logged the removal.

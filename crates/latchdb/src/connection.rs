@@ -69,7 +69,7 @@ impl Connection {
         Ok(Connection { client: runtime.block_on(Client::connect(options))?, runtime, timeout })
     }
 
-    fn open_without_retries(options: ClientOptions) -> anyhow::Result<Connection> {
+    pub fn open_without_retries(options: ClientOptions) -> anyhow::Result<Connection> {
         Connection::open(ClientOptions { max_retry_count: 0, is_hedging_enabled: false, ..options })
     }
 

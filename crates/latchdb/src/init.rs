@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use latchdb_server::{InitOptions, Topology, initialize_cluster};
 
+use crate::bootstrap::print_start_steps;
 use crate::schema::read_schema_file;
 
 #[derive(clap::Args)]
@@ -43,10 +44,7 @@ pub fn create_deployment(arguments: &DeploymentArguments, content: InitOptions) 
 
     let genesis = directory.get_genesis();
     println!("Created cluster {} with {} replicas.\n", genesis.cluster_id, genesis.members.len());
-    println!("Move each directory to its machine, and run `latchdb serve --config DIRECTORY` there:");
-    for member in &genesis.members {
-        println!("  {}", directory.get_replica_directory(&member.name).display());
-    }
+    print_start_steps(&arguments.output_directory, genesis.members.iter().map(|member| &member.name))?;
     if let Some(ca_path) = directory.get_ca_path() {
         println!("\nClients need the certificate {} and an access token:", ca_path.display());
         for (name, rights) in [

@@ -3,6 +3,7 @@
 mod allocator;
 mod backup;
 mod bench;
+mod bootstrap;
 mod check;
 mod cluster;
 mod confirmation;
@@ -44,6 +45,8 @@ enum Command {
     Init(init::Arguments),
     /// Run one replica.
     Serve(serve::Arguments),
+    /// Start a new cluster or region, once its replicas run on their machines.
+    Bootstrap(bootstrap::Arguments),
     /// Create an access token and print its secret.
     Token(token::Arguments),
     /// Print the state of a replica.
@@ -82,6 +85,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Cluster(arguments) => cluster::run_command(arguments),
         Command::Init(arguments) => init::run_command(arguments),
         Command::Serve(arguments) => serve::run_command(arguments),
+        Command::Bootstrap(arguments) => bootstrap::run_command(arguments),
         Command::Token(arguments) => token::run_command(arguments),
         Command::Status(arguments) => status::run_command(arguments),
         Command::Explain(arguments) => explain::run_command(arguments),

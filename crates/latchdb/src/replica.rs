@@ -10,6 +10,7 @@ use latchdb_client::{CommandError, ErrorCode};
 use latchdb_command::admin::{AdminRequest, AdminResponse, Status};
 use latchdb_server::{ClusterDirectory, JoinOptions, Topology, TopologyReplica};
 
+use crate::bootstrap::print_start_steps;
 use crate::confirmation::require_confirmation;
 use crate::connection::{Connection, ConnectionArguments, build_response_error, retry_until_timeout};
 
@@ -191,10 +192,7 @@ fn add_replicas(connection: &Connection, addition: &Addition) -> anyhow::Result<
         };
         directory.create_replica_directory(replica, &options)?;
     }
-    println!("Move each directory to its machine, and run `latchdb serve --config DIRECTORY` there:");
-    for replica in &topology.replicas {
-        println!("  {}", directory.get_replica_directory(&replica.name).display());
-    }
+    print_start_steps(&addition.cluster_directory, topology.replicas.iter().map(|replica| &replica.name))?;
     write_join_catalog(&directory, &catalog)?;
     Ok(topology.replicas)
 }

@@ -1,13 +1,10 @@
-//! A region that starts again from copies of its newly initialized data directories.
+//! A region that an operator starts a second time, on empty data directories.
 
 mod common;
 
-use std::sync::Arc;
-
 use common::{RespConnection, start_cluster};
 use latchdb_cluster::{WAIT_TIMEOUT, wait_until};
-use latchdb_replica::initialize_data_directory;
-use latchdb_storage::DiskFileSystem;
+use latchdb_command::admin::AdminRequest;
 
 const EU_NAMES: [&str; 3] = ["eu-1", "eu-2", "eu-3"];
 
@@ -19,15 +16,15 @@ async fn replicas_with_different_histories_refuse_each_other_and_raise_an_alarm(
     cluster.kill_replicas(&["eu"]).unwrap();
     cluster.partition_network(&["eu", "us"]).await.unwrap();
     let deployment = cluster.open_deployment().unwrap();
-    let data_directories = EU_NAMES.map(|name| deployment.get_data_directory(name));
-    for (name, directory) in EU_NAMES.iter().zip(&data_directories) {
-        std::fs::remove_dir_all(directory).unwrap();
-        let file_system = Arc::new(DiskFileSystem::open(directory).unwrap());
-        initialize_data_directory(file_system, deployment.get_genesis(), name, true).unwrap();
-    }
+    EU_NAMES.iter().for_each(|name| std::fs::remove_dir_all(deployment.get_data_directory(name)).unwrap());
     cluster.spawn_replicas(&["eu"]).await.unwrap();
     cluster.wait_until_responding(&["eu"], WAIT_TIMEOUT).await.unwrap();
     for name in EU_NAMES {
+        // The request fails until enough replicas have received it.
+        let _ = cluster.connect_pinned_client(name).await.unwrap().send_admin_request(AdminRequest::StartRegion).await;
+    }
+    for name in EU_NAMES {
+        cluster.wait_until_ready(&[name], WAIT_TIMEOUT).await.unwrap();
         RespConnection::open(&cluster, name).await.retry_update(&format!("MAX best:{name} 1")).await;
     }
 

@@ -22,6 +22,7 @@ mod operations;
 mod outbox;
 mod peer_reports;
 mod queries;
+mod region_start;
 mod removal;
 mod removal_marker;
 mod repair_host;

@@ -29,6 +29,7 @@ use crate::operations::{Operations, describe_join};
 use crate::outbox::Outbox;
 use crate::peer_reports::send_report;
 use crate::queries::QueryPipeline;
+use crate::region_start::{check_region_start, start_region};
 use crate::removal::Removals;
 use crate::repair_host::RepairHost;
 use crate::settings::Settings;
@@ -240,6 +241,7 @@ impl Replica {
             AdminRequest::Explain { key } => explain_key(state, key).map(AdminResponse::Explanation),
             AdminRequest::CreateWriter => return self.updates.writer_issuer.submit_request(id, state.get_time()),
             AdminRequest::GetSchema => Ok(AdminResponse::Schema(state.get_store().get_schema().format_toml())),
+            AdminRequest::StartRegion => start_region(state),
             AdminRequest::GetJoinCatalog => describe_join(state),
             AdminRequest::RemoveReplica { name } => {
                 return self.removals.submit_request(state, outbox, id, vec![name], false);
@@ -421,6 +423,7 @@ impl Replica {
         self.removals.run_timers(state, outbox);
         self.backups.run_timers(state, outbox);
         self.updates.memory_pressure = check_memory(state, alarms, self.settings.memory_limit_bytes);
+        check_region_start(state, alarms);
         self.deltas.run_timers(&mut RepairHost { state, outbox });
         self.auditor.run_timers(state, outbox, self.deltas.is_idle());
         // A replica that has caught up may be the second copy of batches that its disk had lost.

@@ -22,6 +22,8 @@ pub struct Config {
     pub genesis_file: PathBuf,
     /// The members and schema changes since genesis. The default is `join-catalog.bin`, if it exists.
     pub join_catalog_file: Option<PathBuf>,
+    /// If this file exists, the replica consumes it, and may then vote on the start of its region.
+    pub permit_file: Option<PathBuf>,
     /// The hashes and rights of the access tokens. Without it, every client has every right.
     pub tokens_file: Option<PathBuf>,
     pub listen: ListenConfig,
@@ -94,6 +96,7 @@ impl Config {
         }
         let mut paths = vec![&mut config.data_directory, &mut config.genesis_file];
         paths.extend(&mut config.join_catalog_file);
+        paths.extend(&mut config.permit_file);
         paths.extend(&mut config.tokens_file);
         if let Some(tls) = &mut config.peer_tls {
             paths.extend([&mut tls.ca_file, &mut tls.certificate_file, &mut tls.private_key_file]);

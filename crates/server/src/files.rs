@@ -1,9 +1,9 @@
 //! Reading and writing configuration files, with the path in every error.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use latchdb_storage::{DiskFileSystem, FileSystem};
@@ -73,6 +73,16 @@ pub(crate) fn create_empty_directory(path: &Path) -> Result<(), ServerError> {
         Ok(false) => Err(ServerError::from_file(path, "the directory is not empty")),
         Err(error) => Err(ServerError::from_file(path, error)),
     }
+}
+
+/// Returns the sorted paths of the entries, or none if the directory is absent.
+pub(crate) fn list_directory(path: &Path) -> Result<Vec<PathBuf>, ServerError> {
+    let mut paths = match fs::read_dir(path).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        result => result.map_err(|error| ServerError::from_file(path, error))?,
+    };
+    paths.sort();
+    Ok(paths)
 }
 
 pub(crate) fn sync_directory(path: &Path) -> Result<(), ServerError> {

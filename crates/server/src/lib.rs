@@ -31,5 +31,5 @@ pub use error::ServerError;
 pub use peer::WIRE_VERSION;
 pub use security::{ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile, add_token};
 pub use server::{ServeOptions, run_server};
-pub use setup::{ClusterDirectory, InitOptions, JoinOptions, Topology, TopologyReplica, initialize_cluster};
+pub use setup::{ClusterDirectory, InitOptions, JoinOptions, Permit, Topology, TopologyReplica, initialize_cluster};
 pub use system::raise_open_file_limit;

@@ -22,7 +22,7 @@ use crate::peer::{LANES, PeerSender, Transport, enlarge_receive_buffer, serve_pe
 use crate::resp::RespProtocol;
 use crate::security::Security;
 use crate::socket::BoundSocket;
-use crate::{Config, ServerError, files, memory, system};
+use crate::{Config, Permit, ServerError, files, memory, system};
 
 /// How long clients get to receive their last replies, and then peers their last messages.
 const CLIENT_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -113,6 +113,9 @@ impl Server {
         let join_catalog =
             config.join_catalog_file.as_ref().map_or(Ok(Vec::new()), |path| genesis_file.read_join_catalog(path))?;
         let genesis = genesis_file.genesis;
+        let permit = config.permit_file.as_deref().map_or(Ok(None), Permit::find)?;
+        let permit =
+            permit.filter(|permit| permit.cluster_id == genesis.cluster_id.to_string() && permit.name == config.name);
         let file_system = files::open_data_directory(&config.data_directory)?;
         let resp_socket = BoundSocket::bind("resp", config.listen.resp)?;
         let http_socket = BoundSocket::bind("http", config.listen.http)?;
@@ -124,13 +127,15 @@ impl Server {
             genesis: genesis.clone(),
             name: config.name.clone(),
             join_catalog,
-            is_founder: false,
+            is_founder: permit.is_some(),
             settings: memory::fit_settings(config.settings.clone(), memory::find_usable_bytes()),
             seed: rand::random(),
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_micros() as u64),
         };
         let parts = Replica::start(options, file_system, 0)
             .map_err(|error| ServerError::from_file(&config.data_directory, error))?;
+        // The data directory has recorded the permit, and the replica has not voted yet.
+        permit.iter().try_for_each(Permit::remove_file)?;
         let data_directory = parts.2.get_directory();
         let signals = Signals {
             terminate: register_signal(SignalKind::terminate())?,

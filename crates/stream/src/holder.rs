@@ -93,8 +93,9 @@ impl HeldStream {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct HeldStreams {
     streams: BTreeMap<StreamId, HeldStream>,
-    /// Whether the data directory comes from the initialization of its region. Without this rule, wiping three
-    /// directories would let their replicas close a genesis stream a second time.
+    /// Whether the operator has permitted this replica to start its region. Without this rule, wiping three directories
+    /// would let their replicas close a genesis stream a second time. The last of three votes needs no permit, as it
+    /// needs no log.
     may_vote_on_genesis: bool,
 }
 
@@ -139,8 +140,14 @@ impl HeldStreams {
         self.streams.get(&stream).is_some_and(HeldStream::is_fenced)
     }
 
+    pub fn permit_genesis_vote(&mut self) {
+        self.may_vote_on_genesis = true;
+    }
+
+    /// A holder that has accepted a value for a genesis stream has its log, and needs no new permit.
     pub fn is_acceptor(&self, descriptor: &Descriptor, is_forced: bool) -> bool {
-        is_forced || self.may_vote_on_genesis || !descriptor.is_genesis()
+        let has_accepted = || self.streams.get(&descriptor.stream).is_some_and(|held| held.accepted.is_some());
+        is_forced || self.may_vote_on_genesis || !descriptor.is_genesis() || has_accepted()
     }
 
     /// Whether a forced close forbids applying entries of `stream`.
@@ -346,7 +353,7 @@ impl HeldStreams {
         is_last_vote: bool,
     ) -> Option<Effect> {
         let stream = descriptor.stream;
-        if !(self.is_acceptor(descriptor, is_forced) && (state.is_log_working || (is_last_vote && !is_forced))) {
+        if !((self.is_acceptor(descriptor, is_forced) && state.is_log_working) || (is_last_vote && !is_forced)) {
             return Some(Effect::None);
         }
         let promised = self.get_promised_ballot(stream);

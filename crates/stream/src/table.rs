@@ -449,6 +449,12 @@ impl StreamTable {
         self.counted.list_counted_streams(region, scope).map(|(index, bounds)| (&self.streams[index], bounds))
     }
 
+    /// Returns the genesis stream of `region`, unless it is closed.
+    pub fn find_open_genesis(&self, region: RegionId) -> Option<Descriptor> {
+        let genesis = &self.streams[self.genesis_indexes[usize::from(region.0)]];
+        genesis.close.is_none().then_some(genesis.descriptor)
+    }
+
     /// Returns the regions of which this table has streams.
     pub fn list_regions(&self) -> impl Iterator<Item = RegionId> + use<> {
         (0..self.genesis_indexes.len() as u8).map(RegionId)

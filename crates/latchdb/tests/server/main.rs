@@ -1,5 +1,6 @@
 //! `latchdb init` and `latchdb serve`, through the RESP and HTTP listeners of real processes.
 
+mod bootstrap;
 mod browser;
 mod clients;
 #[path = "../common/mod.rs"]

@@ -57,6 +57,10 @@ impl ReplicatedState {
         self.replicator.remove_members(replicas);
     }
 
+    pub fn permit_genesis_vote(&mut self) {
+        self.replicator.permit_genesis_vote();
+    }
+
     pub fn begin_shutdown(&mut self) {
         self.replicator.begin_shutdown();
     }

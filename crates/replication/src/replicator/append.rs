@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use latchdb_command::StreamId;
-use latchdb_stream::Scope;
+use latchdb_stream::{Descriptor, Scope};
 
 use super::Replicator;
 use crate::clock::Micros;
@@ -16,6 +16,11 @@ pub enum Refusal {
     Leaving,
     #[error("this replica is catching up")]
     CatchingUp,
+    #[error(
+        "this region has not started. If it is new, run `latchdb bootstrap --cluster-directory DIRECTORY` with the \
+         output directory of `init` or `restore`. If it has lost every data directory, use `latchdb restore`"
+    )]
+    RegionNotStarted,
     #[error("no replica in another failure group of this region is reachable")]
     NoMirror,
     #[error("this region has only one failure group left; add replicas in other failure groups")]
@@ -31,6 +36,16 @@ impl Replicator {
         self.inbox.get_paused_regions().contains(self.view.region)
     }
 
+    /// Returns the genesis stream of this replica's region, until its `Close` has started the region.
+    pub fn find_open_genesis(&self) -> Option<Descriptor> {
+        self.view.table.find_open_genesis(self.view.region)
+    }
+
+    /// Sets `ReplicatorOptions::may_vote_on_genesis` for the rest of this incarnation.
+    pub fn permit_genesis_vote(&mut self) {
+        self.held.permit_genesis_vote();
+    }
+
     /// Returns why no batch with updates may be appended, if that is so.
     pub fn find_refusal(&self) -> Option<Refusal> {
         let view = &self.view;
@@ -40,6 +55,8 @@ impl Replicator {
             Some(Refusal::Leaving)
         } else if !self.catch_up.is_serving() || self.is_own_region_paused() {
             Some(Refusal::CatchingUp)
+        } else if self.find_open_genesis().is_some_and(|genesis| !self.held.is_acceptor(&genesis, false)) {
+            Some(Refusal::RegionNotStarted)
         } else if self.origin.is_unmirrored() {
             Some(Refusal::SingleFailureGroup)
         } else if !self.origin.has_mirror(view) {

@@ -3,10 +3,11 @@
 //! ```text
 //! genesis.json  ca.pem  tokens.toml
 //! secrets/{ca.key, admin.token, application.token, consumer.token, monitor.token}
+//! permits/NAME.toml
 //! replicas/NAME/{latchdb.toml, genesis.json, ca.pem, tokens.toml, replica.pem, replica.key, data/}
 //! ```
 //!
-//! A replica needs only its own directory, which refers to nothing outside itself.
+//! A replica needs only its own directory.
 
 use std::path::{Path, PathBuf};
 
@@ -14,7 +15,7 @@ use latchdb_command::ClusterId;
 use latchdb_replica::{Genesis, Settings, initialize_data_directory, validate_genesis};
 
 use super::restore::{restore_checkpoint, verify_backup};
-use super::{Topology, TopologyReplica, authority};
+use super::{Permit, Topology, TopologyReplica, authority};
 use crate::cluster_files::{create_genesis_file, encode_join_catalog, read_genesis};
 use crate::config::JOIN_CATALOG_FILE;
 use crate::files::{self, PUBLIC_MODE, SECRET_MODE};
@@ -27,6 +28,7 @@ const TOKENS_FILE: &str = "tokens.toml";
 const CERTIFICATE_FILE: &str = "replica.pem";
 const PRIVATE_KEY_FILE: &str = "replica.key";
 const DATA_DIRECTORY: &str = "data";
+const PERMITS_DIRECTORY: &str = "permits";
 const REPLICAS_DIRECTORY: &str = "replicas";
 const SECRETS_DIRECTORY: &str = "secrets";
 const CA_KEY_FILE: &str = "secrets/ca.key";
@@ -56,7 +58,7 @@ pub struct InitOptions {
 pub struct JoinOptions {
     /// See `StartOptions::join_catalog`.
     pub join_catalog: Vec<u8>,
-    /// Whether the replica's region is created together with it. See `initialize_data_directory`.
+    /// Whether the replica's region is created together with it. It then gets a [`Permit`].
     pub is_region_founder: bool,
     /// See `InitOptions::backup_file`. Only the initial members of a cluster have one.
     pub backup_file: Option<PathBuf>,
@@ -98,6 +100,11 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
     }
     files::sync_directory(output_directory)?;
     Ok(directory)
+}
+
+/// The path is relative to the cluster directory.
+fn get_permit_path(replica_name: &str) -> PathBuf {
+    Path::new(PERMITS_DIRECTORY).join(format!("{replica_name}.toml"))
 }
 
 impl ClusterDirectory {
@@ -147,6 +154,7 @@ impl ClusterDirectory {
             data_directory: DATA_DIRECTORY.into(),
             genesis_file: GENESIS_FILE.into(),
             join_catalog_file: has_join_catalog.then(|| JOIN_CATALOG_FILE.into()),
+            permit_file: options.is_region_founder.then(|| Path::new("../..").join(get_permit_path(&replica.name))),
             tokens_file: is_secure.then(|| TOKENS_FILE.into()),
             listen: replica.get_listen_config()?,
             peer_tls: is_secure.then(|| PeerTlsConfig {
@@ -172,10 +180,12 @@ impl ClusterDirectory {
             files::create_file(&path.join(JOIN_CATALOG_FILE), contents, PUBLIC_MODE)?;
         }
         let file_system = files::open_data_directory(&path.join(DATA_DIRECTORY))?;
-        let data_directory =
-            initialize_data_directory(file_system, &self.genesis, &replica.name, options.is_region_founder)?;
+        let data_directory = initialize_data_directory(file_system, &self.genesis, &replica.name, false)?;
         if let Some(backup_file) = &options.backup_file {
             restore_checkpoint(backup_file, &self.genesis, data_directory)?;
+        }
+        if options.is_region_founder {
+            self.create_permit(replica)?;
         }
         // The configuration is last, so that an incomplete directory cannot be served.
         files::create_toml_file(&path.join(CONFIG_FILE_NAME), &config)?;
@@ -187,12 +197,30 @@ impl ClusterDirectory {
     /// Writes `join_catalog` into each replica directory that is still here, and next to them for the others. Returns
     /// the path of that copy. A replica that loses its data finds only the peers that its genesis or this file names.
     pub fn update_join_catalogs(&self, join_catalog: &[u8]) -> Result<PathBuf, ServerError> {
-        let replicas_path = self.path.join(REPLICAS_DIRECTORY);
-        let replica_paths = std::fs::read_dir(replicas_path).into_iter().flatten().flatten().map(|entry| entry.path());
+        let replica_paths = files::list_directory(&self.path.join(REPLICAS_DIRECTORY))?.into_iter();
         for path in replica_paths.filter(|path| path.join(CONFIG_FILE_NAME).exists()).chain([self.path.clone()]) {
             files::replace_file(&path, JOIN_CATALOG_FILE, &encode_join_catalog(&self.genesis, join_catalog))?;
         }
         Ok(self.path.join(JOIN_CATALOG_FILE))
+    }
+
+    /// Returns the permits that have not been consumed, ordered by replica name.
+    pub fn list_permits(&self) -> Result<Vec<Permit>, ServerError> {
+        let mut paths = files::list_directory(&self.path.join(PERMITS_DIRECTORY))?;
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == "toml"));
+        paths.iter().filter_map(|path| Permit::find(path).transpose()).collect()
+    }
+
+    fn create_permit(&self, replica: &TopologyReplica) -> Result<(), ServerError> {
+        let TopologyReplica { name, region, resp_address, .. } = replica.clone();
+        let (path, cluster_id) = (self.path.join(get_permit_path(&name)), self.genesis.cluster_id.to_string());
+        let (permit, directory) =
+            (Permit { path, cluster_id, name, region, resp_address }, self.path.join(PERMITS_DIRECTORY));
+        std::fs::create_dir_all(&directory).map_err(|error| ServerError::from_file(&directory, error))?;
+        // A repeated `replica add` writes the directory of a moved replica again.
+        permit.remove_file()?;
+        files::create_toml_file(&permit.path, &permit)?;
+        [&directory, &self.path].into_iter().try_for_each(|path| files::sync_directory(path))
     }
 
     fn create_secrets(&self) -> Result<(), ServerError> {

@@ -1,0 +1,81 @@
+//! `latchdb bootstrap`: starts the new regions whose replicas run away from the cluster directory.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use latchdb_client::{AdminRequest, ClientOptions, CommandError, ErrorCode};
+use latchdb_server::{ClusterDirectory, Permit};
+
+use crate::connection::{Connection, retry_until_timeout};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The output directory of `latchdb init` or `latchdb restore`
+    #[arg(long, value_name = "DIRECTORY")]
+    cluster_directory: PathBuf,
+    /// How long to wait for each region
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=86_400))]
+    timeout_seconds: u64,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let directory = ClusterDirectory::open(&arguments.cluster_directory)?;
+    let (ca_path, token_path) = (directory.get_ca_path(), directory.get_token_path("admin"));
+    let mut regions = BTreeMap::<_, Vec<_>>::new();
+    for permit in directory.list_permits()? {
+        let options = ClientOptions::new([&permit.resp_address])
+            .load_credentials(ca_path.as_deref(), ca_path.is_some().then_some(&token_path))?;
+        regions.entry(permit.region.clone()).or_default().push((permit, options));
+    }
+    if regions.is_empty() {
+        println!(
+            "Every region has been started before, and none starts twice. If its data is lost, use `latchdb restore`."
+        );
+    }
+    for (region, replicas) in regions {
+        retry_until_timeout(Duration::from_secs(arguments.timeout_seconds), || start_region(&replicas))
+            .with_context(|| format!("region {region} has not started: start its replicas, and repeat this command"))?;
+        replicas.iter().try_for_each(|(permit, _)| permit.remove_file())?;
+        println!("Region {region} has started.");
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Sends every permit to its replica, and succeeds if one of them reports that the region has started.
+fn start_region(replicas: &[(Permit, ClientOptions)]) -> Result<(), CommandError> {
+    thread::scope(|scope| {
+        let threads =
+            Vec::from_iter(replicas.iter().map(|(permit, options)| scope.spawn(|| send_permit(permit, options))));
+        let mut reasons = Vec::new();
+        for ((permit, _), thread) in replicas.iter().zip(threads) {
+            let Err(error) = thread.join().expect("send_permit does not panic") else { return Ok(()) };
+            reasons.push(format!("{}: {error:#}", permit.name));
+        }
+        Err(CommandError::new(ErrorCode::Refused, reasons.join("; ")))
+    })
+}
+
+fn send_permit(permit: &Permit, options: &ClientOptions) -> anyhow::Result<()> {
+    let connection = Connection::open_without_retries(options.clone())?;
+    let (actual_id, Permit { cluster_id, resp_address, .. }) = (connection.get_status()?.cluster_id, permit);
+    ensure!(
+        actual_id == *cluster_id,
+        "resp_address {resp_address} leads to cluster {actual_id}: expected {cluster_id}"
+    );
+    Ok(connection.send_request(AdminRequest::StartRegion).map(drop)?)
+}
+
+/// Prints the steps that start the new replicas `names`.
+pub fn print_start_steps<'a>(cluster_directory: &Path, names: impl Iterator<Item = &'a String>) -> anyhow::Result<()> {
+    let directory = ClusterDirectory::open(cluster_directory)?;
+    println!("Move each directory to its machine, and run `latchdb serve --config DIRECTORY` there:");
+    names.for_each(|name| println!("  {}", directory.get_replica_directory(name).display()));
+    if !directory.list_permits()?.is_empty() {
+        println!("Then run this once, here:\n  latchdb bootstrap --cluster-directory {}", cluster_directory.display());
+    }
+    Ok(())
+}
