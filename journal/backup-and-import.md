@@ -43,3 +43,24 @@ and delivered it at the heal. The test now overflows that queue with long keys.
 
 One run, development build, three local replicas on a 32-core machine with a load average near 55, 2,000,000 tallies
 with sequential names: import 10.3 s, backup 1.3 s, CSV export from the backup 3.0 s.
+
+## A complete backup without every replica
+
+The first survey asked for applied frontiers. After a restart, no holder knows that a stream's last batch is committed, so
+nobody applies it until the `Close`, which needs all three holders. Every member answered, and the backup lacked an
+acknowledged update.
+
+| Option | Outcome |
+|---|---|
+| Wait until every logged batch is decided | Correct, but a backup fails whenever a stream cannot be closed, which is when one is most needed. |
+| Apply a batch that two holders have logged | Not built. It adds a second commit rule to the safety core for the sake of backups. |
+| Store the batches in the file | Not built. Restore streams chunks, and would have to load the whole store for each replica directory. |
+| Apply them to a copy of the keys that they name | Chosen. The copy's chunks join with the snapshot's, so readers of the file are unchanged. |
+
+Such a batch may also be unacknowledged. Its outcome was unknown to its client, so a backup may have it.
+
+A holder with no record of a stream looks like a secondary mirror that was never sent one. So a holder counts only if its
+log has the ID that the stream's descriptor names. A disk that was rolled back under the same ID is not detected.
+
+A second backup to the same name unlinked the first one's partial file, and the first then renamed the second's. Found by
+reading. Partial files now have unique names.

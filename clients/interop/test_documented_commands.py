@@ -218,6 +218,18 @@ def test_init_and_token_examples_write_the_documented_files(working_directory: P
         assert table in configuration
 
 
+def test_move_example_keeps_an_event(working_directory: Path) -> None:
+    schema_file = working_directory / "schema.toml"
+    schema_file.write_text('keyspaces.wins.type = "tally(100)"')
+    with start_cluster(schema_file, ["eu"]) as cluster, latchdb.Client(cluster.list_addresses()) as client:
+        client.tally_event("wins:ada", "match-1")
+        schema_file.write_text('keyspaces.wins_v2.type = "tally(500)"')
+        command = find_code_block("docs/operations.md", "latchdb schema move").strip()
+        address = cluster.list_addresses()[0]
+        output = run_script(f"export LATCHDB_ADDRESS={address}\n{command} --yes\nlatchdb export", working_directory)
+    assert '{"key":"wins_v2:ada","value":"1"' in output
+
+
 def test_backup_restore_and_export_examples_keep_an_update(cluster: LocalCluster, working_directory: Path) -> None:
     address = cluster.list_addresses()[0]
     assert_redis_transcript("> FILL rounds:7 0 ada\nOK", address.rpartition(":")[2], working_directory)

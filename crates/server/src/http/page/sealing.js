@@ -46,7 +46,7 @@ export function renderBlockers({ seal_blockers: blockers, members }) {
 }
 
 /** Returns the label, the color and the description of a key's state. */
-function describeKey({ state, slot_count, waiting_for }, disputedIndexes) {
+function describeKey({ state, slot_count, waiting_for, is_held }, disputedIndexes) {
   switch (state) {
     case "not_sealable":
       return ["Not sealable", "gray", "This key never becomes final, because its keyspace is not sealable."];
@@ -57,6 +57,7 @@ function describeKey({ state, slot_count, waiting_for }, disputedIndexes) {
         slot_count ? "The key closes when every slot has a value." : "This replica has not seen a SEAL.",
       ];
     case "closed":
+      if (is_held) return ["Closed", "amber", "Not final until an operator runs latchdb replica accept-loss."];
       return ["Closed", "amber", `Not final yet: ${countBlockers(waiting_for)} may still carry an update to it.`];
     default:
       return disputedIndexes.length > 0
