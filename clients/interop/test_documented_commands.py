@@ -257,7 +257,7 @@ def test_secure_deployment_serves_the_documented_connections(working_directory: 
     ports = iter(range(port, port + PORT_COUNT))
     topology = working_directory / "topology.toml"
     topology.write_text(re.sub(r"eu-\d\.example\.com:\d+", lambda _: f"localhost:{next(ports)}", topology.read_text()))
-    init, _, serve = find_code_block("docs/configuration.md", "latchdb init").splitlines()
+    init, _, serve, _, bootstrap = find_code_block("docs/configuration.md", "latchdb init").splitlines()
     run_script(init, working_directory)
     connect = {"eu-1.example.com": "localhost", "7379": port + 1}
     with contextlib.ExitStack() as stack:
@@ -267,6 +267,7 @@ def test_secure_deployment_serves_the_documented_connections(working_directory: 
             stack.callback(
                 stack.enter_context(subprocess.Popen([executable, *command[1:]], cwd=working_directory)).kill
             )
+        run_script(bootstrap, working_directory)
         variables = replace_substrings(find_code_block("docs/operations.md", "export LATCHDB_ADDRESS"), connect)
         wait_until_ready = "until latchdb replica check-restart; do sleep 0.1; done"
         status = run_script(f"{variables}{wait_until_ready} >&2\nlatchdb status --json", working_directory)
