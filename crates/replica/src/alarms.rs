@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 #[derive(Default)]
-pub(crate) struct Alarms {
+pub struct Alarms {
     /// The latest description of each kind of fault.
     descriptions: BTreeMap<&'static str, String>,
 }

@@ -36,6 +36,7 @@ mod timing;
 mod updates;
 mod wire;
 
+pub use alarms::Alarms;
 pub use backup::{BACKUP_VERSION, BackupHeader};
 pub use catalog::validate_genesis;
 pub use disk::{CheckpointCommand, CheckpointWorker, DiskEvent, LogCommand, LogWorker};

@@ -1,10 +1,11 @@
 //! The certificates and tokens in effect, and their reload. Nothing here implements `Debug`.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, RwLock};
 
 use latchdb_command::{CommandError, ErrorCode};
+use latchdb_replica::Alarms;
 use rustls::ServerConfig;
 use time::OffsetDateTime;
 
@@ -27,7 +28,7 @@ pub(crate) struct Security {
     credentials: RwLock<Arc<Credentials>>,
     reload_count: AtomicU64,
     unrestricted_rights: Arc<Rights>,
-    alarms: Mutex<BTreeMap<&'static str, Option<String>>>,
+    alarms: Mutex<Alarms>,
 }
 
 /// An authenticated client.
@@ -106,13 +107,14 @@ impl Security {
         let mut expiries =
             credentials.peer_tls.iter().flat_map(|tls| &tls.expiries).chain(&credentials.client_expiries);
         self.update_alarm("certificate_expiry", expiries.find_map(|expiry| expiry.format_warning(now)));
-        self.alarms.lock().unwrap().values().flatten().cloned().collect()
+        self.alarms.lock().unwrap().list_descriptions()
     }
 
     fn update_alarm(&self, kind: &'static str, description: Option<String>) {
-        let previous = self.alarms.lock().unwrap().insert(kind, description.clone()).flatten();
-        if description.is_some() && description != previous {
-            tracing::error!(kind, description, "alarm");
+        let mut alarms = self.alarms.lock().unwrap();
+        match description {
+            Some(description) => alarms.raise_alarm(kind, description),
+            None => alarms.clear_alarm(kind),
         }
     }
 
