@@ -4,6 +4,8 @@ mod backfill;
 mod broadcast;
 mod closing;
 mod corruption;
+mod lost_logs;
+mod removal;
 mod repair;
 mod script;
 mod two_copies;

@@ -10,21 +10,25 @@ use super::script::{Script, run_scripts};
 use crate::cluster::{NodeIndex, StopKind};
 use crate::time::SECOND;
 
-fn write_scores(script: &mut Script, node: NodeIndex, key_count: usize) {
+pub fn write_scores(script: &mut Script, node: NodeIndex, key_count: usize) {
     let update = script.submit_scores(node, key_count);
     script.wait_for_acknowledgement(update);
 }
 
-fn stop_nodes(script: &mut Script, nodes: &[NodeIndex]) {
+pub fn stop_nodes(script: &mut Script, nodes: &[NodeIndex]) {
     nodes.iter().for_each(|&node| script.cluster.stop_process(node, StopKind::PowerLoss).unwrap());
 }
 
-fn start_nodes(script: &mut Script, nodes: &[NodeIndex]) {
+pub fn start_nodes(script: &mut Script, nodes: &[NodeIndex]) {
     nodes.iter().for_each(|&node| script.cluster.start_process(node, 0).unwrap());
 }
 
-fn wipe_disk(script: &mut Script, node: NodeIndex) {
+pub fn wipe_disk(script: &mut Script, node: NodeIndex) {
     script.cluster.damage_disk(node, |disk| *disk = Arc::new(MemoryFileSystem::new(0)));
+}
+
+pub fn count_loss_alarms(script: &Script) -> usize {
+    script.list_statuses().filter(|status| status.alarms.iter().any(|alarm| alarm.contains("accept-loss"))).count()
 }
 
 /// Restarts `nodes` together, so that nothing survives in their memory, and `victim` with an empty disk.
@@ -61,6 +65,9 @@ fn split_region_heals_after_both_disks_of_its_minority_were_replaced_in_turn() {
         }
         script.heal(minority, majority);
         script.wait_for_keys();
+        // Nothing was lost, so no operator has to accept a loss.
+        script.run_for(5 * SECOND);
+        assert_eq!(count_loss_alarms(script), 0);
     });
 }
 

@@ -1,0 +1,60 @@
+//! Removals of replicas that are unreachable, but still run.
+
+use latchdb_command::admin::AdminRequest;
+use latchdb_replica::Settings;
+
+use super::script::run_scripts;
+use super::two_copies::{start_nodes, stop_nodes, wipe_disk, write_scores};
+use crate::time::SECOND;
+
+#[test]
+fn removal_waits_for_every_replica_that_may_share_an_unknown_stream() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        // Cut off in turn, the two hold no stream that the others know of.
+        let majority = [1, 2, 3, 5];
+        script.cut(&[0], &[4]);
+        for node in [0, 4] {
+            script.cut(&[node], &majority);
+            script.run_for(5 * SECOND);
+        }
+        script.heal(&[0], &[4]);
+        script.wait_until(|script| script.get_status(0).refusal_reason.is_none());
+        write_scores(script, 0, 10);
+        let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
+        let refusal = script.run_admin_request(2, removal.clone()).unwrap_err();
+        assert!(refusal.message.starts_with("no answer came from n4,"), "{refusal}");
+
+        script.destroy_node(0);
+        script.heal(&[4], &majority);
+        script.wait_until(|script| script.run_admin_request(2, removal.clone()).is_ok());
+        script.destroy_node(4);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn empty_replica_copies_nothing_from_a_destroyed_region() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let destroyed = [3, 4, 5];
+        script.cut(&[0, 1, 2], &destroyed);
+        script.cluster.suspend_region_checks(1, true);
+        write_scores(script, 3, 10);
+        let declaration = AdminRequest::DeclareDestroyed { names: destroyed.map(|node| format!("n{node}")).to_vec() };
+        script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+        script.time_seal(0);
+
+        stop_nodes(script, &[0]);
+        wipe_disk(script, 0);
+        script.cut(&[0], &[1, 2]);
+        script.heal(&[0], &destroyed);
+        start_nodes(script, &[0]);
+        script.run_for(10 * SECOND);
+        let status = script.get_status(0);
+        assert!(status.counters.cross_region_bytes_received > 0);
+        assert_eq!(status.key_count, 0);
+
+        script.heal(&[0], &[1, 2]);
+        script.wait_until(|script| script.get_status(0).is_ready);
+        assert_eq!(script.get_status(0).key_count, script.get_status(1).key_count);
+    });
+}
