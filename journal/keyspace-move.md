@@ -18,3 +18,7 @@ final value from half of a key's pieces. Deferring the schema change would let l
 replicas. So the change applies at once and names a timestamp, and the destination opens when the watermark passes it.
 
 Counters are refused. A column is a sum of its region's increments, and joining a copied total does not commute with them.
+
+One run, development build, three local replicas on 32 cores with a load average near 15: 1,000,000 tallies with about
+175,000 acknowledgements moved in 12.9 s. The copy has one step of 4,096 entries in flight, and advances on the 20 ms timer,
+which probably sets that rate.
