@@ -1,9 +1,10 @@
 //! Writes point-in-time checkpoints while updates continue.
 
-use latchdb_command::{Frontier, ReplicaId};
+use latchdb_command::{Frontier, ReplicaId, Timestamp};
 use latchdb_repair::SnapshotPosition;
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{ScanId, SnapshotStep};
+use latchdb_stream::Batch;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
@@ -25,13 +26,26 @@ const KEYS_PER_INTERVAL: u64 = 6_000_000;
 const MAX_PENDING_COMMAND_COUNT: usize = 16;
 /// The delay of a checkpoint that truncation or durability is waiting for.
 const URGENT_DELAY: Micros = SECOND;
+/// A checkpoint has this much of the last batches of each region, which is half a second of a region at peak load.
+///
+/// Two checkpoints that are taken while batches are in flight can each have some that the other lacks, and counters cannot
+/// be merged from two such states. If the logs of that region are then destroyed, only these batches reconcile them.
+const RECENT_BYTES_PER_REGION: usize = 2 << 20;
 
-/// The first chunk of a checkpoint. The store's chunks follow.
+/// Starts the first chunk of a checkpoint, in which the recent batches may follow. The store's chunks come next.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct CheckpointHeader {
     pub catalog: Vec<CatalogChange>,
     pub removed: Vec<ReplicaId>,
     pub position: SnapshotPosition,
+}
+
+impl CheckpointHeader {
+    /// Returns the header and the recent batches in the first `chunk`.
+    pub fn decode(chunk: &[u8]) -> postcard::Result<(CheckpointHeader, Vec<Batch>)> {
+        let (header, remainder) = postcard::take_from_bytes(chunk)?;
+        Ok((header, if remainder.is_empty() { Vec::new() } else { postcard::from_bytes(remainder)? }))
+    }
 }
 
 struct RunningCheckpoint {
@@ -59,6 +73,8 @@ pub(crate) struct Checkpointer {
     checkpointed_version: u64,
     /// The number of keyspaces that were retired when the last checkpoint began.
     retired_keyspace_count: usize,
+    /// Batches up to this timestamp may have keys of those keyspaces.
+    retirement_timestamp: Timestamp,
     /// The size of the log records written since the last checkpoint began.
     log_growth: u64,
     checkpoint_count: u64,
@@ -75,6 +91,7 @@ impl Checkpointer {
             retry_at: 0,
             checkpointed_version: 0,
             retired_keyspace_count: 0,
+            retirement_timestamp: 0,
             log_growth: 0,
             checkpoint_count: 0,
             checkpoint_interval_ms: settings.checkpoint_interval_ms,
@@ -129,6 +146,7 @@ impl Checkpointer {
         if std::mem::replace(&mut self.retired_keyspace_count, retired_keyspace_count) != retired_keyspace_count {
             // The last checkpoint and the log have retired keys, and an idle log would never fill its segment.
             self.checkpointed_version = 0;
+            self.retirement_timestamp = state.get_table().get_max_timestamp();
             outbox.rotate_log_files(state.get_catalog());
         }
         let (scan, position) = state.begin_snapshot(0);
@@ -137,6 +155,8 @@ impl Checkpointer {
             removed: state.get_membership().list_removed(),
             position,
         };
+        let mut recent_batches = state.get_replicator().list_recent_batches(RECENT_BYTES_PER_REGION);
+        recent_batches.retain(|batch| batch.payload.is_empty() || batch.timestamp > self.retirement_timestamp);
         let running = self.running.insert(RunningCheckpoint {
             scan: Some(scan),
             frontier: state.get_table().get_frontier(),
@@ -146,7 +166,7 @@ impl Checkpointer {
             is_failed: false,
         });
         running.issue_command(outbox, CheckpointAction::Begin);
-        running.issue_command(outbox, CheckpointAction::Write(encode_value(&header).into()));
+        running.issue_command(outbox, CheckpointAction::Write(encode_value(&(header, recent_batches)).into()));
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {

@@ -80,8 +80,8 @@ impl Loader<'_> {
     /// Returns a state only if the whole checkpoint is intact, so that no part of a corrupt one is ever served.
     fn load_checkpoint(&self, file_system: Arc<dyn FileSystem>) -> Result<Option<ReplicatedState>, CheckpointError> {
         let Some(mut reader) = CheckpointReader::open(file_system)? else { return Ok(None) };
-        let header: CheckpointHeader =
-            postcard::from_bytes(&reader.read_chunk()?.unwrap_or_default()).map_err(build_mismatch_error)?;
+        let (header, recent_batches) =
+            CheckpointHeader::decode(&reader.read_chunk()?.unwrap_or_default()).map_err(build_mismatch_error)?;
         let mut state = self.create_state(&header.catalog).map_err(std::io::Error::other)?;
         if !header.position.is_valid(state.get_membership()) {
             return Err(build_mismatch_error("it names unknown replicas or streams"));
@@ -92,6 +92,7 @@ impl Loader<'_> {
             state.install_chunk(&chunk, RegionSet::ALL).map_err(build_mismatch_error)?;
         }
         state.finish_install(&header.position, RegionSet::ALL);
+        state.load_recent_batches(&recent_batches);
         state.handle_checkpoint(state.get_table().get_frontier());
         Ok(Some(state))
     }

@@ -95,6 +95,20 @@ impl BatchCache {
         }
     }
 
+    /// Returns the newest batches of each region, up to `limit_bytes` for each, in the order of their insertion.
+    pub fn list_newest_batches(&self, limit_bytes: usize) -> Vec<&Batch> {
+        let mut batches = Vec::new();
+        for queue in self.queues.values() {
+            let mut byte_count = 0;
+            batches.extend(queue.chunks.iter().flatten().rev().map(|cached| &cached.batch).take_while(|batch| {
+                byte_count += batch.get_size();
+                byte_count <= limit_bytes
+            }));
+        }
+        batches.reverse();
+        batches
+    }
+
     pub fn get_batch(&self, stream: StreamId, sequence: u64) -> Option<&Batch> {
         let index = self.streams.get(&stream)?;
         let queue = &self.queues[&index.region];

@@ -22,8 +22,9 @@ const CLOSE_TIMEOUT: Micros = 3 * SECOND;
 pub(crate) struct CatchUp {
     started_at: Micros,
     next_request_at: Micros,
-    /// The first frontier of each peer that is not yet dominated.
-    targets: BTreeMap<ReplicaId, Frontier>,
+    /// The first and the latest frontier of each peer, until either is dominated. The first is lower, unless the peer has
+    /// restarted since, and then its entries may exist nowhere any more.
+    targets: BTreeMap<ReplicaId, [Frontier; 2]>,
     matched: BTreeSet<ReplicaId>,
     heard_regions: RegionSet,
     caught_up_at: Option<Micros>,
@@ -74,9 +75,11 @@ impl CatchUp {
     /// `frontier` is from gossip that answers a request of this incarnation.
     pub fn record_frontier(&mut self, view: &ClusterView, peer: ReplicaId, frontier: Frontier) {
         let region = view.membership.get_region(peer);
-        if !self.is_heard(peer) && (region == view.region || !self.heard_regions.contains(region)) {
+        if let Some([_, latest]) = self.targets.get_mut(&peer) {
+            *latest = frontier;
+        } else if !self.is_heard(peer) && (region == view.region || !self.heard_regions.contains(region)) {
             self.heard_regions.insert(region);
-            self.targets.insert(peer, frontier);
+            self.targets.insert(peer, [frontier.clone(), frontier]);
         }
     }
 
@@ -99,14 +102,17 @@ impl CatchUp {
         } else {
             unheard.iter().any(|&peer| view.is_live(peer))
         };
-        if view.now >= self.next_request_at && !unheard.is_empty() {
+        let mut addressees = unheard;
+        addressees.extend(self.targets.keys().filter(|_| self.has_waited_for_peers(view.now)));
+        if view.now >= self.next_request_at && !addressees.is_empty() {
             self.next_request_at = view.now + REQUEST_INTERVAL;
             let mut request = build_gossip(view);
             request.reply_request = Some(view.status.incarnation);
-            outbox.multicast_message(unheard, Message::Gossip(request));
+            outbox.multicast_message(addressees, Message::Gossip(request));
         }
-        self.matched
-            .extend(self.targets.extract_if(.., |_, frontier| view.table.dominates(frontier)).map(|(peer, _)| peer));
+        let reached =
+            self.targets.extract_if(.., |_, frontiers| frontiers.iter().any(|target| view.table.dominates(target)));
+        self.matched.extend(reached.map(|(peer, _)| peer));
 
         if !is_waiting_for_peers
             && view.membership.spans_failure_groups(view.replica, |peer| self.matched.contains(&peer))

@@ -19,6 +19,8 @@ const RELAY_TIMEOUT: Micros = SECOND;
 const FETCH_TIMEOUT: Micros = 400 * MILLISECOND;
 /// While a large reply may be crossing regions, only local peers are asked for the same entries.
 const REMOTE_FETCH_TIMEOUT: Micros = 1500 * MILLISECOND;
+/// How long a gap without a supplier is kept. Each holder is asked within this time.
+const ADVERTISEMENT_TIMEOUT: Micros = 2 * REMOTE_FETCH_TIMEOUT;
 /// A reply with up to this many entries is not large. Waiting for it would hold seals back if its supplier has failed.
 const SMALL_GAP_ENTRY_COUNT: u64 = 64;
 /// The size of the replies in flight, over all streams.
@@ -74,6 +76,8 @@ struct Gap {
     remote_fetch_at: Micros,
     received: u64,
     progressed_at: Micros,
+    /// When a peer last reported to have applied an entry.
+    advertised_at: Micros,
     /// The first sequence of the fetch in flight.
     requested: Option<u64>,
     attempt_count: usize,
@@ -100,6 +104,7 @@ impl Repairer {
             progressed_at: view.now,
             ..Gap::default()
         });
+        gap.advertised_at = view.now;
         gap.target = gap.target.max(sequence);
         gap.committed = gap.committed.max(sequence.saturating_sub(1));
         gap.suppliers.retain(|known| known.0 != supplier);
@@ -197,6 +202,7 @@ impl Repairer {
             if reply.applied >= reply.first {
                 let is_home =
                     view.membership.get_region(reply.source) == view.membership.get_stream_region(reply.stream);
+                gap.advertised_at = view.now;
                 gap.evictions.add_peer(reply.source, is_home, view.now);
             }
             gap.fetch_at = view.now + BROADCAST_GRACE * (gap.attempt_count as u64).saturating_sub(1).min(10);
@@ -264,6 +270,12 @@ impl Gap {
             if self.requested.take_if(|first| *first <= received).is_some() {
                 self.fetch_at = view.now + get_grace(view, grace);
             }
+        }
+        // The entries were lost with the logs of two holders. If some replica has them after all, its gossip says so.
+        if self.suppliers.iter().all(|known| !view.membership.is_member(known.0) || known.1 <= received)
+            && view.now >= self.advertised_at + ADVERTISEMENT_TIMEOUT
+        {
+            return false;
         }
         if received >= self.due_sequence {
             self.due_sequence = self.target;

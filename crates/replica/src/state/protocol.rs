@@ -2,7 +2,7 @@
 
 use latchdb_command::{Frontier, ReplicaId, StreamId};
 use latchdb_replication::{Message, Micros, Output, Pause, SyncTicket};
-use latchdb_stream::Record;
+use latchdb_stream::{Batch, Record};
 
 use super::ReplicatedState;
 
@@ -75,5 +75,9 @@ impl ReplicatedState {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.replicator.poll_output()
+    }
+
+    pub fn load_recent_batches(&mut self, batches: &[Batch]) {
+        self.replicator.load_recent_batches(batches);
     }
 }

@@ -61,6 +61,20 @@ impl Replicator {
         self.origin.set_behind(!self.inbox.get_paused_regions().is_empty() || self.is_falling_behind());
     }
 
+    /// Returns the batches that were applied last, up to `limit_bytes` for each region.
+    pub fn list_recent_batches(&self, limit_bytes: usize) -> Vec<&Batch> {
+        self.cache.list_newest_batches(limit_bytes)
+    }
+
+    /// Offers peers the `list_recent_batches` of an earlier process. Call it before any entry is applied.
+    pub fn load_recent_batches(&mut self, batches: &[Batch]) {
+        for batch in batches {
+            if let Some(state) = self.view.table.get_stream(batch.stream) {
+                self.cache_batch(state.region, batch);
+            }
+        }
+    }
+
     fn cache_batch(&mut self, region: RegionId, batch: &Batch) {
         self.cache.insert_batch(region, batch.clone(), self.view.settings.cache_bytes_per_region);
     }

@@ -167,3 +167,49 @@ fn waiting_session_fetches_a_batch_that_gossip_has_not_reported() {
         assert!(matches!(body, ResponseBody::Queries(_)), "{body:?}");
     });
 }
+
+/// Leaves nodes 0 and 1 each with one batch of the second region that no other node of the first region has. The nodes
+/// of the first region stay isolated, and those of the second are destroyed.
+fn destroy_region_after_partial_delivery(script: &mut Script) {
+    script.cut(&[0], &[1, 2, 5, 6]);
+    script.cut(&[1], &[2, 3, 4]);
+    script.cut(&[2], &[3, 4, 5, 6]);
+    script.cut(&[3, 4], &[5, 6]);
+    script.run_for(3 * SECOND);
+    for origin in [3, 5] {
+        let update = script.submit_scores(origin, 1);
+        script.wait_for_acknowledgement(update);
+    }
+    script.wait_until(|script| [0, 1].map(|node| script.get_status(node).key_count) == [1, 1]);
+    script.cluster.suspend_region_checks(1, true);
+    (3..7).for_each(|node| script.destroy_node(node));
+}
+
+#[test]
+fn survivors_reconcile_concurrent_checkpoints_of_a_destroyed_region() {
+    run_scripts(&[3, 4], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
+        destroy_region_after_partial_delivery(script);
+        script.run_for(3 * SECOND);
+        (0..3).for_each(|node| script.restart_node(node));
+        script.heal(&[0], &[1, 2]);
+        script.heal(&[1], &[2]);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn replica_stops_waiting_for_batches_that_their_last_supplier_has_lost() {
+    let mut settings = Settings::default();
+    settings.replication.cache_bytes_per_region = 0;
+    run_scripts(&[3, 4], &settings, |script| {
+        script.run_for(3 * SECOND);
+        destroy_region_after_partial_delivery(script);
+        script.restart_node(2);
+        script.heal(&[0], &[2]);
+        script.run_for(SECOND);
+        (0..2).for_each(|node| script.restart_node(node));
+        script.heal(&[1], &[0, 2]);
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_serving && !status.is_repairing));
+        assert_eq!(script.get_status(2).key_count, 0, "the batch was not lost");
+    });
+}
