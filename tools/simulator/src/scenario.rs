@@ -195,8 +195,8 @@ fn generate_rounds(random: &mut Random, members: &[MemberDefinition]) -> Vec<Rou
     ]);
     let kind = random.choose_weighted(&[
         (DestructionKind::AfterCheckpoints, 1),
-        (DestructionKind::UnderLoad, 0),
-        (DestructionKind::Partitioned, 0),
+        (DestructionKind::UnderLoad, 1),
+        (DestructionKind::Partitioned, 1),
     ]);
     let outage = Round::Outage {
         extent: random.choose_item(&[OutageExtent::Replica, OutageExtent::FailureGroup]),
@@ -206,10 +206,10 @@ fn generate_rounds(random: &mut Random, members: &[MemberDefinition]) -> Vec<Rou
         (&outage, 4),
         (&Round::Destruction(extent, kind), 6),
         (&Round::Isolations, 1),
-        (&Round::Removal, 0),
+        (&Round::Removal, 8 * u32::from(home_size > 3)),
         (&Round::Split, 4),
-        (&Round::DoubleLoss, 0),
-        (&Round::Restore, 0),
+        (&Round::DoubleLoss, 3),
+        (&Round::Restore, 2),
     ];
     for _ in 0..random.choose_weighted(&[(0, 78), (1, 18), (2, 4)]) {
         let incident = random.choose_weighted(&incidents);

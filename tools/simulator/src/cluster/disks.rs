@@ -8,8 +8,10 @@ use latchdb_replica::Replica;
 use latchdb_storage::MemoryFileSystem;
 
 use super::{Cluster, NodeIndex, Notice};
-use crate::durability::{Copies, DiskContents, DiskLoss, check_copies, get_stream_region, has_removed};
-use crate::violation::{Violation, violation};
+use crate::durability::{
+    Copies, DiskContents, DiskLoss, check_copies, get_stream_region, has_removed, is_batch_stored_twice,
+};
+use crate::violation::{Violation, ensure};
 
 impl Cluster {
     /// Call after every operation on the disk of `node`.
@@ -50,13 +52,15 @@ impl Cluster {
 
     /// Call when `node` has acknowledged an update whose key no other update has, and that ends in `key_suffix`.
     pub fn check_acknowledgement(&self, node: NodeIndex, key_suffix: &str) -> Result<(), Violation> {
-        let mut result = Err(violation!("acknowledged_single_copy", "no log has ever had the key {key_suffix}"));
-        for position in self.invariants.list_batches_containing(key_suffix.as_bytes()) {
-            let required = Frontier::from(vec![position]);
-            result = result
-                .or_else(|_| check_copies(&self.nodes, &required, self.get_replica(node), "acknowledged_single_copy"));
-        }
-        result
+        let positions = Vec::from_iter(self.invariants.list_batches_containing(key_suffix.as_bytes()));
+        let is_durable =
+            positions.iter().any(|&position| is_batch_stored_twice(&self.nodes, position, self.get_replica(node)));
+        ensure!(
+            is_durable,
+            "acknowledged_single_copy",
+            "n{node} acknowledged {key_suffix}, which is only in {positions:?}"
+        );
+        Ok(())
     }
 
     /// Whether a loss beyond the fault model has left the survivors with concurrent states of one region, and without the

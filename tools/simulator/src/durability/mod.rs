@@ -32,8 +32,29 @@ pub fn has_removed(replica: &Replica, node: NodeIndex) -> bool {
     node < replica.get_members().len() && !replica.get_replicator().get_membership().is_member(ReplicaId(node as u16))
 }
 
-/// Fails as `check` unless `required` has two copies. What `observer` knows to be gone does not count: the disks of the
-/// replicas that it has removed, and what its own disk lost before it started.
+/// Returns the contents that count as copies. What `observer` knows to be gone does not: the disks of the replicas that it
+/// has removed, and what its own disk lost before it started.
+fn list_disks<'a>(nodes: &'a [Node], observer: Option<&Replica>) -> Vec<(NodeIndex, &'a DiskContents)> {
+    let observer_node = observer.map(|replica| NodeIndex::from(replica.get_id().0));
+    let counted =
+        nodes.iter().enumerate().filter(|&(node, _)| observer.is_none_or(|replica| !has_removed(replica, node)));
+    Vec::from_iter(counted.flat_map(|(node, state)| {
+        let is_unknown = move |loss: &&DiskLoss| observer_node != Some(node) || loss.start_count == state.start_count;
+        let lost_contents = state.disk_losses.iter().filter(is_unknown).map(|loss| &loss.contents);
+        state.get_counted_contents().into_iter().chain(lost_contents).map(move |contents| (node, contents))
+    }))
+}
+
+/// Whether two failure groups have the batch at `position`, whatever became of the batches before it.
+pub fn is_batch_stored_twice(nodes: &[Node], position: (StreamId, u64), observer: Option<&Replica>) -> bool {
+    let owners = list_disks(nodes, observer).into_iter().filter(|(_, contents)| {
+        contents.list_checkpoints().any(|checkpoint| checkpoint.get_sequence(position.0) >= position.1)
+            || contents.list_logged_batches().any(|logged| logged == position)
+    });
+    BTreeSet::from_iter(owners.map(|(node, _)| (nodes[node].region, &nodes[node].definition.failure_group))).len() >= 2
+}
+
+/// Fails as `check` unless `required` has two copies, as far as `observer` can know.
 pub fn check_copies(
     nodes: &[Node],
     required: &Frontier,
@@ -41,13 +62,7 @@ pub fn check_copies(
     check: &'static str,
 ) -> Result<(), Violation> {
     let observer_node = observer.map(|replica| NodeIndex::from(replica.get_id().0));
-    let counted =
-        nodes.iter().enumerate().filter(|&(node, _)| observer.is_none_or(|replica| !has_removed(replica, node)));
-    let disks = Vec::from_iter(counted.flat_map(|(node, state)| {
-        let is_unknown = move |loss: &&DiskLoss| observer_node != Some(node) || loss.start_count == state.start_count;
-        let lost_contents = state.disk_losses.iter().filter(is_unknown).map(|loss| &loss.contents);
-        state.get_counted_contents().into_iter().chain(lost_contents).map(move |contents| (node, contents))
-    }));
+    let disks = list_disks(nodes, observer);
     let streams = required.get_positions().iter().map(|position| position.0);
     for region in BTreeSet::from_iter(streams.map(|stream| get_stream_region(nodes, stream))) {
         let mut required = required.clone();

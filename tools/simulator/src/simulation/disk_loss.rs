@@ -25,9 +25,10 @@ impl Simulation {
         self.finish_round()
     }
 
-    /// Wipes two disks in different failure groups at once. Updates may be lost, but no answer may contradict an earlier
-    /// one, or omit an acknowledged update from a final value, until the operator accepts the loss.
+    /// Wipes two disks in different failure groups at once. Updates may be lost, but no answer may contradict a yes,
+    /// and no new final value may omit an acknowledged update, until the operator accepts the loss.
     pub(super) fn run_double_loss_round(&mut self) -> Result<(), Violation> {
+        self.check_history()?;
         let first = self.choose_victims(OutageExtent::Replica)[0];
         let region = self.cluster.get_region(first);
         let get_group = |node| &self.cluster.get_definition(node).failure_group;
@@ -51,11 +52,14 @@ impl Simulation {
         self.faults.start_stopped_nodes(&mut self.cluster)?;
         self.run_for(after_loss)?;
         self.faults.end_phase(&mut self.cluster)?;
+        self.clients.forget_final_answers(0..=self.cluster.get_time());
         self.clients.redeliver_updates(&mut self.cluster, after_heal);
         self.run_for(after_heal)?;
         self.end_fault_phase()?;
         self.give_up_history(0)?;
         self.cluster.coverage.count_event("check.answers_after_double_loss");
+        // An acceptance covers only the losses that are known, so the operator lets the remaining streams close first.
+        self.run_for(CONVERGENCE_LIMIT_US)?;
         self.accept_loss()?;
         self.finish_round()
     }

@@ -200,6 +200,8 @@ impl Simulation {
         let (added, join_catalog) = (replica.get_members()[node_count..].to_vec(), replica.encode_join_catalog());
         drop(replicas);
         self.cluster.add_nodes(added, &join_catalog);
+        // A replica whose configuration names no living peer could not rejoin with an empty disk.
+        (0..node_count).for_each(|node| self.cluster.get_node_mut(node).join_catalog.clone_from(&join_catalog));
         (node_count..self.cluster.get_node_count()).try_for_each(|node| self.cluster.start_process(node, 0))
     }
 

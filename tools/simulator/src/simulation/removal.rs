@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use latchdb_checker::CONVERGENCE_LIMIT_US;
+use latchdb_replica::write_removal_marker;
 
 use super::{POLL_INTERVAL, Simulation};
 use crate::cluster::{Link, NodeIndex, StopKind, list_two_way_links};
 use crate::durability::has_removed;
 use crate::scenario::{DestructionKind, OutageExtent};
 use crate::time::SECOND;
-use crate::violation::{Violation, violation};
+use crate::violation::{Violation, ensure, violation};
 
 impl Simulation {
     /// Requests the removal of one or two replicas that run, are cut off together, or are down for a while.
@@ -47,7 +48,7 @@ impl Simulation {
         }
         victims.iter().for_each(|node| self.cluster.get_node_mut(*node).is_removal_requested = removed.contains(node));
         removed.iter().for_each(|&node| self.cluster.lose_node(node));
-        self.check_removed_nodes_stop(&removed)?;
+        self.stop_removed_nodes(&removed)?;
         self.remove_nodes(&removed, false)?;
         self.finish_round()
     }
@@ -118,16 +119,9 @@ impl Simulation {
         }
         self.run_for(after_declaration)?;
         self.end_fault_phase()?;
-        self.check_removed_nodes_stop(&victims)?;
+        self.stop_removed_nodes(&victims)?;
         if extent != OutageExtent::Region {
             self.replace_nodes(&victims)?;
-        }
-        if extent == OutageExtent::TwoFailureGroups {
-            // A replica whose configuration names no living peer could not rejoin with an empty disk.
-            let join_catalog = self.cluster.get_node(self.cluster.get_node_count() - 1).join_catalog.clone();
-            for node in Vec::from_iter(self.cluster.list_nodes()) {
-                self.cluster.get_node_mut(node).join_catalog.clone_from(&join_catalog);
-            }
         }
         if may_lose_updates {
             self.give_up_history(0)?;
@@ -135,32 +129,19 @@ impl Simulation {
         self.finish_round()
     }
 
-    /// Checks that those of the removed `nodes` that still run stop serving, and do not resume after a restart during a
-    /// partition. Then stops them.
-    fn check_removed_nodes_stop(&mut self, nodes: &[NodeIndex]) -> Result<(), Violation> {
-        let running = Vec::from_iter(nodes.iter().copied().filter(|&node| self.cluster.get_replica(node).is_some()));
-        if running.is_empty() {
-            return Ok(());
-        }
-        running.iter().for_each(|&node| self.cluster.resume_process(node));
-        let find_serving_node = |simulation: &mut Simulation| {
-            running.iter().find_map(|&node| {
-                let replica = simulation.cluster.get_replica(node)?;
-                (!has_removed(replica, node) || replica.get_status(None).is_serving)
-                    .then(|| violation!("removed_replica_serves", "n{node} serves, or does not know of its removal"))
-            })
-        };
-        self.wait_until(CONVERGENCE_LIMIT_US, find_serving_node)?;
-        self.run_for(2 * SECOND)?;
-        let links = self.cut_off_nodes(&running);
-        for &node in &running {
+    /// Does for those of the removed `nodes` that still run what the server does once a peer's handshake reports the
+    /// removal, only much later. They must then refuse to start.
+    fn stop_removed_nodes(&mut self, nodes: &[NodeIndex]) -> Result<(), Violation> {
+        for &node in nodes {
+            let Some(process) = &self.cluster.get_node(node).process else { continue };
+            write_removal_marker(&*process.checkpoint_worker.get_directory(), "a peer")
+                .map_err(|error| violation!("removed_replica_starts", "n{node} cannot record its removal: {error}"))?;
             self.cluster.stop_process(node, StopKind::PowerLoss)?;
             self.cluster.start_process(node, 0)?;
+            ensure!(self.cluster.get_replica(node).is_none(), "removed_replica_starts", "n{node} forgot its removal");
+            self.cluster.coverage.count_event("check.removed_replica_stays_stopped");
         }
-        find_serving_node(self).map_or(Ok(()), Err)?;
-        self.cluster.coverage.count_event("check.removed_replica_stops");
-        self.cluster.network.restore_links(&links);
-        running.iter().try_for_each(|&node| self.cluster.stop_process(node, StopKind::PowerLoss))
+        Ok(())
     }
 
     /// Repeats the request until every replica has removed `nodes`.

@@ -36,7 +36,8 @@ impl Backup {
 }
 
 impl Simulation {
-    /// The restored cluster may contradict no answer of the original until the operator accepts the loss.
+    /// The restored cluster may contradict no yes of the original, and omit none of its acknowledged updates from a final
+    /// value, until the operator accepts the loss.
     pub(super) fn run_restore_round(&mut self) -> Result<(), Violation> {
         let [before_backup, after_backup, before_acceptance] = [(); 3].map(|()| self.random.draw_range(1..=3 * SECOND));
         self.begin_fault_phase(before_backup + after_backup);
@@ -52,6 +53,7 @@ impl Simulation {
             }
         };
         self.check_history()?;
+        self.clients.forget_final_answers(backup.requested_at..=self.cluster.get_time());
 
         self.restore_backup(&backup).map_err(|error| violation!("restore_failed", "{error}"))?;
         self.faults.start_stopped_nodes(&mut self.cluster)?;

@@ -1,6 +1,7 @@
 //! Clients that retry, hedge, consume feeds and carry their sessions from replica to replica.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use latchdb_checker::history::{self, Dot, Event, Operation, Outcome, SessionOrder};
@@ -146,6 +147,19 @@ impl Clients {
             }
         }
         self.clients.iter_mut().for_each(|client| client.token = None);
+    }
+
+    /// Forgets the replies in `period` that may show a key as closed. An update that closed it may be lost, and a replica
+    /// then accepts further ones.
+    pub fn forget_final_answers(&mut self, period: RangeInclusive<Micros>) {
+        self.history.retain(|event| match event {
+            Event::Query(query) => !period.contains(&query.complete_us) || query.answer == history::Answer::Yes,
+            Event::Update(update) => {
+                let is_sealed = matches!(&update.outcome, Outcome::Refused(code) if code == ErrorCode::Sealed.as_str());
+                !period.contains(&update.complete_us) || !is_sealed
+            }
+            _ => true,
+        });
     }
 
     /// Forgets the answers since `time`, and makes the outcome of the updates since then unknown. Each client gets a
