@@ -4,6 +4,7 @@ mod backfill;
 mod broadcast;
 mod closing;
 mod corruption;
+mod counters;
 mod lost_logs;
 mod removal;
 mod repair;

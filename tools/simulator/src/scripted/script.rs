@@ -149,7 +149,7 @@ impl Script {
         self.cluster.submit_request(node, Request::Queries { queries: packer.finish(), after: Some(token), wait_ms: 0 })
     }
 
-    fn wait_for_reply(&mut self, id: RequestId) -> Reply {
+    pub fn wait_for_reply(&mut self, id: RequestId) -> Reply {
         self.wait_until(|script| script.replies.contains_key(&id));
         self.replies.remove(&id).unwrap()
     }

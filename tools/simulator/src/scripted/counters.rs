@@ -1,0 +1,40 @@
+//! Counter writers across restarts.
+
+use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::{Dot, Operation, Path, Request, Update, UpdatePacker, WriterId};
+use latchdb_replica::Settings;
+
+use super::script::{Script, run_scripts};
+use crate::cluster::{NodeIndex, Reply};
+use crate::time::SECOND;
+
+fn commit_increment(script: &mut Script, node: NodeIndex, dot: Dot) {
+    let mut packer = UpdatePacker::default();
+    packer
+        .push(&Update { key: b"hits:a", path: Path::ROOT, operation: Operation::Increment { amount: 1, dot } })
+        .unwrap();
+    let id = script.cluster.submit_request(node, Request::Updates(packer.finish()));
+    script.wait_for_acknowledgement(id);
+}
+
+#[test]
+fn retry_is_recognized_after_every_replica_restarts_from_a_checkpoint() {
+    run_scripts(&[3], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
+        let schema = "[keyspaces.hits]\ntype = \"counter\"\n".to_owned();
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+        let id = script.cluster.submit_admin_request(0, AdminRequest::CreateWriter);
+        let Reply::Admin(Ok(AdminResponse::Writer { writer_id, .. })) = script.wait_for_reply(id) else {
+            panic!("node 0 issued no writer")
+        };
+        let dot = Dot { writer_id: WriterId(writer_id.parse().unwrap()), sequence: 1 };
+        commit_increment(script, 0, dot);
+        let digest = script.cluster.get_replica_mut(0).unwrap().compute_digest();
+        script.run_for(3 * SECOND);
+        (0..3).for_each(|node| script.restart_node(node));
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        for node in 0..3 {
+            commit_increment(script, node, dot);
+            assert_eq!(script.cluster.get_replica_mut(node).unwrap().compute_digest(), digest);
+        }
+    });
+}
