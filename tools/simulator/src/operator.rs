@@ -25,6 +25,8 @@ pub enum OperationKind {
     RaceSchemaChanges,
     AddFeedGroup,
     RetireKeyspace,
+    /// Retires every keyspace with triggers, unless it has an unacknowledged event.
+    RetireTriggeredKeyspaces,
 }
 
 pub const OPERATION_KINDS: &[OperationKind] = &[
@@ -147,12 +149,23 @@ impl Operator {
                 };
                 return (0..2).map(create_task).collect();
             }
-            OperationKind::RetireKeyspace => {
+            OperationKind::RetireKeyspace if self.random.draw_percent(50) => {
                 let keyspace = self.random.choose_from(clients.list_keyspaces()).expect("a workload has keyspaces");
-                AdminRequest::RetireKeyspace {
-                    keyspace: keyspace.name.to_owned(),
-                    discard_events: self.random.draw_percent(50),
-                }
+                AdminRequest::RetireKeyspace { keyspace: keyspace.name.to_owned(), discard_events: true }
+            }
+            // Few of these succeed, because clients leave events unacknowledged.
+            OperationKind::RetireKeyspace | OperationKind::RetireTriggeredKeyspaces => {
+                let create_task = |keyspace: &Keyspace| {
+                    Task::new(AdminRequest::RetireKeyspace {
+                        keyspace: keyspace.name.to_owned(),
+                        discard_events: false,
+                    })
+                };
+                return clients
+                    .list_keyspaces()
+                    .filter(|keyspace| !keyspace.triggers.is_empty())
+                    .map(create_task)
+                    .collect();
             }
         };
         vec![Task::new(request)]

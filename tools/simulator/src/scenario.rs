@@ -187,6 +187,13 @@ fn generate_rounds(random: &mut Random, members: &[MemberDefinition]) -> Vec<Rou
     if random.draw_percent(5) {
         rounds.push(Round::Faults { duration: SHORT_ROUND, operations: vec![OperationKind::AddFeedGroup] });
     }
+    // Clients have acknowledged all events of a keyspace only after some time.
+    if random.draw_percent(15) {
+        rounds.push(Round::Faults {
+            duration: SHORT_ROUND,
+            operations: vec![OperationKind::RetireTriggeredKeyspaces; 2],
+        });
+    }
     let extent = random.choose_weighted(&[
         (OutageExtent::Replica, 1),
         (OutageExtent::FailureGroup, 2),
