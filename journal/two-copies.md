@@ -48,7 +48,8 @@ The guess that the first case would need four disk losses was wrong: two suffice
 - In a partition, an audit passes with two copies and no majority, or its alarm would last for the whole partition. Losing
   further disks before `check-restart` passes, which needs the heal, loses no update at once, but can still end as in the
   third counterexample.
-- Until a region is noticed as unreachable, about 2 s, others still drop the updates that they have from it.
+- Until the probes to a lost region are late, which takes up to about a second, others still drop the updates that they
+  have from it. Caching that judgement for one timer interval made a test on real processes lose 4 of 10 resent updates.
 - A repeated update can be the first one after its original is lost with a whole region. If its key was closed and not yet
   final, a replica that lags across the forced close could see the key final without it.
 - The cost of audits and of repeated updates at peak load is not measured.

@@ -4,7 +4,7 @@
 //! nothing for it. After such an event, each replica of the region runs an **audit**: it collects the disk reports of
 //! the region, asks `latchdb-stream` which copies are missing, and requests them. It repeats that until none is.
 //!
-//! Another region audits its own streams. While no replica there vouches for them, they are audited here too.
+//! Another region audits its own streams. While no replica there reports two copies, they are audited here too.
 
 use std::collections::BTreeMap;
 
@@ -36,8 +36,6 @@ pub(crate) struct RedundancyMonitor {
     excluded: BTreeMap<ReplicaId, Micros>,
     /// The regions whose applied entries have two copies on the disks of this region.
     verified: RegionSet,
-    /// The other regions in which a reachable replica reports two copies.
-    delegated: RegionSet,
     /// Whether the last audit found a batch without two copies, in a region for which this one is responsible.
     has_single_copy: bool,
     audit: Option<Audit>,
@@ -57,9 +55,10 @@ impl RedundancyMonitor {
 
     /// Whether the applied entries of every region are known to have two copies, and those up to `unapplied` too.
     pub fn covers_state(&self, view: &ClusterView, unapplied: &Frontier) -> bool {
+        let delegated = list_delegated_regions(view);
         let is_delegated =
-            |&(stream, _): &(StreamId, u64)| self.delegated.contains(view.membership.get_stream_region(stream));
-        view.membership.list_regions().all(|region| self.verified.union(self.delegated).contains(region))
+            |&(stream, _): &(StreamId, u64)| delegated.contains(view.membership.get_stream_region(stream));
+        view.membership.list_regions().all(|region| self.verified.union(delegated).contains(region))
             && unapplied.get_positions().iter().all(is_delegated)
     }
 
@@ -115,11 +114,6 @@ impl RedundancyMonitor {
     pub fn run_timers(&mut self, view: &ClusterView, outbox: &mut Outbox, random: &mut Random, is_caught_up: bool) {
         self.excluded.retain(|_, until| view.now < *until);
         self.observe_processes(view);
-        let vouches = |&member: &ReplicaId| view.get_live_status(member).is_some_and(|status| status.has_two_copies);
-        let remote_regions = view.membership.list_regions().filter(|&region| region != view.region);
-        self.delegated =
-            remote_regions.filter(|&region| view.membership.get_region_members(region).iter().any(vouches)).collect();
-
         let reporters = Vec::from_iter(
             self.processes.iter().filter(|&&process| view.is_running(process)).map(|process| process.replica),
         );
@@ -128,8 +122,8 @@ impl RedundancyMonitor {
         if let Some(audit) = self.audit.take_if(|audit| is_due || is_complete(audit)) {
             self.finish_audit(view, outbox, audit);
         }
-        let regions =
-            RegionSet::from_iter(view.membership.list_regions()).difference(self.verified.union(self.delegated));
+        let regions = RegionSet::from_iter(view.membership.list_regions())
+            .difference(self.verified.union(list_delegated_regions(view)));
         if is_due && is_caught_up && !regions.is_empty() {
             let (id, frontier) = (random.random(), view.table.get_full_frontier());
             self.audit = Some(Audit { id, regions, current_regions: regions, frontier, reports: BTreeMap::new() });
@@ -165,4 +159,14 @@ impl RedundancyMonitor {
 fn list_owned_regions(view: &ClusterView) -> RegionSet {
     let is_owned = |&region: &RegionId| region == view.region || view.membership.get_region_members(region).is_empty();
     view.membership.list_regions().filter(is_owned).collect()
+}
+
+/// Returns the other regions in which a replica that answers its probes on time reports two copies.
+fn list_delegated_regions(view: &ClusterView) -> RegionSet {
+    let reports_two_copies = |&member: &ReplicaId| {
+        view.get_live_status(member).is_some_and(|status| status.has_two_copies)
+            && !view.detector.is_silent(member, view.now)
+    };
+    let remote_regions = view.membership.list_regions().filter(|&region| region != view.region);
+    remote_regions.filter(|&region| view.membership.get_region_members(region).iter().any(reports_two_copies)).collect()
 }

@@ -67,6 +67,9 @@ fn lose_disks(cluster: &Cluster, names: &[&str], victims: &[&str]) {
 async fn removal_leaves_two_copies() {
     let options = ClusterOptions { replicas_per_region: 4, ..ClusterOptions::new(&["eu"], SCHEMA) };
     let (cluster, remaining) = (TestCluster::start(BINARY, &options).await, ["eu-2", "eu-3", "eu-4"]);
+    for name in remaining {
+        wait_for_checkpoint(&cluster, name).await;
+    }
     // Without eu-3, the second copy is certain to be at eu-2.
     cluster.pause_replicas(&["eu-3"]).unwrap();
     wait_for_reachable(&cluster, "eu-1", &["eu-1", "eu-2", "eu-4"]).await;
