@@ -247,3 +247,14 @@ def test_waiting_query_survives_the_crash_of_its_replica(
             assert answer.result() == latchdb.YES
         finally:
             cluster.run_action("restart", "eu-1")
+
+
+def test_waiting_query_leaves_an_isolated_replica(
+    cluster: LocalCluster, client: latchdb.Client, create_client: ClientFactory, name: str
+) -> None:
+    cluster.run_action("partition", "eu-1", "eu-2,eu-3,us")
+    try:
+        create_client(cluster.list_addresses("eu-2")).tally_event(f"wins:{name}", "match-1")
+        assert client.check_at_least(f"wins:{name}", 1, wait_seconds=WAIT_SECONDS) == latchdb.YES
+    finally:
+        cluster.run_action("heal")

@@ -76,6 +76,10 @@ impl Forwarder {
         let hop_count = open.get_hop_count(&part).saturating_add(1);
         let incarnation = state.get_replicator().find_incarnation(target);
         let updates = part.updates.as_bytes().clone();
+        let mut after = state.get_table().get_frontier();
+        part.after.iter().for_each(|frontier| after.join(frontier));
+        let membership = state.get_membership();
+        after.retain(|stream, _| membership.get_region(stream.get_origin()) == membership.get_region(target));
         outbox.send_message(
             state,
             target,
@@ -84,6 +88,7 @@ impl Forwarder {
                 issuer: state.get_issuer(),
                 id: self.last_id,
                 hop_count,
+                after,
                 updates,
             },
         );

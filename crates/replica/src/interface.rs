@@ -23,6 +23,10 @@ pub enum Input {
     CancelRequest {
         id: RequestId,
     },
+    /// The client of a waiting query would be better served by another replica. The request gets its response soon.
+    ShortenWait {
+        id: RequestId,
+    },
     /// A message from an authenticated peer. Messages may be lost, duplicated and reordered.
     Message {
         source: ReplicaId,

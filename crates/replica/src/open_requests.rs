@@ -6,9 +6,10 @@
 //! A *blocked* part depends on earlier updates of its request. It is validated once no other part is in progress.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use latchdb_command::admin::AdminResponse;
-use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId, ResponseBody, UpdatePacker};
+use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, ResponseBody, UpdatePacker};
 use latchdb_replication::Micros;
 
 use crate::interface::RequestId;
@@ -49,6 +50,8 @@ pub(crate) struct Part {
     indexes: Option<Vec<u32>>,
     /// The sorted offsets of the updates that have left this part.
     excluded: Vec<u32>,
+    /// Forwarded updates to sealable keys are deferred until this frontier is applied.
+    pub after: Option<Arc<Frontier>>,
     pub is_privileged: bool,
     pub is_baseline: bool,
 }
@@ -123,6 +126,7 @@ impl OpenRequests {
             updates,
             indexes: None,
             excluded: Vec::new(),
+            after: None,
             is_privileged: matches!(requester, Requester::Operation(_)),
             is_baseline: matches!(requester, Requester::Baseline(_)),
         }
@@ -157,7 +161,13 @@ impl OpenRequests {
                 }
             }
         }
-        Part { updates: packer.finish(), indexes: Some(indexes), excluded: Vec::new(), ..*part }
+        Part {
+            updates: packer.finish(),
+            indexes: Some(indexes),
+            excluded: Vec::new(),
+            after: part.after.clone(),
+            ..*part
+        }
     }
 
     /// Keeps `part`, which was selected from an unresolved part, until `take_unblocked_parts` returns it.

@@ -16,6 +16,8 @@ use crate::state::ReplicatedState;
 const LAG_TIMEOUT: Micros = 2 * SECOND;
 /// No watch reports that a feed has an event to deliver again, or that this replica was cut off.
 const FEED_POLL_INTERVAL: Micros = SECOND;
+/// Paces the repetitions of a query that this replica may be unable to answer.
+const SHORT_WAIT: Micros = 250 * MILLISECOND;
 /// A batch that a session has waited this long for is no longer on its way by broadcast.
 const FETCH_DELAY: Micros = 300 * MILLISECOND;
 /// About half a millisecond of evaluation, for each queue. An element of a list costs about as much as a query.
@@ -216,6 +218,17 @@ impl QueryPipeline {
         self.open.remove(&id);
     }
 
+    pub fn shorten_wait(&mut self, now: Micros, id: RequestId) {
+        let Some(request) = self.open.get_mut(&id) else { return };
+        request.wait_until = request.wait_until.min(now + SHORT_WAIT);
+        request.lag_until = request.lag_until.min(now + LAG_TIMEOUT);
+        if let Some(deadline) = &mut request.deadline {
+            self.deadlines.remove(&(*deadline, id));
+            *deadline = request.wait_until.min(*deadline);
+            self.deadlines.insert((*deadline, id));
+        }
+    }
+
     fn stop_waiting(&mut self, state: &mut ReplicatedState, id: RequestId) {
         let Some(request) = self.open.get_mut(&id) else { return };
         if let Some(deadline) = request.deadline.take() {
@@ -328,7 +341,9 @@ impl QueryPipeline {
             results.iter_mut().filter(|result| is_empty_page(result)).for_each(|result| *result = Err(error.clone()));
         }
         if is_lagging || (is_waiting && results.iter().any(|result| result.as_ref().is_ok_and(Answer::is_undecided))) {
-            let deadline = if is_lagging { request.lag_until } else { request.wait_until };
+            // A name that is missing from the schema has no watch, so a lagging request is also polled.
+            let deadline =
+                if is_lagging { request.lag_until.min(state.get_time() + SHORT_WAIT) } else { request.wait_until };
             let deadline = if has_empty_page { deadline.min(state.get_time() + FEED_POLL_INTERVAL) } else { deadline };
             request.deadline = Some(deadline);
             self.deadlines.insert((deadline, id));

@@ -133,6 +133,17 @@ impl Replica {
         self.state.get_store().get_schema()
     }
 
+    /// Whether no replica can have a newer schema.
+    pub fn is_schema_current(&self) -> bool {
+        self.state.get_store().is_schema_current()
+    }
+
+    /// Whether other replicas of this region probably have updates long before this one.
+    pub fn is_stale(&self) -> bool {
+        let replicator = self.state.get_replicator();
+        replicator.is_in_minority() || replicator.is_backlogged() && !replicator.is_region_backlogged()
+    }
+
     /// Returns every member ever added, indexed by `ReplicaId`.
     pub fn get_members(&self) -> &[MemberDefinition] {
         self.state.get_catalog().get_members()
@@ -211,6 +222,7 @@ impl Replica {
             Input::Request { id, request: Request::Queries { queries, after, wait_ms } } => {
                 self.queries.submit_request(state, outbox, id, queries, after, wait_ms)
             }
+            Input::ShortenWait { id } => self.queries.shorten_wait(now, id),
             Input::CancelRequest { id } => self.queries.cancel_request(state, id),
             Input::Admin { id, request } => self.handle_admin_request(id, request),
             Input::Message { source, message } if state.get_membership().is_member(source) => {
@@ -299,7 +311,7 @@ impl Replica {
             PeerMessage::Delta(message) => {
                 self.deltas.handle_message(&mut RepairHost { state, outbox }, source, message)
             }
-            PeerMessage::Forward { incarnation, issuer, id, hop_count, updates } => {
+            PeerMessage::Forward { incarnation, issuer, id, hop_count, after, updates } => {
                 let Ok(updates) = PackedUpdates::parse(updates) else { return };
                 if incarnation != state.get_replicator().get_incarnation() {
                     // The earlier process may have accepted another copy of this message.
@@ -307,12 +319,8 @@ impl Replica {
                     let frontier = Frontier::default();
                     outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
                 } else if self.updates.forwarder.accept_request(issuer, id) {
-                    self.updates.submit_request(
-                        state,
-                        outbox,
-                        Requester::Peer { source, issuer, id, hop_count },
-                        updates,
-                    );
+                    let requester = Requester::Peer { source, issuer, id, hop_count };
+                    self.updates.submit_forwarded_request(state, outbox, requester, updates, after);
                 }
             }
             PeerMessage::ForwardReply { issuer, id, failures, frontier } => {

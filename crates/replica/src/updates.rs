@@ -5,8 +5,9 @@ mod writer_routing;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use latchdb_command::{CommandError, ErrorCode, PackedUpdates, RegionId, StreamId};
+use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, RegionId, StreamId};
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
 use latchdb_store::{Exception, MemoryPressure, WriterOwner};
 use latchdb_stream::{BatchOutcome, Scope};
@@ -108,6 +109,23 @@ impl UpdatePipeline {
         updates: PackedUpdates,
     ) {
         let part = self.open.open_request(requester, updates, state.get_time());
+        self.admit_part(state, outbox, part);
+    }
+
+    pub fn submit_forwarded_request(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        requester: Requester,
+        updates: PackedUpdates,
+        after: Frontier,
+    ) {
+        let mut part = self.open.open_request(requester, updates, state.get_time());
+        part.after = Some(Arc::new(after));
+        self.admit_part(state, outbox, part);
+    }
+
+    fn admit_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, part: Part) {
         if self.queue_bytes > self.max_queue_bytes {
             self.open.fail_part(
                 state,
@@ -255,7 +273,7 @@ impl UpdatePipeline {
                     is_privileged: part.is_privileged,
                     is_baseline: part.is_baseline,
                 };
-                validated.push((batch.add_updates(&part.updates, permissions), part));
+                validated.push((batch.add_updates(&part.updates, permissions, part.after.as_deref()), part));
             }
         });
         let mut parts = Vec::new();

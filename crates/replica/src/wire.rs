@@ -38,6 +38,8 @@ pub(crate) enum PeerMessage {
         id: u64,
         /// How often the updates have been forwarded, this time included.
         hop_count: u8,
+        /// What the sender has applied of the receiver's region. It may have closed a key that these updates change.
+        after: Frontier,
         updates: Bytes,
     },
     /// `frontier` covers the acknowledged updates.

@@ -107,12 +107,13 @@ impl Gateway {
     }
 
     /// Submits the items of `request` that `rights` allows. An error applies to every item, and none has any effect.
-    /// A client's token in `request` must come from `accept_session`.
+    /// A client's token in `request` must come from `accept_session`. With `can_fail_over`, a wait may end early.
     pub fn submit_request(
         &self,
         rights: &Rights,
         mut request: Request,
         sender: &ReplySender,
+        can_fail_over: bool,
     ) -> Result<Ticket, CommandError> {
         let mut denied_items = Vec::new();
         let (is_update, allowed_count) = match &mut request {
@@ -150,7 +151,7 @@ impl Gateway {
         }
         let is_revoked = matches!(request, Request::Queries { wait_ms: 1.., .. }).then(|| rights.is_revoked.clone());
         Ok(Ticket {
-            id: self.engine.submit_request(request, sender)?,
+            id: self.engine.submit_request(request, sender, can_fail_over)?,
             denied_items,
             allowed_count,
             is_update,
@@ -176,7 +177,7 @@ impl Gateway {
     pub async fn execute_request(&self, rights: &Rights, request: Request) -> Result<Response, CommandError> {
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let is_waiting = matches!(request, Request::Queries { wait_ms: 1.., .. });
-        let ticket = self.submit_request(rights, request, &sender)?;
+        let ticket = self.submit_request(rights, request, &sender, false)?;
         let mut guard = CancelGuard { engine: &self.engine, id: (!ticket.is_update).then_some(ticket.id) };
         let completion = tokio::select! {
             biased;

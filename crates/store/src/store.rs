@@ -250,10 +250,12 @@ impl Store {
         is_privileged: bool,
     ) -> Result<(&Group, &Keyspace), CommandError> {
         let Some(definition) = self.schema.find_group(trigger, group) else {
-            return Err(CommandError::new_malformed(match self.schema.find_trigger(trigger) {
-                Some(_) => format!("trigger {trigger:?} has no group {group:?}"),
-                None => format!("trigger {trigger:?} is not in the schema"),
-            }));
+            return Err(self.keyspaces.reject_unknown_name(CommandError::new_malformed(
+                match self.schema.find_trigger(trigger) {
+                    Some(_) => format!("trigger {trigger:?} has no group {group:?}"),
+                    None => format!("trigger {trigger:?} is not in the schema"),
+                },
+            )));
         };
         let keyspace = &self.keyspaces[self.observers.feeds.get_feed(definition.index).keyspace_index];
         keyspace.check_not_retired()?;
@@ -267,6 +269,15 @@ impl Store {
             return Err(CommandError::new(ErrorCode::Lagging, message));
         }
         Ok((definition, keyspace))
+    }
+
+    /// Whether no replica can have a newer schema. If one can, an unknown name gets `LAGGING` instead of `ERR`.
+    pub fn is_schema_current(&self) -> bool {
+        self.keyspaces.is_schema_current
+    }
+
+    pub fn set_schema_current(&mut self, is_current: bool) {
+        self.keyspaces.is_schema_current = is_current;
     }
 
     /// Registers `watch` until it is triggered or removed. Registering it again has no effect.

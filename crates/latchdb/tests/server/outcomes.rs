@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use latchdb_cluster::{ClusterOptions, TestCluster};
+use latchdb_client::Verdict;
+use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_until};
 use serde_json::json;
 
-use crate::clients::{HttpClient, RawConnection};
-use crate::common::{BINARY, RespConnection, WAIT_MS};
+use crate::clients::{HttpClient, RawConnection, wait_for_waiting_requests};
+use crate::common::{BINARY, RespConnection, WAIT_MS, run_against_cluster};
 
 const SCHEMA: &str = r#"
 [keyspaces]
@@ -55,6 +56,7 @@ async fn pipeline_keeps_its_order_around_the_update_that_closes_a_key() {
             ("points_us", "TALLY # a 1,SEAL #,TALLY # b 8,TALLY # a 1", "+OK +OK -SEALED +OK"),
             ("duels", "FILL # 0 1,FILL # 0 2,FILL # 0 1", "+OK -SEALED +OK"),
             ("duels_us", "FILL # 0 1,FILL # 0 2,FILL # 0 1", "+OK -SEALED +OK"),
+            ("shots", "INCRBY # 1 DOT @1,SEAL #,INCRBY # 8 DOT @2", "+OK +OK -SEALED"),
         ] {
             let key = format!("{keyspace}:{name}");
             let commands = commands.replace('#', &key).replace('@', &format!("{writer_id} {name}"));
@@ -96,4 +98,43 @@ async fn redelivery_to_a_final_key_gets_the_reply_of_the_first_delivery() {
         );
         assert_eq!(connection.run_command::<redis::Value>(update).await, first_reply, "{update}");
     }
+}
+
+#[tokio::test]
+async fn unknown_name_is_a_permanent_error_only_where_the_schema_is_current() {
+    let cluster = crate::start_cluster().await;
+    let connection = RespConnection::open(&cluster, "eu-3").await;
+    let commands = ["MAX new:a 1", "ATLEAST new:a 1", "FEED record mailer"];
+    for command in commands {
+        assert_eq!(connection.get_error_code(command).await.as_deref(), Some("ERR"), "{command}");
+    }
+    cluster.partition_network(&["eu-3", "eu-1,eu-2"]).await.unwrap();
+    let schema = "[keyspaces.new]\ntype = 'max'\ntriggers.record = { at_least = 1, groups = ['mailer'] }";
+    std::fs::write(cluster.get_directory().join("new.toml"), schema).unwrap();
+    wait_until("the schema is applied", async || run_against_cluster(&cluster, "schema apply new.toml")).await;
+    wait_until("eu-3 refuses updates", async || match connection.get_error_code(commands[0]).await {
+        Some(code) if code == "REFUSED" => Ok(()),
+        code => Err(format!("{code:?}")),
+    })
+    .await;
+    for command in &commands[1..] {
+        assert_eq!(connection.get_error_code(command).await.as_deref(), Some("LAGGING"), "{command}");
+    }
+    let client = cluster.connect_client(&["eu-3", "eu-1"]).await.unwrap();
+    assert_eq!(client.check_at_least("new:a", 1, Duration::ZERO).await, Ok(Verdict::NotYetKnown));
+}
+
+#[tokio::test]
+async fn library_moves_its_waiting_query_off_an_isolated_replica_and_a_plain_query_keeps_waiting() {
+    let cluster = crate::start_cluster().await;
+    let client = cluster.connect_client(&["eu-1", "eu-2"]).await.unwrap();
+    let waiter = tokio::spawn(async move { client.check_at_least("best:a", 1, Duration::from_secs(3600)).await });
+    let mut connection = RawConnection::open(&cluster, "eu-1");
+    connection.send_bytes("ATLEAST best:a 1 WAIT 3600000 AFTER new\r\n");
+    wait_for_waiting_requests(&cluster, "eu-1", 2).await;
+    cluster.partition_network(&["eu-1", "eu-2,eu-3"]).await.unwrap();
+    RespConnection::open(&cluster, "eu-2").await.retry_update("MAX best:a 1").await;
+    assert_eq!(tokio::time::timeout(WAIT_TIMEOUT, waiter).await.unwrap().unwrap(), Ok(Verdict::Yes));
+    cluster.heal_network().await.unwrap();
+    assert_eq!([connection.read_line(), connection.read_line()], ["*2", ":1"]);
 }

@@ -3,10 +3,10 @@
 use latchdb_command::RegionSet;
 use latchdb_repair::SnapshotPosition;
 use latchdb_store::{DecodeError, Delta};
-use latchdb_stream::Entry;
+use latchdb_stream::{Entry, Scope};
 
 use super::ReplicatedState;
-use crate::catalog::{CatalogChange, read_final_change, select_new_changes};
+use crate::catalog::{CatalogChange, format_catalog_key, is_key_filled, read_final_change, select_new_changes};
 
 /// About half a millisecond of joins. A commit waits for five turns, at its origin and at its mirror.
 const APPLY_BYTES_PER_TURN: usize = 32 << 10;
@@ -65,6 +65,16 @@ impl ReplicatedState {
         while let Some(change) = read_final_change(&mut self.store, self.catalog.get_version() + 1) {
             self.apply_catalog_change(change);
         }
+        self.check_schema_currency();
+    }
+
+    /// A catalog change becomes final only after the origin of every counted stream has applied its proposal. So a
+    /// replica that has such a stream, can still append to it, and knows no proposal, has the newest schema.
+    fn check_schema_currency(&mut self) {
+        let is_current = self.replicator.find_refusal().is_none()
+            && self.replicator.is_admitted(Scope::Global)
+            && !is_key_filled(&mut self.store, &format_catalog_key(self.catalog.get_version() + 1));
+        self.store.set_schema_current(is_current);
     }
 
     fn apply_catalog_change(&mut self, change: CatalogChange) {
@@ -87,5 +97,6 @@ impl ReplicatedState {
             table.get_sequence(stream) < sequence && !table.is_lost_position(stream, sequence)
         });
         self.catalog.apply_due_activations(&mut self.store, |frontier| table.dominates(frontier));
+        self.check_schema_currency();
     }
 }

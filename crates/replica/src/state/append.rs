@@ -4,15 +4,16 @@
 //! watermark could pass the close timestamp of a key that the batch still changes.
 
 use bytes::Bytes;
-use latchdb_command::{PackedUpdates, RegionId, StreamId, WriterId};
+use latchdb_command::{Frontier, PackedUpdates, RegionId, StreamId, WriterId};
 use latchdb_replication::Replicator;
 use latchdb_store::{DeltaBuilder, Exception, MemoryPressure, OriginContext, Store, StreamSuccession};
-use latchdb_stream::{BatchOutcome, Scope};
+use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
 
 /// The batch under construction. It borrows the state, so nothing can be applied while it exists.
 pub(crate) struct OpenBatch<'a> {
+    table: &'a StreamTable,
     store: &'a mut Store,
     payload: &'a mut DeltaBuilder,
     context: OriginContext<'a>,
@@ -66,9 +67,18 @@ impl OpenBatch<'_> {
         self.payload.get_size()
     }
 
-    pub fn add_updates(&mut self, updates: &PackedUpdates, permissions: UpdatePermissions) -> Validation {
+    /// Defers the updates to sealable keys until `after` is applied.
+    pub fn add_updates(
+        &mut self,
+        updates: &PackedUpdates,
+        permissions: UpdatePermissions,
+        after: Option<&Frontier>,
+    ) -> Validation {
         let UpdatePermissions { memory_pressure, is_privileged, is_baseline } = permissions;
-        let context = OriginContext { memory_pressure, is_privileged, is_baseline, ..self.context };
+        let mut context = OriginContext { memory_pressure, is_privileged, is_baseline, ..self.context };
+        if after.is_some_and(|frontier| !self.table.dominates(frontier)) {
+            (context.is_admitted_globally, context.is_admitted_regionally) = (false, false);
+        }
         let mut exceptions = Vec::new();
         let depends_on_batch = self.store.prepare_updates(updates, &context, self.payload, &mut exceptions);
         self.is_needed |= depends_on_batch;
@@ -100,7 +110,8 @@ impl ReplicatedState {
             is_baseline: false,
             is_state_durable: self.replicator.has_two_copies_of_state(&self.unapplied_positions),
         };
-        let mut batch = OpenBatch { store: &mut self.store, payload: &mut self.payload, context, is_needed: false };
+        let mut batch =
+            OpenBatch { table, store: &mut self.store, payload: &mut self.payload, context, is_needed: false };
         fill_batch(&mut batch);
         batch.is_needed.then(|| self.append_payload())
     }

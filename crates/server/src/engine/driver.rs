@@ -38,8 +38,11 @@ pub(super) struct Driver {
     checkpoint: Sender<CheckpointCommand>,
     routes: HashMap<RequestId, Route>,
     cancellations: VecDeque<RequestId>,
+    waits_to_shorten: VecDeque<RequestId>,
     completions: Vec<(RequestId, Completion)>,
-    published_catalog_version: Option<u32>,
+    /// The catalog version of the published triggers, and whether it was current.
+    published_catalog: Option<(u32, bool)>,
+    is_stale: bool,
     /// When the engine thread will run its next turn at the latest.
     wake_time: Micros,
 }
@@ -67,8 +70,10 @@ pub(crate) fn start_engine(
         peers,
         routes: HashMap::new(),
         cancellations: VecDeque::new(),
+        waits_to_shorten: VecDeque::new(),
         completions: Vec::new(),
-        published_catalog_version: None,
+        published_catalog: None,
+        is_stale: false,
         wake_time: 0,
     };
     driver.dispatch_outputs();
@@ -82,7 +87,7 @@ fn run_engine_turns(handle: &EngineHandle) {
     loop {
         let mut driver = handle.driver.wait().lock().unwrap();
         let turn_end = driver.run_turn(events.drain(..));
-        driver.wake_time = if driver.cancellations.is_empty() { driver.replica.get_next_deadline() } else { 0 };
+        driver.wake_time = driver.get_next_deadline();
         driver.expected_repair_bytes.store(driver.replica.get_expected_repair_bytes(), Ordering::Relaxed);
         let timeout = driver.wake_time.saturating_sub(driver.convert_instant(turn_end));
         drop(driver);
@@ -94,7 +99,7 @@ impl Driver {
     /// Runs a turn on the calling thread, and wakes the engine thread if that turn leaves work for it.
     pub(super) fn run_caller_turn(&mut self, event: Event) {
         self.run_turn(std::iter::once(event));
-        if self.replica.get_next_deadline() < self.wake_time {
+        if self.get_next_deadline() < self.wake_time {
             self.handle.push_event(Event::Wake);
         }
     }
@@ -108,6 +113,7 @@ impl Driver {
             self.handle_event(now, event);
         }
         self.cancel_requests(now);
+        self.shorten_waits(now);
         // Frames and commits leave before the joins of this turn, which take most of its time.
         if has_events {
             self.replica.send_due_messages();
@@ -130,6 +136,9 @@ impl Driver {
     fn handle_event(&mut self, now: Micros, event: Event) {
         match event {
             Event::Request { id, input, route } => {
+                if self.is_stale && route.can_move_wait {
+                    self.waits_to_shorten.push_back(id);
+                }
                 self.routes.insert(id, route);
                 self.replica.handle_input(now, input);
             }
@@ -142,6 +151,26 @@ impl Driver {
             }
             Event::Input(input) => self.replica.handle_input(now, input),
             Event::Wake => {}
+        }
+    }
+
+    fn get_next_deadline(&self) -> Micros {
+        if self.cancellations.is_empty() && self.waits_to_shorten.is_empty() {
+            self.replica.get_next_deadline()
+        } else {
+            0
+        }
+    }
+
+    /// While the replica is stale, it ends the waits of the clients that can continue them elsewhere.
+    fn shorten_waits(&mut self, now: Micros) {
+        let was_stale = std::mem::replace(&mut self.is_stale, self.replica.is_stale());
+        if self.is_stale && !was_stale {
+            self.waits_to_shorten =
+                self.routes.iter().filter(|(_, route)| route.can_move_wait).map(|(&id, _)| id).collect();
+        }
+        for id in self.waits_to_shorten.drain(..self.waits_to_shorten.len().min(CANCELLATIONS_PER_TURN)) {
+            self.replica.handle_input(now, Input::ShortenWait { id });
         }
     }
 
@@ -193,14 +222,17 @@ impl Driver {
 
     fn publish_triggers(&mut self) {
         let catalog_version = self.replica.get_catalog_version();
-        if self.published_catalog_version.replace(catalog_version) != Some(catalog_version) {
+        let is_schema_current = self.replica.is_schema_current();
+        let catalog = (catalog_version, is_schema_current);
+        if self.published_catalog.replace(catalog) != Some(catalog) {
             let schema = self.replica.get_schema();
             let get_keyspace_name = |index: u32| schema.get_keyspaces()[index as usize].name.clone();
             let keyspace_by_trigger = schema
                 .iter_named_triggers()
                 .map(|trigger| (trigger.name.clone(), get_keyspace_name(trigger.keyspace_index)))
                 .collect();
-            *self.handle.triggers.write().unwrap() = Arc::new(TriggerIndex { catalog_version, keyspace_by_trigger });
+            *self.handle.triggers.write().unwrap() =
+                Arc::new(TriggerIndex { catalog_version, is_schema_current, keyspace_by_trigger });
         }
     }
 

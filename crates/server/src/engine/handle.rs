@@ -68,6 +68,8 @@ pub(crate) struct Route {
     pub kind: RequestKind,
     pub charged_bytes: usize,
     pub submitted_at: Instant,
+    /// Whether it is a waiting query whose client continues the wait at another replica after an early response.
+    pub can_move_wait: bool,
 }
 
 pub(crate) enum Event {
@@ -92,6 +94,7 @@ pub(crate) enum Event {
 #[derive(Default)]
 pub(crate) struct TriggerIndex {
     pub catalog_version: u32,
+    pub is_schema_current: bool,
     pub keyspace_by_trigger: HashMap<String, String>,
 }
 
@@ -122,9 +125,15 @@ impl EngineHandle {
         self.mailbox.push_all([event]);
     }
 
-    pub fn submit_request(&self, request: Request, sender: &ReplySender) -> Result<RequestId, CommandError> {
+    pub fn submit_request(
+        &self,
+        request: Request,
+        sender: &ReplySender,
+        can_fail_over: bool,
+    ) -> Result<RequestId, CommandError> {
         let (kind, charged_bytes) = RequestKind::classify_request(&request);
-        self.submit_input(kind, charged_bytes, sender, |id| Input::Request { id, request })
+        let can_move_wait = can_fail_over && kind == RequestKind::WaitingQueries;
+        self.submit_input(kind, charged_bytes, sender, can_move_wait, |id| Input::Request { id, request })
     }
 
     /// `byte_count` is the size of `request` as the client sent it.
@@ -135,7 +144,7 @@ impl EngineHandle {
         sender: &ReplySender,
     ) -> Result<RequestId, CommandError> {
         let charged_bytes = byte_count + REQUEST_OVERHEAD_BYTES;
-        self.submit_input(RequestKind::Admin, charged_bytes, sender, |id| Input::Admin { id, request })
+        self.submit_input(RequestKind::Admin, charged_bytes, sender, false, |id| Input::Admin { id, request })
     }
 
     /// Abandons queries. A request that the replica has already answered is ignored.
@@ -152,6 +161,7 @@ impl EngineHandle {
         kind: RequestKind,
         charged_bytes: usize,
         sender: &ReplySender,
+        can_move_wait: bool,
         build_input: impl FnOnce(RequestId) -> Input,
     ) -> Result<RequestId, CommandError> {
         if !self.budgets[kind as usize].try_acquire(charged_bytes) {
@@ -160,7 +170,7 @@ impl EngineHandle {
             return Err(CommandError::new(ErrorCode::Overloaded, message));
         }
         let id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
-        let route = Route { sender: sender.clone(), kind, charged_bytes, submitted_at: Instant::now() };
+        let route = Route { sender: sender.clone(), kind, charged_bytes, submitted_at: Instant::now(), can_move_wait };
         let input = build_input(id);
         let is_within_budget = matches!(
             &input,

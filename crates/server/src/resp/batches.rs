@@ -109,6 +109,6 @@ fn submit_request(
             Request::Queries { queries, after, wait_ms }
         }
     };
-    let submission = context.submit_request(request)?;
+    let submission = context.submit_request(request, true)?;
     Ok((submission.ticket.id, Some(submission)))
 }

@@ -49,13 +49,13 @@ impl Context<'_> {
         ReplyWriter::new(&mut self.output, self.version)
     }
 
-    pub fn submit_request(&self, request: Request) -> Result<Submission, CommandError> {
+    pub fn submit_request(&self, request: Request, can_fail_over: bool) -> Result<Submission, CommandError> {
         let (kind, charged_bytes) = RequestKind::classify_request(&request);
         let after = match &request {
             Request::Queries { after, .. } => after.clone(),
             Request::Updates(_) => None,
         };
-        let ticket = self.gateway.submit_request(self.get_rights()?, request, &self.sender)?;
+        let ticket = self.gateway.submit_request(self.get_rights()?, request, &self.sender, can_fail_over)?;
         Ok(Submission { ticket, kind, charged_bytes, after })
     }
 

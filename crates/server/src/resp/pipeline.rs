@@ -372,7 +372,7 @@ impl Pipeline {
     fn submit_group(&mut self, context: &Context<'_>, index: GroupIndex, request: Request) {
         let group = &mut self.groups[index - self.first_group];
         // A group is empty if its only command exceeded a limit.
-        group.state = match (group.item_count > 0).then(|| context.submit_request(request)) {
+        group.state = match (group.item_count > 0).then(|| context.submit_request(request, false)) {
             Some(Ok(submission)) => {
                 self.group_by_request.insert(submission.ticket.id, index);
                 GroupState::Submitted(submission)

@@ -71,7 +71,7 @@ impl Rights {
                 Some(keyspace) if self.has_right(keyspace.as_bytes(), |right| *right == Right::Read) => Ok(()),
                 Some(keyspace) => self.require_consume_right(group, keyspace.as_bytes()),
                 None => {
-                    let is_behind = session_catalog_version > triggers.catalog_version;
+                    let is_behind = session_catalog_version > triggers.catalog_version || !triggers.is_schema_current;
                     let message = format!("trigger {} is not defined at this replica", quote_bytes(trigger.as_bytes()));
                     Err(CommandError::new(if is_behind { ErrorCode::Lagging } else { ErrorCode::NoPerm }, message))
                 }

@@ -60,13 +60,20 @@ pub struct Keyspaces {
     /// The keyspaces that have not been retired and freed. Recurring work visits only these.
     resident_indexes: Vec<usize>,
     hash_seed: u64,
+    /// Whether no replica can have a newer schema.
+    pub is_schema_current: bool,
 }
 
 impl Keyspaces {
     /// Creates the catalog keyspace.
     pub fn new(hash_seed: u64) -> Keyspaces {
-        let mut keyspaces =
-            Keyspaces { keyspaces: Vec::new(), indexes: HashTable::new(), resident_indexes: Vec::new(), hash_seed };
+        let mut keyspaces = Keyspaces {
+            keyspaces: Vec::new(),
+            indexes: HashTable::new(),
+            resident_indexes: Vec::new(),
+            hash_seed,
+            is_schema_current: true,
+        };
         keyspaces.add_keyspace(Definition {
             // The catalog is not part of the schema.
             index: u32::MAX,
@@ -144,12 +151,27 @@ impl Keyspaces {
         (index != CATALOG_INDEX || is_privileged).then(|| (&self.keyspaces[index as usize], &key[prefix.length + 1..]))
     }
 
+    /// Makes `error`, which says that the schema lacks a name, transient if a newer schema may have that name.
+    #[cold]
+    pub fn reject_unknown_name(&self, error: CommandError) -> CommandError {
+        if self.is_schema_current {
+            return error;
+        }
+        CommandError::new(ErrorCode::Lagging, format!("{}, but this replica may lack a schema change", error.message))
+    }
+
     #[cold]
     pub fn reject_key(&self, key: &[u8], is_privileged: bool) -> CommandError {
         let problem = match self.split_key(key, is_privileged).map(|(keyspace, _)| keyspace.check_not_retired()) {
             Some(Err(error)) => return error,
             Some(Ok(())) => "has an empty name: expected keyspace:name",
-            None if key.contains(&b':') => "is not in a keyspace of the schema",
+            None if key.contains(&b':') => {
+                return self.reject_unknown_name(build_key_error(
+                    ErrorCode::Malformed,
+                    key,
+                    "is not in a keyspace of the schema",
+                ));
+            }
             None => "has no keyspace: expected keyspace:name",
         };
         build_key_error(ErrorCode::Malformed, key, problem)
