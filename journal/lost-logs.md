@@ -53,6 +53,8 @@ tokens under an alias of its stream's ID, and every position beyond its length i
 - A holder counts as repaired once it has caught up, which is slightly before its disk has the copy.
 - A stream that no surviving disk names, and whose predecessors all closed intact, leaves no evidence.
 - Unlike after a restore, a key that is already closed accepts no replayed update.
+- A surviving batch that retires a stream which only the lost disks knew cannot be applied, so its stream never closes.
+- `accept-loss` covers the streams that its replica holds or has seen closed. A later one raises the alarm again.
 
 ## A side finding
 

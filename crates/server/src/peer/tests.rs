@@ -172,7 +172,7 @@ async fn reports_a_peer_that_closes_an_idle_connection() {
     fixture.acceptor.sender.set_members(fixture.members.clone());
     let events = fixture.dialer.wait_for_events().await;
     assert!(matches!(events[..], [Event::Input(Input::PeerDisconnected { peer: ACCEPTOR })]));
-    fixture.assert_rejected(&fixture.dialer, fixture.get_preamble(), "replica 0 is not a member").await;
+    fixture.assert_rejected(&fixture.dialer, fixture.get_preamble(), "has been removed from the cluster").await;
 }
 
 #[tokio::test]
