@@ -10,6 +10,7 @@
 use latchdb_command::Timestamp;
 
 use crate::Store;
+use crate::cell::Cell;
 use crate::keyspace::{CATALOG_INDEX, CATALOG_KEYSPACE, Keyspace};
 
 pub struct FinalityHold {
@@ -53,9 +54,12 @@ impl Store {
         self.keyspaces[CATALOG_INDEX as usize].read_key(&target).get_close_timestamp()
     }
 
-    /// Whether the closed keys of `keyspace` that are not final accept updates, on a globally admitted stream.
-    pub(crate) fn accepts_replayed_updates(&self, keyspace: &Keyspace) -> bool {
-        self.hold.is_some() && keyspace.index != CATALOG_INDEX && self.get_release_timestamp().is_none()
+    /// Whether `cell`, a key of `keyspace`, accepts updates on a globally admitted stream even if it is closed. One that
+    /// was final in the backup does not, although the watermark of the restored cluster may not have reached it yet.
+    pub(crate) fn accepts_replayed_updates(&self, keyspace: &Keyspace, cell: &Cell) -> bool {
+        self.hold.as_ref().is_some_and(|hold| !cell.is_final(hold.get_watermark_limit(keyspace)))
+            && keyspace.index != CATALOG_INDEX
+            && self.get_release_timestamp().is_none()
     }
 
     pub(crate) fn release_hold_if_final(&mut self) {

@@ -327,7 +327,7 @@ impl Preparation<'_> {
         // Another origin may have accepted a copy of an update to a closed key, so only the final value can answer it.
         if keyspace.definition.is_sealable
             && (!is_admitted || cell.get_close_timestamp().is_some())
-            && !(is_admitted && context.is_admitted_globally && self.store.accepts_replayed_updates(keyspace))
+            && !(is_admitted && context.is_admitted_globally && self.store.accepts_replayed_updates(keyspace, cell))
         {
             return Err(Exception::Deferred);
         }

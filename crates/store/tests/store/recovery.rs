@@ -43,6 +43,16 @@ fn hold_accepts_updates_to_closed_keys_until_its_release_key_closes() {
 }
 
 #[test]
+fn hold_does_not_reopen_a_key_that_was_final_in_the_backup() {
+    let mut original = Replica::new(0);
+    original.commit_update("prizes:final", Operation::Seal, 1);
+    original.finalize_keys(1);
+    let mut restored = Replica::from_snapshot(0, &original.take_snapshot(0));
+    restored.hold_finality(1, original.list_keyspace_watermarks());
+    assert_eq!(restored.validate_update(create_update("prizes:final", create_tally("b"))), Outcome::Deferred);
+}
+
+#[test]
 fn snapshot_joined_with_preview_equals_the_applied_state() {
     let mut replica = Replica::new(0);
     let create_updates = |first_sequence, event_id, index| {
