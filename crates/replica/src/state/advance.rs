@@ -3,7 +3,7 @@
 use latchdb_command::RegionSet;
 use latchdb_repair::SnapshotPosition;
 use latchdb_store::{DecodeError, Delta};
-use latchdb_stream::{Entry, Scope};
+use latchdb_stream::{BatchOutcome, Entry, Scope};
 
 use super::ReplicatedState;
 use crate::catalog::{CatalogChange, format_catalog_key, is_key_filled, read_final_change, select_new_changes};
@@ -96,7 +96,9 @@ impl ReplicatedState {
         self.unapplied_positions.retain(|stream, sequence| {
             table.get_sequence(stream) < sequence && !table.is_lost_position(stream, sequence)
         });
-        self.catalog.apply_due_activations(&mut self.store, |frontier| table.dominates(frontier));
+        // A stream whose logs were lost may have closed before a position that an activation waits for.
+        let is_decided = |&(stream, sequence): &_| table.get_batch_outcome(stream, sequence) != BatchOutcome::Undecided;
+        self.catalog.apply_due_activations(&mut self.store, |frontier| frontier.get_positions().iter().all(is_decided));
         self.check_schema_currency();
     }
 }

@@ -154,6 +154,11 @@ impl Replicator {
     pub fn handle_frontier(&mut self, source: ReplicaId, frontier: &Frontier) {
         for &(stream, sequence) in frontier.get_positions() {
             self.check_gap(source, stream, sequence);
+            // A forced `Close` can have the sequence of a queued batch, which then hides that the `Close` is missing.
+            if self.held.is_frozen(stream) && self.inbox.get_entry(stream, sequence).is_some() {
+                let fetch = Message::Fetch { stream, first: sequence, last: sequence, committed: 0, max_bytes: 1 };
+                self.outbox.send_message(source, fetch);
+            }
         }
     }
 
@@ -296,6 +301,20 @@ mod tests {
         replicator.handle_message(PEER, build_prepare(descriptor, vec![ReplicaId(0)], false));
         let promise = collect_promises(&mut replicator).remove(0);
         assert_eq!((promise.length, Vec::from_iter(promise.tail.iter().map(|batch| batch.sequence))), (3, vec![3, 5]));
+    }
+
+    #[test]
+    fn fetches_a_forced_close_whose_sequence_a_queued_batch_has() {
+        let (mut replicator, descriptor) = build_holder();
+        replicator.handle_message(PEER, build_prepare(descriptor, vec![ReplicaId(0)], false));
+        replicator.receive_entry(PEER, Entry::Batch(build_batch(descriptor, 1)));
+        collect_promises(&mut replicator);
+
+        replicator.handle_frontier(PEER, &Frontier::from(vec![(descriptor.stream, 1)]));
+        assert!(matches!(
+            replicator.poll_output(),
+            Some(Output::Send { message: Message::Fetch { first: 1, .. }, .. })
+        ));
     }
 
     #[test]
