@@ -140,6 +140,10 @@ impl Invariants {
         streams.collect()
     }
 
+    pub fn get_batch(&self, (stream, sequence): (StreamId, u64)) -> Option<&Batch> {
+        self.streams.get(&stream)?.batches.get(&sequence)
+    }
+
     /// Returns the positions of the logged batches whose payload contains `bytes`.
     pub fn list_batches_containing(&self, bytes: &[u8]) -> impl Iterator<Item = (StreamId, u64)> {
         (self.streams.values())

@@ -2,15 +2,11 @@
 
 use std::sync::Arc;
 
-use latchdb_command::Frontier;
 use latchdb_command::admin::{MemberStatus, Redundancy};
-use latchdb_replica::Replica;
 use latchdb_storage::MemoryFileSystem;
 
 use super::{Cluster, NodeIndex, Notice};
-use crate::durability::{
-    Copies, DiskContents, DiskLoss, check_copies, get_stream_region, has_removed, is_batch_stored_twice,
-};
+use crate::durability::{DiskContents, DiskLoss, check_copies, get_stream_region, has_removed, is_batch_stored_twice};
 use crate::violation::{Violation, ensure};
 
 impl Cluster {
@@ -61,21 +57,6 @@ impl Cluster {
             "n{node} acknowledged {key_suffix}, which is only in {positions:?}"
         );
         Ok(())
-    }
-
-    /// Whether a loss beyond the fault model has left the survivors with concurrent states of one region, and without the
-    /// batches that would reconcile them. Such a cluster cannot converge.
-    pub fn has_irreconcilable_states(&self) -> bool {
-        let Some(region) = self.invariants.lossy_region else { return false };
-        let get_batch_counts = |replica: &Replica| {
-            let streams = replica.get_replicator().get_table().get_streams().iter();
-            let streams = streams.filter(|state| usize::from(state.region.0) == region);
-            Frontier::from_iter(streams.map(|state| (state.descriptor.stream, state.get_batch_count())))
-        };
-        let states = Vec::from_iter(self.list_nodes().filter_map(|node| self.get_replica(node)).map(get_batch_counts));
-        let joined = Frontier::from_iter(states.iter().flat_map(Frontier::get_positions).copied());
-        let disks = Vec::from_iter(self.list_nodes().map(|node| (node, &self.nodes[node].contents)));
-        !states.contains(&joined) && Copies::new(&disks, &joined).find_unrecoverable_batches(|_| true).is_some()
     }
 
     /// Returns the nodes with a disk loss that the replicas have not reported as repaired.

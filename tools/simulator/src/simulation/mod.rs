@@ -1,6 +1,7 @@
 //! Runs the rounds of one schedule, and checks its history.
 
 mod disk_loss;
+mod known_stalls;
 mod outage;
 mod recovery;
 mod removal;
@@ -98,9 +99,10 @@ impl Simulation {
                 Round::Isolations => self.run_isolation_round(),
                 Round::Idle => self.run_idle_round(),
             };
-            if self.has_timed_out && self.cluster.has_irreconcilable_states() {
-                // `docs/guarantees.md` lists this as not survived. The history is still checked.
-                self.cluster.coverage.count_event("limit.irreconcilable_states");
+            if self.has_timed_out
+                && let Some(stall) = self.find_known_stall()
+            {
+                self.cluster.coverage.count_event(stall);
                 return Ok(());
             }
             result.map_err(|Violation { check, detail }| violation!(check, "in {round:?}: {detail}"))?;

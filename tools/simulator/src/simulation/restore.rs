@@ -73,7 +73,7 @@ impl Simulation {
         self.run_fault_round(SECOND, &[])
     }
 
-    /// Returns the reason instead if the backup fails or is incomplete.
+    /// Returns the reason instead if the backup fails.
     fn take_backup(&mut self) -> Result<Result<Backup, String>, Violation> {
         let (node, requested_at) = (self.choose_victims(OutageExtent::Replica)[0], self.cluster.get_time());
         let (backup_id, header) =
@@ -91,10 +91,7 @@ impl Simulation {
             };
             backup.chunks.extend(chunks);
             if is_finished {
-                return Ok(match backup.header.omission.as_slice() {
-                    [] => Ok(backup),
-                    names => Err(format!("the backup may lack updates of {names:?}")),
-                });
+                return Ok(Ok(backup));
             }
         }
     }

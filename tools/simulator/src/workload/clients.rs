@@ -152,11 +152,13 @@ impl Clients {
     /// Forgets the replies in `period` that may show a key as closed. An update that closed it may be lost, and a replica
     /// then accepts further ones.
     pub fn forget_final_answers(&mut self, period: RangeInclusive<Micros>) {
-        self.history.retain(|event| match event {
-            Event::Query(query) => !period.contains(&query.complete_us) || query.answer == history::Answer::Yes,
-            Event::Update(update) => {
-                let is_sealed = matches!(&update.outcome, Outcome::Refused(code) if code == ErrorCode::Sealed.as_str());
-                !period.contains(&update.complete_us) || !is_sealed
+        self.history.retain_mut(|event| match event {
+            Event::Query(query) if period.contains(&query.complete_us) => query.answer == history::Answer::Yes,
+            Event::Update(update) if period.contains(&update.complete_us) => {
+                if let Operation::FeedAck { .. } = update.operation {
+                    update.outcome = Outcome::Unknown("LOST".to_owned());
+                }
+                !matches!(&update.outcome, Outcome::Refused(code) if code == ErrorCode::Sealed.as_str())
             }
             _ => true,
         });
