@@ -37,7 +37,8 @@ and no pending catalog proposal has the newest schema, so only the others reply 
 `BATCH` gets this: a stock client cannot continue the wait elsewhere.
 
 Cancelling a query scanned three queues: closing a connection with 100,000 lagging queries stalled a replica for 5.7 s. With
-lazy deletion, 400,000 still stalled it for 0.6 to 0.9 s, so a turn now cancels at most 512. 200 clients that requested
+lazy deletion, 400,000 still stalled it for 0.6 to 0.9 s, so cancellation is spread over turns. At 512 a turn, only
+6,000 lagging queries were gone after 2 s, because each turn scans the rest. A turn now cancels an eighth. 200 clients that requested
 large pages without reading caused a stall of 8.5 s and 7.9 GiB of memory. A separate queue and a budget for HTTP replies
 left 2.8 s and 2.0 GiB, of which RESP alone caused 0.13 s, so large JSON replies are now built off the network threads.
 Each figure is one run on a loaded machine.

@@ -175,7 +175,8 @@ impl Driver {
     }
 
     fn cancel_requests(&mut self, now: Micros) {
-        for _ in 0..CANCELLATIONS_PER_TURN {
+        // A turn also scans the requests that are behind their session, so their number must fall geometrically.
+        for _ in 0..CANCELLATIONS_PER_TURN.max(self.cancellations.len() / 8) {
             let Some(id) = self.cancellations.pop_front() else { return };
             if self.remove_route(id).is_some() {
                 self.replica.handle_input(now, Input::CancelRequest { id });
