@@ -52,4 +52,6 @@ The guess that the first case would need four disk losses was wrong: two suffice
   have from it. Caching that judgement for one timer interval made a test on real processes lose 4 of 10 resent updates.
 - A repeated update can be the first one after its original is lost with a whole region. If its key was closed and not yet
   final, a replica that lags across the forced close could see the key final without it.
+- `replica remove` cannot notice a wiped witness that has caught up with others, but never again with the replica that
+  leaves. If the two had committed to a stream that nobody else knows, the removal discards its only copy.
 - The cost of audits and of repeated updates at peak load is not measured.

@@ -4,6 +4,8 @@
 //! also in the log of a *witness*: a member of another failure group of its region. A removal without loss therefore
 //! checks twice that every witness answers, and that what they have logged has two copies on the remaining disks. The
 //! first check decides the removal. The second covers the batches that were committed before the witnesses knew of it.
+//!
+//! A witness may have lost its log, so it counts only once it has caught up, and what it has applied must be copied too.
 
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{CommandError, ErrorCode, Frontier, ReplicaId};
@@ -33,7 +35,7 @@ struct PendingRemoval {
     phase: Phase,
     deadline: Micros,
     collector: ReportCollector,
-    /// The join of what this replica and the witnesses have logged, committed or not.
+    /// The join of what this replica and the witnesses have logged, committed or not, and what those have applied.
     logged: Frontier,
 }
 
@@ -81,7 +83,15 @@ impl Removals {
     ) {
         for removal in &mut self.pending {
             if removal.collector.is_expected(source, collector_id, report) && removal.is_witness(state, source) {
-                removal.logged.join(&report.log_lengths);
+                match &report.frontier {
+                    Some(applied) => {
+                        let local =
+                            applied.get_positions().iter().filter(|position| state.is_local(position.0.get_origin()));
+                        removal.logged.join(&local.chain(report.log_lengths.get_positions()).copied().collect());
+                    }
+                    None if removal.phase == Phase::Destroyed => {}
+                    None => continue,
+                }
             }
             removal.collector.handle_report(source, collector_id, report);
         }
@@ -147,7 +157,7 @@ impl PendingRemoval {
             let names = Vec::from_iter(missing_witnesses.iter().map(|&peer| state.get_member_name(peer))).join(", ");
             return Err(format!(
                 "no answer came from {names}, which may have acknowledged updates together with the replica that \
-                 leaves: start or reconnect them, or declare their disks destroyed"
+                 leaves: let them start, reconnect and catch up, or declare their disks destroyed"
             ));
         }
         let is_decided =

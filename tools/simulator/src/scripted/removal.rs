@@ -3,31 +3,58 @@
 use latchdb_command::admin::AdminRequest;
 use latchdb_replica::Settings;
 
-use super::script::run_scripts;
+use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes, wipe_disk, write_scores};
 use crate::time::SECOND;
+
+const MAJORITY: [usize; 4] = [1, 2, 3, 5];
+
+/// Nodes 0 and 4 are cut off in turn, and then commit to a stream that `MAJORITY` does not know of.
+fn write_to_unknown_stream(script: &mut Script) {
+    script.cut(&[0], &[4]);
+    for node in [0, 4] {
+        script.cut(&[node], &MAJORITY);
+        script.run_for(5 * SECOND);
+    }
+    script.heal(&[0], &[4]);
+    script.wait_until(|script| script.get_status(0).refusal_reason.is_none());
+    write_scores(script, 0, 10);
+}
 
 #[test]
 fn removal_waits_for_every_replica_that_may_share_an_unknown_stream() {
     run_scripts(&[6], &Settings::default(), |script| {
-        // Cut off in turn, the two hold no stream that the others know of.
-        let majority = [1, 2, 3, 5];
-        script.cut(&[0], &[4]);
-        for node in [0, 4] {
-            script.cut(&[node], &majority);
-            script.run_for(5 * SECOND);
-        }
-        script.heal(&[0], &[4]);
-        script.wait_until(|script| script.get_status(0).refusal_reason.is_none());
-        write_scores(script, 0, 10);
+        write_to_unknown_stream(script);
         let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
         let refusal = script.run_admin_request(2, removal.clone()).unwrap_err();
         assert!(refusal.message.starts_with("no answer came from n4,"), "{refusal}");
 
         script.destroy_node(0);
-        script.heal(&[4], &majority);
+        script.heal(&[4], &MAJORITY);
         script.wait_until(|script| script.run_admin_request(2, removal.clone()).is_ok());
         script.destroy_node(4);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn removal_waits_until_a_wiped_witness_has_caught_up() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        write_to_unknown_stream(script);
+        stop_nodes(script, &[4]);
+        wipe_disk(script, 4);
+        // Node 4 reaches only its own failure group, so it answers with an empty log and cannot catch up.
+        script.cut(&[0], &[4]);
+        script.heal(&[4], &[1]);
+        start_nodes(script, &[4]);
+        let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
+        let refusal = script.run_admin_request(1, removal.clone()).unwrap_err();
+        assert!(refusal.message.starts_with("no answer came from n4,"), "{refusal}");
+
+        script.heal(&[0], &[4]);
+        script.wait_until(|script| script.get_status(4).is_serving);
+        script.cut(&[0], &[4]);
+        script.heal(&[4], &[2, 3, 5]);
         script.wait_for_keys();
     });
 }
