@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use latchdb_command::ReplicaId;
 
-use crate::entry::{Batch, Close, Descriptor};
+use crate::entry::{Batch, Close, Descriptor, Loss};
 use crate::loss::classify_loss;
 use crate::membership::Membership;
 use crate::message::{Ballot, CloseValue, ForcedClose, Promise, Reply, Request};
@@ -162,8 +162,10 @@ impl Proposal {
         if loss.is_some() && self.quorum == Quorum::Holders {
             return ProposalStep::RequireAllMembers;
         }
-        self.value.close.loss = loss;
         self.merge_reported_batches();
+        // Decided batches that no member has prove a loss, even if a holder had repaired an earlier one.
+        let lacks_decided_batches = self.unapplied_close.is_some_and(|close| self.value.close.length < close.length);
+        self.value.close.loss = loss.or(lacks_decided_batches.then_some(Loss::Detected));
         let merged = self.value.close;
         if self.unapplied_close.is_some_and(|close| !merged.supersedes(&close)) {
             return ProposalStep::Withdraw;
@@ -222,6 +224,30 @@ mod tests {
     use latchdb_command::RegionId;
 
     use super::*;
+
+    #[test]
+    fn supersedes_a_close_exactly_if_no_member_has_its_batches() {
+        let mut membership = Membership::default();
+        let members = ["a", "b", "c"].map(|group| membership.add_member(RegionId(0), group));
+        let descriptor = membership.get_genesis_descriptor(RegionId(0));
+        let (stream, ballot) = (descriptor.stream, Ballot { round: 2, ..Ballot::default() });
+        for (length, expected) in [(5, ProposalStep::Withdraw), (4, ProposalStep::SelectSuccessor)] {
+            let mut proposal =
+                Proposal::new_superseding(ballot, Close { descriptor, length: 5, successor: None, loss: None });
+            let promise = Promise {
+                stream,
+                ballot,
+                is_original_incarnation: false,
+                uncopied_holders: vec![],
+                length,
+                tail: vec![],
+                accepted: None,
+            };
+            let [.., step] = members
+                .map(|member| proposal.handle_reply(&membership, member, Reply::Promise(promise.clone().into())));
+            assert_eq!(step, expected);
+        }
+    }
 
     #[test]
     fn requests_the_last_vote_of_each_phase_only_after_two_holders_have_voted() {

@@ -169,6 +169,10 @@ impl Replicator {
     }
 
     fn handle_gossip(&mut self, source: ReplicaId, gossip: Gossip) {
+        // The roles assume that this replica is a member. Its next handshake with `source` stops the process.
+        if gossip.removed.contains(&self.view.replica) {
+            return;
+        }
         self.remove_members(&gossip.removed);
         if gossip.reply_request.is_some() || gossip.is_blocked {
             let reply = build_gossip_reply(&self.view, &gossip);
@@ -315,6 +319,15 @@ mod tests {
             replicator.poll_output(),
             Some(Output::Send { message: Message::Fetch { first: 1, .. }, .. })
         ));
+    }
+
+    #[test]
+    fn ignores_gossip_that_names_it_as_removed() {
+        let (mut replicator, _) = build_holder();
+        let removed = Vec::from_iter(replicator.get_membership().list_members());
+        let gossip = Gossip { removed, ..*crate::gossip::build_gossip(&replicator.view) };
+        replicator.handle_message(PEER, Message::Gossip(gossip.into()));
+        assert_eq!(replicator.get_membership().list_removed(), []);
     }
 
     #[test]

@@ -114,6 +114,7 @@ impl Simulation {
         for &kind in operations {
             self.operator.plan_operation(&mut self.cluster, &self.clients, kind, duration);
         }
+        self.operator.set_running(true);
         self.begin_fault_phase(duration);
         self.run_for(duration)?;
         self.end_fault_phase()?;
@@ -122,7 +123,6 @@ impl Simulation {
 
     fn begin_fault_phase(&mut self, duration: Micros) {
         self.clients.history.push(Event::Fault { time_us: self.cluster.get_time(), description: String::new() });
-        self.operator.set_running(true);
         self.resender.is_running = true;
         self.clients.start_workload(&mut self.cluster);
         self.faults.begin_phase(&mut self.cluster, duration);

@@ -62,6 +62,8 @@ impl Simulation {
             let (name, closed_key_count) = (&status.name, status.closed_key_count);
             if !status.is_ready {
                 Some(violation!("not_ready", "{name}: {}", status.refusal_reason.as_deref().unwrap_or("not admitted")))
+            } else if replica.get_replicator().is_in_minority() && has_all_members {
+                Some(violation!("not_ready", "{name} reaches only a minority of its region"))
             } else if closed_key_count > 0 {
                 Some(violation!(
                     "seals_stalled",
