@@ -42,3 +42,93 @@ fetch to a failed origin appeared only with four regions.
 - I expected replayed messages after a restart to expose the duplicate forward. A mutation that restores that bug
   survived 20,000 schedules: the target must fail between its commit and its reply, and every retry must be refused too.
   The mutation is not in the list, and that fix rests on reasoning.
+
+# Checking two copies, and drawing the operator's mistakes
+
+**Problem.** A million schedules passed on `b70c83b`, and scripted faults then lost updates in a dozen ways. The simulator had
+counted a copy when a sync returned, and never again. It waited for checkpoints before each further disk loss, and its
+operator removed only machines that were gone.
+
+| Option for the check | Verdict |
+|---|---|
+| Count the groups that have each batch in a log or a checkpoint | Passes a split region whose two checkpoints can never be merged. |
+| Call the product's predicate | Checks nothing. |
+| Decode the durable bytes, and replay from one checkpoint without each failure group in turn | Chosen. It fails at the first lost copy, so no second fault has to be drawn. |
+
+Suspending the check during a repair would hide a truncation in that window. A lost disk therefore keeps counting until the
+product reports it repaired, and that report is what is checked.
+
+My first version compared every file with its last bytes, and decoded a whole segment after each append. Schedules hardly
+noticed, but one scripted test with 16 MiB segments ran for over nine minutes. Files now have versions, and scripts use 16 KiB
+segments. With large regions in one schedule of six and the new rounds, a schedule costs about 160 ms on a shared machine.
+
+## What it finds in `b70c83b`
+
+Seeds start at 0. The faults marked * fail so early that each was enabled by itself, for 1,000 schedules; the others had 5,000.
+"Repaired" was that release's runbook test. I assigned failures to faults by their round and check, and did not read each trace.
+
+| Fault | Check | First seed | Failures |
+|---|---|---|---|
+| A stopped replica is removed with one of two copies | `unsafe_removal` | 78 | 11 |
+| A wiped replica of a split region does not refill its log | `false_repair` | 872 | 4 |
+| The repair test passes with one copy | `false_repair` | 425 | 7 |
+| `check-restart` passes with one copy after a declaration | now `missing_alarm` | 133 | 33 |
+| A resent update is acknowledged with one copy | `acknowledged_single_copy` | 712 | 3 |
+| A deleted data directory keeps acknowledging* | `single_copy` | 28 | 37 |
+| Two wiped disks let a key seal without an update | `outcomes_include_acknowledged` | 3,118 | 1, and 32 stalls or divergences from seed 0 |
+| Running or partitioned replicas are removed | `unsafe_removal` | 310 | 16 |
+| A destroyed region returns and serves | It still served 10 s after the heal | 700 | 18 |
+| A file of another cluster*, or of another replica* | `foreign_file_accepted` | 8; 2 | 110; 92 |
+| An edited genesis* | `foreign_file_accepted` | 4 | 98 |
+| One dot in 20 is reused* | `acknowledged_updates_persist` and others | 3 | 344 |
+| A restored cluster seals without an update | `outcomes_include_acknowledged` | 117 | 27 |
+| A counter is too high after a restore and an added region | `refused_updates_have_no_effect` | 2,495 | 2 |
+
+Three of these checks changed afterwards, so their counts may include false alarms. The resend check also required the batches
+before the acknowledged one, which may rightly be under repair. The history kept final answers whose keys were lost, although
+replaying updates to those keys is the documented recovery. And a replica now learns of its removal in the server's handshake,
+which is not simulated, so only its refusal to restart is checked.
+
+## What it found in the fixed code
+
+| Bug | Frequency | Fix |
+|---|---|---|
+| Right after a restore, a key that was final in the backup accepted replayed updates | Up to 6 in 8,000 schedules | Such a key stays closed. |
+| [Concurrent checkpoints](concurrent-checkpoints.md) of a destroyed region | 2 in 5,000 | Checkpoints keep recent batches. |
+| A starting replica waited for entries that its peer had lost in a restart; a gap was fetched for ever | 6 in 3,800 | It asks again; the gap ends. |
+| A `Close` whose batches were lost was not superseded if a holder had repaired an earlier loss | 2 in 12,000 | Missing batches prove the loss. |
+| A replica panicked on gossip that removed its whole region | 2 in 12,000 | It ignores that gossip. |
+| A queued lost batch hid the forced `Close` at its sequence; an activation waited for a lost batch | 1 in 8,000 each | It fetches the `Close`; a closed stream ends the wait. |
+
+Not fixed, all after a loss beyond the fault model:
+
+- A surviving batch retires a stream that only the lost disks knew, so it is never applied. Cutting the stream before it needs a
+  promise that freezes a stream which already has a `Close`.
+- Only the lost disks had the region's genesis `Close`.
+- `accept-loss` can succeed while the loss of an uncounted stream is still being decided. The alarm then returns.
+- A replica never truncates what it logged for a forced close in another region.
+
+## Mutations in one build
+
+One release build for each mutation was too slow for CI. All edits now go into one build, each behind a run-time switch: 40
+mutations took 90 s on 6 threads, with the build. Two of my new ones survived 3,000 schedules, and I dropped them as probably
+harmless: other regions' streams are admitted even if their genesis is no root, and tokens keep a replica that has not caught up
+from answering a session.
+
+## A deterministic cost for load
+
+The cost of a turn was its real time, so runs differed, and 2 million updates a second were out of reach. Scaling bytes and limits
+down would have distorted every fixed size in the protocol. One key of 1,000 bytes stands for 100 updates instead, and costs are
+per byte and per packet. One run each, with a region cut off for 6 s, before urgent sections:
+
+| Replicas | Cost | Cache | Refused | Cores in use |
+|---|---|---|---|---|
+| 2 x 13 | 100% | 32 MiB | 0 | 1.0 |
+| 2 x 13 | 140% | 32 MiB | 1.1 million | 1.3 |
+| 3 x 13 | 130% | 56 MiB | 0.95 million | 1.3 |
+| 3 x 13 | 140% | 8 MiB | 0.77 million; 0 without the cut | 1.4 |
+| 5 x 13 | | 32 MiB | Not finished in 150 s and 19 GB | |
+| 200 real machines | | | 4.8 million | 1.35 |
+
+The refusals come 2 to 5 s after the heal, as the paused batches are replayed. The 30 s of slow answers on real machines do not
+appear. I chose 140% after seeing these runs; it matches the measured use of the cores.
