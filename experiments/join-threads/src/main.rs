@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use latchdb_command::{ClusterId, Dot, Operation, Path, RegionId, StreamId, Update, UpdatePacker, WriterId};
-use latchdb_store::{Delta, DeltaBuilder, OriginContext, Store};
+use latchdb_store::{Delta, DeltaBuilder, MemoryPressure, OriginContext, Store};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Zipf};
@@ -92,7 +92,8 @@ impl Shard {
             replica_regions: &[REGION],
             is_admitted_globally: true,
             is_admitted_regionally: true,
-            is_memory_exhausted: false,
+            memory_pressure: MemoryPressure::Normal,
+            is_state_durable: true,
             is_privileged: false,
             is_baseline: false,
         };
