@@ -104,6 +104,7 @@ Not fixed, all after a loss beyond the fault model:
 
 - A surviving batch retires a stream that only the lost disks knew, so it is never applied. Cutting the stream before it needs a
   promise that freezes a stream which already has a `Close`.
+- The activation of a feed group waits for a stream that only the lost disks knew.
 - Only the lost disks had the region's genesis `Close`.
 - `accept-loss` can succeed while the loss of an uncounted stream is still being decided. The alarm then returns.
 - A replica never truncates what it logged for a forced close in another region.
@@ -111,7 +112,7 @@ Not fixed, all after a loss beyond the fault model:
 ## Mutations in one build
 
 One release build for each mutation was too slow for CI. All edits now go into one build, each behind a run-time switch: 40
-mutations took 90 s on 6 threads, with the build. Two of my new ones survived 3,000 schedules, and I dropped them as probably
+mutations took 90 s on 6 threads, with the build. Large regions made that search several times slower, so it skips them. Two of my new ones survived 3,000 schedules, and I dropped them as probably
 harmless: other regions' streams are admitted even if their genesis is no root, and tokens keep a replica that has not caught up
 from answering a session.
 

@@ -140,6 +140,12 @@ impl Invariants {
         streams.collect()
     }
 
+    /// Returns the streams of which some replica has applied an entry.
+    pub fn list_applied_streams(&self) -> impl Iterator<Item = &StreamId> {
+        let applied = self.streams.iter().filter(|(_, history)| history.applied_count > 0 || history.close.is_some());
+        applied.map(|(stream, _)| stream)
+    }
+
     pub fn get_batch(&self, (stream, sequence): (StreamId, u64)) -> Option<&Batch> {
         self.streams.get(&stream)?.batches.get(&sequence)
     }

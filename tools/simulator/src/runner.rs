@@ -42,6 +42,8 @@ pub struct CampaignOptions {
     pub seeds: Range<u64>,
     /// Whether to skip the schedules that do not time a seal after a failure.
     pub is_timed_only: bool,
+    /// The schedules that start with more replicas are skipped.
+    pub max_replica_count: Option<usize>,
     pub thread_count: usize,
     /// No further schedule starts after this many failures.
     pub max_failure_count: usize,
@@ -71,7 +73,10 @@ pub fn run_campaign(options: &CampaignOptions, report_outcome: impl Fn(u64, &Out
             if !options.seeds.contains(&seed) {
                 return;
             }
-            if options.is_timed_only && !Scenario::generate(seed).rounds.iter().any(Round::is_timed) {
+            let scenario = Scenario::generate(seed);
+            if (options.is_timed_only && !scenario.rounds.iter().any(Round::is_timed))
+                || options.max_replica_count.is_some_and(|limit| scenario.genesis.members.len() > limit)
+            {
                 continue;
             }
             let outcome = run_schedule(seed, false);

@@ -48,8 +48,14 @@ const EXPECTED_COUNTERS: &[&str] = &[
 #[test]
 fn quick_set_keeps_every_guarantee_and_reaches_every_counter() {
     let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
-    let options =
-        CampaignOptions { is_timed_only: false, seeds: 0..500, thread_count, max_failure_count: 5, time_limit: None };
+    let options = CampaignOptions {
+        is_timed_only: false,
+        max_replica_count: None,
+        seeds: 0..500,
+        thread_count,
+        max_failure_count: 5,
+        time_limit: None,
+    };
     let summary = run_campaign(&options, |_, _| {});
     assert_eq!(summary.failures, [], "replay with: cargo run --release -p latchdb-simulator -- --seed SEED --trace");
     assert_eq!(summary.schedule_count, 500);

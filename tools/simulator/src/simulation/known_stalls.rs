@@ -9,8 +9,8 @@ use super::Simulation;
 use crate::durability::Copies;
 
 impl Simulation {
-    /// Returns the name of the coverage counter of such a state.
-    pub(super) fn find_known_stall(&self) -> Option<&'static str> {
+    /// Returns the name of the coverage counter of such a state, after the liveness check `check` has failed.
+    pub(super) fn find_known_stall(&self, check: &str) -> Option<&'static str> {
         let (cluster, invariants) = (&self.cluster, self.cluster.get_invariants());
         let region = invariants.lossy_region?;
         let tables = Vec::from_iter(self.list_replicas().map(|replica| replica.get_replicator().get_table()));
@@ -31,11 +31,14 @@ impl Simulation {
             return Some("stall.lost_genesis_close");
         }
 
+        let is_unknown = |&stream: &_| tables.iter().all(|table| table.get_stream(stream).is_none());
+        if check == "schema_change_stalled" && invariants.list_applied_streams().any(is_unknown) {
+            return Some("stall.lost_stream_of_activation");
+        }
         let retires_unknown_stream = |state: &&StreamState| {
             let stream = state.descriptor.stream;
             let next = (stream, joined.get_sequence(stream) + 1);
             let control = invariants.get_batch(next).and_then(|batch| batch.control.as_deref());
-            let is_unknown = |&retired: &_| tables.iter().all(|table| table.get_stream(retired).is_none());
             control.is_some_and(|control| control.retired.iter().any(is_unknown))
                 && tables.iter().all(|table| table.get_close(stream).is_none())
                 && disks.iter().any(|disk| disk.1.list_logged_batches().any(|logged| logged == next))

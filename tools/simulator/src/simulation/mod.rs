@@ -100,7 +100,7 @@ impl Simulation {
                 Round::Idle => self.run_idle_round(),
             };
             if self.has_timed_out
-                && let Some(stall) = self.find_known_stall()
+                && let Some(stall) = result.as_ref().err().and_then(|violation| self.find_known_stall(violation.check))
             {
                 self.cluster.coverage.count_event(stall);
                 return Ok(());
