@@ -15,6 +15,10 @@ impl Frontier {
         &self.0
     }
 
+    pub fn list_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.0.iter().map(|position| position.0)
+    }
+
     pub fn get_sequence(&self, stream: StreamId) -> u64 {
         self.0.binary_search_by_key(&stream, |position| position.0).map_or(0, |index| self.0[index].1)
     }

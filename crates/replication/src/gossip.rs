@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use latchdb_command::{RegionId, ReplicaId};
+use latchdb_command::{RegionId, RegionSet, ReplicaId};
 use rand::seq::IndexedRandom;
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
@@ -12,6 +12,8 @@ use crate::view::{ClusterView, Random};
 
 /// How long gossip describes its sender.
 const PROGRESS_LIFETIME: Micros = 3 * SECOND;
+/// Bounds the retired streams of each region in a reply, since the requester sends a fetch for each.
+const MAX_ADVERTISED_STREAM_COUNT: usize = 512;
 
 /// What a peer had applied when it last gossiped.
 #[derive(Clone, Debug)]
@@ -45,13 +47,16 @@ pub(crate) fn build_gossip(view: &ClusterView) -> Box<Gossip> {
     })
 }
 
-/// Answers `request` with a frontier that also names each retired stream that the requester lacks. Found only
+/// Answers `request` with a frontier that also names the oldest retired streams that the requester lacks. Found only
 /// through the batches that retired them, those streams would cost a round trip for each link of their chain.
 pub(crate) fn build_gossip_reply(view: &ClusterView, request: &Gossip) -> Box<Gossip> {
     let mut reply = build_gossip(view);
-    let known = view.table.expand_frontier(&request.frontier);
-    let positions = view.table.get_streams().iter().map(|state| (state.descriptor.stream, state.sequence));
-    reply.frontier.join(&positions.filter(|&(stream, sequence)| sequence > known.get_sequence(stream)).collect());
+    for region in view.table.list_regions() {
+        let unimplied = view.table.list_unimplied_streams(&request.frontier, RegionSet::from_iter([region]));
+        let positions = unimplied.iter().rev().map(|state| state.get_position());
+        let missing = positions.filter(|&(stream, sequence)| sequence > request.frontier.get_sequence(stream));
+        reply.frontier.join(&missing.take(MAX_ADVERTISED_STREAM_COUNT).collect());
+    }
     reply.reply_to = request.reply_request;
     reply
 }

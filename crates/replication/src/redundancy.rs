@@ -125,7 +125,7 @@ impl RedundancyMonitor {
         let regions = RegionSet::from_iter(view.membership.list_regions())
             .difference(self.verified.union(list_delegated_regions(view)));
         if is_due && is_caught_up && !regions.is_empty() {
-            let (id, frontier) = (random.random(), view.table.get_full_frontier());
+            let (id, frontier) = (random.random(), view.table.get_frontier());
             self.audit = Some(Audit { id, regions, current_regions: regions, frontier, reports: BTreeMap::new() });
             self.next_audit_at = view.now + view.overload.scale_timeout(view.get_round_interval());
             outbox.multicast_message(reporters, Message::QueryDisk { audit_id: id });

@@ -67,7 +67,7 @@ impl Truncator {
         if is_urgent
             || held.has_truncatable_records(
                 &view.table,
-                &view.table.expand_frontier(&view.select_local_streams(checkpoint)),
+                &view.table.expand_frontier(&view.select_local_streams(checkpoint), held.list_streams()),
             )
         {
             outbox.multicast_message(members, Message::QueryCheckpoint { round: self.round, is_urgent });

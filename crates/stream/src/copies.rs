@@ -7,17 +7,21 @@
 //! of a region merge only if one dominates. So a batch that is still in some log needs a second log until a majority
 //! has checkpointed it, and the batches that are in no log need two checkpoints that each cover all of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
+use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId, StreamId};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{Close, Descriptor};
 use crate::membership::Membership;
 use crate::record::DiskReport;
+use crate::stream_map::StreamMap;
 use crate::table::StreamTable;
+
+/// The number of equivalent retired streams whose `Close` one audit can have copied.
+const MAX_SAMPLE_SIZE: usize = 256;
 
 /// What one replica must write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +43,6 @@ pub struct RegionDisks<'a> {
     membership: &'a Membership,
     table: &'a StreamTable,
     region: RegionId,
-    /// Their checkpoints list retired streams too.
     reports: BTreeMap<ReplicaId, DiskReport>,
 }
 
@@ -59,7 +62,6 @@ impl<'a> RegionDisks<'a> {
         mut reports: BTreeMap<ReplicaId, DiskReport>,
     ) -> RegionDisks<'a> {
         reports.retain(|reporter, _| membership.get_region_members(region).contains(reporter));
-        reports.values_mut().for_each(|report| report.checkpoint = table.expand_frontier(&report.checkpoint));
         RegionDisks { membership, table, region, reports }
     }
 
@@ -67,8 +69,44 @@ impl<'a> RegionDisks<'a> {
     /// that should write it, if there is one.
     ///
     /// Only the streams of `region` are considered, which may be another region whose own disks are lost. `frontier` is
-    /// applied in the table, and lists retired streams too.
+    /// applied in the table.
     pub fn find_missing_copies(&self, region: RegionId, frontier: &Frontier) -> Vec<(Option<ReplicaId>, MissingCopy)> {
+        let streams = self.select_streams(region, frontier);
+        let expand_frontier = |frontier: &Frontier| {
+            self.table.expand_frontier(&self.join_frontiers(region, [frontier]), streams.iter().copied())
+        };
+        let mut reports = self.reports.clone();
+        reports.values_mut().for_each(|report| report.checkpoint = expand_frontier(&report.checkpoint));
+        RegionDisks { reports, ..*self }.list_expanded_copies(region, &expand_frontier(frontier))
+    }
+
+    /// Returns the streams of `region` that decide whether `frontier` has two copies.
+    ///
+    /// Streams that no log or frontier names are equivalent if the same frontiers imply them, and both or neither have
+    /// batches, so a sample stands for each such class. Those that every frontier implies exclude no owner.
+    fn select_streams(&self, region: RegionId, frontier: &Frontier) -> BTreeSet<StreamId> {
+        let mut selected = BTreeSet::from_iter(self.reports.values().flat_map(|report| report.log.keys().copied()));
+        let (mut classes, mut class_ids) = (StreamMap::default(), BTreeMap::new());
+        for (index, frontier) in self.reports.values().map(|report| &report.checkpoint).chain([frontier]).enumerate() {
+            selected.extend(frontier.list_streams());
+            for state in self.table.list_unimplied_streams(frontier, RegionSet::from_iter([region])) {
+                let (class_id, _) = classes.entry(state.descriptor.stream).or_insert((0, state.get_batch_count() > 0));
+                let next_id = class_ids.len() + 1;
+                *class_id = *class_ids.entry((*class_id, index)).or_insert(next_id);
+            }
+        }
+        let mut sample_sizes = BTreeMap::new();
+        for (stream, class) in classes {
+            let sample_size = sample_sizes.entry(class).or_insert(0);
+            if *sample_size < MAX_SAMPLE_SIZE && selected.insert(stream) {
+                *sample_size += 1;
+            }
+        }
+        selected
+    }
+
+    /// `frontier` and the checkpoints list the retired streams to consider.
+    fn list_expanded_copies(&self, region: RegionId, frontier: &Frontier) -> Vec<(Option<ReplicaId>, MissingCopy)> {
         let frontier = self.join_frontiers(region, [frontier]);
         let states = frontier
             .get_positions()
@@ -220,10 +258,52 @@ impl<'a> RegionDisks<'a> {
 
 #[cfg(test)]
 mod tests {
-    use latchdb_command::RegionSet;
-
     use super::*;
+    use crate::entry::{Batch, Control, Entry};
     use crate::table::StreamState;
+
+    /// Closes the open stream, and retires it in the first batch of its successor.
+    fn replace_stream(table: &mut StreamTable, membership: &Membership) {
+        let StreamState { descriptor, sequence: length, .. } = *table.list_open_streams(RegionId(0)).next().unwrap();
+        let generation = descriptor.generation + 1;
+        let next = Descriptor { stream: StreamId::new(ReplicaId(0), generation), generation, ..descriptor };
+        let close = Close { descriptor, length, successor: Some(next), loss: None };
+        table.apply_entry(&Entry::Close(close.into()), membership);
+        let control = Control { descriptor: Some(next), admitted: Vec::new(), retired: vec![descriptor.stream] };
+        let batch = Batch {
+            stream: next.stream,
+            sequence: 1,
+            timestamp: generation,
+            watermark_lags: [0; 2],
+            has_sealable_update: false,
+            control: Some(control.into()),
+            payload: Default::default(),
+        };
+        table.apply_entry(&Entry::Batch(batch), membership);
+    }
+
+    #[test]
+    fn audit_samples_retired_streams_and_still_finds_their_missing_copy() {
+        let mut membership = Membership::default();
+        let members = ["a", "b"].map(|group| membership.add_member(RegionId(0), group));
+        membership.add_member(RegionId(0), "c");
+        let mut table = StreamTable::new(&membership, 1);
+        (0..2000).for_each(|_| replace_stream(&mut table, &membership));
+        let frontier = table.get_frontier();
+        // Both members have logged the open stream, so only retired streams can lack a copy.
+        let logged = crate::LoggedEntries { batches: Vec::from_iter(Some(1..2)), has_close: false };
+        let log = BTreeMap::from_iter(frontier.list_streams().map(|stream| (stream, logged.clone())));
+        for (checkpoint, stream_count, expected) in [
+            (frontier.clone(), 1, Vec::new()),
+            (Frontier::default(), 1 + MAX_SAMPLE_SIZE + 1, vec![(Some(members[1]), MissingCopy::Checkpoint)]),
+        ] {
+            let build_report = |checkpoint| DiskReport { checkpoint, is_voter: true, log: log.clone() };
+            let reports = members.into_iter().zip([frontier.clone(), checkpoint].map(build_report)).collect();
+            let disks = RegionDisks::new(&membership, &table, RegionId(0), reports);
+            assert_eq!(disks.select_streams(RegionId(0), &frontier).len(), stream_count);
+            assert_eq!(disks.find_missing_copies(RegionId(0), &frontier), expected);
+        }
+    }
 
     #[test]
     fn truncated_batch_needs_two_checkpoints_and_then_a_majority() {

@@ -97,6 +97,11 @@ impl Membership {
         &self.regions[usize::from(region.0)].members
     }
 
+    /// Returns the number of members that are not removed.
+    pub fn get_member_count(&self) -> usize {
+        self.regions.iter().map(|region| region.members.len()).sum()
+    }
+
     pub fn get_region_count(&self) -> usize {
         self.regions.len()
     }

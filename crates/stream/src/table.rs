@@ -71,6 +71,10 @@ impl StreamState {
         successor.map_or(UNKNOWN_HISTORY, |first| (first.stream.0 as u32).max(1).to_le_bytes())
     }
 
+    pub fn get_position(&self) -> (StreamId, u64) {
+        (self.descriptor.stream, self.sequence)
+    }
+
     pub fn get_batch_count(&self) -> u64 {
         self.close.map_or(self.sequence, |close| close.length)
     }
@@ -153,6 +157,10 @@ pub struct StreamTable {
     indexes: StreamMap<usize>,
     /// The streams that are not retired.
     active: BTreeMap<StreamId, usize>,
+    /// Parallel to `streams`: the number of applied batches that have retired each.
+    retirement_counts: Vec<u32>,
+    /// By origin, the last timestamp over its closed streams.
+    closed_timestamps: BTreeMap<ReplicaId, Timestamp>,
     /// The genesis stream of each region. Those of the first `initial_region_count` regions are the global roots.
     genesis_indexes: Vec<usize>,
     initial_region_count: usize,
@@ -192,6 +200,7 @@ impl StreamTable {
         *self.indexes.entry(descriptor.stream).or_insert_with(|| {
             self.active.insert(descriptor.stream, self.streams.len());
             self.streams.push(StreamState::new(descriptor, region));
+            self.retirement_counts.push(0);
             self.counted.add_stream(region);
             self.streams.len() - 1
         })
@@ -242,7 +251,7 @@ impl StreamTable {
 
     /// Returns the positions of the streams that are not retired, which imply those of the others.
     pub fn get_frontier(&self) -> Frontier {
-        self.list_active_streams().map(|state| (state.descriptor.stream, state.sequence)).collect()
+        self.list_active_streams().map(StreamState::get_position).collect()
     }
 
     /// Returns the frontier for a session token. A lossy `Close` may have the sequence of a lost batch that some session
@@ -257,27 +266,46 @@ impl StreamTable {
 
     /// Returns the position of every stream, retired ones included.
     pub fn get_full_frontier(&self) -> Frontier {
-        self.streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect()
+        self.streams.iter().map(StreamState::get_position).collect()
     }
 
     pub fn dominates(&self, frontier: &Frontier) -> bool {
         frontier.get_positions().iter().all(|&(stream, sequence)| self.get_sequence(stream) >= sequence)
     }
 
-    /// Adds to `frontier` the retired streams that it is known to imply.
-    pub fn expand_frontier(&self, frontier: &Frontier) -> Frontier {
-        let mut positions: BTreeMap<StreamId, u64> = frontier.get_positions().iter().copied().collect();
-        let mut worklist = frontier.get_positions().to_vec();
-        while let Some((stream, sequence)) = worklist.pop() {
-            let retirements = self.get_stream(stream).into_iter().flat_map(|state| &state.retirements);
-            for &(_, retired) in retirements.filter(|retirement| retirement.0 <= sequence) {
-                let final_sequence = self.get_sequence(retired);
-                if positions.insert(retired, final_sequence) != Some(final_sequence) {
-                    worklist.push((retired, final_sequence));
+    /// Returns the streams of `regions` that no batch within `frontier` is known to have retired, directly or through
+    /// another retired stream. Each comes before those that it retired.
+    ///
+    /// The cost follows the size of the result: a retired stream is visited only if none of its retirements is implied.
+    pub fn list_unimplied_streams(&self, frontier: &Frontier, regions: RegionSet) -> Vec<&StreamState> {
+        let mut unimplied = Vec::from_iter(self.list_active_streams().filter(|state| regions.contains(state.region)));
+        let mut remaining_counts = StreamMap::default();
+        let mut visited_count = 0;
+        while let Some(&state) = unimplied.get(visited_count) {
+            visited_count += 1;
+            let sequence = frontier.get_sequence(state.descriptor.stream);
+            for (_, retired) in state.retirements.iter().rev().take_while(|retirement| retirement.0 > sequence) {
+                let Some(&index) = self.indexes.get(retired) else { continue };
+                match remaining_counts.remove(retired).unwrap_or(self.retirement_counts[index]) - 1 {
+                    0 => unimplied.push(&self.streams[index]),
+                    count => remaining_counts.extend([(*retired, count)]),
                 }
             }
         }
-        positions.into_iter().collect()
+        unimplied
+    }
+
+    /// Adds to `frontier` those of `streams` that it is known to imply.
+    pub fn expand_frontier(&self, frontier: &Frontier, streams: impl IntoIterator<Item = StreamId>) -> Frontier {
+        let named = frontier.list_streams().filter_map(|stream| self.get_stream(stream));
+        let regions: RegionSet = named.map(|state| state.region).collect();
+        let states = streams.into_iter().filter_map(|stream| self.get_stream(stream));
+        let mut implied: StreamMap<u64> =
+            states.filter(|state| regions.contains(state.region)).map(StreamState::get_position).collect();
+        for state in self.list_unimplied_streams(frontier, regions) {
+            implied.remove(&state.descriptor.stream);
+        }
+        frontier.get_positions().iter().copied().chain(implied).collect()
     }
 
     /// Returns a stream that must be applied through its `Close` before `entry`.
@@ -296,6 +324,7 @@ impl StreamTable {
                 self.streams[index].close = Some(**close);
                 self.lossy_indexes.extend(close.loss.map(|_| index));
                 self.counted.close_stream(index);
+                self.record_closed_timestamp(index);
                 if let Some(successor) = close.successor {
                     self.add_edge(index, successor, region, self.streams[index].bounds);
                 }
@@ -326,6 +355,7 @@ impl StreamTable {
             }
             for retired in &control.retired {
                 self.streams[index].retirements.push((batch.sequence, *retired));
+                self.retirement_counts[self.indexes[retired]] += 1;
                 self.active.remove(retired);
             }
         }
@@ -349,6 +379,21 @@ impl StreamTable {
         self.counted.add_edge(source, target, bounds, |index| self.streams[index].bounds);
     }
 
+    fn record_closed_timestamp(&mut self, index: usize) {
+        let state = &self.streams[index];
+        if state.close.is_some() {
+            let timestamp = self.closed_timestamps.entry(state.descriptor.stream.get_origin()).or_default();
+            *timestamp = state.get_timestamp().max(*timestamp);
+        }
+    }
+
+    /// Returns the timestamp of the last applied batch of `origin`, or 0.
+    pub fn get_origin_timestamp(&self, origin: ReplicaId) -> Timestamp {
+        let active = self.active.range(StreamId::new(origin, 0)..=StreamId::new(origin, u64::MAX));
+        let timestamps = active.map(|(_, &index)| self.streams[index].get_timestamp());
+        timestamps.chain(self.closed_timestamps.get(&origin).copied()).max().unwrap_or(0)
+    }
+
     fn observe_timestamps(&mut self, index: usize) {
         let state = &self.streams[index];
         self.max_timestamp = self.max_timestamp.max(state.get_timestamp());
@@ -358,7 +403,7 @@ impl StreamTable {
 
     /// Returns the regions in which the table `streams` of another replica has applied all that this table has.
     pub fn find_dominating_regions(&self, streams: &[StreamState]) -> RegionSet {
-        let positions: Frontier = streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect();
+        let positions: Frontier = streams.iter().map(StreamState::get_position).collect();
         let ahead = self.streams.iter().filter(|own| own.sequence > positions.get_sequence(own.descriptor.stream));
         RegionSet(!ahead.map(|own| own.region).collect::<RegionSet>().0)
     }
@@ -373,20 +418,28 @@ impl StreamTable {
             let region_bytes = &mut self.region_bytes[usize::from(state.region.0)];
             *region_bytes = *region_bytes - own.byte_count + state.byte_count;
             *own = state.clone();
+            self.record_closed_timestamp(index);
             self.observe_timestamps(index);
         }
         // An admission may name a stream of a region that is not adopted.
-        let indexes: BTreeMap<StreamId, &StreamState> =
-            streams.iter().map(|state| (state.descriptor.stream, state)).collect();
+        let indexes: StreamMap<&StreamState> = streams.iter().map(|state| (state.descriptor.stream, state)).collect();
         for state in adopted() {
             for (target, _) in state.list_edges() {
                 self.insert_stream(indexes[&target].descriptor, indexes[&target].region);
             }
-            for (_, retired) in &state.retirements {
-                self.active.remove(retired);
-            }
         }
+        self.recount_retirements();
         self.recount_streams();
+    }
+
+    fn recount_retirements(&mut self) {
+        self.retirement_counts.fill(0);
+        let retirements = self.streams.iter().flat_map(|state| &state.retirements);
+        for &index in retirements.filter_map(|(_, retired)| self.indexes.get(retired)) {
+            self.retirement_counts[index] += 1;
+        }
+        let active_indexes = (0..self.streams.len()).filter(|&index| self.retirement_counts[index] == 0);
+        self.active = active_indexes.map(|index| (self.streams[index].descriptor.stream, index)).collect();
     }
 
     /// Derives the counted streams anew, after a change other than by `apply_entry`.
@@ -601,13 +654,16 @@ mod tests {
             3 => vec![known],
             _ => Vec::new(),
         };
+        // Concurrent batches may retire the same stream.
+        let closed = table.get_streams().iter().filter(|other| other.region == state.region && other.close.is_some());
+        let retired = closed.filter(|_| random.random_ratio(1, 6)).map(|other| other.descriptor.stream).collect();
         Entry::Batch(Batch {
             stream: state.descriptor.stream,
             sequence: state.sequence + 1,
             timestamp,
             watermark_lags: state.bounds.map(|bounds| random.random_range(0..=timestamp - bounds.watermark)),
             has_sealable_update: false,
-            control: Some(Control { admitted, ..Control::default() }.into()),
+            control: Some(Control { admitted, retired, ..Control::default() }.into()),
             payload: Default::default(),
         })
     }
@@ -675,6 +731,43 @@ mod tests {
                         "seed {seed}"
                     );
                 }
+            }
+        }
+    }
+
+    /// Applies the definition: follows every retirement within `frontier` until nothing changes.
+    fn compute_implied_frontier(table: &StreamTable, frontier: &Frontier) -> Frontier {
+        let retirements = table.get_streams().iter().flat_map(|state| {
+            state.retirements.iter().filter(|retirement| retirement.0 <= frontier.get_sequence(state.descriptor.stream))
+        });
+        let mut implied: Frontier = retirements.map(|&(_, retired)| (retired, table.get_sequence(retired))).collect();
+        implied.join(frontier);
+        if implied == *frontier { implied } else { compute_implied_frontier(table, &implied) }
+    }
+
+    #[test]
+    fn implied_streams_and_origin_timestamps_match_their_definitions() {
+        let membership = build_membership();
+        for seed in 0..30 {
+            let (mut table, mut random) = (StreamTable::new(&membership, 1), ChaCha8Rng::seed_from_u64(seed));
+            let mut frontiers = Vec::new();
+            for timestamp in 1..100 {
+                table.apply_entry(&draw_entry(&table, &mut random, timestamp), &membership);
+                let mut partial = table.get_full_frontier();
+                partial.retain(|_, _| random.random_ratio(1, 4));
+                frontiers.extend([table.get_frontier(), partial]);
+            }
+            let mut adopter = StreamTable::new(&membership, 1);
+            adopter.adopt_streams(table.get_streams(), RegionSet::ALL);
+            for table in [&table, &adopter] {
+                for frontier in &frontiers {
+                    let expanded = table.expand_frontier(frontier, table.get_full_frontier().list_streams());
+                    assert_eq!(expanded, compute_implied_frontier(table, frontier), "seed {seed}");
+                }
+                let unimplied = table.list_unimplied_streams(&table.get_frontier(), RegionSet::ALL);
+                assert_eq!(unimplied, Vec::from_iter(table.list_active_streams()));
+                assert_eq!(table.get_origin_timestamp(ReplicaId(0)), table.get_max_timestamp());
+                assert_eq!(table.get_origin_timestamp(ReplicaId(1)), 0);
             }
         }
     }

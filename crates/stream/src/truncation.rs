@@ -10,7 +10,7 @@
 //!
 //! The majority of whichever truncation passed step 1 last therefore dominates them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, ReplicaId};
 
@@ -98,8 +98,12 @@ impl Truncation {
         if !round.is_quorum(|member| reports.contains_key(&member)) {
             return None;
         }
+        let required = self.pending.iter().flat_map(|pending| &pending.required).map(|(frontier, _)| frontier);
+        let named = reports.values().chain(required).flat_map(Frontier::list_streams);
+        let streams = BTreeSet::from_iter(named.chain(held.list_streams()));
+        let expand_frontier = |frontier| round.table.expand_frontier(frontier, streams.iter().copied());
         let expanded: BTreeMap<ReplicaId, Frontier> =
-            reports.iter().map(|(&member, frontier)| (member, round.table.expand_frontier(frontier))).collect();
+            reports.iter().map(|(&member, frontier)| (member, expand_frontier(frontier))).collect();
         if let Some(pending) = &mut self.pending {
             // What only an absent replica has applied may never reach a majority, so step 2 is then repeated.
             pending.required.take_if(|(_, sources)| sources.iter().any(|source| !reports.contains_key(source)));

@@ -19,9 +19,9 @@ pub(super) struct Frame {
 }
 
 impl Frame {
-    pub fn new(payload: Bytes) -> Frame {
-        assert!(payload.len() <= MAX_MESSAGE_BYTES, "a message of {} bytes exceeds the limit", payload.len());
-        Frame { header: compute_header(&payload), payload }
+    /// Returns `None` if `payload` exceeds `MAX_MESSAGE_BYTES`.
+    pub fn new(payload: Bytes) -> Option<Frame> {
+        (payload.len() <= MAX_MESSAGE_BYTES).then(|| Frame { header: compute_header(&payload), payload })
     }
 
     /// Returns the memory that the frame occupies in a queue.
@@ -132,7 +132,7 @@ mod tests {
 
     fn encode_frames(lengths: &[usize]) -> (Vec<Bytes>, Vec<u8>) {
         let messages: Vec<Bytes> = lengths.iter().map(|&length| (0..length).map(|byte| byte as u8).collect()).collect();
-        let frames: Vec<_> = messages.iter().cloned().map(Frame::new).collect();
+        let frames: Vec<_> = messages.iter().cloned().filter_map(Frame::new).collect();
         let mut bytes = Vec::new();
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         runtime.block_on(write_frames(&mut bytes, &frames)).unwrap();

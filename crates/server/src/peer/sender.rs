@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
 use latchdb_command::admin::MemberDefinition;
-use latchdb_replica::Lane;
+use latchdb_replica::{Lane, MAX_MESSAGE_BYTES};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
@@ -51,7 +51,12 @@ impl PeerSender {
 
     /// Never blocks. The message may stay queued until `wake_writers`.
     pub fn queue_message(&mut self, destinations: &[ReplicaId], lane: Lane, message: Bytes) {
-        let frame = Frame::new(message);
+        let byte_count = message.len();
+        let Some(frame) = Frame::new(message) else {
+            tracing::error!(byte_count, ?lane, "dropped a peer message of more than {MAX_MESSAGE_BYTES} bytes");
+            self.transport.metrics.dropped_peer_messages[lane as usize].inc_by(destinations.len() as u64);
+            return;
+        };
         for &destination in destinations {
             let Some(writers) = self.writers.get_mut(usize::from(destination.0)) else { continue };
             let writer = match &mut writers[lane as usize] {

@@ -285,3 +285,12 @@ async fn redials_when_a_connection_accepts_no_more_bytes() {
     fixture.wait_for_probe(Lane::Repair).await;
     assert!(fixture.dialer.transport.engine.take_events().is_empty(), "a timeout was reported as a disconnect");
 }
+
+#[tokio::test]
+async fn drops_an_oversized_message_and_delivers_the_next() {
+    let mut fixture = Fixture::new(false);
+    fixture.start_acceptor();
+    fixture.dialer.send_message(Lane::Control, vec![0; latchdb_replica::MAX_MESSAGE_BYTES + 1]);
+    assert_eq!(fixture.dialer.transport.metrics.dropped_peer_messages[Lane::Control as usize].get(), 1);
+    fixture.wait_for_probe(Lane::Control).await;
+}
