@@ -20,6 +20,14 @@ enum Storage {
 }
 
 impl Member {
+    /// Returns the zero-padded bytes and then the length, which compare like the member without a call to `memcmp`.
+    #[inline]
+    fn get_inline_words(&self) -> Option<(u128, u64)> {
+        let Storage::Inline { length, bytes } = &self.0 else { return None };
+        let last_word = u64::from_be_bytes(*bytes.last_chunk()?) << 8 | u64::from(*length);
+        Some((u128::from_be_bytes(*bytes.first_chunk()?), last_word))
+    }
+
     pub(crate) fn get_heap_size(&self) -> usize {
         match &self.0 {
             Storage::Inline { .. } => 0,
@@ -65,12 +73,17 @@ impl Deref for Member {
 }
 
 impl Ord for Member {
+    #[inline]
     fn cmp(&self, other: &Member) -> Ordering {
-        (**self).cmp(other)
+        match (self.get_inline_words(), other.get_inline_words()) {
+            (Some(left), Some(right)) => left.cmp(&right),
+            _ => (**self).cmp(other),
+        }
     }
 }
 
 impl PartialOrd for Member {
+    #[inline]
     fn partial_cmp(&self, other: &Member) -> Option<Ordering> {
         Some(self.cmp(other))
     }

@@ -113,13 +113,44 @@ fn ranking_orders_best_first_and_then_by_member() {
         let value = build_map(&lattice_type, 5000, |number| create_update(number % 97 - 40));
         let mut expected: Vec<_> = (0..5000).map(|number| (number % 97 - 40, format!("{number:05}"))).collect();
         expected.sort_by_key(|(score, _)| sign * score);
-        let ranking = RankingBuilder::new(value, &lattice_type).finish();
-        assert_eq!(ranking.get_entries().len(), expected.len());
-        for (index, (entry, (score, member))) in ranking.get_entries().iter().zip(&expected).enumerate() {
-            assert_eq!((entry.score, &*entry.member), (*score, member.as_bytes()));
-            assert_eq!(ranking.find_index(member.as_bytes()), Some(index));
+        let ranking = RankingBuilder::new(value.clone(), &lattice_type).finish();
+        assert!(ranking.iter_from(0).eq(expected.iter().map(|(score, member)| (member.as_bytes(), *score))));
+        for (index, (score, member)) in expected.iter().enumerate() {
+            assert_eq!(ranking.iter_from(index).next(), Some((member.as_bytes(), *score)));
+            assert_eq!(ranking.find_member(&value, member.as_bytes()), Some((index, *score)));
         }
-        assert_eq!(ranking.find_index(b"absent"), None);
+        assert_eq!(ranking.find_member(&value, b"absent"), None);
+    }
+}
+
+#[test]
+fn ranking_has_small_blocks_when_scores_follow_the_iteration_order() {
+    let lattice_type = parse_type("map(min)");
+    for member_count in [1, 2048, 2049, 100_000] {
+        let Value::Map(map) = build_map(&lattice_type, member_count, Update::Min) else { panic!("expected a map") };
+        let expected = Vec::from_iter(map.iter().map(|(member, _)| member).zip(0..));
+        let mut value = Value::Bottom;
+        for &(member, score) in &expected {
+            value.apply_update(&lattice_type, [member], &Update::Min(score)).unwrap();
+        }
+        let mut ranking = RankingBuilder::new(value, &lattice_type).finish();
+        assert!(ranking.iter_from(0).eq(expected.iter().copied()));
+        let mut remaining_count = expected.len();
+        while remaining_count > 0 {
+            ranking.release_block();
+            let previous_count = std::mem::replace(&mut remaining_count, ranking.iter_from(0).count());
+            assert!((1..=2048).contains(&(previous_count - remaining_count)));
+        }
+    }
+}
+
+#[test]
+fn members_compare_like_their_bytes() {
+    let prefixes = (0..24).flat_map(|length| [0, 7].map(|byte| vec![byte; length]));
+    let strings =
+        Vec::from_iter(prefixes.flat_map(|prefix| [&[][..], &[1], &[255]].map(|end| [&prefix, end].concat())));
+    for (left, right) in strings.iter().flat_map(|left| strings.iter().map(move |right| (&left[..], &right[..]))) {
+        assert_eq!(latchdb_lattice::Member::from(left).cmp(&right.into()), left.cmp(right), "{left:?}, {right:?}");
     }
 }
 

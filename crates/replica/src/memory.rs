@@ -9,15 +9,20 @@ const ALARM: &str = "memory_limit";
 const WARNING_PERCENT: u64 = 80;
 /// The rest of the limit is reserved for keyspaces with triggers or seals.
 const RESERVE_PERCENT: u64 = 90;
+/// Cached rankings may take this much of the limit even in a full store.
+const MIN_RANKING_PERCENT: u64 = 5;
 
 /// Raises or clears the alarm, and returns which updates must be refused.
 pub(crate) fn check_memory(
-    state: &ReplicatedState,
+    state: &mut ReplicatedState,
     alarms: &mut Alarms,
     memory_limit_bytes: Option<u64>,
 ) -> MemoryPressure {
     let Some(limit) = memory_limit_bytes else { return MemoryPressure::Normal };
-    let percent = state.get_store().get_statistics().memory_bytes * 100 / limit.max(1);
+    // Rankings can be rebuilt, so they give way to data and never cause a refusal.
+    let data_bytes = state.get_store().get_statistics().memory_bytes - state.get_store().get_ranking_bytes();
+    let percent = data_bytes * 100 / limit.max(1);
+    state.limit_ranking_memory(limit / 100 * 100u64.saturating_sub(percent).max(MIN_RANKING_PERCENT));
     let (pressure, description) = match percent {
         100.. => (
             MemoryPressure::Exhausted,

@@ -59,6 +59,11 @@ impl ReplicatedState {
         self.store.run_maintenance()
     }
 
+    /// See `Store::limit_ranking_memory`.
+    pub fn limit_ranking_memory(&mut self, max_bytes: u64) {
+        self.store.limit_ranking_memory(max_bytes);
+    }
+
     /// Starts an epoch, and returns it with a frontier that covers the whole store at its start.
     pub fn advance_epoch(&mut self) -> (Epoch, Frontier) {
         (self.store.advance_epoch(), self.get_visible_frontier())

@@ -6,7 +6,6 @@ use latchdb_command::limits::DEFAULT_PAGE_COUNT;
 use latchdb_command::{Answer, CommandError, ErrorCode, FinalValue, Path, quote_bytes};
 use latchdb_lattice::{LatticeType, Ranking, RankingBuilder, Slots, Value};
 
-use super::rankings::count_members;
 use super::{ELEMENT_BYTES, Evaluation, MAX_REPLY_BYTES, get_watch};
 use crate::cell::Cell;
 use crate::keyspace::{Keyspace, Target, get_cell_index};
@@ -34,16 +33,16 @@ fn iter_items<'a>(
     ranking: &'a Ranking,
     start: usize,
 ) -> Box<dyn Iterator<Item = Item<'a>> + 'a> {
-    let entries = ranking.get_entries().get(start..).unwrap_or_default().iter();
+    let entries = ranking.iter_from(start);
     match lattice_type {
         LatticeType::Record(fields) => Box::new(fields.iter().skip(start).map(move |field| {
             let name = field.name.as_bytes();
             (name, Some((value.get_path(lattice_type, [name]), &field.lattice_type)), None)
         })),
-        LatticeType::Map(element) if !element.is_numeric() => Box::new(entries.map(move |entry| {
-            (&*entry.member, Some((value.get_path(lattice_type, [&*entry.member]), &**element)), None)
-        })),
-        _ => Box::new(entries.map(|entry| (&*entry.member, None, Some(entry.score)))),
+        LatticeType::Map(element) if !element.is_numeric() => Box::new(
+            entries.map(move |(member, _)| (member, Some((value.get_path(lattice_type, [member]), &**element)), None)),
+        ),
+        _ => Box::new(entries.map(|(member, score)| (member, None, Some(score)))),
     }
 }
 
@@ -72,7 +71,7 @@ impl PageBudget {
         if lattice_type.is_numeric() {
             return Some(value.get_number(lattice_type).map_or(FinalValue::Empty, FinalValue::Integer));
         }
-        self.nested_members = self.nested_members.checked_sub(count_members(value))?;
+        self.nested_members = self.nested_members.checked_sub(value.count_members())?;
         let ranking = RankingBuilder::new(value.clone(), lattice_type).finish();
         let entries = iter_items(value, lattice_type, &ranking, 0).map(|item| self.convert_item(item));
         Some(collect_entries(lattice_type, entries.collect::<Option<_>>()?))
@@ -161,10 +160,10 @@ impl<'a> Evaluation<'a> {
         let Some(cell) = self.find_final_cell(key, target)? else { return Ok(Answer::Pending) };
         let value = cell.value.get_path(root_type, path.iter());
         let ranking = self.require_ranking(key, target, path, (value, lattice_type))?;
-        let index = ranking.find_index(member).ok_or_else(|| {
+        let (index, score) = ranking.find_member(value, member).ok_or_else(|| {
             build_key_error(ErrorCode::Never, key, &format!("is final, and has no member {}", quote_bytes(member)))
         })?;
-        Ok(Answer::Rank { rank: index as u64 + 1, score: ranking.get_entries()[index].score })
+        Ok(Answer::Rank { rank: index as u64 + 1, score })
     }
 
     /// A cursor is the index of a page's first entry, so it is valid at every replica.

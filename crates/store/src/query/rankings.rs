@@ -6,6 +6,7 @@ use std::sync::Arc;
 use latchdb_command::Path;
 use latchdb_lattice::{LatticeType, Ranking, RankingBuilder, Value};
 
+use crate::Store;
 use crate::keyspace::Target;
 use crate::watch::{WatchId, Watches};
 
@@ -24,18 +25,11 @@ pub struct Rankings {
     /// Each ranking with the number of the request that last used it.
     finished: BTreeMap<RankingKey, (Arc<Ranking>, u64)>,
     builders: VecDeque<(RankingKey, WatchId, RankingBuilder)>,
+    /// Freed one block at a time.
+    evicted: Vec<Ranking>,
     request_number: u64,
     sorted_member_count: usize,
     heap_bytes: usize,
-}
-
-pub fn count_members(value: &Value) -> usize {
-    match value {
-        Value::Set(set) => set.len(),
-        Value::Map(map) => map.len(),
-        Value::Top(top) => top.get_entries().len(),
-        _ => 0,
-    }
 }
 
 impl Rankings {
@@ -53,7 +47,7 @@ impl Rankings {
         lattice_type: &LatticeType,
     ) -> Option<Arc<Ranking>> {
         let create_builder = || RankingBuilder::new(value.clone(), lattice_type);
-        let member_count = count_members(value);
+        let member_count = value.count_members();
         if member_count <= UNCACHED_MEMBERS {
             return Some(create_builder().finish().into());
         }
@@ -77,11 +71,8 @@ impl Rankings {
 
     /// Evicts the least recently used ranking if the cache is full.
     fn insert_ranking(&mut self, key: RankingKey, ranking: Ranking) -> Arc<Ranking> {
-        if self.finished.len() >= MAX_RANKINGS
-            && let Some((oldest, _)) = self.finished.iter().min_by_key(|(_, (_, last_use))| *last_use)
-            && let Some((evicted, _)) = self.finished.remove(&oldest.clone())
-        {
-            self.heap_bytes -= evicted.get_heap_size();
+        if self.finished.len() >= MAX_RANKINGS {
+            self.evict_oldest_ranking();
         }
         self.heap_bytes += ranking.get_heap_size();
         let ranking = Arc::new(ranking);
@@ -89,11 +80,30 @@ impl Rankings {
         ranking
     }
 
-    /// Does one step of one ranking, in rotation. Returns whether there was one to build.
+    fn evict_oldest_ranking(&mut self) {
+        if let Some((oldest, _)) = self.finished.iter().min_by_key(|(_, (_, last_use))| *last_use)
+            && let Some((ranking, _)) = self.finished.remove(&oldest.clone())
+        {
+            self.heap_bytes -= ranking.get_heap_size();
+            self.evicted.extend(Arc::into_inner(ranking));
+        }
+    }
+
+    /// Keeps the most recently used ranking in any case, so that reading it page by page sorts only once.
+    pub fn limit_memory(&mut self, max_bytes: usize) {
+        while self.heap_bytes > max_bytes && self.finished.len() > 1 {
+            self.evict_oldest_ranking();
+        }
+    }
+
+    /// Frees a block of each evicted ranking, and does one step of one builder, in rotation. Returns whether there was
+    /// any work.
     pub fn build_next(&mut self, watches: &mut Watches) -> bool {
-        let Some((key, watch, mut builder)) = self.builders.pop_front() else { return false };
+        self.evicted.retain_mut(Ranking::release_block);
+        let Some((key, watch, mut builder)) = self.builders.pop_front() else { return !self.evicted.is_empty() };
         match builder.poll() {
             Some(ranking) => {
+                self.request_number += 1;
                 self.insert_ranking(key, ranking);
                 watches.trigger_watch(watch);
             }
@@ -103,12 +113,25 @@ impl Rankings {
     }
 
     pub fn remove_keyspace(&mut self, keyspace_index: u32) {
-        self.finished.retain(|key, _| key.0 != keyspace_index);
+        let removed = self.finished.extract_if(.., |key, _| key.0 == keyspace_index);
+        self.evicted.extend(removed.filter_map(|(_, (ranking, _))| Arc::into_inner(ranking)));
         self.builders.retain(|(key, ..)| key.0 != keyspace_index);
         self.heap_bytes = self.finished.values().map(|(ranking, _)| ranking.get_heap_size()).sum();
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         self.heap_bytes
+    }
+}
+
+impl Store {
+    /// Returns the part of `StoreStatistics::memory_bytes` that cached rankings take.
+    pub fn get_ranking_bytes(&self) -> u64 {
+        self.rankings.get_memory_bytes() as u64
+    }
+
+    /// Evicts the least recently used rankings until at most `max_bytes` or one ranking remains.
+    pub fn limit_ranking_memory(&mut self, max_bytes: u64) {
+        self.rankings.limit_memory(max_bytes as usize);
     }
 }

@@ -135,6 +135,32 @@ fn large_leaderboard_is_ranked_in_steps_and_never_reads_pending_once_final() {
 }
 
 #[test]
+fn ranking_limit_evicts_all_but_the_most_recently_used() {
+    let mut replica = Replica::new(0);
+    let members = Vec::from_iter((0..5000).map(|index| format!("p{index}")));
+    for key in ["board:a", "board:b"] {
+        let updates = members.iter().map(|member| create_update(key, Operation::Max(1)).with_path([member]));
+        replica.commit_updates(&Vec::from_iter(updates), 1);
+        replica.commit_update(key, Operation::Seal, 2);
+    }
+    replica.finalize_keys(2);
+    let queries = [b"board:a", b"board:b"].map(|key| Query::Rank { key, path: Path::ROOT, member: b"p0" });
+    for query in &queries {
+        assert_eq!(replica.run_query(query), Err(ErrorCode::Lagging));
+        replica.finish_maintenance();
+    }
+    let (ranking_bytes, expected) = (replica.get_ranking_bytes(), Ok(Answer::Rank { rank: 1, score: 1 }));
+    replica.limit_ranking_memory(ranking_bytes);
+    assert_eq!(replica.run_query(&queries[0]), expected);
+    replica.limit_ranking_memory(0);
+    assert_eq!(replica.get_ranking_bytes(), ranking_bytes / 2);
+    assert_eq!(replica.run_query(&queries[0]), expected);
+    assert_eq!(replica.run_query(&queries[1]), Err(ErrorCode::Lagging));
+    replica.finish_maintenance();
+    assert_eq!(replica.run_query(&queries[1]), expected);
+}
+
+#[test]
 fn nested_collection_that_exceeds_a_page_is_read_through_its_path() {
     let mut replica = Replica::new(0);
     let create_item = |index: u32| {
