@@ -3,7 +3,7 @@
 //! Change `n` is the final value of the `slots(1)` key `$catalog:n`. Two proposals for one `n` end in a conflict, which
 //! decides `Void`, and both proposers try again. A decided change is a fact, so a replica may learn it from any peer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{
@@ -39,6 +39,7 @@ pub(crate) struct Catalog {
     changes: Vec<CatalogChange>,
     /// Indexed by `ReplicaId`, removed members included.
     members: Vec<MemberDefinition>,
+    member_ids: BTreeMap<String, ReplicaId>,
     /// Indexed by `RegionId`.
     regions: Vec<String>,
     deferred_activations: Vec<(Frontier, Vec<SchemaChange>)>,
@@ -98,7 +99,7 @@ impl Catalog {
     }
 
     pub fn find_member(&self, name: &str) -> Option<ReplicaId> {
-        self.members.iter().position(|member| member.name == name).map(|index| ReplicaId(index as u16))
+        self.member_ids.get(name).copied()
     }
 
     pub fn get_regions(&self) -> &[String] {
@@ -117,7 +118,7 @@ impl Catalog {
                 self.members.len() + added.len()
             ));
         }
-        let mut names: BTreeSet<&str> = self.members.iter().map(|member| member.name.as_str()).collect();
+        let mut added_names = BTreeSet::new();
         let is_valid_name = |name: &str| {
             (1..=64).contains(&name.len())
                 && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte))
@@ -132,7 +133,7 @@ impl Catalog {
                     ));
                 }
             }
-            if !names.insert(&member.name) {
+            if self.member_ids.contains_key(&member.name) || !added_names.insert(&member.name) {
                 return Err(format!(
                     "replica name {:?} is taken; the name of a removed replica is not reused",
                     member.name
@@ -156,7 +157,10 @@ impl Catalog {
 
     /// Returns the region of each added member.
     fn add_members(&mut self, added: &[MemberDefinition], store: &mut Store) -> Vec<RegionId> {
-        self.members.extend_from_slice(added);
+        for member in added {
+            self.member_ids.insert(member.name.clone(), ReplicaId(self.members.len() as u16));
+            self.members.push(member.clone());
+        }
         let find_or_add_region = |member: &MemberDefinition| {
             let index = self.regions.iter().position(|region| *region == member.region).unwrap_or_else(|| {
                 store.add_region(&member.region);

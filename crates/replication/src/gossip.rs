@@ -40,7 +40,7 @@ pub(crate) fn build_gossip(view: &ClusterView) -> Box<Gossip> {
     Box::new(Gossip {
         frontier: view.table.get_frontier(),
         region_bytes: view.table.get_region_bytes().to_vec(),
-        removed: view.membership.list_removed(),
+        removed: view.membership.list_removed_ranges(),
         is_blocked: false,
         reply_request: None,
         reply_to: None,

@@ -41,7 +41,7 @@ pub struct RelayAssignment {
 pub struct Gossip {
     pub frontier: Frontier,
     pub region_bytes: Vec<u64>,
-    pub removed: Vec<ReplicaId>,
+    pub removed: Vec<Range<ReplicaId>>,
     /// Whether an entry waits for a retired stream. It asks for gossip in return, which names such streams too.
     pub is_blocked: bool,
     /// Asks for gossip in return, with `reply_to` set to this incarnation of the sender.

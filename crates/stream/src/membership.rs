@@ -1,5 +1,7 @@
 //! The replicas of a cluster, by region and failure group.
 
+use std::ops::Range;
+
 use latchdb_command::{RegionId, ReplicaId, StreamId};
 
 use crate::entry::{Descriptor, Holder};
@@ -118,6 +120,26 @@ impl Membership {
         (0..self.members.len() as u16).map(ReplicaId).filter(|&replica| !self.is_member(replica)).collect()
     }
 
+    pub fn get_removed_count(&self) -> usize {
+        self.members.len() - self.get_member_count()
+    }
+
+    /// Returns `list_removed` as sorted ranges, of which there is at most one more than there are members.
+    pub fn list_removed_ranges(&self) -> Vec<Range<ReplicaId>> {
+        let mut ends = Vec::from_iter(self.list_members().chain([ReplicaId(self.members.len() as u16)]));
+        ends.sort_unstable();
+        let starts = [ReplicaId(0)].into_iter().chain(ends.iter().map(|member| ReplicaId(member.0 + 1)));
+        ends.iter().zip(starts).map(|(&end, start)| start..end).filter(|range| !range.is_empty()).collect()
+    }
+
+    /// Returns the members within `ranges`, which are another replica's `list_removed_ranges`.
+    pub fn select_members(&self, ranges: &[Range<ReplicaId>]) -> Vec<ReplicaId> {
+        let is_selected = |member: &ReplicaId| {
+            ranges.get(ranges.partition_point(|range| range.end <= *member)).is_some_and(|range| range.contains(member))
+        };
+        self.list_members().filter(is_selected).collect()
+    }
+
     /// Returns the members of each failure group of `region` that has any.
     pub fn list_failure_groups(&self, region: RegionId) -> Vec<Vec<ReplicaId>> {
         let mut groups = vec![Vec::new(); self.regions[usize::from(region.0)].failure_groups.len()];
@@ -182,6 +204,20 @@ mod tests {
             }
         }
         membership
+    }
+
+    #[test]
+    fn removed_ranges_select_exactly_the_removed_members() {
+        for removed_bits in 0..1u32 << 6 {
+            let mut membership = build_region(&[2, 2, 2]);
+            for index in (0..6).filter(|index| removed_bits >> index & 1 == 1) {
+                membership.remove_member(ReplicaId(index));
+            }
+            let ranges = membership.list_removed_ranges();
+            assert!(ranges.len() <= membership.get_member_count() + 1);
+            assert_eq!(build_region(&[2, 2, 3]).select_members(&ranges), membership.list_removed());
+            assert_eq!(membership.get_removed_count(), removed_bits.count_ones() as usize);
+        }
     }
 
     #[test]

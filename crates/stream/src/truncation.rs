@@ -70,7 +70,7 @@ impl CheckpointRound<'_> {
             (stream, if is_close_covered { u64::MAX } else { position })
         });
         let superseded_removals =
-            (Record::REMOVED_STREAM, self.membership.list_removed().len().saturating_sub(1) as u64);
+            (Record::REMOVED_STREAM, self.membership.get_removed_count().saturating_sub(1) as u64);
         positions.chain([superseded_removals]).collect()
     }
 }

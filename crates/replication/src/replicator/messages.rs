@@ -169,11 +169,12 @@ impl Replicator {
     }
 
     fn handle_gossip(&mut self, source: ReplicaId, gossip: Gossip) {
+        let removed = self.view.membership.select_members(&gossip.removed);
         // The roles assume that this replica is a member. Its next handshake with `source` stops the process.
-        if gossip.removed.contains(&self.view.replica) {
+        if removed.contains(&self.view.replica) {
             return;
         }
-        self.remove_members(&gossip.removed);
+        self.remove_members(&removed);
         if gossip.reply_request.is_some() || gossip.is_blocked {
             let reply = build_gossip_reply(&self.view, &gossip);
             self.outbox.send_message(source, Message::Gossip(reply));
@@ -324,7 +325,7 @@ mod tests {
     #[test]
     fn ignores_gossip_that_names_it_as_removed() {
         let (mut replicator, _) = build_holder();
-        let removed = Vec::from_iter(replicator.get_membership().list_members());
+        let removed = vec![ReplicaId(0)..ReplicaId(3)];
         let gossip = Gossip { removed, ..*crate::gossip::build_gossip(&replicator.view) };
         replicator.handle_message(PEER, Message::Gossip(gossip.into()));
         assert_eq!(replicator.get_membership().list_removed(), []);
