@@ -2,10 +2,12 @@
 
 use latchdb_command::ReplicaId;
 use latchdb_replication::Micros;
+use latchdb_store::Epoch;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::forecast::RepairForecast;
+use crate::history::{EpochHistory, SavedHistory};
 use crate::host::Host;
 use crate::message::{DeltaId, DeltaMessage};
 use crate::receiver::{DeltaCounters, DeltaReceiver};
@@ -21,13 +23,18 @@ pub struct DeltaExchange {
 }
 
 impl DeltaExchange {
-    pub fn new(now: Micros, random: &mut ChaCha8Rng) -> DeltaExchange {
+    pub fn new(now: Micros, history: SavedHistory, random: &mut ChaCha8Rng) -> DeltaExchange {
         DeltaExchange {
             receiver: DeltaReceiver::new(now, ChaCha8Rng::from_rng(random)),
-            source: DeltaSource::new(ChaCha8Rng::from_rng(random)),
+            source: DeltaSource::new(EpochHistory::restore_samples(now, history), ChaCha8Rng::from_rng(random)),
             stripes: StripeCache::default(),
             forecast: RepairForecast::default(),
         }
+    }
+
+    /// Returns the epochs with which to stamp a checkpoint, and what to pass to `new` after loading it.
+    pub fn save_history(&self, now: Micros) -> (Vec<Epoch>, SavedHistory) {
+        self.source.history.save_samples(now)
     }
 
     pub fn get_counters(&self) -> DeltaCounters {

@@ -22,6 +22,7 @@ mod source;
 mod stripe;
 
 pub use exchange::DeltaExchange;
+pub use history::SavedHistory;
 pub use host::Host;
 pub use message::{DeltaMessage, SnapshotPosition};
 pub use receiver::DeltaCounters;

@@ -126,9 +126,9 @@ pub(crate) struct DeltaSource {
 }
 
 impl DeltaSource {
-    pub fn new(random: ChaCha8Rng) -> DeltaSource {
+    pub fn new(history: EpochHistory, random: ChaCha8Rng) -> DeltaSource {
         DeltaSource {
-            history: EpochHistory::default(),
+            history,
             requests: BTreeMap::new(),
             delegates: BTreeMap::new(),
             snapshots: Vec::new(),

@@ -1,7 +1,7 @@
 //! Writes point-in-time checkpoints while updates continue.
 
 use latchdb_command::{Frontier, ReplicaId, Timestamp};
-use latchdb_repair::SnapshotPosition;
+use latchdb_repair::{DeltaExchange, SavedHistory, SnapshotPosition};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{ScanId, SnapshotStep};
 use latchdb_stream::Batch;
@@ -32,7 +32,8 @@ const URGENT_DELAY: Micros = SECOND;
 /// be merged from two such states. If the logs of that region are then destroyed, only these batches reconcile them.
 const RECENT_BYTES_PER_REGION: usize = 2 << 20;
 
-/// Starts the first chunk of a checkpoint, in which the recent batches may follow. The store's chunks come next.
+/// Starts the first chunk of a checkpoint, in which the recent batches and the epoch history may follow. The store's
+/// chunks come next.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct CheckpointHeader {
     pub catalog: Vec<CatalogChange>,
@@ -41,11 +42,16 @@ pub(crate) struct CheckpointHeader {
 }
 
 impl CheckpointHeader {
-    /// Returns the header and the recent batches in the first `chunk`.
-    pub fn decode(chunk: &[u8]) -> postcard::Result<(CheckpointHeader, Vec<Batch>)> {
+    /// Returns the header, the recent batches and the epoch history in the first `chunk`.
+    pub fn decode(chunk: &[u8]) -> postcard::Result<(CheckpointHeader, Vec<Batch>, SavedHistory)> {
         let (header, remainder) = postcard::take_from_bytes(chunk)?;
-        Ok((header, if remainder.is_empty() { Vec::new() } else { postcard::from_bytes(remainder)? }))
+        let (recent_batches, remainder) = take_optional_section(remainder)?;
+        Ok((header, recent_batches, take_optional_section(remainder)?.0))
     }
+}
+
+fn take_optional_section<'a, T: Default + Deserialize<'a>>(bytes: &'a [u8]) -> postcard::Result<(T, &'a [u8])> {
+    if bytes.is_empty() { Ok((T::default(), bytes)) } else { postcard::take_from_bytes(bytes) }
 }
 
 struct RunningCheckpoint {
@@ -114,7 +120,7 @@ impl Checkpointer {
         self.due_at = Some(self.due_at.map_or(deadline, |due_at| due_at.min(deadline)));
     }
 
-    pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+    pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, deltas: &DeltaExchange) {
         if self.running.is_some()
             || state.is_installing()
             || state.get_time() < self.retry_at
@@ -135,11 +141,11 @@ impl Checkpointer {
             self.request_checkpoint(state.get_time());
         }
         if self.due_at <= Some(state.get_time()) || self.log_growth >= self.checkpoint_log_bytes {
-            self.begin_checkpoint(state, outbox);
+            self.begin_checkpoint(state, outbox, deltas);
         }
     }
 
-    fn begin_checkpoint(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+    fn begin_checkpoint(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, deltas: &DeltaExchange) {
         self.due_at = None;
         self.log_growth = 0;
         let retired_keyspace_count = state.get_store().get_schema().count_retired_keyspaces();
@@ -149,7 +155,8 @@ impl Checkpointer {
             self.retirement_timestamp = state.get_table().get_max_timestamp();
             outbox.rotate_log_files(state.get_catalog());
         }
-        let (scan, position) = state.begin_snapshot(0);
+        let (epochs, history) = deltas.save_history(state.get_time());
+        let (scan, position) = state.begin_stamped_snapshot(epochs);
         let header = CheckpointHeader {
             catalog: state.get_catalog().get_changes().to_vec(),
             removed: state.get_membership().list_removed(),
@@ -166,7 +173,7 @@ impl Checkpointer {
             is_failed: false,
         });
         running.issue_command(outbox, CheckpointAction::Begin);
-        running.issue_command(outbox, CheckpointAction::Write(encode_value(&(header, recent_batches)).into()));
+        running.issue_command(outbox, CheckpointAction::Write(encode_value(&(header, recent_batches, history)).into()));
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {

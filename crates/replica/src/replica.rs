@@ -86,7 +86,7 @@ impl Replica {
         now: Micros,
     ) -> Result<(Replica, LogWorker, CheckpointWorker), StartError> {
         let (mut alarms, mut outbox) = (Alarms::default(), Outbox::default());
-        let (mut state, log, directory) = load_state(&options, file_system, &mut alarms, now)?;
+        let (mut state, history, log, directory) = load_state(&options, file_system, &mut alarms, now)?;
         if !state.get_membership().is_member(state.get_id()) {
             return Err(StartError(format!("replica {:?} has been removed from the cluster", options.name)));
         }
@@ -102,7 +102,7 @@ impl Replica {
             removals: Removals::new(ChaCha8Rng::from_rng(&mut random)),
             backups: BackupSource::new(options.genesis, ChaCha8Rng::from_rng(&mut random)),
             checkpointer: Checkpointer::new(&options.settings, ChaCha8Rng::from_rng(&mut random)),
-            deltas: DeltaExchange::new(now, &mut random),
+            deltas: DeltaExchange::new(now, history, &mut random),
             auditor: Auditor::new(ChaCha8Rng::from_rng(&mut random)),
             postponed: PostponedMessages::default(),
             next_timer_at: now,
@@ -439,7 +439,7 @@ impl Replica {
             tracing::info!("caught up");
             self.checkpointer.request_checkpoint(state.get_time());
         }
-        self.checkpointer.run_timers(state, outbox);
+        self.checkpointer.run_timers(state, outbox, &self.deltas);
         check_lost_logs(state, alarms);
         check_restore_hold(state, alarms);
         if state.get_replicator().find_refusal() != Some(Refusal::LogFailed) {

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use latchdb_command::{RegionSet, ReplicaId};
+use latchdb_repair::SavedHistory;
 use latchdb_replication::{Micros, ReplicatorOptions};
 use latchdb_storage::{
     CheckpointError, CheckpointReader, DataDirectory, FileSystem, Log, LogOptions, Migration, Owner, discard_checkpoint,
@@ -78,9 +79,12 @@ impl Loader<'_> {
     }
 
     /// Returns a state only if the whole checkpoint is intact, so that no part of a corrupt one is ever served.
-    fn load_checkpoint(&self, file_system: Arc<dyn FileSystem>) -> Result<Option<ReplicatedState>, CheckpointError> {
+    fn load_checkpoint(
+        &self,
+        file_system: Arc<dyn FileSystem>,
+    ) -> Result<Option<(ReplicatedState, SavedHistory)>, CheckpointError> {
         let Some(mut reader) = CheckpointReader::open(file_system)? else { return Ok(None) };
-        let (header, recent_batches) =
+        let (header, recent_batches, history) =
             CheckpointHeader::decode(&reader.read_chunk()?.unwrap_or_default()).map_err(build_mismatch_error)?;
         let mut state = self.create_state(&header.catalog).map_err(std::io::Error::other)?;
         if !header.position.is_valid(state.get_membership()) {
@@ -94,7 +98,7 @@ impl Loader<'_> {
         state.finish_install(&header.position, RegionSet::ALL);
         state.load_recent_batches(&recent_batches);
         state.handle_checkpoint(state.get_table().get_frontier());
-        Ok(Some(state))
+        Ok(Some((state, history)))
     }
 }
 
@@ -127,7 +131,7 @@ pub(crate) fn load_state(
     file_system: Arc<dyn FileSystem>,
     alarms: &mut Alarms,
     now: Micros,
-) -> Result<(ReplicatedState, Log, Arc<DataDirectory>), StartError> {
+) -> Result<(ReplicatedState, SavedHistory, Log, Arc<DataDirectory>), StartError> {
     let owner = derive_owner(&options.genesis, &options.name);
     migrate_directory(options, &file_system, &owner)?;
     let (directory, damage) = DataDirectory::open(file_system, &owner)?;
@@ -160,9 +164,9 @@ pub(crate) fn load_state(
     let new_log_id = LogId::from_random_bits(xxh3_64(&options.seed));
     let log_id = update_log_id(&directory, new_log_id, records.is_empty(), has_lost_records)?;
     let loader = Loader { options, may_vote_on_genesis, log_id, catalog, now };
-    let mut state = match loader.load_checkpoint(directory.clone()) {
-        Ok(Some(state)) => state,
-        Ok(None) => loader.create_state(&[])?,
+    let (mut state, history) = match loader.load_checkpoint(directory.clone()) {
+        Ok(Some(loaded)) => loaded,
+        Ok(None) => (loader.create_state(&[])?, SavedHistory::default()),
         Err(CheckpointError::Io(error)) => return Err(error.into()),
         Err(CheckpointError::Corrupt(description)) => {
             discard_checkpoint(&*directory)?;
@@ -170,7 +174,7 @@ pub(crate) fn load_state(
                 "checkpoint_corrupt",
                 format!("discarded a corrupt checkpoint and repaired from peers: {description}"),
             );
-            loader.create_state(&[])?
+            (loader.create_state(&[])?, SavedHistory::default())
         }
     };
     if removed.contains(&state.get_id()) {
@@ -191,5 +195,5 @@ pub(crate) fn load_state(
             format!("skipped corrupt log records and repaired from peers: {}", corruptions.join("; ")),
         );
     }
-    Ok((state, log, directory))
+    Ok((state, history, log, directory))
 }

@@ -4,10 +4,10 @@ use arrayvec::ArrayVec;
 use latchdb_command::RegionSet;
 
 use crate::codec::DecodeError;
-use crate::codec::chunk::{ChunkReader, ChunkRecord};
+use crate::codec::chunk::{ChunkReader, ChunkRecord, Stamp};
 use crate::codec::name::NameDecoder;
 use crate::feed::MARK_PAYLOAD;
-use crate::keyspace::{Access, Target};
+use crate::keyspace::{Access, Observers, Target};
 use crate::table::PrefetchQueue;
 use crate::table_id::TableId;
 use crate::{GROUP_LENGTH, Store};
@@ -15,6 +15,16 @@ use crate::{GROUP_LENGTH, Store};
 #[cold]
 fn reject_record(table: TableId) -> DecodeError {
     DecodeError::new(format!("snapshot chunk has a record for table {table:?} that does not match the schema"))
+}
+
+/// Runs `change` in the epoch `stamp`, or in the current one.
+#[inline(always)]
+fn run_with_stamp<T>(observers: &mut Observers, stamp: Option<Stamp>, change: impl FnOnce(&mut Observers) -> T) -> T {
+    let current_epoch = observers.epoch;
+    observers.epoch = stamp.map_or(current_epoch, |stamp| stamp.get().into());
+    let result = change(observers);
+    observers.epoch = current_epoch;
+    result
 }
 
 impl Store {
@@ -54,6 +64,7 @@ impl Store {
     ) -> Result<(), DecodeError> {
         let mut targets = ArrayVec::<Target<'_>, GROUP_LENGTH>::new();
         let mut payloads = ArrayVec::<&[u8], GROUP_LENGTH>::new();
+        let mut run_keys = ArrayVec::<_, GROUP_LENGTH>::new();
         let mut queue = PrefetchQueue::default();
         let mut acknowledgements = ArrayVec::<_, GROUP_LENGTH>::new();
         for record in records {
@@ -62,13 +73,14 @@ impl Store {
                 TableId::Keyspace(index) if (index as usize) < self.keyspaces.len() => {
                     targets.push(self.keyspaces.locate_name(index, name));
                     payloads.push(record.payload);
+                    run_keys.push((index, record.stamp));
                 }
                 TableId::Group(index) if record.payload == MARK_PAYLOAD => self.mark_key(index, name),
                 TableId::Group(index) if (index as usize) < self.observers.feeds.get_group_count() => {
                     let (feed, key) = (self.observers.feeds.get_feed(index), self.keyspaces.hash_name(name));
                     if !self.keyspaces[feed.keyspace_index].is_retired() {
                         queue.push_address(feed.events.get_table().get_bucket_address(key));
-                        acknowledgements.push((index, key));
+                        acknowledgements.push((index, key, record.stamp));
                     }
                 }
                 TableId::Dots => {
@@ -82,17 +94,26 @@ impl Store {
         queue.issue_prefetches();
         self.keyspaces.find_ordered_candidates(&mut targets);
         self.keyspaces.prefetch_cells(&targets, |_| Access::Content);
-        let mut remaining_payloads = payloads.as_slice();
-        for run in targets.chunk_by(|left, right| left.keyspace_index == right.keyspace_index) {
-            let payloads = remaining_payloads.split_off(..run.len()).expect("each target has a payload");
-            let keyspace = &mut self.keyspaces[run[0].keyspace_index as usize];
+        let mut range = 0..0;
+        for run in run_keys.chunk_by(PartialEq::eq) {
+            range = range.end..range.end + run.len();
+            let (keyspace_index, stamp) = run[0];
+            let keyspace = &mut self.keyspaces[keyspace_index as usize];
             if !keyspace.is_retired() {
-                let outcome = keyspace.join_payloads(run, payloads, adopted, buffer, &mut self.observers);
+                let outcome = run_with_stamp(&mut self.observers, stamp, |observers| {
+                    keyspace.join_payloads(
+                        &targets[range.clone()],
+                        &payloads[range.clone()],
+                        adopted,
+                        buffer,
+                        observers,
+                    )
+                });
                 outcome.ok_or_else(|| reject_record(keyspace.get_table_id()))?;
             }
         }
-        for (group_index, key) in acknowledgements {
-            self.observers.acknowledge_event(group_index, key);
+        for (group_index, key, stamp) in acknowledgements {
+            run_with_stamp(&mut self.observers, stamp, |observers| observers.acknowledge_event(group_index, key));
         }
         Ok(())
     }

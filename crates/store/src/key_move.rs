@@ -116,7 +116,7 @@ impl Store {
                 });
             } else if let Some((trigger, group)) = groups.get(cursor.table_index - 1) {
                 let (feed, mut key) = (self.observers.feeds.get_feed(group.index), None);
-                if feed.visit_acknowledgements(&mut cursor.entry_id, 1..Epoch::MAX, &mut 1, |name| {
+                if feed.visit_acknowledgements(&mut cursor.entry_id, 1..Epoch::MAX, &mut 1, |name, _| {
                     key = Some(destination.format_key(name));
                     0
                 }) {

@@ -10,10 +10,11 @@ use crate::hold::FinalityHold;
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Observers};
 use crate::maintenance::Maintenance;
 use crate::query::Rankings;
+use crate::scan::FIRST_EPOCH;
 use crate::watch::WatchId;
 use crate::writers::Writers;
 
-/// A local, increasing change stamp. Each key records the epoch of its last change. The first epoch is 1.
+/// A local, increasing change stamp. Each key records the epoch of its last change.
 pub type Epoch = u32;
 
 /// The number of keys whose cache misses overlap.
@@ -74,7 +75,7 @@ impl Store {
             schema: Schema::default(),
             keyspaces: Keyspaces::new(cluster_id.0),
             writers: Writers::default(),
-            observers: Observers { epoch: 1, version: 0, scans, watches, feeds },
+            observers: Observers { epoch: FIRST_EPOCH, version: 0, scans, watches, feeds },
             inactive_groups: Vec::new(),
             rankings: Rankings::default(),
             maintenance: Maintenance::default(),

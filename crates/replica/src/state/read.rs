@@ -71,10 +71,19 @@ impl ReplicatedState {
 
     /// Starts a scan of the keys that changed in or after the epoch `since`, and returns it with its position.
     pub fn begin_snapshot(&mut self, since: Epoch) -> (ScanId, SnapshotPosition) {
-        assert!(!self.is_installing, "a snapshot started during the installation of a state delta");
-        let position =
-            SnapshotPosition { streams: self.get_table().get_streams().to_vec(), visible: self.get_session_frontier() };
+        let position = self.build_snapshot_position();
         (self.store.begin_snapshot(since), position)
+    }
+
+    /// See `Store::begin_stamped_snapshot`.
+    pub fn begin_stamped_snapshot(&mut self, epochs: Vec<Epoch>) -> (ScanId, SnapshotPosition) {
+        let position = self.build_snapshot_position();
+        (self.store.begin_stamped_snapshot(epochs), position)
+    }
+
+    fn build_snapshot_position(&self) -> SnapshotPosition {
+        assert!(!self.is_installing, "a snapshot started during the installation of a state delta");
+        SnapshotPosition { streams: self.get_table().get_streams().to_vec(), visible: self.get_session_frontier() }
     }
 
     pub fn poll_snapshot(&mut self, scan: ScanId) -> SnapshotStep {

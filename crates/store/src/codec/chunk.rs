@@ -2,9 +2,11 @@
 //!
 //! A record is a varint (its payload length times 2, plus 1 if a table ordinal follows), the ordinal, a front-coded
 //! name, and a payload whose format depends on the table. A large value spans several records, each of which can be
-//! joined alone. The log and the transport add checksums and compression.
+//! joined alone. In a stamped chunk, a [`Stamp`] follows each payload. The log and the transport add checksums and
+//! compression.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU8;
 
 use latchdb_encoding::{Reader, put_varint};
 
@@ -14,6 +16,10 @@ use crate::table::{CACHE_LINE_BYTES, prefetch_address};
 use crate::table_id::TableId;
 
 const CHUNK_VERSION: u8 = 1;
+const STAMPED_CHUNK_VERSION: u8 = 2;
+
+/// The epoch that a record gets when it is installed.
+pub type Stamp = NonZeroU8;
 
 /// A chunk is complete at this size. Installing one takes well under a millisecond for typical keys.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -23,6 +29,8 @@ const PREFETCH_BYTES: usize = 2 << 10;
 /// Cuts a sequence of records into chunks.
 #[derive(Default)]
 pub struct ChunkWriter {
+    /// The stamp of the next records. Either every record has one, or none.
+    pub stamp: Option<Stamp>,
     complete_chunks: VecDeque<Vec<u8>>,
     chunk: Vec<u8>,
     table: Option<TableId>,
@@ -55,7 +63,7 @@ impl ChunkWriter {
     fn append_record(&mut self, table: TableId, name: &[u8], write_payload: impl FnOnce(&mut Vec<u8>)) -> usize {
         let has_ordinal = self.table != Some(table);
         if has_ordinal && self.table.replace(table).is_none() {
-            self.chunk.push(CHUNK_VERSION);
+            self.chunk.push(if self.stamp.is_some() { STAMPED_CHUNK_VERSION } else { CHUNK_VERSION });
         }
         // The first varint usually has one byte.
         let header_offset = self.chunk.len();
@@ -70,6 +78,9 @@ impl ChunkWriter {
         match 2 * payload_size as u64 + u64::from(has_ordinal) {
             header @ 0..0x80 => self.chunk[header_offset] = header as u8,
             header => self.write_long_header(header_offset, header),
+        }
+        if let Some(stamp) = self.stamp {
+            self.chunk.push(stamp.get());
         }
         payload_size
     }
@@ -106,20 +117,26 @@ pub struct ChunkRecord<'a> {
     pub table: TableId,
     pub name: NameSpan,
     pub payload: &'a [u8],
+    pub stamp: Option<Stamp>,
 }
 
 pub struct ChunkReader<'a> {
     reader: Reader<'a>,
     table: Option<TableId>,
+    is_stamped: bool,
 }
 
 impl<'a> ChunkReader<'a> {
     pub fn new(chunk: &'a [u8]) -> Result<ChunkReader<'a>, DecodeError> {
         match chunk.split_first() {
-            Some((&CHUNK_VERSION, records)) => Ok(ChunkReader { reader: Reader::new(records), table: None }),
-            Some((version, _)) => {
-                Err(DecodeError::new(format!("snapshot chunk has version {version}: expected {CHUNK_VERSION}")))
-            }
+            Some((&version @ (CHUNK_VERSION | STAMPED_CHUNK_VERSION), records)) => Ok(ChunkReader {
+                reader: Reader::new(records),
+                table: None,
+                is_stamped: version == STAMPED_CHUNK_VERSION,
+            }),
+            Some((version, _)) => Err(DecodeError::new(format!(
+                "snapshot chunk has version {version}: expected {CHUNK_VERSION} or {STAMPED_CHUNK_VERSION}"
+            ))),
             None => Err(DecodeError::new("snapshot chunk is empty")),
         }
     }
@@ -140,8 +157,9 @@ impl<'a> ChunkReader<'a> {
             self.table = Some(TableId::from_ordinal(self.reader.read_u32()?));
         }
         let name = names.read_name(&mut self.reader)?;
-        let (payload, remainder) = self.reader.get_remainder().split_at_checked(header / 2)?;
+        let (payload, mut remainder) = self.reader.get_remainder().split_at_checked(header / 2)?;
+        let stamp = if self.is_stamped { Some(Stamp::new(*remainder.split_off_first()?)?) } else { None };
         self.reader = Reader::new(remainder);
-        Some(ChunkRecord { table: self.table?, name, payload })
+        Some(ChunkRecord { table: self.table?, name, payload, stamp })
     }
 }

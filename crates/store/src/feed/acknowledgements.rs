@@ -62,7 +62,7 @@ impl Acknowledgements {
         self.partitions.resize_with(PARTITION_COUNT, Partition::default);
         let epochs = &mut self.partitions[location.partition].epochs;
         *extend_to_index(epochs, location.key_index, &mut self.element_bytes) = epoch;
-        self.last_epoch = Some(epoch);
+        self.last_epoch = self.last_epoch.max(Some(epoch));
         self.exclude_if_acknowledged(location);
         true
     }

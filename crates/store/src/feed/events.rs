@@ -99,14 +99,19 @@ impl Events {
         let events = &mut self.partitions[location.partition].events;
         location.event_index = Some(events.len());
         events.push(Event { sequence: self.hash_sums.push(hash_sum) + 1, id });
-        location.encode(self.table.stamp_entry(id, epoch));
+        location.encode(self.raise_stamp(id, epoch));
         Some((location, stored.is_some()))
+    }
+
+    /// Returns the value of the entry `id`. The records of a stamped snapshot are not in the order of their epochs.
+    fn raise_stamp(&mut self, id: EntryId, epoch: Epoch) -> &mut [u8] {
+        self.table.stamp_entry(id, epoch.max(self.table.get_entry(id).epoch))
     }
 
     /// Inserts `key` if it is absent, and stamps its entry.
     pub(super) fn stamp_key(&mut self, key: HashedName<'_>, epoch: Epoch) -> Location {
         match self.table.find_entry(key) {
-            Some((id, _)) => Location::decode(self.table.stamp_entry(id, epoch)),
+            Some((id, _)) => Location::decode(self.raise_stamp(id, epoch)),
             None => self.insert_key(key, epoch).1,
         }
     }

@@ -178,12 +178,12 @@ impl<'a> Feed<'a> {
         cursor: &mut EntryId,
         epochs: Range<Epoch>,
         budget: &mut usize,
-        mut visit: impl FnMut(&[u8]) -> usize,
+        mut visit: impl FnMut(&[u8], Epoch) -> usize,
     ) -> bool {
         self.acknowledgements.get_last_epoch().is_none_or(|epoch| epoch < epochs.start)
             || self.events.get_table().visit_entries(cursor, epochs.start..Epoch::MAX, budget, |_, entry| {
                 let epoch = self.acknowledgements.find_epoch(Location::decode(entry.value));
-                if epoch.is_some_and(|epoch| epochs.contains(&epoch)) { visit(entry.name) } else { 1 }
+                epoch.filter(|epoch| epochs.contains(epoch)).map_or(1, |epoch| visit(entry.name, epoch))
             })
     }
 }

@@ -15,6 +15,7 @@ use snapshot::SnapshotSink;
 pub use snapshot::SnapshotStep;
 
 use crate::cell::Cell;
+use crate::codec::chunk::Stamp;
 use crate::feed::Feeds;
 use crate::keyspace::{Keyspace, Keyspaces, Layout, get_cell_index};
 use crate::table::{Entry, EntryId, PrefetchQueue};
@@ -24,12 +25,16 @@ use crate::{Epoch, GROUP_LENGTH, STEP_BUDGET, Store};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ScanId(pub u64);
 
+/// The epoch of a new store. The earlier ones are for the entries of a stamped snapshot.
+pub const FIRST_EPOCH: Epoch = Stamp::MAX.get() as Epoch + 1;
 /// The ordinal of a scan that has walked every table.
 const END_ORDINAL: u32 = u32::MAX;
 
 /// Receives the entries of a scan. Each `put` returns its cost in units of `STEP_BUDGET`.
 trait Sink {
     fn includes_keyspace(&self, keyspace: &Keyspace) -> bool;
+    /// Precedes each `put`, with the epoch of its entry.
+    fn set_epoch(&mut self, _: Epoch) {}
     fn put_inline_entry(&mut self, keyspace: &Keyspace, entry: Entry<'_>) -> usize;
     fn put_cell(&mut self, keyspace: &Keyspace, name: &[u8], cell: &Cell) -> usize;
     fn put_acknowledgement(&mut self, group_index: u32, name: &[u8]) -> usize;
@@ -83,19 +88,20 @@ fn walk_cells(keyspace: &Keyspace, walk: &mut Walk, sink: &mut impl Sink, budget
         let is_last_group = keyspace.table.visit_entries(&mut walk.cursor, epochs, &mut group_budget, |id, entry| {
             let cell = &keyspace.cells[get_cell_index(entry)];
             queue.push_address(std::ptr::from_ref(cell).cast());
-            group.push((id, entry.name, cell));
+            group.push((id, entry.epoch, entry.name, cell));
             0
         });
         queue.issue_prefetches();
-        for mut plan in group.iter().filter_map(|(_, _, cell)| cell.value.plan_access(None)) {
+        for mut plan in group.iter().filter_map(|(.., cell)| cell.value.plan_access(None)) {
             plan.advance_level(|range| queue.push_range(range));
         }
         queue.issue_prefetches();
-        for &(id, name, cell) in &group {
+        for &(id, epoch, name, cell) in &group {
             if *budget == 0 {
                 walk.cursor = id;
                 return false;
             }
+            sink.set_epoch(epoch);
             *budget = budget.saturating_sub(sink.put_cell(keyspace, name, cell));
         }
         *budget = budget.saturating_sub(GROUP_LENGTH - group_budget);
@@ -136,6 +142,7 @@ impl<S: Sink> Scan<S> {
                         return walk_cells(keyspace, walk, sink, budget);
                     }
                     keyspace.table.visit_entries(&mut walk.cursor, epochs, budget, |_, entry| {
+                        sink.set_epoch(entry.epoch);
                         sink.put_inline_entry(keyspace, entry)
                     })
                 }
@@ -143,7 +150,8 @@ impl<S: Sink> Scan<S> {
             },
             TableId::Group(index) => match feeds.find_feed(index) {
                 Some(feed) if walk.includes_keyspace(&keyspaces[feed.keyspace_index]) => {
-                    feed.visit_acknowledgements(&mut walk.cursor, epochs, budget, |name| {
+                    feed.visit_acknowledgements(&mut walk.cursor, epochs, budget, |name, epoch| {
+                        sink.set_epoch(epoch);
                         sink.put_acknowledgement(index, name)
                     })
                 }
@@ -154,6 +162,7 @@ impl<S: Sink> Scan<S> {
 
     fn preserve_entry(&mut self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) {
         if self.walk.is_entry_needed(keyspace.index, id, entry.epoch) && self.sink.includes_keyspace(keyspace) {
+            self.sink.set_epoch(entry.epoch);
             match keyspace.layout {
                 Layout::Cell => self.sink.put_cell(keyspace, entry.name, &keyspace.cells[get_cell_index(entry)]),
                 _ => self.sink.put_inline_entry(keyspace, entry),
@@ -215,7 +224,32 @@ impl Store {
     /// Starts a point-in-time snapshot of the writer tables, and of the keys and feed acknowledgements that changed in
     /// `since` or later; 0 selects everything. Updates continue meanwhile, and several scans may run at once.
     pub fn begin_snapshot(&mut self, since: Epoch) -> ScanId {
-        let scan = self.create_scan(since, SnapshotSink::new(&self.writers, self.inactive_groups.clone()));
+        self.add_snapshot(since, None)
+    }
+
+    /// Starts a snapshot of everything, which records between which of the ascending `epochs` each entry last changed.
+    /// It may only be installed into an empty store. There, `get_restored_epoch(index)` selects the entries that
+    /// `epochs[index]` selects here, and every later change.
+    ///
+    /// # Panics
+    /// If there are more than 254 `epochs`.
+    pub fn begin_stamped_snapshot(&mut self, epochs: Vec<Epoch>) -> ScanId {
+        assert!(
+            Store::get_restored_epoch(epochs.len()) <= FIRST_EPOCH,
+            "{} epochs do not fit in a stamp",
+            epochs.len()
+        );
+        self.add_snapshot(0, Some(epochs))
+    }
+
+    /// See `begin_stamped_snapshot`. Epoch 1 is for the entries that are older than every one of its `epochs`.
+    pub fn get_restored_epoch(index: usize) -> Epoch {
+        index as Epoch + 2
+    }
+
+    fn add_snapshot(&mut self, since: Epoch, stamp_epochs: Option<Vec<Epoch>>) -> ScanId {
+        let scan =
+            self.create_scan(since, SnapshotSink::new(&self.writers, self.inactive_groups.clone(), stamp_epochs));
         self.observers.scans.snapshots.push_mut(scan).id
     }
 

@@ -5,8 +5,9 @@ use latchdb_encoding::put_signed;
 use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, inline_counter};
 
 use super::Sink;
+use crate::Epoch;
 use crate::cell::{Cell, RELEASE_COST};
-use crate::codec::chunk::ChunkWriter;
+use crate::codec::chunk::{ChunkWriter, Stamp};
 use crate::feed::{InactiveGroup, MARK_PAYLOAD};
 use crate::keyspace::{Keyspace, Layout, get_inline_number};
 use crate::table::Entry;
@@ -30,11 +31,13 @@ pub enum SnapshotStep {
 /// A copy-on-write clone that is being encoded.
 enum LargeValue {
     LegacyDots { region: RegionId, pieces: Splitter<DotSet> },
-    Cell { table: TableId, name: Vec<u8>, close_timestamp: Option<Timestamp>, pieces: Splitter },
+    Cell { table: TableId, name: Vec<u8>, close_timestamp: Option<Timestamp>, stamp: Option<Stamp>, pieces: Splitter },
 }
 
 pub struct SnapshotSink {
     writer: ChunkWriter,
+    /// In a stamped snapshot, the first epoch of each stamp above the lowest.
+    stamp_epochs: Option<Vec<Epoch>>,
     large_values: Vec<LargeValue>,
     inactive_groups: Vec<InactiveGroup>,
     payload: Vec<u8>,
@@ -53,8 +56,13 @@ fn put_marks(writer: &mut ChunkWriter, groups: &[InactiveGroup], table: TableId,
 
 impl SnapshotSink {
     /// The writer tables are bounded, so they are encoded at once.
-    pub fn new(writers: &Writers, inactive_groups: Vec<InactiveGroup>) -> SnapshotSink {
+    pub fn new(
+        writers: &Writers,
+        inactive_groups: Vec<InactiveGroup>,
+        stamp_epochs: Option<Vec<Epoch>>,
+    ) -> SnapshotSink {
         let mut writer = ChunkWriter::default();
+        writer.stamp = stamp_epochs.is_some().then_some(Stamp::MIN);
         for (region, table) in RegionSet::ALL.iter().zip(&*writers.tables) {
             table.encode_pieces(|piece| {
                 writer.put_record(TableId::Dots, &DotRecordName::Writers(region).encode(), piece)
@@ -64,7 +72,14 @@ impl SnapshotSink {
         let large_values = regions
             .map(|(region, dots)| LargeValue::LegacyDots { region, pieces: Splitter::new(dots.clone()) })
             .collect();
-        SnapshotSink { writer, large_values, inactive_groups, payload: Vec::new(), releaser: Releaser::default() }
+        SnapshotSink {
+            writer,
+            stamp_epochs,
+            large_values,
+            inactive_groups,
+            payload: Vec::new(),
+            releaser: Releaser::default(),
+        }
     }
 
     /// With `is_finished`, also returns the last, incomplete chunk.
@@ -86,6 +101,13 @@ impl Sink for SnapshotSink {
     }
 
     #[inline(always)]
+    fn set_epoch(&mut self, epoch: Epoch) {
+        if let Some(epochs) = &self.stamp_epochs {
+            self.writer.stamp = Some(Stamp::MIN.saturating_add(epochs.partition_point(|&first| first <= epoch) as u8));
+        }
+    }
+
+    #[inline(always)]
     fn put_inline_entry(&mut self, keyspace: &Keyspace, entry: Entry<'_>) -> usize {
         put_marks(&mut self.writer, &self.inactive_groups, keyspace.get_table_id(), entry.name);
         self.writer.put_record_with(keyspace.get_table_id(), entry.name, |output| {
@@ -103,7 +125,13 @@ impl Sink for SnapshotSink {
         let (table, close_timestamp) = (keyspace.get_table_id(), cell.get_close_timestamp());
         if cell.value.get_heap_size() > PIECE_BYTES {
             let pieces = Splitter::new(cell.value.clone());
-            self.large_values.push(LargeValue::Cell { table, name: name.to_vec(), close_timestamp, pieces });
+            self.large_values.push(LargeValue::Cell {
+                table,
+                name: name.to_vec(),
+                close_timestamp,
+                stamp: self.writer.stamp,
+                pieces,
+            });
             return CELL_COST + PIECE_BYTES;
         }
         put_marks(&mut self.writer, &self.inactive_groups, table, name);
@@ -130,7 +158,8 @@ impl Sink for SnapshotSink {
                 self.writer.put_record(TableId::Dots, &DotRecordName::LegacyDots(*region).encode(), &self.payload);
                 pieces.is_finished()
             }
-            LargeValue::Cell { table, name, close_timestamp, pieces } => {
+            LargeValue::Cell { table, name, close_timestamp, stamp, pieces } => {
+                self.writer.stamp = *stamp;
                 Cell::put_header(*close_timestamp, &mut self.payload);
                 pieces.write_next_piece(&mut self.payload, PIECE_BYTES);
                 put_marks(&mut self.writer, &self.inactive_groups, *table, name);

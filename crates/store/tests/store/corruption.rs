@@ -101,7 +101,7 @@ fn rejects_truncated_input_and_unknown_version_region_or_keyspace() {
     assert!(source.install_chunk(&chunk[..chunk.len() - 1], RegionSet::ALL).is_err());
     chunk[0] = 9;
     let error = source.install_chunk(&chunk, RegionSet::ALL).unwrap_err();
-    assert_eq!(error.to_string(), "snapshot chunk has version 9: expected 1");
+    assert_eq!(error.to_string(), "snapshot chunk has version 9: expected 1 or 2");
 }
 
 #[test]

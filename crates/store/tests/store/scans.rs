@@ -1,6 +1,7 @@
 //! Snapshots and digests that span many steps while writes continue.
 
 use latchdb_command::{Operation, RegionId, RegionSet};
+use latchdb_store::Store;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -52,6 +53,36 @@ impl Writer {
         (0..30).for_each(|_| self.write_batch(&mut replica, 5000));
         replica
     }
+}
+
+#[test]
+fn stamped_snapshot_preserves_what_changed_since_each_epoch() {
+    let mut writer = Writer::new(4);
+    let mut replica = writer.create_loaded_replica();
+    let fire_prize = |replica: &mut Replica, key: &str| {
+        replica.commit_updates(&["e1", "e2", "e3"].map(|event| create_update(key, create_tally(event))), 1);
+    };
+    ["wins:a", "wins:b"].into_iter().for_each(|key| fire_prize(&mut replica, key));
+    let mut epochs = Vec::new();
+    // In any order of installation, some newer acknowledgement precedes an older one of its key, and of its group.
+    for (key, group) in [("wins:b", "payer"), ("wins:a", "auditor"), ("wins:a", "payer"), ("wins:b", "auditor")] {
+        epochs.push(replica.advance_epoch());
+        writer.write_batch(&mut replica, 500);
+        replica.commit_update(key, Operation::FeedAck { trigger: "prize", group }, 1);
+    }
+    let compute_delta_digest =
+        |replica: &mut Replica, since| Replica::from_snapshot(1, &replica.take_snapshot(since)).compute_digest();
+    let expected = Vec::from_iter(epochs.iter().map(|&epoch| compute_delta_digest(&mut replica, epoch)));
+    let (expected_digest, mut chunks) = (replica.compute_digest(), Vec::new());
+    let scan = replica.begin_stamped_snapshot(epochs);
+    while !replica.step_snapshot(scan, &mut chunks) {
+        writer.write_batch(&mut replica, 500);
+    }
+
+    let mut copy = Replica::from_snapshot(0, &chunks);
+    assert_eq!(copy.compute_digest(), expected_digest);
+    let restored_epochs = (0..expected.len()).map(Store::get_restored_epoch);
+    assert_eq!(Vec::from_iter(restored_epochs.map(|epoch| compute_delta_digest(&mut copy, epoch))), expected);
 }
 
 #[test]

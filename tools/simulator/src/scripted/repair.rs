@@ -134,6 +134,31 @@ fn small_backlog_is_replayed_although_its_region_restarted_during_the_partition(
 }
 
 #[test]
+fn restarted_source_sends_only_the_keys_that_changed() {
+    run_scripts(&[3, 3], &Settings { checkpoint_interval_ms: 500, ..build_delta_settings() }, |script| {
+        let measure_delta_bytes = |script: &mut Script, restart_count: usize| {
+            let bytes_before = script.get_status(3).counters.state_delta_bytes;
+            script.cut(&[0, 1, 2], &[3, 4, 5]);
+            write_backlog(script, &[0]);
+            for _ in 0..restart_count {
+                (0..3).for_each(|node| script.restart_node(node));
+                script.run_for(5 * SECOND);
+            }
+            script.heal(&[0, 1, 2], &[3, 4, 5]);
+            script.wait_for_keys();
+            // A later batch puts these keys before the base of the next delta.
+            script.run_for(3 * SECOND);
+            let update = script.submit_scores(0, 1);
+            script.wait_for_acknowledgement(update);
+            script.run_for(SECOND);
+            script.get_status(3).counters.state_delta_bytes - bytes_before
+        };
+        let [expected_bytes, byte_count] = [0, 2].map(|restart_count| measure_delta_bytes(script, restart_count));
+        assert!((1..expected_bytes * 5 / 4).contains(&byte_count), "{byte_count} bytes, expected {expected_bytes}");
+    });
+}
+
+#[test]
 fn small_gap_is_fetched_again_soon_after_its_remote_supplier_fails() {
     run_scripts(&[3, 3], &Settings::default(), |script| {
         // Only the gossip of replica 0 shows the gap, and no fetch reaches it.
