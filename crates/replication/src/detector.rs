@@ -3,11 +3,9 @@
 use latchdb_command::ReplicaId;
 use rand::RngExt;
 
-use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::clock::{MILLISECOND, Micros};
 use crate::health::PeerStatus;
 
-/// How long after its last frame to a peer a replica keeps probing that peer as a neighbor.
-pub(crate) const NEIGHBOR_PERIOD: Micros = 10 * SECOND;
 /// The time for a peer whose connection was reset to answer over a new one.
 const RECONNECT_TIMEOUT: Micros = 300 * MILLISECOND;
 /// A peer is overdue, and then silent, when a probe has had no reply for two round trips and these margins.

@@ -21,8 +21,9 @@ impl FrameQueue {
         self.entries.push(entry);
     }
 
-    pub fn get_flush_time(&self) -> Micros {
-        self.flushed_at
+    /// Counts the next tick from `time`.
+    pub fn set_flush_time(&mut self, time: Micros) {
+        self.flushed_at = time;
     }
 
     pub fn get_deadline(&self, tick: Micros) -> Option<Micros> {

@@ -1,169 +1,232 @@
-//! The shape of the fan-out in a region.
+//! The roles of a region's members in the fan-out trees, in order of preference.
 //!
-//! A message costs far more CPU than its bytes, so a large region does not send all-to-all. Its members form a grid:
-//! a frame goes to the **forwarders** in one row, and from there down the columns. Each region's frames have a row of
-//! their own, so a member forwards for one region at most. Each column lies in one failure group where sizes allow, so
-//! the loss of a group removes whole columns and no forwarder of the others.
+//! A message costs far more CPU than its bytes, so a large region does not send all-to-all. Each failure group is split
+//! into **columns**, and a **forwarder** passes a frame to the rest of its column. The loss of a group therefore removes
+//! whole columns, and no forwarder of the others.
+//!
+//! Each hub of the cluster has its own tree in every region. Its **root** is that hub in the hub's region, and a **relay**
+//! elsewhere. Roles are taken from the end of each failure group, because origins are taken from its start.
 
 use latchdb_command::{RegionId, ReplicaId};
 use latchdb_stream::Membership;
 
-use crate::health::Health;
-
+/// Every batch travels on this many disjoint paths, so that no single failure or retransmission delays it.
+pub(crate) const HUB_COUNT: usize = 2;
 /// Up to this size a region is one column, and needs one hop.
 const MAX_SINGLE_COLUMN_SIZE: usize = 12;
+/// This many members at the start of a failure group are its preferred origins.
+const GROUP_ORIGIN_COUNT: usize = 2;
+
+struct Column {
+    /// The members without another role come first.
+    members: Vec<ReplicaId>,
+    /// The number of members over which the trees are spread.
+    forwarder_count: usize,
+}
 
 #[derive(Default)]
 pub(crate) struct Grid {
-    /// Row by row.
-    members: Vec<ReplicaId>,
-    column_count: usize,
+    /// The members of each failure group, last first.
+    groups: Vec<Vec<ReplicaId>>,
+    columns: Vec<Column>,
+    /// The preferred roots for the frames of each region.
+    roots: Vec<Vec<ReplicaId>>,
+    region_index: usize,
+    region_count: usize,
 }
 
 impl Grid {
     pub fn new(membership: &Membership, region: RegionId) -> Grid {
-        let groups = membership.list_failure_groups(region);
-        let depth = groups.iter().map(Vec::len).max().unwrap_or(0);
-        let members: Vec<ReplicaId> =
-            (0..depth).flat_map(|index| groups.iter().filter_map(move |group| group.get(index).copied())).collect();
-        let side = members.len().isqrt();
-        let column_count = match members.len() {
-            ..=MAX_SINGLE_COLUMN_SIZE => 1,
-            _ if groups.len() > side => side,
-            _ => side - side % groups.len(),
+        let mut groups = membership.list_failure_groups(region);
+        let origins = Vec::from_iter(groups.iter().flat_map(|group| group.iter().take(GROUP_ORIGIN_COUNT)).copied());
+        groups.iter_mut().for_each(|group| group.reverse());
+        let (region_index, region_count) = (usize::from(region.0), membership.get_region_count());
+        let mut grid = Grid { groups, region_index, region_count, ..Grid::default() };
+        let list_roots = |source| grid.rank_roots(source).into_iter().take(HUB_COUNT).collect();
+        grid.roots = membership.list_regions().map(list_roots).collect();
+        let hubs = &grid.roots[region_index];
+        let build_column = |mut members: Vec<ReplicaId>| {
+            members.sort_by_key(|member| (origins.contains(member), hubs.contains(member)));
+            let free_count = members.partition_point(|member| !origins.contains(member) && !hubs.contains(member));
+            Column { forwarder_count: free_count.max(HUB_COUNT).min(members.len()), members }
         };
-        Grid { members, column_count }
+        grid.columns = split_into_columns(&grid.groups).into_iter().map(build_column).collect();
+        grid
     }
 
-    pub fn has_rows(&self) -> bool {
-        self.column_count > 1
+    pub fn has_forwarders(&self) -> bool {
+        self.columns.len() > 1
     }
 
-    /// Returns the number of a member's peers in its row and its column.
+    /// Returns the number of other columns, plus that of a member's peers in the longest one.
     pub fn get_degree(&self) -> usize {
-        (self.column_count + self.members.len().div_ceil(self.column_count.max(1))).saturating_sub(2)
+        let column_size = self.columns.iter().map(|column| column.members.len()).max().unwrap_or(0);
+        (self.columns.len() + column_size).saturating_sub(2)
     }
 
-    pub fn find_index(&self, replica: ReplicaId) -> usize {
-        self.members.iter().position(|&member| member == replica).unwrap_or(0)
+    /// Returns the other members of the column of `replica`. Origins come first, because seals wait for them.
+    pub fn list_column_peers(&self, replica: ReplicaId) -> Vec<ReplicaId> {
+        let columns = self.columns.iter().filter(|column| column.members.contains(&replica));
+        columns.flat_map(|column| column.members.iter().rev().copied()).filter(|&peer| peer != replica).collect()
     }
 
-    pub fn find_row(&self, replica: ReplicaId) -> usize {
-        self.find_index(replica) / self.column_count
+    /// Numbers the trees in this region, from 0 for that of its own first hub.
+    fn get_first_tree_index(&self, source: RegionId) -> usize {
+        HUB_COUNT * ((usize::from(source.0) + self.region_count - self.region_index) % self.region_count)
     }
 
-    pub fn find_column(&self, replica: ReplicaId) -> usize {
-        self.find_index(replica) % self.column_count
+    /// Returns the members in the order in which they become roots for the frames of the region `source`.
+    pub fn rank_roots(&self, source: RegionId) -> Vec<ReplicaId> {
+        self.rank_members(self.get_first_tree_index(source), GROUP_ORIGIN_COUNT)
     }
 
-    /// Returns the number of full rows.
-    pub fn get_route_count(&self) -> usize {
-        (self.members.len() / self.column_count).clamp(1, usize::from(u8::MAX))
+    /// Returns the members in the order in which the replica at `index` of another region probes them.
+    pub fn rank_contacts(&self, index: usize) -> Vec<ReplicaId> {
+        self.rank_members(index, 0)
     }
 
-    /// Returns the row that carries the frames of `route` in the region `source`.
-    pub fn get_route_row(&self, source: RegionId, route: u8) -> usize {
-        (usize::from(source.0) + usize::from(route)) % self.get_route_count()
-    }
-
-    fn list_column(&self, column: usize) -> impl DoubleEndedIterator<Item = ReplicaId> {
-        self.members.iter().copied().skip(column).step_by(self.column_count)
-    }
-
-    pub fn list_column_peers(&self, replica: ReplicaId) -> impl Iterator<Item = ReplicaId> {
-        self.list_column(self.find_column(replica)).filter(move |&peer| peer != replica)
-    }
-
-    /// Returns one member of every column: the one in `row`, unless it is slow. Substitutes come from the last
-    /// full row upward, because the first rows have frames of their own, and hubs come from the very end.
-    pub fn select_forwarders(&self, row: usize, rate_peer: impl Fn(ReplicaId) -> Health) -> Vec<ReplicaId> {
-        let select_forwarder = |column| {
-            let substitutes = self.list_column(column).collect::<Vec<_>>();
-            let (full_rows, last_row) = substitutes.split_at(self.get_route_count().min(substitutes.len()));
-            let candidates = substitutes.get(row).into_iter().chain(full_rows.iter().rev()).chain(last_row);
-            candidates.copied().min_by_key(|&candidate| rate_peer(candidate).max(Health::Normal))
+    /// Returns one member of each failure group in turn, from the position `start` of that sequence. The first
+    /// `reserved_count` members of a larger group come after its others.
+    fn rank_members(&self, start: usize, reserved_count: usize) -> Vec<ReplicaId> {
+        let rotate_group = |position: usize| {
+            let mut group = self.groups[position % self.groups.len()].clone();
+            let count = if group.len() > reserved_count { group.len() - reserved_count } else { group.len() };
+            group[..count].rotate_left(position / self.groups.len() % count);
+            group
         };
-        (0..self.column_count).filter_map(select_forwarder).collect()
+        let groups = Vec::from_iter((start..start + self.groups.len()).map(rotate_group));
+        let depth = groups.iter().map(Vec::len).max().unwrap_or(0);
+        (0..depth).flat_map(|index| groups.iter().filter_map(move |group| group.get(index).copied())).collect()
     }
 
-    /// Returns the hub of `route`. Hubs of consecutive routes are in different failure groups where sizes allow.
-    pub fn select_hub(&self, route: u8, rate_peer: impl Fn(ReplicaId) -> Health) -> ReplicaId {
-        let mut candidates: Vec<ReplicaId> = self.members.iter().rev().copied().collect();
-        candidates.sort_by_cached_key(|&candidate| rate_peer(candidate));
-        candidates[usize::from(route) % candidates.len()]
+    /// Returns one member of every column for a hub of `source`: the preferred one, unless another has a lower rating.
+    /// The other hub's forwarder is the last substitute.
+    pub fn select_forwarders<R: Ord>(
+        &self,
+        source: RegionId,
+        hub_index: usize,
+        rate_peer: impl Fn(ReplicaId) -> R,
+    ) -> Vec<ReplicaId> {
+        // The first members of a column are also relays, so they are the last to get a tree.
+        let first_index = self.get_first_tree_index(source) + HUB_COUNT;
+        let roots = &self.roots[usize::from(source.0)];
+        let select_forwarder = |column: &Column| {
+            let mut indexes = [0, 1].map(|offset| (first_index + offset) % column.forwarder_count);
+            // The trees must share no member, so a root forwards only in its own.
+            if roots.iter().rev().zip(indexes).any(|(&other_root, index)| column.members[index] == other_root) {
+                indexes.reverse();
+            }
+            let (index, other_index) = (indexes[hub_index], indexes[1 - hub_index]);
+            let candidates = column.members[index..column.forwarder_count].iter().chain(&column.members).copied();
+            candidates.min_by_key(|&candidate| (rate_peer(candidate), candidate == column.members[other_index]))
+        };
+        self.columns.iter().filter_map(select_forwarder).collect()
     }
+}
 
-    /// Returns the members in the order in which the origin at `origin_index` of another region prefers them as relays.
-    /// Consecutive relays are in different failure groups. The first ones share a row, so that their forwarders see both
-    /// copies of an entry and send only one.
-    pub fn rank_relays(&self, origin_index: usize) -> Vec<ReplicaId> {
-        let mut relays = self.members.clone();
-        if !relays.is_empty() {
-            let start = origin_index % relays.len();
-            let row_start = start - start % self.column_count;
-            let row_end = relays.len().min(row_start + self.column_count);
-            relays[row_start..row_end].rotate_left(start - row_start);
-            relays.rotate_left(row_start);
-        }
-        relays
+/// Returns columns of about the square root of the number of members.
+fn split_into_columns(groups: &[Vec<ReplicaId>]) -> Vec<Vec<ReplicaId>> {
+    let members = groups.concat();
+    if members.len() <= MAX_SINGLE_COLUMN_SIZE {
+        return vec![members];
     }
+    let column_size = members.len().isqrt() + 1;
+    let mut columns = Vec::new();
+    for group in groups {
+        let count = ((group.len() + column_size / 2) / column_size).max(1);
+        columns.extend((0..count).map(|index| group.iter().copied().skip(index).step_by(count).collect()));
+    }
+    columns
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use super::*;
 
-    fn build_grid(size: usize, group_count: usize) -> Grid {
+    const REGION: RegionId = RegionId(0);
+    const GROUP_SIZES: [&[usize]; 6] = [&[5, 4, 4], &[14, 13, 13], &[9; 5], &[1; 30], &[20, 2, 1], &[67, 67, 66]];
+
+    /// Returns five regions. The members of a failure group are consecutive.
+    fn build_membership(group_sizes: &[usize]) -> Membership {
         let mut membership = Membership::default();
-        for index in 0..size {
-            membership.add_member(RegionId(0), &(index % group_count).to_string());
+        for region in 0..5 {
+            for (group, &size) in group_sizes.iter().enumerate() {
+                (0..size).for_each(|_| _ = membership.add_member(RegionId(region), &group.to_string()));
+            }
         }
-        Grid::new(&membership, RegionId(0))
+        membership
     }
 
     #[test]
-    fn reaches_every_live_member_exactly_once() {
-        for (size, group_count) in [(3, 3), (12, 3), (13, 3), (40, 3), (41, 5), (30, 30), (200, 3)] {
-            let grid = build_grid(size, group_count);
-            let is_live = |replica: ReplicaId| replica.0 % 7 != 6;
-            let rate_peer = |peer| if is_live(peer) { Health::Normal } else { Health::Unreachable };
-            for row in 0..size.div_ceil(grid.column_count) {
-                let forwarders = grid.select_forwarders(row, rate_peer).into_iter().filter(|&member| is_live(member));
-                let reached = forwarders.flat_map(|forwarder| grid.list_column_peers(forwarder).chain([forwarder]));
-                let mut reached: Vec<ReplicaId> = reached.filter(|&member| is_live(member)).collect();
+    fn reaches_every_live_member_once_through_its_own_failure_group() {
+        for membership in GROUP_SIZES.map(build_membership) {
+            let (grid, is_dead) = (Grid::new(&membership, REGION), |replica: ReplicaId| replica.0 % 7 == 6);
+            let mut expected = membership.get_region_members(REGION).to_vec();
+            expected.retain(|&member| !is_dead(member));
+            for (source, hub_index) in membership.list_regions().flat_map(|source| [(source, 0), (source, 1)]) {
+                let mut reached = grid.select_forwarders(source, hub_index, is_dead);
+                reached.retain(|&forwarder| !is_dead(forwarder));
+                for forwarder in reached.clone() {
+                    let leaves = grid.list_column_peers(forwarder);
+                    assert!(leaves.iter().all(|&leaf| membership.is_same_failure_group(leaf, forwarder)));
+                    reached.extend(leaves.into_iter().filter(|&leaf| !is_dead(leaf)));
+                }
                 reached.sort();
-                let expected: Vec<ReplicaId> =
-                    (0..size as u16).map(ReplicaId).filter(|&member| is_live(member)).collect();
-                assert_eq!(reached, expected, "size {size}, row {row}");
+                assert_eq!(reached, expected);
             }
         }
     }
 
     #[test]
-    fn gives_each_member_at_most_one_role_for_five_regions() {
-        let grid = build_grid(40, 3);
-        let rows = (0..5).map(|region| grid.get_route_row(RegionId(region), 0));
-        let mut members: Vec<ReplicaId> =
-            rows.flat_map(|row| grid.select_forwarders(row, |_| Health::Normal)).collect();
-        members.push(grid.select_hub(0, |_| Health::Normal));
-        assert_eq!((members.len(), BTreeSet::from_iter(members).len()), (31, 31));
+    fn trees_of_two_hubs_share_no_member() {
+        for size in 13..100 {
+            let membership = build_membership(&[0, 1, 2].map(|group| (size + 2 - group) / 3));
+            let grid = Grid::new(&membership, REGION);
+            for source in membership.list_regions() {
+                let [first, second] = [0, 1].map(|hub_index| {
+                    let forwarders = grid.select_forwarders(source, hub_index, |_| ());
+                    BTreeSet::from_iter(forwarders.into_iter().chain([grid.rank_roots(source)[hub_index]]))
+                });
+                assert!(first.is_disjoint(&second), "size {size}: {first:?} and {second:?}");
+            }
+        }
     }
 
     #[test]
-    fn replaces_a_slow_member_by_one_without_a_role() {
-        let grid = build_grid(40, 3);
-        let rate_peer = |peer: ReplicaId| if [0, 39].contains(&peer.0) { Health::Slow } else { Health::Normal };
-        assert_eq!(grid.select_forwarders(0, rate_peer)[..2], [ReplicaId(30), ReplicaId(1)]);
-        assert_eq!(grid.select_hub(0, rate_peer), ReplicaId(38));
-        assert_eq!(grid.select_forwarders(0, |_| Health::Slow)[0], ReplicaId(0));
+    fn ranks_three_failure_groups_first() {
+        for membership in GROUP_SIZES.into_iter().chain([&[1, 1, 1][..], &[5, 1, 1]]).map(build_membership) {
+            let grid = Grid::new(&membership, REGION);
+            let roots = membership.list_regions().map(|source| grid.rank_roots(source));
+            for ranking in roots.chain((0..40).map(|index| grid.rank_contacts(index))) {
+                let groups = ranking[..3].iter().map(|&member| membership.get_failure_group(member));
+                assert_eq!(BTreeSet::from_iter(groups).len(), 3);
+                assert!(BTreeSet::from_iter(&ranking).into_iter().eq(membership.get_region_members(REGION)));
+            }
+        }
     }
 
     #[test]
-    fn spreads_primary_relays_over_the_region() {
-        let grid = build_grid(40, 3);
-        let primaries: BTreeSet<ReplicaId> = (0..40).map(|origin_index| grid.rank_relays(origin_index)[0]).collect();
-        assert_eq!((primaries.len(), grid.get_degree()), (40, 11));
+    fn spreads_the_trees_of_five_regions_over_the_members_without_another_role() {
+        let membership = build_membership(&[14, 13, 13]);
+        let grid = Grid::new(&membership, REGION);
+        let mut role_counts = BTreeMap::<u16, usize>::new();
+        for source in membership.list_regions() {
+            let mut members = [0, 1].map(|hub_index| grid.select_forwarders(source, hub_index, |_| ())).concat();
+            assert_eq!(BTreeSet::from_iter(&members).len(), 12);
+            members.extend(grid.rank_roots(source).into_iter().take(HUB_COUNT).filter(|_| source != REGION));
+            members.iter().for_each(|member| *role_counts.entry(member.0).or_default() += 1);
+        }
+        assert_eq!(grid.rank_roots(REGION)[..HUB_COUNT], [ReplicaId(13), ReplicaId(26)]);
+        let unused = Vec::from_iter((0..40).filter(|member| !role_counts.contains_key(member)));
+        assert_eq!((unused, role_counts.values().max()), (vec![0, 1, 13, 14, 15, 26, 27, 28], Some(&3)));
+    }
+
+    #[test]
+    fn spreads_contacts_over_the_region() {
+        let grid = Grid::new(&build_membership(&[14, 13, 13]), REGION);
+        let contacts = BTreeSet::from_iter((0..40).map(|index| grid.rank_contacts(index)[0]));
+        assert_eq!((contacts.len(), grid.get_degree()), (40, 11));
     }
 }

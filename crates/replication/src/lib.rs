@@ -10,8 +10,8 @@
 //! | `view`, `outbox` | What every part reads, and where it puts messages and log records |
 //! | `origin`, `mirrors` | Opens this replica's stream, and sends its batches to the mirrors that it has chosen |
 //! | `closer` | Decides when a stream must end, and proposes its `Close` |
-//! | `broadcast`, `grid` | Sends committed entries to the region, and through relays to other regions |
-//! | `gather`, `health` | Joins the batches of a large region at a hub, and rates replicas for such roles |
+//! | `broadcast`, `hub`, `send_window` | Sends committed entries to every replica, through two hubs |
+//! | `grid`, `health` | Ranks and rates the replicas that pass them on |
 //! | `inbox` | Orders received entries |
 //! | `gossip`, `repair`, `grace`, `cache` | Finds gaps and fetches the missing entries |
 //! | `lag` | Decides when a state delta is cheaper than fetching |
@@ -29,11 +29,11 @@ mod detector;
 mod disk;
 mod entry_list;
 mod frame_queue;
-mod gather;
 mod gossip;
 mod grace;
 mod grid;
 mod health;
+mod hub;
 mod inbox;
 mod lag;
 mod message;
@@ -46,6 +46,7 @@ mod redundancy;
 mod refill;
 mod repair;
 mod replicator;
+mod send_window;
 mod settings;
 mod truncation;
 mod view;

@@ -7,6 +7,7 @@ use latchdb_stream::{Batch, Descriptor, DiskReport, Entry, Membership, MissingCo
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
+use crate::grid::HUB_COUNT;
 use crate::health::PeerStatus;
 
 /// Each pair of replicas has one connection per lane and direction, so that repair cannot delay commits.
@@ -19,22 +20,6 @@ pub enum Lane {
     Broadcast,
     /// Fetched batches and state delta chunks.
     Repair,
-}
-
-/// The role in which a replica receives the batches of its region on their way out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum GatherStage {
-    Collector,
-    Hub,
-}
-
-/// Tells the forwarders which of them send a hub's frame to the other regions.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RelayAssignment {
-    /// Indexed by the rank of the copy.
-    pub senders: Vec<ReplicaId>,
-    /// Selects one of a sender's relays in each region, modulo their number.
-    pub relay_index: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,24 +64,24 @@ pub enum Message {
         entries: Vec<Entry>,
         commit: Option<(StreamId, u64)>,
     },
-    /// Committed batches of this region, on their way to the hub of `route`.
+    /// Committed entries of this region for one of its hubs, which sends them on at its next tick.
     Gather {
         #[serde(with = "crate::entry_list")]
         entries: Vec<Entry>,
-        stage: GatherStage,
-        route: u8,
+        hub_index: u8,
     },
-    /// Committed entries for a forwarder in the region's grid, which sends them down its column.
-    Forward {
-        #[serde(with = "crate::entry_list")]
-        entries: Vec<Entry>,
-        assignment: RelayAssignment,
-    },
-    /// Committed entries for a relay, which fans them out in its region after a delay that grows with `rank`.
+    /// Tells the second hub that the first one has sent a frame.
+    HubTick,
+    /// A hub's frame for its relay in another region, which sends it to the forwarders there.
     Relay {
         #[serde(with = "crate::entry_list")]
         entries: Vec<Entry>,
-        rank: u8,
+        hub_index: u8,
+    },
+    /// A hub's frame for a forwarder, which sends it down its column.
+    Forward {
+        #[serde(with = "crate::entry_list")]
+        entries: Vec<Entry>,
     },
 
     /// Asks the origin of a counted stream to admit `descriptor`. `watermarks` are the sender's, by scope.
@@ -165,7 +150,9 @@ impl Message {
     /// Whether the message names only known replicas, and has no number that could overflow.
     pub(crate) fn is_valid(&self, membership: &Membership) -> bool {
         match self {
-            Message::Probe { .. } | Message::QueryCheckpoint { .. } | Message::QueryDisk { .. } => true,
+            Message::Probe { .. } | Message::HubTick | Message::QueryCheckpoint { .. } | Message::QueryDisk { .. } => {
+                true
+            }
             Message::ProbeReply { sent_at, status, .. } => are_in_range([*sent_at, status.active_generation]),
             Message::Request(request) => membership.is_valid_request(request),
             Message::Reply(reply) => membership.is_valid_reply(reply),
@@ -174,8 +161,9 @@ impl Message {
                     && commit
                         .is_none_or(|(stream, sequence)| membership.is_valid_stream(stream) && are_in_range([sequence]))
             }
-            Message::Forward { entries, .. } | Message::Gather { entries, .. } | Message::Relay { entries, .. } => {
-                membership.are_valid_entries(entries)
+            Message::Forward { entries } => membership.are_valid_entries(entries),
+            Message::Gather { entries, hub_index } | Message::Relay { entries, hub_index } => {
+                membership.are_valid_entries(entries) && usize::from(*hub_index) < HUB_COUNT
             }
             Message::RequestAdmission { descriptor, .. } => membership.is_valid_descriptor(descriptor),
             Message::Gossip(gossip) => {

@@ -22,8 +22,8 @@ pub(crate) struct Prober {
 }
 
 impl Prober {
-    /// The `partners` that share a stream are probed most often, then the `neighbors` that pass frames on, then the rest
-    /// of the region and of `relays`. A peer that is silent or not live is probed like a neighbor.
+    /// The `partners` that share a stream and the `neighbors` that pass frames on are probed most often, then the peers
+    /// that are silent or not live, then the rest of the region and of `relays`.
     pub fn plan_probes(
         &mut self,
         view: &ClusterView,
@@ -32,7 +32,7 @@ impl Prober {
         relays: &[ReplicaId],
     ) -> ProbePlan {
         let base_interval = view.settings.probe_interval_ms * MILLISECOND;
-        let timeout = view.overload.scale_timeout(view.settings.failure_timeout_ms * MILLISECOND);
+        let timeout = view.get_failure_timeout();
         let peers: Vec<ReplicaId> = view.list_local_peers().chain(relays.iter().copied()).collect();
         let slow_interval = base_interval.max(PROBE_INTERVAL_PER_PEER * peers.len() as u64);
         let is_silent = |peer| view.detector.is_silent(peer, view.now);
@@ -48,9 +48,9 @@ impl Prober {
             self.next_group_probe_at = view.now + slow_interval;
         }
         let build_target = |replica: ReplicaId| {
-            let interval = if partners.contains(&replica) {
+            let interval = if partners.contains(&replica) || neighbors.contains(&replica) {
                 base_interval
-            } else if neighbors.contains(&replica) || !view.is_live(replica) || is_silent(replica) {
+            } else if !view.is_live(replica) || is_silent(replica) {
                 slow_interval.min(3 * base_interval)
             } else {
                 slow_interval

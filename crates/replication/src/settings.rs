@@ -5,14 +5,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ReplicationSettings {
-    /// The minimum interval between two frames to one peer. By default it grows with the size of the region.
+    /// The minimum interval between two frames of an origin. By default it grows with the region or its origins.
     pub broadcast_tick_us: Option<u64>,
-    /// The same for the relays in other regions. By default it grows with their number.
+    /// The same for each hub. By default it grows with the region and the number of regions.
     pub wide_area_tick_us: Option<u64>,
     /// The minimum interval between two batches of one origin. By default it grows with the size of the cluster.
     pub batch_interval_us: Option<u64>,
-    /// How many relays in each remote region receive a batch. A second copy hides a retransmission or a dead relay.
-    pub wide_area_copies: usize,
     /// The resolution of every timeout.
     pub timer_interval_ms: u64,
     pub probe_interval_ms: u64,
@@ -38,7 +36,6 @@ impl Default for ReplicationSettings {
             broadcast_tick_us: None,
             wide_area_tick_us: None,
             batch_interval_us: None,
-            wide_area_copies: 2,
             timer_interval_ms: 20,
             probe_interval_ms: 200,
             failure_timeout_ms: 1000,

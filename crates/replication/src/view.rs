@@ -7,15 +7,15 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::clock::{MILLISECOND, Micros};
 use crate::detector::FailureDetector;
-use crate::grid::Grid;
+use crate::grid::{Grid, HUB_COUNT};
 use crate::health::{Health, PeerStatus};
 use crate::overload::OverloadEstimate;
 use crate::settings::ReplicationSettings;
 
-/// The mean interval between two frames of one replica, in its region and to other regions. A tick is one per peer.
+/// The mean interval between two frames that one replica sends. A tick is one per peer.
 const FRAME_INTERVAL: Micros = 1500;
-/// The same in a grid, where a member sends to its row or to its column, and only for one region.
-const GRID_FRAME_INTERVAL: Micros = 750;
+/// The mean interval between two frames that a hub of a large region receives. A tick is one per origin.
+const GATHER_INTERVAL: Micros = 300;
 const ROUND_INTERVAL: Micros = 250 * MILLISECOND;
 /// Bounds the queries per second in a large region.
 const ROUND_INTERVAL_PER_MEMBER: Micros = 50 * MILLISECOND;
@@ -34,6 +34,8 @@ pub(crate) struct ClusterView {
     /// Indexed by region.
     pub grids: Vec<Grid>,
     pub table: StreamTable,
+    /// The number of open streams of this region at the last timer run.
+    pub local_stream_count: usize,
     pub detector: FailureDetector,
     pub overload: OverloadEstimate,
 }
@@ -97,15 +99,13 @@ impl ClusterView {
         &self.grids[usize::from(self.region.0)]
     }
 
-    /// Returns the members of `region` in the order in which `origin` prefers them as relays.
+    /// Returns the members of `region` in the order in which they become relays for the region of `origin`.
     pub fn rank_relays(&self, origin: ReplicaId, region: RegionId) -> Vec<ReplicaId> {
-        let origin_index = self.grids[usize::from(self.membership.get_region(origin).0)].find_index(origin);
-        self.grids[usize::from(region.0)].rank_relays(origin_index)
+        self.grids[usize::from(region.0)].rank_roots(self.membership.get_region(origin))
     }
 
-    /// Returns the number of relays in each other region that receive a frame.
-    pub fn get_copy_count(&self) -> usize {
-        self.settings.wide_area_copies.max(1)
+    pub fn get_failure_timeout(&self) -> Micros {
+        self.overload.scale_timeout(self.settings.failure_timeout_ms * MILLISECOND)
     }
 
     pub fn rate_peer(&self, replica: ReplicaId) -> Health {
@@ -117,29 +117,27 @@ impl ClusterView {
         }
     }
 
-    /// Rates `replica` as the sender or the receiver of frames between regions. What a failed one loses takes seconds to
-    /// repair, so one overdue probe is enough to pass it over.
+    /// Rates `replica` as a relay or a forwarder. One replica chooses those, so a change costs no frames, and one late
+    /// probe is enough.
     pub fn rate_carrier(&self, replica: ReplicaId) -> Health {
         let best = if self.detector.is_overdue(replica, self.now) { Health::Congested } else { Health::Normal };
         self.rate_peer(replica).max(best)
     }
 
-    /// Returns the minimum interval between two frames to a peer in this region. In a grid it is half of the hub's
-    /// interval, so that a forwarder seldom delays the hub's frames.
+    /// Returns the minimum interval between two frames of an origin. In a large region with few origins it is shorter than
+    /// the batch interval, so that no batch waits for it.
     pub fn get_broadcast_tick(&self) -> Micros {
-        let interval = if self.get_grid().has_rows() { GRID_FRAME_INTERVAL / 2 } else { FRAME_INTERVAL };
-        self.settings
-            .broadcast_tick_us
-            .unwrap_or(self.overload.scale_interval(interval * self.get_grid().get_degree() as u64))
+        let interval = if self.get_grid().has_forwarders() {
+            GATHER_INTERVAL * self.local_stream_count as u64
+        } else {
+            FRAME_INTERVAL * self.get_grid().get_degree() as u64
+        };
+        self.settings.broadcast_tick_us.unwrap_or(self.overload.scale_interval(interval))
     }
 
-    /// Returns the minimum interval between two frames to the other regions, which in a grid is that of a hub.
+    /// Returns the minimum interval between two frames of one hub.
     pub fn get_wide_area_tick(&self) -> Micros {
-        let interval = if self.get_grid().has_rows() {
-            GRID_FRAME_INTERVAL * self.get_grid().get_degree() as u64
-        } else {
-            FRAME_INTERVAL * ((self.grids.len() - 1) * self.get_copy_count()) as u64
-        };
+        let interval = FRAME_INTERVAL * self.get_grid().get_degree().max(HUB_COUNT * (self.grids.len() - 1)) as u64;
         self.settings
             .wide_area_tick_us
             .or(self.settings.broadcast_tick_us)
@@ -149,8 +147,8 @@ impl ClusterView {
     /// Returns the interval at which a batch reaches the peers in this region, so that more heartbeats gain little.
     /// Every replica handles every heartbeat, so in a very large cluster it is longer.
     pub fn get_heartbeat_tick(&self) -> Micros {
-        let tick = if self.get_grid().has_rows() { self.get_wide_area_tick() } else { self.get_broadcast_tick() };
-        tick.max(2 * self.get_batch_interval())
+        let hub_interval = if self.get_grid().has_forwarders() { self.get_wide_area_tick() / 2 } else { 0 };
+        self.get_broadcast_tick().max(hub_interval).max(2 * self.get_batch_interval())
     }
 
     /// Every replica handles every batch, so the interval bounds the batch headers per second. With several regions it

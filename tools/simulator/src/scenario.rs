@@ -255,7 +255,8 @@ fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round],
 
     let replication = &mut settings.replication;
     if random.draw_index(3) == 0 {
-        replication.wide_area_copies = 1;
+        // A hub then sends several frames in each tick of an origin.
+        replication.wide_area_tick_us = Some(12 * MILLISECOND);
     }
     if member_count > 4 || !random.draw_percent(1) {
         // At 40 replicas a region, the default is 12 ms. Messages grow with the square of `member_count`.

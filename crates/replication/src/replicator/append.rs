@@ -111,7 +111,9 @@ impl Replicator {
     /// catalog to the origin, before any update is validated. A barrier on the catalog relies on that.
     pub fn get_append_time(&self) -> Option<Micros> {
         let is_established = self.origin.get_stream()?.get_committed_sequence() > 0;
-        self.origin.get_append_time(&self.view).filter(|_| is_established && !self.gatherer.is_window_full())
+        self.origin
+            .get_append_time(&self.view)
+            .filter(|_| is_established && !self.broadcaster.is_window_full(&self.view))
     }
 
     /// Appends `payload`, which was validated with no call to `apply_entries` or `adopt_streams` since. Returns the

@@ -92,7 +92,7 @@ impl Replicator {
             Reply::Rejected { stream, promised } => {
                 self.closer.handle_rejected(&self.view, &mut self.random, stream, promised)
             }
-            Reply::Closed(close) => self.handle_frame(source, vec![Entry::Close(close)]),
+            Reply::Closed(close) => self.receive_entry(source, Entry::Close(close)),
         }
     }
 
@@ -103,11 +103,7 @@ impl Replicator {
         } else {
             self.inbox.schedule_stream(batch.stream);
         }
-        if self.view.get_grid().has_rows() {
-            self.gatherer.publish_batch(Entry::Batch(batch));
-        } else {
-            self.broadcaster.publish_entry(&self.view, Entry::Batch(batch));
-        }
+        self.broadcaster.publish_entry(&self.view, Entry::Batch(batch));
     }
 
     fn publish_close(&mut self, last_voter: ReplicaId, CloseValue { close, tail }: CloseValue) {

@@ -49,31 +49,27 @@ impl Replicator {
             Message::Request(request) => self.handle_request(source, request),
             Message::Reply(reply) => self.handle_reply(source, reply),
             Message::Frame { entries, commit } => {
-                self.handle_frame(source, entries);
+                self.broadcaster.observe_entries(view, &entries);
+                self.receive_frame(source, entries);
                 if let Some((stream, sequence)) = commit {
                     self.held.raise_committed(stream, sequence);
                     self.inbox.schedule_stream(stream);
                     self.check_gap(source, stream, sequence);
                 }
             }
-            Message::Gather { entries, .. } if !view.get_grid().has_rows() => {
-                entries.into_iter().for_each(|entry| self.broadcaster.publish_entry(view, entry));
+            Message::Gather { entries, hub_index } => {
+                self.broadcaster.gather_entries(hub_index, &entries);
+                self.receive_frame(source, entries);
             }
-            Message::Gather { entries, stage, route } => {
-                entries.into_iter().for_each(|entry| self.gatherer.collect_entry(stage, route, entry));
+            Message::HubTick => self.broadcaster.handle_hub_tick(view, source),
+            Message::Relay { entries, hub_index } => {
+                let region = view.membership.get_region(source);
+                self.broadcaster.relay_entries(view, outbox, region, hub_index, entries.clone());
+                self.receive_frame(source, entries);
             }
-            Message::Forward { entries, assignment } => {
-                self.broadcaster.send_assigned_frame(view, outbox, &entries, &assignment);
-                for entry in entries {
-                    self.broadcaster.forward_entry(&entry);
-                    self.receive_broadcast(source, entry);
-                }
-            }
-            Message::Relay { entries, rank } => {
-                for entry in entries {
-                    self.broadcaster.relay_entry(&self.view, entry.clone(), rank);
-                    self.receive_broadcast(source, entry);
-                }
+            Message::Forward { entries } => {
+                self.broadcaster.forward_entries(view, &entries);
+                self.receive_frame(source, entries);
             }
             Message::RequestAdmission { descriptor, watermarks } => {
                 if self.closer.is_admissible(view, descriptor, watermarks) {
@@ -114,18 +110,15 @@ impl Replicator {
         }
     }
 
-    pub(super) fn handle_frame(&mut self, source: ReplicaId, entries: Vec<Entry>) {
-        for entry in entries {
-            if !self.view.get_grid().has_rows() {
-                self.broadcaster.observe_entry(&entry);
-            }
-            self.receive_broadcast(source, entry);
+    fn receive_frame(&mut self, source: ReplicaId, entries: Vec<Entry>) {
+        // A replica with two roles has already received what it sends to itself.
+        if source != self.view.replica {
+            entries.into_iter().for_each(|entry| self.receive_broadcast(source, entry));
         }
     }
 
     fn receive_broadcast(&mut self, source: ReplicaId, entry: Entry) {
         let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
-        self.gatherer.confirm_entry(&self.view, source, &entry);
         self.receive_entry(source, entry);
         self.repairer.record_broadcast(self.view.now, stream, sequence, !self.view.is_local(source));
     }

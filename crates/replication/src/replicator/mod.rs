@@ -26,7 +26,6 @@ use crate::clock::{HybridClock, Micros};
 use crate::closer::Closer;
 use crate::detector::FailureDetector;
 use crate::disk::DiskState;
-use crate::gather::Gatherer;
 use crate::gossip::Gossiper;
 use crate::health::{Health, HealthMeter, PeerStatus};
 use crate::inbox::Inbox;
@@ -73,7 +72,6 @@ pub struct Replicator {
     held: HeldStreams,
     closer: Closer,
     broadcaster: Broadcaster,
-    gatherer: Gatherer,
     inbox: Inbox,
     cache: BatchCache,
     gossiper: Gossiper,
@@ -117,6 +115,7 @@ impl Replicator {
             table: StreamTable::new(&options.membership, options.initial_region_count),
             membership: options.membership,
             grids: Vec::new(),
+            local_stream_count: 0,
             overload: OverloadEstimate::default(),
             detector: FailureDetector::default(),
         };
@@ -133,7 +132,6 @@ impl Replicator {
             held: HeldStreams::new(options.may_vote_on_genesis),
             closer: Closer::default(),
             broadcaster,
-            gatherer: Gatherer::default(),
             inbox: Inbox::default(),
             cache: BatchCache::default(),
             gossiper: Gossiper::default(),
@@ -243,10 +241,6 @@ impl Replicator {
         if replicas.iter().filter(|&&replica| self.view.membership.remove_member(replica)).count() > 0 {
             self.view.update_grids();
             self.broadcaster.update_membership(&self.view);
-            if !self.view.get_grid().has_rows() {
-                // The region has no hub any more. Repair delivers what was on its way to one.
-                self.gatherer = Gatherer::default();
-            }
             self.redundancy.observe_processes(&self.view);
             // This replica may now have one of the last copies of what the removed ones stored.
             self.disk.request_checkpoint(&self.view);

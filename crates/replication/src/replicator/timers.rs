@@ -35,9 +35,11 @@ impl Replicator {
 
     /// Sends the frames that are due.
     pub fn flush_frames(&mut self) {
-        self.gatherer.flush_frames(&self.view, &mut self.outbox);
+        self.broadcaster.flush_own_frame(&self.view, &mut self.outbox, self.origin.get_primary_mirror());
         self.deliver_loopback();
-        self.broadcaster.flush_frames(&self.view, &mut self.outbox, self.origin.get_primary_mirror());
+        self.broadcaster.flush_hub_frames(&self.view, &mut self.outbox);
+        self.deliver_loopback();
+        self.broadcaster.flush_column_frames(&self.view, &mut self.outbox);
     }
 
     fn run_periodic_work(&mut self) {
@@ -50,9 +52,10 @@ impl Replicator {
         self.next_timer_at = now + self.view.settings.timer_interval_ms * MILLISECOND;
         self.disk.retry_log(now, &mut self.outbox);
         self.update_write_limits();
-        let relays = self.broadcaster.list_probed_relays();
+        let relays = self.broadcaster.list_remote_peers(&self.view);
         self.send_probes(&relays);
-        self.gatherer.update_route_count(&self.view, self.get_own_region_bytes());
+        self.view.local_stream_count = self.view.table.list_open_streams(self.view.region).count();
+        self.broadcaster.expire_window(&self.view);
         self.maintain_streams();
 
         let (view, outbox, random) = (&self.view, &mut self.outbox, &mut self.random);
@@ -73,15 +76,8 @@ impl Replicator {
         let live_round_trips =
             view.list_local_peers().filter(|&peer| view.is_live(peer)).filter_map(get_round_trip).collect();
         let mut statuses = Vec::from_iter(view.list_local_peers().filter_map(|peer| view.get_live_status(peer)));
-        let peer_delays = statuses.iter().map(|status| status.round_trip_us.into()).collect();
         let (now, member_count) = (view.now, view.membership.get_region_members(view.region).len());
-        self.health.update_rating(
-            now,
-            &mut self.view.status,
-            live_round_trips,
-            peer_delays,
-            self.catch_up.is_serving(),
-        );
+        self.health.update_rating(now, &mut self.view.status, live_round_trips, self.catch_up.is_serving());
         statuses.push(self.view.status);
         self.view.overload.add_sample(now, round_trips, &statuses, member_count);
     }
@@ -97,14 +93,15 @@ impl Replicator {
 
     fn send_probes(&mut self, relays: &[ReplicaId]) {
         let partners: Vec<ReplicaId> = self.closer.list_open_streams().flat_map(Descriptor::list_replicas).collect();
-        let neighbors =
-            [self.broadcaster.list_neighbors(&self.view), self.gatherer.list_neighbors(&self.view)].concat();
+        let neighbors = Vec::from_iter(self.broadcaster.list_neighbors());
         let plan = self.prober.plan_probes(&self.view, &partners, &neighbors, relays);
         let (now, detector) = (self.view.now, &mut self.view.detector);
         plan.suspects.into_iter().for_each(|suspect| detector.request_probe(suspect, now));
         let due = plan.targets.iter().filter(|target| detector.poll_probe(target, now, &mut self.random));
+        let destinations = Vec::from_iter(due.map(|target| target.replica));
+        self.broadcaster.record_probes(&destinations);
         let probe = Message::Probe { incarnation: self.view.status.incarnation, sent_at: now };
-        self.outbox.multicast_message(due.map(|target| target.replica).collect(), probe);
+        self.outbox.multicast_message(destinations, probe);
     }
 
     /// Opens, closes, admits and retires streams.
@@ -136,7 +133,6 @@ impl Replicator {
             self.get_heartbeat_time(),
             self.origin.get_hedge_time(),
             self.broadcaster.get_deadline(&self.view),
-            self.gatherer.get_deadline(&self.view),
             self.inbox.has_work().then_some(0),
         ];
         deadlines.into_iter().flatten().fold(self.next_timer_at, Micros::min)

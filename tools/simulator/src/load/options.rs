@@ -21,8 +21,6 @@ pub struct LoadOptions {
     /// Threshold and seal probes per second. Each is observed at 10 replicas of every region.
     #[arg(long, default_value_t = 50, value_parser = value_parser!(u64).range(1..=10_000))]
     pub probe_rate: u64,
-    #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
-    pub wide_area_copies: u8,
     /// The packets per thousand that are lost between regions.
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(..=500))]
     pub loss_per_mille: u16,

@@ -1,13 +1,18 @@
-//! Broadcast in regions that are large enough for a grid and a hub.
+//! Broadcast through hubs, relays and forwarders.
 
-use latchdb_command::ReplicaId;
+use std::cell::Cell;
+
+use latchdb_command::RegionId;
 use latchdb_command::admin::AdminRequest;
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
-use crate::time::{MILLISECOND, SECOND};
+use crate::cluster::NodeIndex;
+use crate::time::{MILLISECOND, Micros, SECOND};
 
 const REGION_SIZE: usize = 13;
+/// The polling interval of a script and a hub's tick. Failure detection and repair each take longer.
+const DELAY_TOLERANCE: Micros = 40 * MILLISECOND;
 
 /// Submits one key at every running replica, and returns the time until all of them have all keys.
 fn broadcast_keys(script: &mut Script) -> u64 {
@@ -32,35 +37,73 @@ fn frames_reach_large_and_small_regions_without_repair() {
     });
 }
 
+/// Submits one key at the first replica that is not in `lost_nodes`, and returns the time until all of those have it.
+fn time_broadcast(script: &mut Script, lost_nodes: &[NodeIndex]) -> Micros {
+    let nodes = list_other_nodes(script, lost_nodes);
+    let key_count = script.get_status(nodes[0]).key_count;
+    script.submit_scores(nodes[0], 1);
+    script.wait_until(|script| nodes.iter().all(|&node| script.get_status(node).key_count > key_count))
+}
+
+fn list_other_nodes(script: &Script, nodes: &[NodeIndex]) -> Vec<NodeIndex> {
+    script.cluster.list_nodes().filter(|node| !nodes.contains(node)).collect()
+}
+
+fn assert_loss_delays_nobody(script: &mut Script, lost_nodes: &[NodeIndex]) {
+    let other_nodes = list_other_nodes(script, lost_nodes);
+    let expected = time_broadcast(script, &[]);
+    script.cut(lost_nodes, &other_nodes);
+    let duration = time_broadcast(script, lost_nodes);
+    assert!(duration <= expected + DELAY_TOLERANCE, "{duration} us without {lost_nodes:?}, expected {expected}");
+    script.heal(lost_nodes, &other_nodes);
+    script.wait_for_keys();
+    script.run_for(SECOND);
+}
+
 #[test]
-fn frames_bypass_a_lost_hub_before_its_failure_is_detected() {
-    // Without gossip nothing is repaired, so the keys can arrive only by broadcast.
-    let mut settings = Settings::default();
-    settings.replication.gossip_interval_ms = 3_600_000;
-    // Any of these may be the hub. The first three are forwarders, whose columns rely on repair.
-    for lost_node in 3..REGION_SIZE {
-        run_scripts(&[REGION_SIZE], &settings, |script| {
-            script.cut(&[lost_node], &Vec::from_iter((0..REGION_SIZE).filter(|&node| node != lost_node)));
-            script.destroy_node(lost_node);
-            let duration = broadcast_keys(script);
-            assert!(duration < 300 * MILLISECOND, "without replica {lost_node}, the keys took {duration} us");
+fn loss_of_any_replica_delays_nobody_else() {
+    for region_sizes in [[REGION_SIZE, 3], [3, REGION_SIZE]] {
+        run_scripts(&region_sizes, &Settings::default(), |script| {
+            (0..REGION_SIZE + 3).for_each(|lost_node| assert_loss_delays_nobody(script, &[lost_node]));
         });
     }
 }
 
 #[test]
-fn frames_bypass_the_only_relay_before_its_failure_is_detected() {
-    let mut settings = Settings::default();
-    settings.replication.wide_area_copies = 1;
-    run_scripts(&[3, 3], &settings, |script| {
-        // Replica 3 is the relay of replica 0.
-        script.destroy_node(3);
-        script.run_for(1_200 * MILLISECOND);
-        assert_eq!(script.cluster.get_replica(0).unwrap().get_replicator().is_reachable(ReplicaId(3)), Some(true));
-        script.submit_scores(0, 1);
-        let duration = script.wait_for_keys();
-        assert!(duration < 700 * MILLISECOND, "the key took {duration} us");
+fn loss_of_any_failure_group_delays_nobody_else() {
+    run_scripts(&[REGION_SIZE, REGION_SIZE], &Settings::default(), |script| {
+        for (first_node, group) in [0, REGION_SIZE].into_iter().flat_map(|node| [(node, 0), (node, 1), (node, 2)]) {
+            let lost_nodes = Vec::from_iter((first_node + group..first_node + REGION_SIZE).step_by(3));
+            assert_loss_delays_nobody(script, &lost_nodes);
+        }
     });
+}
+
+#[test]
+fn frames_use_substitutes_after_the_loss_of_both_replicas_with_a_role() {
+    let hubs = [12, 10];
+    let relays = [REGION_SIZE + 11, REGION_SIZE + 9];
+    let forwarders = [REGION_SIZE + 11, REGION_SIZE + 8];
+    for lost_nodes in [hubs, relays, forwarders] {
+        let delayed_count = Cell::new(0);
+        run_scripts(&[REGION_SIZE, REGION_SIZE], &Settings::default(), |script| {
+            let expected = time_broadcast(script, &[]);
+            script.cut(&lost_nodes, &list_other_nodes(script, &lost_nodes));
+            let end = script.cluster.get_time() + 800 * MILLISECOND;
+            let is_delayed = time_broadcast(script, &lost_nodes) > expected + DELAY_TOLERANCE;
+            delayed_count.update(|count| count + usize::from(is_delayed));
+            while script.cluster.get_time() < end {
+                time_broadcast(script, &lost_nodes);
+            }
+            let duration = (0..3).map(|_| time_broadcast(script, &lost_nodes)).max().unwrap();
+            assert!(
+                duration <= expected + DELAY_TOLERANCE,
+                "{duration} us without {lost_nodes:?}, expected {expected}"
+            );
+        });
+        // A probe can reveal the loss before the first frame, but not in every run.
+        assert!(delayed_count.get() > 0, "{lost_nodes:?} share no role");
+    }
 }
 
 #[test]
@@ -94,20 +137,23 @@ fn region_that_shrinks_to_one_column_keeps_broadcasting() {
 }
 
 #[test]
-fn origin_stops_appending_while_its_batches_do_not_return_from_the_hub() {
+fn origins_stop_appending_while_their_batches_do_not_return_from_the_hubs() {
     let mut settings = Settings::default();
-    // The hub sends its first frame at once, and the next only after this tick.
-    settings.replication.wide_area_tick_us = Some(600 * MILLISECOND);
+    // A hub sends its first frame at once, and the second hub sends the next after half of this tick.
+    settings.replication.wide_area_tick_us = Some(1_600 * MILLISECOND);
     settings.replication.broadcast_tick_us = Some(MILLISECOND);
     run_scripts(&[REGION_SIZE], &settings, |script| {
-        broadcast_keys(script);
+        time_broadcast(script, &[]);
         let applied_count = script.get_status(4).key_count;
-        for _ in 0..10 {
+        for _ in 0..15 {
             script.submit_scores(4, 3_000);
             script.run_for(20 * MILLISECOND);
         }
+        // The region's window holds 30 requests, and an origin stops after the one that exceeds its share.
+        let table = script.cluster.get_replica(4).unwrap().get_replicator().get_table();
+        let max_count = 3_000 * (30 / table.list_open_streams(RegionId(0)).count() as u64 + 1);
         let appended_count = script.get_status(4).key_count - applied_count;
-        assert!((3_000..=9_000).contains(&appended_count), "the origin appended {appended_count} of 30,000 updates");
+        assert!((3_000..=max_count).contains(&appended_count), "appended {appended_count} of 45,000 updates");
         script.wait_for_keys();
     });
 }
