@@ -55,6 +55,7 @@ impl Schema {
         &keyspace.name
     }
 
+    /// The result does not depend on `Group::is_active`, which differs between replicas of one catalog version.
     pub(crate) fn begin_move(
         &mut self,
         source_name: &str,
@@ -74,9 +75,6 @@ impl Schema {
             changed.trigger_indexes.remove(&trigger.name);
             changed.add_trigger(destination_name, &trigger.name, &definition)?;
             for group in self.iter_groups(trigger) {
-                if !group.is_active {
-                    return Err(reject(format!("group {:?} is not active yet: repeat its `schema apply`", group.name)));
-                }
                 changed.add_group(&trigger.name, &group.name, None)?;
             }
             changed.trigger_indexes.insert(trigger.name.clone(), trigger.index);

@@ -49,6 +49,11 @@ impl Schema {
         if !has_begun && self.find_keyspace(destination.as_bytes()).is_some() {
             return reject(format!("the name {destination:?} is taken, and a move creates its destination"));
         }
+        let mut groups =
+            self.iter_triggers(self.require_keyspace(source)?).flat_map(|trigger| self.iter_groups(trigger));
+        if let Some(group) = groups.find(|group| !has_begun && !group.is_active) {
+            return reject(format!("group {:?} is not active yet: repeat its `schema apply`", group.name));
+        }
         let change = (!has_begun).then(|| SchemaChange::BeginMove {
             source: source.to_owned(),
             destination: destination.to_owned(),

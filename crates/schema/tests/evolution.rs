@@ -164,3 +164,15 @@ fn rejects_invalid_file_with_cause() {
         assert_rejected(&Schema::default(), &format!("[keyspaces.a]\ntype = '{lattice_type}'\n{setting}"), expected);
     }
 }
+
+#[test]
+fn inactive_group_prevents_the_plan_of_a_move_but_not_its_replay() {
+    let source_text = "keyspaces.wins = { type = 'tally', triggers.prize = { at_least = 1, groups = ['payer'] } }";
+    let mut schema = Schema::parse(source_text, &[]).unwrap();
+    let plan_move = |schema: &Schema| schema.plan_move("wins", "moved", "keyspaces.moved.type = 'tally'", &[]);
+    let change = plan_move(&schema).unwrap().unwrap();
+    let addition = SchemaChange::AddGroup { trigger: "prize".into(), group: "mailer".into(), is_active: false };
+    schema.apply_change(&addition).unwrap();
+    assert!(plan_move(&schema).unwrap_err().to_string().contains("is not active yet"));
+    schema.apply_change(&change).unwrap();
+}

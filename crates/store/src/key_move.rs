@@ -4,8 +4,9 @@
 
 use std::ops::ControlFlow;
 
+use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::{CommandError, Operation, PackedUpdates, Path, Timestamp, Update, UpdatePacker};
-use latchdb_lattice::{LatticeType, Splitter};
+use latchdb_lattice::Splitter;
 use latchdb_schema::Keyspace as Definition;
 
 use crate::cell::Cell;
@@ -66,20 +67,24 @@ impl Store {
         self.get_keyspace(definition).get_memory_bytes() as u64
     }
 
-    /// Does one step of the search for a key of `source` whose value `destination_type` would change.
+    /// Does one step of the search for a key of `source` whose value `destination` would change, or that is too long there.
     pub fn find_inconvertible_key(
         &self,
         source: &Definition,
-        destination_type: &LatticeType,
+        destination: &Definition,
         cursor: &mut MoveCursor,
     ) -> ControlFlow<Option<Vec<u8>>> {
         let keyspace = self.get_keyspace(source);
+        let (source_type, destination_type) = (&source.lattice_type, &destination.lattice_type);
+        let is_every_key_convertible = source_type == destination_type && destination.name.len() <= source.name.len();
+        let max_name_bytes = MAX_KEY_BYTES - destination.name.len() - ":".len();
         for _ in 0..STEP_ENTRY_COUNT {
-            if cursor.table_index > 0 || source.lattice_type == *destination_type {
+            if cursor.table_index > 0 || is_every_key_convertible {
                 return ControlFlow::Break(None);
             }
             if let Some(entry) = cursor.read_entry(&keyspace.table)
-                && !keyspace.read_entry(entry).value.is_convertible(&source.lattice_type, destination_type)
+                && (entry.name.len() > max_name_bytes
+                    || !keyspace.read_entry(entry).value.is_convertible(source_type, destination_type))
             {
                 return ControlFlow::Break(Some(keyspace.format_key(entry.name)));
             }

@@ -6,6 +6,7 @@ use latchdb_cluster::{Cluster, ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_u
 
 use crate::common::{BINARY, RespConnection, WAIT_MS, assert_contains};
 use crate::operator::run_operator_command;
+use crate::removal::delete_data;
 
 const WINS_SCHEMA: &str =
     "keyspaces.wins = { type = 'tally(200)', triggers.prize = { at_least = 100, groups = ['payer'] } }";
@@ -138,4 +139,39 @@ async fn cancelled_move_reopens_its_source() {
     assert_eq!(connection.read_feed("prize", "payer", WAIT_MS).await, expected_events);
     connection.retry_update("TALLY wins:new match").await;
     assert_eq!(cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap().key_count, KEY_COUNT + 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn move_of_a_group_without_backfill_survives_a_restart_a_wipe_and_an_export() {
+    let cluster = TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], WINS_SCHEMA)).await;
+    let connection = RespConnection::open(&cluster, "eu-2").await;
+    connection.retry_update("TALLY wins:old match 100").await;
+    fs::write(cluster.get_directory().join("new.toml"), WINS_SCHEMA.replace("'payer'", "'payer', 'mailer'")).unwrap();
+    run_operator_command(&cluster, "eu-2", "schema apply new.toml --no-backfill").await.unwrap();
+    connection.retry_update("TALLY wins:new match 100").await;
+    let event_id = connection.read_feed("prize", "mailer", WAIT_MS).await.remove(0).1;
+    move_keyspace(&cluster, "wins", "type = 'tally'").await.unwrap();
+
+    // Each of these replays the catalog before the batches that the activation waits for.
+    assert_contains(&run_operator_command(&cluster, "eu-2", "export").await.unwrap(), "moved:old");
+    cluster.kill_replicas(&["eu"]).unwrap();
+    delete_data(&cluster, "eu-3");
+    cluster.restart_replicas(&["eu"]).await.unwrap();
+    cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap();
+    for connection in RespConnection::open_all(&cluster).await {
+        let events = connection.read_feed("prize", "mailer", WAIT_MS).await;
+        assert_eq!(events, [("moved:new".to_owned(), event_id.clone())]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_move_in_which_a_key_would_exceed_its_length_limit() {
+    let cluster = TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], WINS_SCHEMA)).await;
+    let connection = RespConnection::open(&cluster, "eu-2").await;
+    connection.retry_update("TALLY wins:capped match 200").await;
+    connection.retry_update(&format!("TALLY {:x<1024} match", "wins:")).await;
+    let error = move_keyspace(&cluster, "wins", "type = 'tally(200)'").await.unwrap_err();
+    assert_contains(&error, "wins:xxx");
+    assert_contains(&error, "exceeds 1024 bytes");
+    connection.run_command::<()>("TALLY wins:ada match").await;
 }

@@ -46,6 +46,8 @@ async fn round_does_not_seal_again_until_the_loss_is_accepted() {
         cluster.restart_replicas(&["eu"]).await.unwrap();
     }
 
+    let output = run_operator_command(&cluster, "eu-3", "backup lossy.backup --allow-incomplete").await.unwrap();
+    assert!(output.contains("two replicas have lost their logs"), "{output}");
     run_operator_command(&cluster, "eu-3", "replica accept-loss --yes --timeout-seconds 60").await.unwrap();
     assert!(matches!(client.get_final("rounds:1", WAIT_TIMEOUT).await.unwrap(), Finality::Final(_)));
     assert_eq!(client.check_at_least("best:ada", 1, WAIT_TIMEOUT).await.unwrap(), Verdict::Never);

@@ -128,6 +128,9 @@ impl LogCollector {
 
     /// Returns why `state` and the undecided batches may lack an acknowledged update, if they may.
     pub fn find_omission(&self, state: &ReplicatedState) -> Option<String> {
+        if state.list_unaccepted_losses().next().is_some() {
+            return Some("two replicas have lost their logs, and `replica accept-loss` has not run".to_owned());
+        }
         let (membership, table) = (state.get_membership(), state.get_table());
         let mut needed_members = BTreeSet::new();
         // Two failure groups can commit on a stream that nobody else knows.

@@ -5,6 +5,7 @@
 
 use std::ops::ControlFlow;
 
+use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::{CommandError, ErrorCode, PackedUpdates, quote_bytes};
 use latchdb_schema::SchemaChange;
 use latchdb_store::MoveCursor;
@@ -34,8 +35,8 @@ impl CatalogOperation {
         let destination = schema.find_keyspace(destination_name.as_bytes());
         if destination.is_some_and(|destination| destination.is_retired) {
             return reject(format!(
-                "{destination_name:?} is retired, as after `schema cancel-move`, or if a key reached its cap or k when \
-                 the move began. Choose another name"
+                "{destination_name:?} is retired, as after `schema cancel-move`, or if a key was too long or had reached \
+                 its cap or k. Choose another name"
             ));
         }
         let regions = (state.get_membership().list_regions().zip(state.get_catalog().get_regions()))
@@ -65,9 +66,10 @@ impl CatalogOperation {
         }
         let awaited_names = self.task.poll_barrier(state, outbox, None);
         let wait = |reason: String| Ok(Step::Wait(CommandError::new(ErrorCode::Refused, reason)));
-        match (store.find_inconvertible_key(source, &destination.lattice_type, &mut self.move_cursor), awaited_names) {
+        match (store.find_inconvertible_key(source, destination, &mut self.move_cursor), awaited_names) {
             (ControlFlow::Break(Some(key)), _) => reject(format!(
-                "key {} has reached a cap or k of {} or of {}, so it lacks or would lose event IDs or members",
+                "key {} has reached a cap or k of {} or of {}, so it lacks or would lose event IDs or members; or \
+                 it exceeds {MAX_KEY_BYTES} bytes in keyspace {destination_name:?}",
                 quote_bytes(&key),
                 source.lattice_type,
                 destination.lattice_type
@@ -130,10 +132,13 @@ impl KeyMover {
             *progress = CopyProgress { destination_index: destination.index, ..CopyProgress::default() };
         }
         let source_name = source.name.clone();
-        let change = match store.find_inconvertible_key(source, &destination.lattice_type, &mut progress.check_cursor) {
+        let change = match store.find_inconvertible_key(source, destination, &mut progress.check_cursor) {
             ControlFlow::Continue(()) => return Ok(()),
             ControlFlow::Break(Some(key)) => {
-                tracing::warn!(key = quote_bytes(&key), "cancelling a move, because a key has reached its cap or k");
+                tracing::warn!(
+                    key = quote_bytes(&key),
+                    "cancelling a move, because a key is too long, or has reached its cap or k"
+                );
                 // The proposal can lose to another, and the next search must then find the key again.
                 progress.check_cursor = MoveCursor::default();
                 SchemaChange::CancelMove { source: source_name }

@@ -164,7 +164,9 @@ fn rejects_move_that_would_change_an_answer() {
     let mut replica = Replica::new(0);
     let find_key = |replica: &Replica, source: &str, destination_type: &str| {
         let source = replica.get_schema().find_keyspace(source.as_bytes()).unwrap();
-        replica.find_inconvertible_key(source, &destination_type.parse().unwrap(), &mut MoveCursor::default())
+        let mut destination = source.clone();
+        destination.lattice_type = destination_type.parse().unwrap();
+        replica.find_inconvertible_key(source, &destination, &mut MoveCursor::default())
     };
     for (name, is_full) in [("a", false), ("b", true)] {
         replica.commit_update("wins:a", Operation::Tally { event_id: name.as_bytes(), amount: 2 }, 1);
