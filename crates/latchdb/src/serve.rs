@@ -4,9 +4,13 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use latchdb_server::{Config, ServeOptions, run_server};
+use latchdb_replica::StartError;
+use latchdb_server::{Config, ServeOptions, ServerError, run_server};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
+
+/// `RestartPreventExitStatus` in `deploy/latchdb.service`.
+const REMOVED_EXIT_STATUS: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -32,8 +36,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     crate::allocator::configure_for_replica(options.expected_repair_bytes.clone())?;
     install_logger(arguments.log_format);
     install_panic_hook();
-    run_server(&Config::load(&arguments.config)?, options)?;
-    Ok(ExitCode::SUCCESS)
+    match run_server(&Config::load(&arguments.config)?, options) {
+        Ok(()) => Ok(ExitCode::SUCCESS),
+        Err(ServerError::Replica(StartError::Removed(reason))) => {
+            eprintln!("error: {reason}");
+            Ok(ExitCode::from(REMOVED_EXIT_STATUS))
+        }
+        Err(error) => Err(error.into()),
+    }
 }
 
 fn install_logger(format: LogFormat) {

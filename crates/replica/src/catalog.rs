@@ -71,11 +71,11 @@ impl Catalog {
         let mut catalog = Catalog::default();
         let mut store = Store::new(genesis.cluster_id, genesis.event_seed);
         let mut membership = Membership::default();
-        catalog.validate_members(&genesis.members).map_err(StartError)?;
+        catalog.validate_members(&genesis.members).map_err(StartError::Failed)?;
         for (region, member) in catalog.add_members(&genesis.members, &mut store).into_iter().zip(&genesis.members) {
             membership.add_member(region, &member.failure_group);
         }
-        let describe = |error| StartError(format!("invalid schema: {error}"));
+        let describe = |error| StartError::Failed(format!("invalid schema: {error}"));
         for change in Schema::default().plan_changes(&genesis.schema, &catalog.regions, None).map_err(describe)? {
             store.apply_schema_change(&change).map_err(describe)?;
         }

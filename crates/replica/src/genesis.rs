@@ -28,11 +28,16 @@ impl Genesis {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct StartError(pub(crate) String);
+pub enum StartError {
+    #[error("{0}")]
+    Failed(String),
+    /// No later start can succeed.
+    #[error("{0}")]
+    Removed(String),
+}
 
 impl From<std::io::Error> for StartError {
     fn from(error: std::io::Error) -> StartError {
-        StartError(error.to_string())
+        StartError::Failed(error.to_string())
     }
 }

@@ -37,11 +37,10 @@ pub fn initialize_data_directory(
     file_system: Arc<dyn FileSystem>,
     genesis: &Genesis,
     name: &str,
-    is_founder: bool,
 ) -> Result<Arc<DataDirectory>, StartError> {
     let owner = derive_owner(genesis, name);
     let (directory, _) = DataDirectory::open(file_system, &owner)?;
-    update_identity(&directory, &owner, is_founder)?;
+    update_identity(&directory, &owner, false)?;
     Ok(Arc::new(directory))
 }
 

@@ -21,7 +21,7 @@ impl JoinCatalog {
 
     /// `bytes` is empty for an initial member, and ends after the changes in storage version 1.
     pub fn decode(bytes: &[u8]) -> Result<JoinCatalog, StartError> {
-        let describe_error = |error| StartError(format!("the join catalog is malformed: {error}"));
+        let describe_error = |error| StartError::Failed(format!("the join catalog is malformed: {error}"));
         if bytes.is_empty() {
             return Ok(JoinCatalog::default());
         }

@@ -88,7 +88,7 @@ impl Replica {
         let (mut alarms, mut outbox) = (Alarms::default(), Outbox::default());
         let (mut state, history, log, directory) = load_state(&options, file_system, &mut alarms, now)?;
         if !state.get_membership().is_member(state.get_id()) {
-            return Err(StartError(format!("replica {:?} has been removed from the cluster", options.name)));
+            return Err(StartError::Removed(format!("replica {:?} has been removed from the cluster", options.name)));
         }
         outbox.announce_added_members(&state);
         state.configure_writers(options.settings.memory_limit_bytes);

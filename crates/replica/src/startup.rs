@@ -62,7 +62,7 @@ impl Loader<'_> {
         }
         let id: ReplicaId = catalog
             .find_member(&options.name)
-            .ok_or_else(|| StartError(format!("no member of the cluster is named {:?}", options.name)))?;
+            .ok_or_else(|| StartError::Failed(format!("no member of the cluster is named {:?}", options.name)))?;
         let mut random = ChaCha8Rng::from_seed(options.seed);
         let replicator_options = ReplicatorOptions {
             replica: id,
@@ -144,7 +144,7 @@ pub(crate) fn load_state(
     let directory = Arc::new(directory);
     let may_vote_on_genesis = update_identity(&directory, &owner, options.is_founder)?;
     if let Some(informant) = read_removal_marker(&*directory)? {
-        return Err(StartError(describe_removal(&options.name, &informant)));
+        return Err(StartError::Removed(describe_removal(&options.name, &informant)));
     }
     let JoinCatalog { changes: mut catalog, removed } = JoinCatalog::decode(&options.join_catalog)?;
     let mut records: Vec<(u32, Record)> = Vec::new();
@@ -178,7 +178,7 @@ pub(crate) fn load_state(
         }
     };
     if removed.contains(&state.get_id()) {
-        return Err(StartError(describe_removal(&options.name, "join_catalog_file")));
+        return Err(StartError::Removed(describe_removal(&options.name, "join_catalog_file")));
     }
     state.remove_members(&removed);
     for (catalog_version, record) in records {

@@ -24,8 +24,6 @@ pub enum ServerError {
     InsecureListener { listener: &'static str, address: SocketAddr, missing: &'static str },
     #[error("cannot {operation}: {reason}")]
     System { operation: &'static str, reason: Box<dyn Error + Send + Sync> },
-    #[error("{0}")]
-    Removed(String),
     #[error(transparent)]
     Replica(#[from] StartError),
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant, SystemTime};
 
 use latchdb_protocol::ReplicaIdentity;
-use latchdb_replica::{Input, Replica, StartOptions, describe_removal, write_removal_marker};
+use latchdb_replica::{Input, Replica, StartError, StartOptions, describe_removal, write_removal_marker};
 use latchdb_storage::DataDirectory;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -203,7 +203,7 @@ impl Server {
                 if let Err(error) = write_removal_marker(&*data_directory, informant) {
                     tracing::warn!(%error, "cannot record the removal of this replica");
                 }
-                return Err(ServerError::Removed(describe_removal(&config.name, informant)));
+                return Err(StartError::Removed(describe_removal(&config.name, informant)).into());
             }
         }
         tracing::info!("shutting down: handing over streams");

@@ -73,7 +73,8 @@ impl BackupHeader {
     /// Accounts for `deltas`, which `store` has not applied, and returns the keys that they change.
     pub(super) fn include_deltas(&mut self, store: &Store, deltas: &[Delta<'_>]) -> Result<Store, StartError> {
         let mut preview = self.create_store()?;
-        self.key_count += store.preview_deltas(deltas, &mut preview).map_err(|error| StartError(error.to_string()))?;
+        self.key_count +=
+            store.preview_deltas(deltas, &mut preview).map_err(|error| StartError::Failed(error.to_string()))?;
         self.max_timestamp = deltas.iter().map(|delta| delta.timestamp).fold(self.max_timestamp, Timestamp::max);
         Ok(preview)
     }
@@ -83,14 +84,14 @@ impl BackupHeader {
     }
 
     pub fn decode(chunk: &[u8]) -> Result<BackupHeader, StartError> {
-        let describe_error = |error| StartError(format!("the backup header is malformed: {error}"));
+        let describe_error = |error| StartError::Failed(format!("the backup header is malformed: {error}"));
         match postcard::take_from_bytes(chunk).map_err(describe_error)? {
             (BACKUP_VERSION, remainder) => postcard::from_bytes(remainder).map_err(describe_error),
             (1, remainder) => {
                 postcard::from_bytes::<HeaderVersion1>(remainder).map_err(describe_error)?.upgrade_header()
             }
             (version, _) => {
-                Err(StartError(format!("the backup has version {version}: expected 1 to {BACKUP_VERSION}")))
+                Err(StartError::Failed(format!("the backup has version {version}: expected 1 to {BACKUP_VERSION}")))
             }
         }
     }
@@ -118,7 +119,9 @@ impl BackupHeader {
                 && members.iter().all(|member| member.region != *home)
             {
                 let name = &keyspace.name;
-                return Err(StartError(format!("the topology lacks region {home:?}, the home of keyspace {name:?}")));
+                return Err(StartError::Failed(format!(
+                    "the topology lacks region {home:?}, the home of keyspace {name:?}"
+                )));
             }
         }
         Ok(Genesis { cluster_id, members, ..self.genesis.clone() })

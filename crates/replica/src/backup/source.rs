@@ -161,7 +161,7 @@ impl BackupSource {
         if !deltas.is_empty() {
             let mut store = header
                 .include_deltas(state.get_store(), &deltas)
-                .map_err(|error| CommandError::new_malformed(error.0))?;
+                .map_err(|error| CommandError::new_malformed(error.to_string()))?;
             let scan = store.begin_snapshot(0);
             preview = Some((Box::new(store), scan));
         }

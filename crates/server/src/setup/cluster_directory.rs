@@ -180,7 +180,7 @@ impl ClusterDirectory {
             files::create_file(&path.join(JOIN_CATALOG_FILE), contents, PUBLIC_MODE)?;
         }
         let file_system = files::open_data_directory(&path.join(DATA_DIRECTORY))?;
-        let data_directory = initialize_data_directory(file_system, &self.genesis, &replica.name, false)?;
+        let data_directory = initialize_data_directory(file_system, &self.genesis, &replica.name)?;
         if let Some(backup_file) = &options.backup_file {
             restore_checkpoint(backup_file, &self.genesis, data_directory)?;
         }

@@ -117,7 +117,7 @@ impl FaultInjector {
             FaultKind::FileOfOtherCluster => {
                 options.genesis.cluster_id.0 ^= 1;
                 disk = Arc::new(MemoryFileSystem::new(0));
-                initialize_data_directory(disk.clone(), &options.genesis, &options.name, true)
+                initialize_data_directory(disk.clone(), &options.genesis, &options.name)
                     .expect("an empty disk without faults can be initialized");
             }
             _ if self.random.draw_percent(50) => options.genesis.members.swap(0, 1),

@@ -24,7 +24,7 @@ struct Backup {
 
 impl Backup {
     fn write_checkpoint(&self, genesis: &Genesis, node: &Node) -> Result<(), Box<dyn Error>> {
-        let directory = initialize_data_directory(node.disk.clone(), genesis, &node.definition.name, false)?;
+        let directory = initialize_data_directory(node.disk.clone(), genesis, &node.definition.name)?;
         let (mut writer, store) = (CheckpointWriter::create(directory)?, self.header.create_store()?);
         writer.write_chunk(&self.header.encode_checkpoint_header(genesis)?)?;
         let regions = genesis.list_regions()?;
