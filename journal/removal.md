@@ -19,7 +19,14 @@ The price: with dead machines in two failure groups, neither can be removed, and
 From outside, that is the same situation as the cut-off pair.
 
 The check runs before and after the removal. If a partition begins between the two, the command fails with `UNKNOWN`
-although the replica is removed. An operator who then removes the unreachable witness too can lose what the pair writes.
+although the replica is removed. Removing the unreachable witness next lost what the pair had written. So did a removal
+after the witness was wiped. In both, the removal discards the second of two disks.
+
+| Option | Outcome |
+|---|---|
+| Require that each witness has caught up with the leaver since its log began | Exact, but not built. A new replica looks like a wiped one, so no dead machine could be replaced. |
+| Repeat the second check of every past removal after each start | Not built. A dead replica could then never be removed from a region that had a removal and a restart. |
+| **Each replica notes a peer's new log or removal, until every other member has reported two copies** | Chosen. It is in memory, and any one witness suffices. It misses a loss if all have restarted since. |
 
 ## Removals and empty disks
 

@@ -29,6 +29,10 @@ For the fourth fault, holding the acknowledgement until two checkpoints have the
 keys. The origin instead logs such updates again, while any region's entries are unverified. A duplicate increment is the
 exception, since a second record would count twice. It relies on the audit of its own region.
 
+The batches of a lost region were in the survivors' memory for up to two checkpoint intervals, 12 minutes with 30 million
+keys. Two replicas of each region now checkpoint, 10 s and 20 s after it became unreachable. A checkpoint at the failure
+timeout was rejected: it would compete with the repair after every short partition.
+
 ## What the model check found
 
 The first predicate passed five scripted tests and 3,000 schedules. It let a batch keep a single log once a majority had
@@ -52,6 +56,4 @@ The guess that the first case would need four disk losses was wrong: two suffice
   have from it. Caching that judgement for one timer interval made a test on real processes lose 4 of 10 resent updates.
 - A repeated update can be the first one after its original is lost with a whole region. If its key was closed and not yet
   final, a replica that lags across the forced close could see the key final without it.
-- `replica remove` cannot notice a wiped witness that has caught up with others, but never again with the replica that
-  leaves. If the two had committed to a stream that nobody else knows, the removal discards its only copy.
 - The cost of audits and of repeated updates at peak load is not measured.

@@ -26,6 +26,11 @@ const KEYS_PER_INTERVAL: u64 = 6_000_000;
 const MAX_PENDING_COMMAND_COUNT: usize = 16;
 /// The delay of a checkpoint that truncation or durability is waiting for.
 const URGENT_DELAY: Micros = SECOND;
+/// The first member of a region checkpoints once another region has been unreachable for this long, and each further
+/// one as much later. Shorter partitions cost no checkpoint.
+const REGION_LOSS_DELAY: Micros = 10 * SECOND;
+/// The number of failure groups in which one member then checkpoints.
+const REGION_LOSS_COPY_COUNT: usize = 2;
 /// A checkpoint has this much of the last batches of each region, which is half a second of a region at peak load.
 ///
 /// Two checkpoints that are taken while batches are in flight can each have some that the other lacks, and counters cannot
@@ -76,6 +81,8 @@ pub(crate) struct Checkpointer {
     /// Set when the state first differs from the last checkpoint.
     due_at: Option<Micros>,
     retry_at: Micros,
+    /// Since when the state has had entries of an unreachable region that the last checkpoint lacks.
+    unsaved_since: Option<Micros>,
     checkpointed_version: u64,
     /// The number of keyspaces that were retired when the last checkpoint began.
     retired_keyspace_count: usize,
@@ -95,6 +102,7 @@ impl Checkpointer {
             running: None,
             due_at: None,
             retry_at: 0,
+            unsaved_since: None,
             checkpointed_version: 0,
             retired_keyspace_count: 0,
             retirement_timestamp: 0,
@@ -137,7 +145,7 @@ impl Checkpointer {
                 interval_count * self.checkpoint_interval_ms * MILLISECOND,
             ));
         }
-        if state.get_replicator().is_checkpoint_urgent() {
+        if self.poll_region_loss(state) || state.get_replicator().is_checkpoint_urgent() {
             self.request_checkpoint(state.get_time());
         }
         if self.due_at <= Some(state.get_time()) || self.log_growth >= self.checkpoint_log_bytes {
@@ -145,8 +153,23 @@ impl Checkpointer {
         }
     }
 
+    /// Returns whether this replica should now save the entries of an unreachable region, whose disks may be destroyed.
+    fn poll_region_loss(&mut self, state: &ReplicatedState) -> bool {
+        let (replicator, now) = (state.get_replicator(), state.get_time());
+        self.unsaved_since =
+            replicator.has_unsaved_entries_of_unreachable_region().then(|| self.unsaved_since.unwrap_or(now));
+        let Some(unsaved_since) = self.unsaved_since else { return false };
+        let writer_count = REGION_LOSS_COPY_COUNT.min(((now - unsaved_since) / REGION_LOSS_DELAY) as usize);
+        let groups = state.get_membership().list_failure_groups(state.get_region());
+        let writers = groups
+            .iter()
+            .filter_map(|group| group.iter().find(|&&member| replicator.is_reachable(member) == Some(true)));
+        writers.take(writer_count).any(|&writer| writer == state.get_id())
+    }
+
     fn begin_checkpoint(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, deltas: &DeltaExchange) {
         self.due_at = None;
+        self.unsaved_since = None;
         self.log_growth = 0;
         let retired_keyspace_count = state.get_store().get_schema().count_retired_keyspaces();
         if std::mem::replace(&mut self.retired_keyspace_count, retired_keyspace_count) != retired_keyspace_count {

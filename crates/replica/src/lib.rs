@@ -9,6 +9,7 @@ mod backup;
 mod catalog;
 mod checkpoint;
 mod disk;
+mod disk_losses;
 mod forward;
 mod genesis;
 mod identity;

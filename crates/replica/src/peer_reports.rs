@@ -58,19 +58,3 @@ impl ReportCollector {
         }
     }
 }
-
-pub(crate) fn send_report(
-    state: &mut ReplicatedState,
-    outbox: &mut Outbox,
-    source: ReplicaId,
-    id: u64,
-    removed: &[ReplicaId],
-) {
-    state.remove_members(removed);
-    let report = PeerReport {
-        frontier: state.get_replicator().is_serving().then(|| state.get_visible_frontier()),
-        are_removals_durable: state.get_replicator().are_removals_durable(),
-        log_lengths: state.get_replicator().get_held_streams().get_lengths(),
-    };
-    outbox.send_message(state, source, PeerMessage::Report { id, report });
-}

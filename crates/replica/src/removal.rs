@@ -6,6 +6,9 @@
 //! first check decides the removal. The second covers the batches that were committed before the witnesses knew of it.
 //!
 //! A witness may have lost its log, so it counts only once it has caught up, and what it has applied must be copied too.
+//! The removal is refused if this replica or a witness knows of an `UnverifiedLoss` whose survivor is the one that leaves.
+
+use std::collections::BTreeSet;
 
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{CommandError, ErrorCode, Frontier, ReplicaId};
@@ -13,19 +16,21 @@ use latchdb_replication::Micros;
 use latchdb_stream::BatchOutcome;
 use rand_chacha::ChaCha8Rng;
 
+use crate::disk_losses::{DiskLossTracker, UnverifiedLoss};
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
 use crate::peer_reports::ReportCollector;
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
-use crate::wire::PeerReport;
+use crate::wire::{PeerMessage, PeerReport};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     /// Nothing has changed yet.
     FirstCheck,
     SecondCheck,
-    /// The disks are declared destroyed, and the response waits only until the removal is on two disks.
+    /// The disks are declared destroyed, and the response waits until the removal, and what the reachable members have
+    /// applied, are on two disks.
     Destroyed,
 }
 
@@ -37,16 +42,21 @@ struct PendingRemoval {
     collector: ReportCollector,
     /// The join of what this replica and the witnesses have logged, committed or not, and what those have applied.
     logged: Frontier,
+    /// What this replica and the witnesses have known of during the request.
+    losses: BTreeSet<UnverifiedLoss>,
+    /// The members that have answered at all. Of another region, only a few are probed.
+    responders: BTreeSet<ReplicaId>,
 }
 
 pub(crate) struct Removals {
     pending: Vec<PendingRemoval>,
+    pub loss_tracker: DiskLossTracker,
     random: ChaCha8Rng,
 }
 
 impl Removals {
     pub fn new(random: ChaCha8Rng) -> Removals {
-        Removals { pending: Vec::new(), random }
+        Removals { pending: Vec::new(), loss_tracker: DiskLossTracker::default(), random }
     }
 
     pub fn submit_request(
@@ -71,7 +81,28 @@ impl Removals {
         };
         let (deadline, collector) = (state.get_time() + REQUEST_TIMEOUT, create_collector(&mut self.random));
         let logged = state.get_replicator().get_held_streams().get_lengths();
-        self.pending.push(PendingRemoval { id, replicas, phase, deadline, collector, logged });
+        let (losses, responders) = Default::default();
+        self.pending.push(PendingRemoval { id, replicas, phase, deadline, collector, logged, losses, responders });
+    }
+
+    pub fn send_report(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        source: ReplicaId,
+        id: u64,
+        removed: &[ReplicaId],
+    ) {
+        state.remove_members(removed);
+        self.loss_tracker.observe_members(state);
+        let report = PeerReport {
+            frontier: state.get_replicator().is_serving().then(|| state.get_visible_frontier()),
+            are_removals_durable: state.get_replicator().are_removals_durable(),
+            log_lengths: state.get_replicator().get_held_streams().get_lengths(),
+            is_awaiting_copies: state.get_replicator().is_awaiting_copies(),
+            losses: self.loss_tracker.list_losses(),
+        };
+        outbox.send_message(state, source, PeerMessage::Report { id, report });
     }
 
     pub fn handle_report(
@@ -82,7 +113,13 @@ impl Removals {
         report: &PeerReport,
     ) {
         for removal in &mut self.pending {
+            removal.responders.insert(source);
+            if removal.phase == Phase::Destroyed && report.is_awaiting_copies {
+                continue;
+            }
             if removal.collector.is_expected(source, collector_id, report) && removal.is_witness(state, source) {
+                let member_count = state.get_catalog().get_members().len();
+                removal.losses.extend(report.losses.iter().filter(|loss| usize::from(loss.lost.0) < member_count));
                 match &report.frontier {
                     Some(applied) => {
                         let local =
@@ -98,9 +135,17 @@ impl Removals {
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        self.loss_tracker.observe_members(state);
         self.pending.retain_mut(|removal| {
+            removal.losses.extend(self.loss_tracker.list_losses());
             let response = match removal.advance(state, &mut self.random) {
                 Ok(()) => {
+                    if removal.phase == Phase::SecondCheck {
+                        self.loss_tracker.confirm_removal(state, &removal.replicas);
+                        let mut peers = state.get_membership().get_region_members(state.get_region()).to_vec();
+                        peers.retain(|&peer| peer != state.get_id());
+                        outbox.multicast_message(state, peers, &PeerMessage::ConfirmRemoval(removal.replicas.clone()));
+                    }
                     let describe = |&replica| format!("removed replica {}", state.get_member_name(replica));
                     Ok(AdminResponse::Done(removal.replicas.iter().map(describe).collect()))
                 }
@@ -130,6 +175,7 @@ impl PendingRemoval {
     fn advance(&mut self, state: &mut ReplicatedState, random: &mut ChaCha8Rng) -> Result<(), String> {
         if self.phase == Phase::FirstCheck {
             self.check_copies(state)?;
+            self.check_losses(state)?;
             // Another removal may have taken effect meanwhile.
             self.replicas.iter().try_for_each(|&replica| check_removable(state, replica, false))?;
             state.remove_members(&self.replicas);
@@ -139,7 +185,28 @@ impl PendingRemoval {
         if self.phase == Phase::SecondCheck {
             self.check_copies(state)?;
         }
-        self.check_durability(state)
+        self.check_durability(state)?;
+        if self.phase == Phase::Destroyed { self.check_survivors(state) } else { Ok(()) }
+    }
+
+    fn check_losses(&self, state: &ReplicatedState) -> Result<(), String> {
+        let Some(loss) = self.losses.iter().find(|loss| self.replicas.contains(&loss.survivor)) else { return Ok(()) };
+        let [survivor, lost] = [loss.survivor, loss.lost].map(|replica| state.get_member_name(replica));
+        Err(format!(
+            "{survivor} may have the last copy of updates that it acknowledged together with {lost}, whose log has \
+             since been lost or removed: run it until 10 s after `replica check-restart` passes, or declare its disk \
+             destroyed"
+        ))
+    }
+
+    /// A survivor may have an update of the destroyed replicas in memory only.
+    fn check_survivors(&self, state: &ReplicatedState) -> Result<(), String> {
+        let replicator = state.get_replicator();
+        let is_running = |peer: &ReplicaId| replicator.is_reachable(*peer).unwrap_or(self.responders.contains(peer));
+        let awaited = (replicator.is_awaiting_copies().then_some(state.get_id()))
+            .or_else(|| self.collector.list_missing_peers(state).into_iter().find(is_running));
+        let Some(name) = awaited.map(|replica| state.get_member_name(replica)) else { return Ok(()) };
+        Err(format!("what {name} has applied is not yet known to be on disk in two failure groups"))
     }
 
     fn is_witness(&self, state: &ReplicatedState, peer: ReplicaId) -> bool {

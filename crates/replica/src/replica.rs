@@ -27,7 +27,6 @@ use crate::memory::check_memory;
 use crate::open_requests::Requester;
 use crate::operations::{Operations, describe_join};
 use crate::outbox::Outbox;
-use crate::peer_reports::send_report;
 use crate::queries::QueryPipeline;
 use crate::region_start::{check_region_start, start_region};
 use crate::removal::Removals;
@@ -329,7 +328,10 @@ impl Replica {
                 }
             }
             PeerMessage::BackupLog(message) => self.backups.handle_message(state, outbox, source, message),
-            PeerMessage::RequestReport { id, removed } => send_report(state, outbox, source, id, &removed),
+            PeerMessage::RequestReport { id, removed } => {
+                self.removals.send_report(state, outbox, source, id, &removed)
+            }
+            PeerMessage::ConfirmRemoval(replicas) => self.removals.loss_tracker.confirm_removal(state, &replicas),
             PeerMessage::Report { id, report } => {
                 self.operations.handle_report(source, id, &report);
                 self.removals.handle_report(state, source, id, &report);

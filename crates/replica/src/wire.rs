@@ -8,6 +8,7 @@ use latchdb_stream::{Batch, Descriptor};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::CatalogChange;
+use crate::disk_losses::UnverifiedLoss;
 
 /// The maximum size of a peer message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -65,6 +66,8 @@ pub(crate) enum PeerMessage {
         id: u64,
         report: PeerReport,
     },
+    /// The removal of these replicas has left two copies of every update.
+    ConfirmRemoval(Vec<ReplicaId>),
     /// Asks for a `ReportStreams`, after the receiver has synced its catalog and passes `old_event_check`.
     RequestStreams {
         id: u64,
@@ -102,6 +105,9 @@ pub(crate) struct PeerReport {
     pub are_removals_durable: bool,
     /// The last batch of each stream in its log, committed or not.
     pub log_lengths: Frontier,
+    /// `Replicator::is_awaiting_copies`.
+    pub is_awaiting_copies: bool,
+    pub losses: Vec<UnverifiedLoss>,
 }
 
 /// What the source of a backup exchanges with the other members.

@@ -5,6 +5,7 @@ use latchdb_command::{Frontier, ReplicaId};
 use latchdb_stream::MissingCopy;
 
 use super::Replicator;
+use crate::clock::Micros;
 use crate::message::Message;
 
 impl Replicator {
@@ -34,6 +35,30 @@ impl Replicator {
         (self.get_redundancy() != Redundancy::TwoCopies)
             .then_some(self.view.replica)
             .or_else(|| self.view.list_local_peers().find(is_unverified))
+    }
+
+    /// Whether `peer` is reachable, and has reported two copies of its state in answer to a probe from after `time`.
+    pub fn has_reported_two_copies_since(&self, peer: ReplicaId, time: Micros) -> bool {
+        self.view.get_live_status(peer).is_some_and(|status| status.has_two_copies)
+            && self.view.detector.is_confirmed_since(peer, time)
+    }
+
+    /// Whether the applied entries may lack a second copy that this region can write.
+    pub fn is_awaiting_copies(&self) -> bool {
+        self.catch_up.is_caught_up()
+            && !self.view.membership.has_single_failure_group(self.view.replica)
+            && self.get_redundancy() != Redundancy::TwoCopies
+    }
+
+    /// Whether this replica has applied entries of an unreachable region that its checkpoint lacks.
+    pub fn has_unsaved_entries_of_unreachable_region(&self) -> bool {
+        let view = &self.view;
+        let is_unsaved = |&(stream, sequence): &_| {
+            let members = view.membership.get_region_members(view.membership.get_stream_region(stream));
+            self.disk.get_checkpoint().get_sequence(stream) < sequence
+                && !members.iter().any(|&member| view.is_live(member))
+        };
+        view.has_unreachable_region() && view.table.get_frontier().get_positions().iter().any(is_unsaved)
     }
 
     pub(super) fn report_disk(&mut self, auditor: ReplicaId, audit_id: u64) {

@@ -85,3 +85,58 @@ fn empty_replica_copies_nothing_from_a_destroyed_region() {
         assert_eq!(script.get_status(0).key_count, script.get_status(1).key_count);
     });
 }
+
+#[test]
+fn removal_is_refused_if_a_wiped_witness_has_not_caught_up_with_the_replica_that_leaves() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        write_to_unknown_stream(script);
+        stop_nodes(script, &[0, 4]);
+        wipe_disk(script, 4);
+        script.heal(&[0, 4], &MAJORITY);
+        start_nodes(script, &[4]);
+        // Node 2 has then never seen the first log of node 4, and depends on the other witnesses.
+        script.restart_node(2);
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
+        let refusal = script.run_admin_request(2, removal.clone()).unwrap_err();
+        assert!(refusal.message.starts_with("n0 may have the last copy"), "{refusal}");
+
+        start_nodes(script, &[0]);
+        script.wait_for_keys();
+        script.run_for(10 * SECOND);
+        stop_nodes(script, &[0]);
+        script.wait_until(|script| script.run_admin_request(2, removal.clone()).is_ok());
+    });
+}
+
+#[test]
+fn witness_that_was_cut_off_between_the_checks_of_a_removal_is_not_removed() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        let [first, second] = ["n0", "n4"].map(|name| AdminRequest::RemoveReplica { name: name.to_owned() });
+        script.cut(&[0], &[1, 2, 3, 4, 5]);
+        script.run_for(5 * SECOND);
+        // The first check waits for node 5, so node 4 is cut off after its first report.
+        script.cut(&[2], &[5]);
+        script.cluster.submit_admin_request(2, first.clone());
+        script.run_for(SECOND / 5);
+        script.cut(&[4], &MAJORITY);
+        script.heal(&[2], &[5]);
+        script.run_for(5 * SECOND);
+        assert_eq!([2, 4].map(|node| script.get_status(node).members.len()), [5, 6]);
+        script.heal(&[0], &[4]);
+        script.wait_until(|script| script.get_status(0).refusal_reason.is_none());
+        write_scores(script, 0, 10);
+
+        script.restart_node(2);
+        script.wait_until(|script| script.get_status(2).is_ready);
+        let refusal = script.run_admin_request(2, second.clone()).unwrap_err();
+        assert!(refusal.message.starts_with("n4 may have the last copy"), "{refusal}");
+
+        script.destroy_node(0);
+        script.heal(&[4], &MAJORITY);
+        script.wait_until(|script| script.run_admin_request(2, first.clone()).is_ok());
+        stop_nodes(script, &[4]);
+        script.wait_until(|script| script.run_admin_request(3, second.clone()).is_ok());
+        script.wait_for_keys();
+    });
+}

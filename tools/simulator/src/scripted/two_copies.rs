@@ -151,3 +151,56 @@ fn alarm_lasts_until_the_second_copy_is_written() {
         script.wait_for_keys();
     });
 }
+
+const SURVIVORS: [NodeIndex; 6] = [0, 1, 2, 3, 4, 5];
+const REMOTE_NODES: [NodeIndex; 3] = [6, 7, 8];
+
+/// Runs `test` once `SURVIVORS` have updates of `REMOTE_NODES` in memory only.
+fn run_with_remote_updates(test: impl Fn(&mut Script)) {
+    run_scripts(&[6, 3], &Settings { checkpoint_interval_ms: 3_600_000, ..Settings::default() }, |script| {
+        script.run_for(3 * SECOND);
+        write_scores(script, REMOTE_NODES[0], 10);
+        script.wait_for_keys();
+        test(script);
+    });
+}
+
+fn destroy_remote_region(script: &mut Script) {
+    script.cluster.suspend_region_checks(1, true);
+    REMOTE_NODES.into_iter().for_each(|node| script.destroy_node(node));
+}
+
+#[test]
+fn two_survivors_checkpoint_in_turn_after_the_loss_of_a_region_and_none_in_a_short_partition() {
+    run_with_remote_updates(|script| {
+        let count_checkpoints = |script: &Script| {
+            SURVIVORS.into_iter().map(|node| script.get_status(node).counters.checkpoints).sum::<u64>()
+        };
+        let initial_count = count_checkpoints(script);
+        script.cut(&SURVIVORS, &REMOTE_NODES);
+        script.run_for(6 * SECOND);
+        script.heal(&SURVIVORS, &REMOTE_NODES);
+        script.run_for(20 * SECOND);
+        assert_eq!(count_checkpoints(script), initial_count);
+
+        destroy_remote_region(script);
+        for expected_count in [1, 2, 2] {
+            script.run_for(18 * SECOND);
+            assert_eq!(count_checkpoints(script) - initial_count, expected_count);
+        }
+        restart_with_disk_loss(script, &SURVIVORS, 0);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn declaration_of_a_destroyed_region_returns_once_its_updates_have_two_copies() {
+    run_with_remote_updates(|script| {
+        destroy_remote_region(script);
+        let names = REMOTE_NODES.map(|node| format!("n{node}")).to_vec();
+        let declaration = AdminRequest::DeclareDestroyed { names };
+        script.wait_until(|script| script.run_admin_request(3, declaration.clone()).is_ok());
+        restart_with_disk_loss(script, &SURVIVORS, 0);
+        script.wait_for_keys();
+    });
+}
