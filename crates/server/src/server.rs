@@ -132,8 +132,10 @@ impl Server {
             seed: rand::random(),
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_micros() as u64),
         };
-        let parts = Replica::start(options, file_system, 0)
-            .map_err(|error| ServerError::from_file(&config.data_directory, error))?;
+        let parts = Replica::start(options, file_system, 0).map_err(|error| match error {
+            StartError::Failed(reason) => ServerError::from_file(&config.data_directory, reason),
+            StartError::Removed(_) => error.into(),
+        })?;
         // The data directory has recorded the permit, and the replica has not voted yet.
         permit.iter().try_for_each(Permit::remove_file)?;
         let data_directory = parts.2.get_directory();

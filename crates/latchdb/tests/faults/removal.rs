@@ -1,6 +1,7 @@
 //! Removed replicas that still run, or run again.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use latchdb_client::Verdict;
@@ -68,6 +69,11 @@ async fn refuses_to_remove_a_replica_that_may_still_acknowledge_updates() {
     cluster.kill_replicas(&["eu"]).unwrap();
     cluster.spawn_replicas(&["eu-1"]).await.unwrap();
     wait_for_removal_exit(&cluster, "eu-1").await;
+
+    let config_file = cluster.find_replica("eu-1").unwrap().config_file;
+    let output = Command::new(BINARY).args(["serve", "--config"]).arg(config_file).output().unwrap();
+    let setting = format!("\nRestartPreventExitStatus={}\n", output.status.code().unwrap());
+    assert!(include_str!("../../../../deploy/latchdb.service").contains(&setting), "the unit lacks {setting}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
