@@ -1,5 +1,6 @@
-//! The schema changes that need a barrier: groups without backfill, and retirements that preserve events.
+//! The schema changes that need a barrier: groups without backfill, retirements that preserve events, and moves.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use latchdb_command::admin::AdminRequest;
@@ -175,6 +176,29 @@ fn retirement_and_concurrent_firing_do_not_both_succeed() {
             assert_eq!(run_update(script, 4, "best:bob", FIRING_UPDATE), expected, "delay_ms {delay_ms}");
         });
     }
+}
+
+#[test]
+fn move_is_cancelled_if_a_key_reaches_the_cap_of_the_destination_after_the_first_check() {
+    let cancellation_count = Cell::new(0);
+    for delay_ms in (0..400).step_by(40) {
+        run_scripts(&[3, 3], &Settings::default(), |script| {
+            let schema = "keyspaces.wins.type = 'tally'".to_owned();
+            script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+            let [source, destination, schema] =
+                ["wins", "moved", "keyspaces.moved.type = 'tally(5)'"].map(String::from);
+            script.cluster.submit_admin_request(1, AdminRequest::MoveKeyspace { source, destination, schema });
+            script.run_for(delay_ms * MILLISECOND);
+            let build_win = |event_id| Operation::Tally { event_id, amount: 9 };
+            let is_acknowledged = run_update(script, 4, "wins:ada", build_win(b"first")).is_none();
+            script.run_for(4 * SECOND);
+            let expected = (!is_acknowledged).then_some(ErrorCode::Retired);
+            assert_eq!(run_update(script, 4, "wins:ada", build_win(b"second")), expected, "delay_ms {delay_ms}");
+            let destination = script.cluster.get_replica(4).unwrap().get_schema().find_keyspace(b"moved");
+            cancellation_count.update(|count| count + usize::from(destination.is_some_and(|moved| moved.is_retired)));
+        });
+    }
+    assert!(cancellation_count.get() > 0);
 }
 
 #[test]
