@@ -238,6 +238,22 @@ async fn writes_nothing_from_file_with_one_bad_row() {
 }
 
 #[tokio::test]
+async fn restores_without_the_home_region_of_a_retired_keyspace() {
+    let cluster = start_cluster().await;
+    import_file(&cluster, "rows.jsonl", ROWS).unwrap();
+    wait_for_round(&cluster).await;
+    run_against_cluster(&cluster, "schema retire shots --yes").unwrap();
+    run_against_cluster(&cluster, "backup retired.backup").unwrap();
+    let backup_file = Some(cluster.get_directory().join("retired.backup"));
+    let restored =
+        cluster.start_sibling(BINARY, &ClusterOptions { backup_file, ..ClusterOptions::new(&["us"], "") }).await;
+    let connection = RespConnection::open(&restored, "us-1").await;
+    assert_eq!(connection.run_command::<Vec<String>>("FINAL rounds:1").await, ["+ada", "'@bob"]);
+    assert_eq!(connection.get_error_code("PROGRESS shots:ada").await.unwrap(), "RETIRED");
+    connection.retry_update("TALLY wins:ada match").await;
+}
+
+#[tokio::test]
 async fn restores_only_intact_backup_with_its_home_regions() {
     let cluster = start_cluster().await;
     import_file(&cluster, "rows.jsonl", ROWS).unwrap();

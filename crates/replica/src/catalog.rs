@@ -9,7 +9,7 @@ use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{
     Answer, CommandError, ErrorCode, FinalValue, Frontier, Path, Query, QueryPacker, RegionId, ReplicaId, Timestamp,
 };
-use latchdb_schema::{Schema, SchemaChange};
+use latchdb_schema::{Schema, SchemaChange, SchemaError};
 use latchdb_store::{CATALOG_KEYSPACE, Store};
 use latchdb_stream::Membership;
 use serde::{Deserialize, Serialize};
@@ -51,7 +51,12 @@ pub(crate) fn format_catalog_key(version: u32) -> Vec<u8> {
 
 /// Checks the members and the schema of `genesis`.
 pub fn validate_genesis(genesis: &Genesis) -> Result<(), StartError> {
-    Catalog::load_genesis(genesis).map(|_| ())
+    let (catalog, _, _) = Catalog::load_genesis(&Genesis { schema: String::new(), ..genesis.clone() })?;
+    Schema::parse(&genesis.schema, &catalog.regions).map(drop).map_err(describe_schema_error)
+}
+
+fn describe_schema_error(error: SchemaError) -> StartError {
+    StartError::Failed(format!("invalid schema: {error}"))
 }
 
 /// Returns those of `changes`, which follow `previous_version`, that follow `version`. There are none after a gap.
@@ -75,9 +80,11 @@ impl Catalog {
         for (region, member) in catalog.add_members(&genesis.members, &mut store).into_iter().zip(&genesis.members) {
             membership.add_member(region, &member.failure_group);
         }
-        let describe = |error| StartError::Failed(format!("invalid schema: {error}"));
-        for change in Schema::default().plan_changes(&genesis.schema, &catalog.regions, None).map_err(describe)? {
-            store.apply_schema_change(&change).map_err(describe)?;
+        // A restored cluster may lack the home region of a keyspace that a later change retires.
+        let schema = Schema::parse_formatted(&genesis.schema).map_err(describe_schema_error)?;
+        let regions = Vec::from_iter(schema.get_keyspaces().iter().filter_map(|keyspace| keyspace.home_region.clone()));
+        for change in Schema::default().plan_changes(&genesis.schema, &regions, None).map_err(describe_schema_error)? {
+            store.apply_schema_change(&change).map_err(describe_schema_error)?;
         }
         Ok((catalog, membership, store))
     }

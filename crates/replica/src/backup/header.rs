@@ -116,6 +116,7 @@ impl BackupHeader {
     pub fn derive_genesis(&self, cluster_id: ClusterId, members: Vec<MemberDefinition>) -> Result<Genesis, StartError> {
         for keyspace in self.create_store()?.get_schema().get_keyspaces() {
             if let Some(home) = &keyspace.home_region
+                && !keyspace.is_retired
                 && members.iter().all(|member| member.region != *home)
             {
                 let name = &keyspace.name;
@@ -124,7 +125,9 @@ impl BackupHeader {
                 )));
             }
         }
-        Ok(Genesis { cluster_id, members, ..self.genesis.clone() })
+        let genesis = Genesis { cluster_id, members, ..self.genesis.clone() };
+        Catalog::load_genesis(&genesis)?;
+        Ok(genesis)
     }
 
     /// Returns the chunk that replaces this header in the first checkpoint of every member of `genesis`, which is a

@@ -82,10 +82,10 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
         members: topology.replicas.iter().map(TopologyReplica::to_member).collect(),
         schema,
     };
-    if let Some(path) = &backup_file {
-        genesis = verify_backup(path)?.derive_genesis(genesis.cluster_id, genesis.members)?;
+    match &backup_file {
+        Some(path) => genesis = verify_backup(path)?.derive_genesis(genesis.cluster_id, genesis.members)?,
+        None => validate_genesis(&genesis)?,
     }
-    validate_genesis(&genesis)?;
 
     files::create_empty_directory(output_directory)?;
     create_genesis_file(&output_directory.join(GENESIS_FILE), &genesis)?;
