@@ -56,7 +56,17 @@ impl LogRefiller {
     ) {
         let LogChunk { descriptor, batches, end } = chunk;
         let Some(last) = batches.last().map(|batch| batch.sequence).filter(|_| view.status.can_vote) else { return };
-        let records = batches.into_iter().filter_map(|batch| held.store_batch_copy(&view.table, descriptor, batch));
+        // `can_mirror` is as old as the last timer run, since when other transfers may have filled the log.
+        let mut held_bytes = held.get_byte_count(|_| true);
+        let has_room = |batch: &Batch| {
+            let is_below_limit = held_bytes <= view.settings.log_limit_bytes;
+            held_bytes += batch.get_size();
+            is_below_limit
+        };
+        let records = batches
+            .into_iter()
+            .take_while(has_room)
+            .filter_map(|batch| held.store_batch_copy(&view.table, descriptor, batch));
         // A duplicate of a chunk must not start a second transfer.
         if records.map(|record| outbox.write_record(record)).max().is_some() {
             self.deadlines.remove(&(descriptor.stream, source));

@@ -116,6 +116,23 @@ fn wiped_holder_refills_a_log_of_several_chunks() {
 }
 
 #[test]
+fn refill_stops_at_the_log_limit() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        (0..40).for_each(|_| write_scores(script, 0, 200));
+        let limit_bytes = 32 << 10;
+        script.cluster.settings.replication.log_limit_bytes = limit_bytes;
+        restart_with_disk_loss(script, &[0], 0);
+        script.wait_until(|script| {
+            let held_bytes = script.cluster.get_replica(0).unwrap().get_replicator().get_held_bytes();
+            assert!(held_bytes < limit_bytes * 3 / 2, "the log has {held_bytes} bytes");
+            script.get_status(0).redundancy == Redundancy::TwoCopies
+        });
+        restart_with_disk_loss(script, &[0, 1, 2], 1);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
 fn replica_that_is_no_holder_takes_over_the_copies_of_a_destroyed_one() {
     run_scripts(&[9], &Settings::default(), |script| {
         write_scores(script, 0, 10);
