@@ -55,5 +55,6 @@ The guess that the first case would need four disk losses was wrong: two suffice
 - Until the probes to a lost region are late, which takes up to about a second, others still drop the updates that they
   have from it. Caching that judgement for one timer interval made a test on real processes lose 4 of 10 resent updates.
 - A repeated update can be the first one after its original is lost with a whole region. If its key was closed and not yet
-  final, a replica that lags across the forced close could see the key final without it.
+  final, a replica that lags across the forced close could see the key final without it. Deferring such repetitions was
+  rejected: in every partition, the retry of an update that closed a key would time out.
 - The cost of audits and of repeated updates at peak load is not measured.
