@@ -22,7 +22,11 @@ pub(super) async fn observe_series(context: Arc<Context>, target: Arc<Target>, k
     }
     let tasks = TaskTracker::new();
     for number in series.list_observed_numbers(context.get_end_us()) {
-        sleep(context.get_duration_until(series.locate_deciding_update(number).0, POSTING_LEAD_US)).await;
+        let delay = context.get_duration_until(series.locate_deciding_update(number).0, POSTING_LEAD_US);
+        // Even a zero delay takes a timer tick, with which a busy generator would never catch up with its schedule.
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
         tasks.spawn(observe_key(context.clone(), target.clone(), kind, number));
     }
     tasks.close();
