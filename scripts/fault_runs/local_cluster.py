@@ -1,0 +1,83 @@
+"""Controls a `latchdb cluster` through the command line, as an operator would."""
+
+import json
+import shutil
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import redis
+
+Result = TypeVar("Result")
+
+
+class CommandFailedError(Exception):
+    """A `latchdb` command exited with a status other than 0."""
+
+
+def retry_call(function: Callable[[], Result], timeout_seconds: float = 40) -> Result:
+    """Repeats `function` while it raises the error of a command, for up to `timeout_seconds`."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        try:
+            return function()
+        except (CommandFailedError, redis.RedisError):
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.2)
+
+
+class LocalCluster:
+    def __init__(self, binary: Path, output_directory: Path) -> None:
+        self.binary, self.output_directory = binary, output_directory
+        self.directory = output_directory / "cluster"
+        self.manifest_path = self.directory / "cluster.json"
+        self.replicas: dict[str, dict[str, Any]] = {}
+        output_directory.mkdir(parents=True)
+
+    def run_latchdb(self, *arguments: object, at: str | None = None) -> str:
+        """Runs a command in the output directory, addressed to replica `at`."""
+        address = ["--address", self.replicas[at]["resp_address"]] if at else []
+        command = [str(self.binary), *map(str, arguments), *address]
+        process = subprocess.run(command, cwd=self.output_directory, capture_output=True, text=True, check=False)
+        if process.returncode != 0:
+            raise CommandFailedError(f"{' '.join(command[1:])}: {process.stdout[-3000:]}{process.stderr[-1000:]}")
+        return process.stdout
+
+    def run_action(self, *arguments: object) -> str:
+        return self.run_latchdb("cluster", "--directory", self.directory, *arguments)
+
+    def write_file(self, name: str, text: str) -> Path:
+        path = self.output_directory / name
+        path.write_text(text)
+        return path
+
+    def start_regions(self, regions: str, replica_count: int, *options: object) -> None:
+        self.run_action("start", "--regions", regions, "--replicas-per-region", replica_count, *options)
+        self.replicas = {replica["name"]: replica for replica in json.loads(self.manifest_path.read_text())["replicas"]}
+
+    def get_data_directory(self, name: str) -> Path:
+        return Path(self.replicas[name]["config_file"]).parent / "data"
+
+    def replace_disk(self, name: str, old_copy: Path | None = None) -> None:
+        """Gives the stopped replica `name` an empty data directory, or `old_copy`."""
+        shutil.rmtree(self.get_data_directory(name))
+        if old_copy:
+            shutil.copytree(old_copy, self.get_data_directory(name))
+
+    def connect_client(self, name: str, **options: Any) -> Any:  # noqa: ANN401
+        """Returns a redis-py client that has its default options, and does not convert replies."""
+        host, port = self.replicas[name]["resp_address"].rsplit(":", 1)
+        client = redis.Redis(host, int(port), decode_responses=True, **options)
+        client.response_callbacks.clear()
+        return client
+
+    def run_commands(self, name: str, *commands: str) -> list[Any]:
+        """Sends `commands` as one pipeline of a new session, and raises the first error reply."""
+        with self.connect_client(name) as client:
+            pipeline = client.pipeline(transaction=False)
+            for command in ("SESSION NEW", *commands):
+                pipeline.execute_command(*command.split())
+            return list(pipeline.execute())[1:]

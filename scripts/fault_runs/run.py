@@ -1,0 +1,97 @@
+"""Runs each fault scenario on local processes under load, and checks what three kinds of client have recorded."""
+
+import argparse
+import json
+import random
+import shutil
+import sys
+import threading
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import redis
+from local_cluster import CommandFailedError, LocalCluster
+from scenarios import SCENARIOS, Scenario
+from stock_clients import SCHEMA, StockSession, count_replies, read_converged_totals
+
+RUN_SECONDS = 45
+WARMUP_SECONDS = 4
+STOCK_SESSION_COUNT = 12
+
+
+def record_scenario(cluster: LocalCluster, scenario: Scenario, seed: int) -> list[str]:
+    """Prints the size of each record, and returns the violations."""
+    schema_path = cluster.write_file("schema.toml", cluster.run_latchdb("bench", "schema") + SCHEMA)
+    options = ["--schema", schema_path, "--round-trip-ms=60", "--loss-percent=0.1"]
+    settings = [f"--set={setting}" for setting in scenario.settings]
+    cluster.start_regions(scenario.regions, scenario.replica_count, *options, *settings)
+    survivors = {name: replica for name, replica in cluster.replicas.items() if name not in scenario.removed_names}
+    addresses = ",".join(replica["resp_address"] for replica in survivors.values())
+    cluster.write_file("survivors.json", json.dumps({"replicas": list(survivors.values())}))
+    cluster.run_latchdb("bench", "preload", "--cluster=survivors.json", "--keys=60000")
+    commands = {
+        "recorder": f"check record --addresses={addresses} --output=history.jsonl --duration-seconds={RUN_SECONDS}",
+        "load": f"bench run --json --cluster=survivors.json --keys=60000 --duration-s={RUN_SECONDS - 6}",
+    }
+    regions, stop_event = scenario.regions.split(","), threading.Event()
+    sessions = [
+        StockSession(cluster, regions[index % len(regions)], seed * STOCK_SESSION_COUNT + index)
+        for index in range(STOCK_SESSION_COUNT)
+    ]
+    with ThreadPoolExecutor(STOCK_SESSION_COUNT + len(commands)) as executor:
+        deadline = time.monotonic() + RUN_SECONDS
+        tools = {
+            name: executor.submit(cluster.run_latchdb, *command.split(), f"--seed={seed}")
+            for name, command in commands.items()
+        }
+        workloads = [executor.submit(session.run_workload, stop_event) for session in sessions]
+        try:
+            time.sleep(WARMUP_SECONDS)
+            scenario.inject_faults(cluster, random.Random(seed))
+            print(f"  the faults ended {deadline - time.monotonic():.0f} s before the end of the recording")
+            time.sleep(max(0, deadline - time.monotonic() - 1))
+        finally:
+            stop_event.set()
+    violations = [f"{name}: {tool.exception()}" for name, tool in tools.items() if tool.exception()]
+    for name, tool in tools.items():
+        cluster.write_file(f"{name}.txt", str(tool.exception() or tool.result()))
+    records = [record for workload in workloads for record in workload.result()]
+    cluster.replicas = survivors
+    read_converged_totals(cluster, records)
+    with (cluster.output_directory / "history.jsonl").open("rb") as history:
+        print(f"  recorder: {sum(1 for _ in history) - 1} events\n  redis-py: {dict(count_replies(records))}")
+    if not any(record.reads and record.list_acknowledged_indexes() for record in records):
+        violations.append("redis-py has no acknowledged increment with a read")
+    return violations + [f"{violation}: {record}" for record in records for violation in record.list_violations()]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="repeatable; the default is all")
+    parser.add_argument("--binary", type=Path, default=Path("target/release/latchdb"))
+    parser.add_argument("--output-directory", type=Path, required=True, help="keeps the files of failed runs")
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_args()
+    exit_code = 0
+    for name in arguments.scenario or SCENARIOS:
+        print(f"{name}, seed {arguments.seed}")
+        output_directory = arguments.output_directory.resolve() / f"{name}-{arguments.seed}"
+        cluster = LocalCluster(arguments.binary.resolve(), output_directory)
+        try:
+            violations = record_scenario(cluster, SCENARIOS[name], arguments.seed)
+        except (AssertionError, CommandFailedError, OSError, redis.RedisError):
+            violations = [traceback.format_exc()]
+        finally:
+            cluster.run_action("stop")
+        print(f"  {len(violations)} violations", *violations[:5], sep="\n  ", flush=True)
+        if violations:
+            exit_code = 1
+        else:
+            shutil.rmtree(cluster.directory)
+    return exit_code
+
+
+if __name__ == "__main__":
+    sys.exit(main())
