@@ -74,23 +74,34 @@ impl FromIterator<RegionId> for RegionSet {
 pub struct ReplicaId(pub u16);
 
 impl ReplicaId {
-    /// The maximum number of replicas that a cluster can create.
-    pub const LIMIT: usize = 1 << 12;
+    /// The number of IDs. The last one is reserved for log records that belong to no stream.
+    pub const LIMIT: usize = 1 << 16;
 }
 
-/// Identifies a stream: its origin in the high 12 bits and a random number in the low 52.
+/// Identifies a stream: its origin in the high 12 bits, and a random number in the low 52.
+///
+/// For an origin from 4,095 on, the high 12 bits are all set, the origin takes the next 16, and the number has 36.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StreamId(pub u64);
 
 impl StreamId {
     const NUMBER_BITS: u32 = 52;
+    const EXTENDED_NUMBER_BITS: u32 = 36;
+    const EXTENDED_PREFIX: u64 = 0xfff;
 
     pub fn new(origin: ReplicaId, number: u64) -> StreamId {
-        StreamId(u64::from(origin.0) << Self::NUMBER_BITS | number & ((1 << Self::NUMBER_BITS) - 1))
+        let (prefix, number_bits) = match u64::from(origin.0) {
+            origin @ ..Self::EXTENDED_PREFIX => (origin, Self::NUMBER_BITS),
+            origin => (Self::EXTENDED_PREFIX << u16::BITS | origin, Self::EXTENDED_NUMBER_BITS),
+        };
+        StreamId(prefix << number_bits | number & ((1 << number_bits) - 1))
     }
 
     pub fn get_origin(self) -> ReplicaId {
-        ReplicaId((self.0 >> Self::NUMBER_BITS) as u16)
+        match self.0 >> Self::NUMBER_BITS {
+            Self::EXTENDED_PREFIX => ReplicaId((self.0 >> Self::EXTENDED_NUMBER_BITS) as u16),
+            origin => ReplicaId(origin as u16),
+        }
     }
 }
 
@@ -99,14 +110,19 @@ impl StreamId {
 pub struct WriterId(pub u64);
 
 impl WriterId {
-    const NUMBER_BITS: u32 = 51;
+    const NUMBER_BITS: u32 = 47;
+    /// The low 12 bits of the issuer come first, so that no writer of storage version 1 seems to be another member's.
+    const ISSUER_ROTATION: u32 = 4;
 
     pub fn new(issuer: ReplicaId, number: u64) -> WriterId {
-        WriterId(u64::from(issuer.0) << Self::NUMBER_BITS | number & ((1 << Self::NUMBER_BITS) - 1))
+        WriterId(
+            u64::from(issuer.0.rotate_left(Self::ISSUER_ROTATION)) << Self::NUMBER_BITS
+                | number & ((1 << Self::NUMBER_BITS) - 1),
+        )
     }
 
     pub fn get_issuer(self) -> ReplicaId {
-        ReplicaId((self.0 >> Self::NUMBER_BITS) as u16)
+        ReplicaId(((self.0 >> Self::NUMBER_BITS) as u16).rotate_right(Self::ISSUER_ROTATION))
     }
 }
 
@@ -115,4 +131,24 @@ impl WriterId {
 pub struct Dot {
     pub writer_id: WriterId,
     pub sequence: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stream_and_writer_ids_name_every_replica() {
+        for (replica, number) in (0..=u16::MAX).flat_map(|index| [0, u64::MAX].map(|bits| (ReplicaId(index), bits))) {
+            assert_eq!(StreamId::new(replica, number).get_origin(), replica);
+            assert_eq!(WriterId::new(replica, number).get_issuer(), replica);
+            assert!(WriterId::new(replica, number).0 < 1 << 63);
+        }
+    }
+
+    #[test]
+    fn stream_ids_of_storage_version_1_keep_their_origin() {
+        assert_eq!(StreamId(0xffef_ffff_ffff_fffd).get_origin(), ReplicaId(4094));
+        assert_eq!(StreamId::new(ReplicaId(3), 0), StreamId(3 << 52));
+    }
 }

@@ -141,10 +141,10 @@ impl BlockingStream {
     }
 }
 
-/// Returns the ID under which session tokens name the lossy `Close` of `stream`, and conversely. Stream numbers are
-/// random, so no stream has that ID.
+/// Returns the ID under which session tokens name the lossy `Close` of `stream`, and conversely. No stream has that
+/// ID; see `is_unused_id`.
 fn get_close_alias(stream: StreamId) -> StreamId {
-    StreamId(stream.0 ^ (1 << 51))
+    StreamId(stream.0 ^ (1 << 35))
 }
 
 /// Random bits of the first stream of a region. It is `UNKNOWN_HISTORY` until the `Close` that names it is applied.
@@ -216,6 +216,11 @@ impl StreamTable {
             Some(state) => state.sequence,
             None => self.get_close(get_close_alias(stream)).is_some_and(|close| close.loss.is_some()).into(),
         }
+    }
+
+    /// Whether a new stream may have the ID `stream`: it is not that of a known stream, or its alias.
+    pub fn is_unused_id(&self, stream: StreamId) -> bool {
+        [stream, get_close_alias(stream)].iter().all(|id| !self.indexes.contains_key(id))
     }
 
     pub fn list_lossy_closes(&self) -> impl Iterator<Item = &Close> {

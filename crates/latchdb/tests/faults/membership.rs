@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use latchdb_client::{Finality, Verdict};
 use latchdb_cluster::{ClusterOptions, WAIT_TIMEOUT, wait_until};
+use latchdb_command::admin::{AdminRequest, MemberDefinition};
 
 use crate::disk::wipe_disk;
 use crate::operator::{add_replicas, prepare_addition, record_removals, run_operator_command};
@@ -75,6 +76,33 @@ async fn adds_region() {
     run.wait_for_seal("us-2", GLOBAL_PROBES).await;
     run.apply_load(2).await;
     run.check_history().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn adds_replicas_and_a_region_after_4096_removals() {
+    let mut run = Run::start_in_regions(&["eu"]).await;
+    let client = run.cluster.connect_pinned_client("eu-1").await.unwrap();
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    for first_index in (0..4096).step_by(512) {
+        let replicas = Vec::from_iter((first_index..first_index + 512).map(|index| MemberDefinition {
+            name: format!("spare-{index}"),
+            region: "spare".into(),
+            failure_group: (index % 3).to_string(),
+            peer_address: silent_listener.local_addr().unwrap().to_string(),
+        }));
+        let names = Vec::from_iter(replicas.iter().map(|replica| replica.name.as_str())).join(" ");
+        client.send_admin_request(AdminRequest::AddReplicas { replicas }).await.unwrap();
+        run_operator_command(&run.cluster, "eu-1", &format!("replica declare-destroyed {names} --yes")).await.unwrap();
+    }
+    add_replicas(&mut run, "eu-1", "eu", &[("eu-4", "eu-a")]).await;
+    add_replicas(&mut run, "eu-1", "us", &[("us-1", "us-a"), ("us-2", "us-b"), ("us-3", "us-c")]).await;
+    let client = run.cluster.connect_pinned_client("us-2").await.unwrap();
+    for key in ["check_shots:added", "check_home_shots:added"] {
+        client.increment_counter(key, 1).await.into_result().unwrap();
+    }
+    run.kill_replicas(&["us-1"]);
+    run.wait_for_seal("us-2", GLOBAL_PROBES).await;
+    run.heal_and_check_history().await;
 }
 
 /// The workload sends nothing to the replicas that are destroyed, so every acknowledged update survives.
