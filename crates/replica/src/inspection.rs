@@ -23,7 +23,7 @@ pub fn read_log_records(file_system: Arc<dyn FileSystem>) -> std::io::Result<Vec
 /// Returns the number of batches of each stream in the checkpoint, or `None` if it is absent or corrupt.
 pub fn read_checkpointed_batch_counts(file_system: Arc<dyn FileSystem>) -> Option<Frontier> {
     let mut reader = CheckpointReader::open(file_system).ok()??;
-    let header: CheckpointHeader = postcard::from_bytes(&reader.read_chunk().ok()??).ok()?;
+    let (header, ..) = CheckpointHeader::read(&mut reader).ok()?;
     while reader.read_chunk().ok()?.is_some() {}
     Some(header.position.streams.iter().map(|state| (state.descriptor.stream, state.get_batch_count())).collect())
 }

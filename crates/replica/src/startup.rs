@@ -84,8 +84,7 @@ impl Loader<'_> {
         file_system: Arc<dyn FileSystem>,
     ) -> Result<Option<(ReplicatedState, SavedHistory)>, CheckpointError> {
         let Some(mut reader) = CheckpointReader::open(file_system)? else { return Ok(None) };
-        let (header, recent_batches, history) =
-            CheckpointHeader::decode(&reader.read_chunk()?.unwrap_or_default()).map_err(build_mismatch_error)?;
+        let (header, recent_batches, history) = CheckpointHeader::read(&mut reader)?;
         let mut state = self.create_state(&header.catalog).map_err(std::io::Error::other)?;
         if !header.position.is_valid(state.get_membership()) {
             return Err(build_mismatch_error("it names unknown replicas or streams"));
@@ -103,7 +102,7 @@ impl Loader<'_> {
 }
 
 /// Valid checksums rule out damage, so the checkpoint is kept: every replica may have the same problem.
-fn build_mismatch_error(reason: impl Display) -> CheckpointError {
+pub(crate) fn build_mismatch_error(reason: impl Display) -> CheckpointError {
     std::io::Error::other(format!("the checkpoint is intact, but does not fit genesis_file: {reason}")).into()
 }
 

@@ -45,14 +45,9 @@ fn describe_restart_blocker(state: &ReplicatedState) -> Option<String> {
 
 fn list_member_statuses(state: &ReplicatedState) -> Vec<MemberStatus> {
     let table = state.get_table();
-    let mut timestamps = vec![0; state.get_catalog().get_members().len()];
-    for stream in table.get_streams() {
-        let timestamp = &mut timestamps[usize::from(stream.descriptor.stream.get_origin().0)];
-        *timestamp = stream.get_timestamp().max(*timestamp);
-    }
     let describe = |replica: ReplicaId| {
         let member = state.get_catalog().get_member(replica);
-        let timestamp = timestamps[usize::from(replica.0)];
+        let timestamp = table.get_origin_timestamp(replica);
         MemberStatus {
             name: member.name.clone(),
             region: member.region.clone(),

@@ -142,7 +142,12 @@ impl Origin {
         self.abandon_stream();
         let known = view.table.list_active_streams().map(|state| state.descriptor.generation).max().unwrap_or(0);
         let generation = (known.max(minimum_generation) + 1).max(self.active_generation);
-        let stream = StreamId::new(view.replica, random.random_range(1..(1 << 52) - 2));
+        let stream = loop {
+            let stream = StreamId::new(view.replica, random.random_range(1..(1 << 52) - 2));
+            if view.table.is_unused_id(stream) {
+                break stream;
+            }
+        };
         let [first, second] = select_mirrors(view);
         let descriptor = Descriptor { stream, generation, holders: [view.get_identity(), first, second] };
         tracing::debug!(?descriptor, "opened a stream");

@@ -154,7 +154,7 @@ impl ClusterView {
     /// Every replica handles every batch, so the interval bounds the batch headers per second. With several regions it
     /// is at least what leaves the CPU for their frames.
     pub fn get_batch_interval(&self) -> Micros {
-        let cluster_size = self.membership.get_member_regions().len() as u64;
+        let cluster_size = self.membership.get_member_count() as u64;
         let minimum = if self.grids.len() > 1 { 1500 } else { 200 };
         self.settings
             .batch_interval_us

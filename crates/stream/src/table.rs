@@ -250,8 +250,12 @@ impl StreamTable {
         &self.streams
     }
 
+    pub(crate) fn list_active_indexes(&self) -> impl Iterator<Item = usize> {
+        self.active.values().copied()
+    }
+
     pub fn list_active_streams(&self) -> impl Iterator<Item = &StreamState> {
-        self.active.values().map(|&index| &self.streams[index])
+        self.list_active_indexes().map(|index| &self.streams[index])
     }
 
     /// Returns the positions of the streams that are not retired, which imply those of the others.
@@ -775,6 +779,28 @@ mod tests {
                 assert_eq!(table.get_origin_timestamp(ReplicaId(1)), 0);
             }
         }
+    }
+
+    #[test]
+    fn scan_returns_the_table_of_its_start_while_entries_are_applied() {
+        let membership = build_membership();
+        let (mut table, mut random) = (StreamTable::new(&membership, 1), ChaCha8Rng::seed_from_u64(0));
+        let mut apply_entries = |table: &mut StreamTable, entry_count| {
+            for _ in 0..entry_count {
+                table.apply_entry(&draw_entry(table, &mut random, table.get_version()), &membership);
+            }
+        };
+        apply_entries(&mut table, 3500);
+        let mut expected = table.get_streams().to_vec();
+        let (mut scan, mut streams) = crate::TableScan::begin(&table);
+        assert!(scan.get_step_count() == 2 && streams.len() < expected.len() / 2);
+        apply_entries(&mut table, 500);
+        while let Some(retired) = scan.read_step(&table) {
+            streams.extend(retired.into_iter().cloned());
+        }
+        streams.sort_by_key(StreamState::get_position);
+        expected.sort_by_key(StreamState::get_position);
+        assert_eq!(streams, expected);
     }
 
     #[test]

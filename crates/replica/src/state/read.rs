@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use latchdb_command::{Answer, CommandError, Frontier, PackedQueries, PackedUpdates, SessionToken};
 use latchdb_repair::SnapshotPosition;
-use latchdb_store::{Epoch, ScanId, SnapshotStep, WatchId};
+use latchdb_store::{Epoch, ScanId, SnapshotStep, Store, WatchId};
+use latchdb_stream::TableScan;
 
 use super::ReplicatedState;
 
@@ -71,19 +72,21 @@ impl ReplicatedState {
 
     /// Starts a scan of the keys that changed in or after the epoch `since`, and returns it with its position.
     pub fn begin_snapshot(&mut self, since: Epoch) -> (ScanId, SnapshotPosition) {
-        let position = self.build_snapshot_position();
-        (self.store.begin_snapshot(since), position)
+        let position =
+            SnapshotPosition { streams: self.get_table().get_streams().to_vec(), visible: self.get_session_frontier() };
+        (self.get_installed_store().begin_snapshot(since), position)
     }
 
-    /// See `Store::begin_stamped_snapshot`.
-    pub fn begin_stamped_snapshot(&mut self, epochs: Vec<Epoch>) -> (ScanId, SnapshotPosition) {
-        let position = self.build_snapshot_position();
-        (self.store.begin_stamped_snapshot(epochs), position)
+    /// See `Store::begin_stamped_snapshot`. The position lacks the streams that the table scan returns.
+    pub fn begin_stamped_snapshot(&mut self, epochs: Vec<Epoch>) -> (ScanId, SnapshotPosition, TableScan) {
+        let (table_scan, streams) = TableScan::begin(self.get_table());
+        let position = SnapshotPosition { streams, visible: self.get_session_frontier() };
+        (self.get_installed_store().begin_stamped_snapshot(epochs), position, table_scan)
     }
 
-    fn build_snapshot_position(&self) -> SnapshotPosition {
+    fn get_installed_store(&mut self) -> &mut Store {
         assert!(!self.is_installing, "a snapshot started during the installation of a state delta");
-        SnapshotPosition { streams: self.get_table().get_streams().to_vec(), visible: self.get_session_frontier() }
+        &mut self.store
     }
 
     pub fn poll_snapshot(&mut self, scan: ScanId) -> SnapshotStep {

@@ -2,6 +2,7 @@
 
 mod backfill;
 mod broadcast;
+mod closed_streams;
 mod closing;
 mod corruption;
 mod counters;
