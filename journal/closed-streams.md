@@ -1,0 +1,61 @@
+# Closed streams and removed members
+
+## Problem
+
+Every restart and every suspected failure closes a stream, and no replica forgets one. At 30,000, an empty replica took
+half a minute to rejoin. At 400,000, the offer of a state delta exceeded the frame limit, and its source panicked.
+Removed members slowed every write, and the 4,096th replica ever was refused.
+
+All times here are from three replicas on one 32-core machine whose load average was 70 to 140. They show orders of
+magnitude only. The changes were not measured one by one.
+
+## What visited every closed stream
+
+| Work | Now |
+|---|---|
+| Truncation rounds and gossip replies listed all retired streams that a frontier implies | They list those that it does **not** imply, by reference counting from the streams that are not retired |
+| An empty replica fetched each retired stream, and each reply scanned all gaps: quadratic | A reply names the oldest 512 of each region |
+| An audit compared every stream with every disk | It takes 256 of each class of equivalent streams. Finding the classes is still linear while a disk is empty. |
+| A checkpoint copied and encoded the table in one turn | 512 retired streams a step |
+| `STATUS` | One timestamp for each origin |
+
+| 30,000 closed streams, same data, checkpoints every 2 s | `b70c83b` | The first three changes | All, at twice the load average |
+|---|---|---|---|
+| Rejoin of an empty replica, three times | over 30, over 30, 22.4 s | 1.1, 0.9, 0.9 s | 1.0, 1.1, 1.2 s |
+| Write p99 | 175 ms | 21 ms | 72 ms |
+
+Still linear: the request and the offer of a state delta, the start of a backup, a promise by a holder that has lost its
+log, and the walk along the successors of a writer's stream, whose result is cached.
+
+## What failed
+
+The offer has the whole table, 180 bytes a stream, so it passes 64 MiB at about 370,000. It is now dropped with an error
+in the log. Raising the limit to 1 GiB seemed a cheap way to let such a replica rejoin. With 400,000 streams, of which
+370,000 were synthetic, it did not rejoin within 30 s in three attempts: turns took up to 7 s at the receiver and 45 s at the
+source, which copies the table three times and encodes it twice. That was reverted, but a source still does this work before
+the message is dropped. Retired streams should instead travel as chunks of the delta, from the checkpoint's `TableScan`.
+
+## A candidate rule for forgetting, not checked
+
+Each region has a **horizon**, a generation that a batch raises once every stream below it is retired, every member has
+checkpointed that, and no log has a record of one. Streams below it are forgotten. The rule needs all of these:
+
+- A stream ID must show its generation. Otherwise a forgotten stream in an old session token or an old disk's frontier
+  cannot be told from one that has not arrived yet. Stored IDs are random, so they would stay as 16-byte tombstones.
+- Holders refuse appends and ballots below the horizon, and origins admit no such stream. A replica that was cut off can
+  open one there, and commit on it before it counts, so raising the horizon needs a barrier over all members.
+- Each remaining stream keeps the bounds that it inherited, as a root of the counted streams.
+- Genesis streams and lossy `Close` records stay. So does the newest descriptor for each pair of logs, which shows that one
+  has caught up with the other.
+- Writer tables first advance the streams that they name, at a point that is a function of the frontier.
+
+## Removed members
+
+The batch interval was proportional to the replicas ever created, which was the slowdown. Gossip also listed each removed
+replica; it now has at most one range more than there are members.
+
+Stored stream IDs have a 12-bit origin and 52 random bits, so the origin could not simply be widened. Reusing IDs was
+rejected: removals are not ordered with the catalog, and closed streams name their holders for good. Origin 4,095 was never
+issued, so it now introduces a 16-bit origin and 36 random bits. One origin's streams could collide in so few, so an origin
+draws again if its table has the ID. Writer IDs give up 4 of their 51 random bits. The limit is now 65,535, which is 27 years of
+replacing 200 replicas monthly.
