@@ -118,6 +118,20 @@ decoded and encoded every candidate, and its digest was no faster than the trie'
   others, and equal maps would have different encodings.
 - Slots cannot be nested. A map of slot arrays is never full, and a key has one close timestamp.
 
+## Ranking
+
+Inserting each member into a `BTreeSet` gave bounded steps, but missed the cache at every level. A sample sort now
+distributes members into at most 128 ranges, recursively, until a range has at most 2,048, and inline members compare as
+two integers. Only both changes together were measured. Sorted runs without a merge were rejected unbuilt: each `RANK` would
+search 1,200 of them. So were 8-byte hashes as entries, which cost a lookup in the trie for each member of a page.
+
+The first `RANK` of 5 million members over RESP, once at each of three replicas, on 32 cores with a load average of 70 to 110:
+
+| | Time | Slowest concurrent query |
+|---|---|---|
+| `b70c83b` | 9.7, 7.9, 8.2 s | 56, 29, 15 ms |
+| Sample sort | 3.3, 2.3, 1.9 s | 54, 22, 44 ms |
+
 ## Known costs
 
 - In a batch, a million members cost about twice as much per update as a hundred. A single update has nothing to overlap
