@@ -1,4 +1,4 @@
-//! Forwards updates to the home region of their keyspace, and increments to the owner of their writer.
+//! Forwards updates from a learner to an origin, to the home region of their keyspace, or to the owner of their writer.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ pub(crate) const NOT_CONFIRMED: CommandError = CommandError {
 /// A part that its target has answered. It is resolved once its batches are applied here too, so that the
 /// client's next query at this replica sees it.
 struct AnsweredPart {
-    part: Part,
+    sent: SentPart,
     failures: Vec<(u32, CommandError)>,
     frontier: Frontier,
 }
@@ -36,6 +36,8 @@ pub(crate) struct Forwarder {
     sent: BTreeMap<u64, SentPart>,
     answered: Vec<AnsweredPart>,
     last_id: u64,
+    /// The size of the updates in `sent`.
+    sent_bytes: usize,
     /// The highest request ID from each process.
     received: BTreeMap<u64, u64>,
     random: ChaCha8Rng,
@@ -43,7 +45,18 @@ pub(crate) struct Forwarder {
 
 impl Forwarder {
     pub fn new(random: ChaCha8Rng) -> Forwarder {
-        Forwarder { sent: BTreeMap::new(), answered: Vec::new(), last_id: 0, received: BTreeMap::new(), random }
+        Forwarder {
+            sent: BTreeMap::new(),
+            answered: Vec::new(),
+            last_id: 0,
+            sent_bytes: 0,
+            received: BTreeMap::new(),
+            random,
+        }
+    }
+
+    pub fn get_sent_bytes(&self) -> usize {
+        self.sent_bytes
     }
 
     pub fn forward_part(
@@ -78,8 +91,11 @@ impl Forwarder {
         let updates = part.updates.as_bytes().clone();
         let mut after = state.get_table().get_frontier();
         part.after.iter().for_each(|frontier| after.join(frontier));
-        let membership = state.get_membership();
-        after.retain(|stream, _| membership.get_region(stream.get_origin()) == membership.get_region(target));
+        if !state.is_local(target) {
+            let membership = state.get_membership();
+            after.retain(|stream, _| membership.get_region(stream.get_origin()) == membership.get_region(target));
+        }
+        self.sent_bytes += updates.len();
         outbox.send_message(
             state,
             target,
@@ -88,6 +104,7 @@ impl Forwarder {
                 issuer: state.get_issuer(),
                 id: self.last_id,
                 hop_count,
+                kind: part.kind,
                 after,
                 updates,
             },
@@ -102,14 +119,16 @@ impl Forwarder {
     }
 
     pub fn handle_reply(&mut self, id: u64, mut failures: Vec<(u32, CommandError)>, frontier: Frontier) {
-        if let Some(SentPart { part, .. }) = self.sent.remove(&id) {
+        if let Some(sent) = self.sent.remove(&id) {
+            let part = &sent.part;
+            self.sent_bytes -= part.updates.as_bytes().len();
             failures.retain(|failure| failure.0 < part.updates.get_count());
             failures.dedup_by_key(|failure| failure.0);
             // `SEALED` reveals that the key is final, so the session's next query must not read it as pending.
             let reveals_state = failures.len() < part.updates.get_count() as usize
                 || failures.iter().any(|failure| failure.1.code.reveals_state());
             let frontier = if reveals_state { frontier } else { Frontier::default() };
-            self.answered.push(AnsweredPart { part, failures, frontier });
+            self.answered.push(AnsweredPart { sent, failures, frontier });
         }
     }
 
@@ -117,24 +136,24 @@ impl Forwarder {
         let table = state.get_table();
         for answered in self.answered.extract_if(.., |answered| table.dominates(&answered.frontier)).collect::<Vec<_>>()
         {
-            open.resolve_part(state, outbox, &answered.part, answered.failures);
+            open.resolve_part(state, outbox, &answered.sent.part, answered.failures);
         }
     }
 
     pub fn expire_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
-        let now = state.get_time();
-        let is_expired = |part: &Part| now >= part.received_at + REQUEST_TIMEOUT;
-        // The sooner a client retries after the failure of a writer's owner, the sooner it reaches the successor.
-        let has_failed = |&SentPart { target, incarnation, .. }: &SentPart| {
-            let replicator = state.get_replicator();
-            state.is_local(target)
-                && (replicator.is_reachable(target) == Some(false)
-                    || replicator.find_incarnation(target) != incarnation)
+        let (now, replicator) = (state.get_time(), state.get_replicator());
+        // The sooner a client retries after the failure of an origin, the sooner it reaches another.
+        let has_failed = |&SentPart { ref part, target, incarnation }: &SentPart| {
+            now >= part.received_at + REQUEST_TIMEOUT
+                || state.is_local(target)
+                    && (replicator.is_reachable(target) == Some(false)
+                        || replicator.find_incarnation(target) != incarnation)
         };
-        let unanswered = self.sent.extract_if(.., |_, sent| is_expired(&sent.part) || has_failed(sent));
-        let unanswered = Vec::from_iter(unanswered.map(|(_, sent)| sent.part));
-        let unapplied =
-            self.answered.extract_if(.., |answered| is_expired(&answered.part)).map(|answered| answered.part);
-        unanswered.into_iter().chain(unapplied).for_each(|part| open.fail_part(state, outbox, &part, &NOT_CONFIRMED));
+        let mut failed =
+            Vec::from_iter(self.sent.extract_if(.., |_, sent| has_failed(sent)).map(|(_, sent)| sent.part));
+        self.sent_bytes -= failed.iter().map(|part| part.updates.as_bytes().len()).sum::<usize>();
+        let unapplied = self.answered.extract_if(.., |answered| has_failed(&answered.sent));
+        failed.extend(unapplied.map(|answered| answered.sent.part));
+        failed.iter().for_each(|part| open.fail_part(state, outbox, part, &NOT_CONFIRMED));
     }
 }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, ResponseBody, UpdatePacker};
 use latchdb_replication::Micros;
+use serde::{Deserialize, Serialize};
 
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
@@ -25,11 +26,31 @@ pub(crate) enum Requester {
         issuer: u64,
         id: u64,
         hop_count: u8,
+        kind: RequestKind,
     },
     /// An operator request of this replica, which may write to the catalog.
     Operation(RequestId),
     /// An `ImportBaseline` request.
     Baseline(RequestId),
+}
+
+/// What a request may do. A learner passes it on to the origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum RequestKind {
+    Ordinary,
+    Operation,
+    Baseline,
+}
+
+impl Requester {
+    fn get_kind(self) -> RequestKind {
+        match self {
+            Requester::Client(_) => RequestKind::Ordinary,
+            Requester::Peer { kind, .. } => kind,
+            Requester::Operation(_) => RequestKind::Operation,
+            Requester::Baseline(_) => RequestKind::Baseline,
+        }
+    }
 }
 
 struct OpenRequest {
@@ -52,11 +73,14 @@ pub(crate) struct Part {
     excluded: Vec<u32>,
     /// Forwarded updates to sealable keys are deferred until this frontier is applied.
     pub after: Option<Arc<Frontier>>,
-    pub is_privileged: bool,
-    pub is_baseline: bool,
+    pub kind: RequestKind,
 }
 
 impl Part {
+    pub fn is_privileged(&self) -> bool {
+        self.kind == RequestKind::Operation
+    }
+
     /// Returns whether this part is the one that the request started as, and not a selection from it.
     pub fn is_original(&self) -> bool {
         self.indexes.is_none()
@@ -127,14 +151,18 @@ impl OpenRequests {
             indexes: None,
             excluded: Vec::new(),
             after: None,
-            is_privileged: matches!(requester, Requester::Operation(_)),
-            is_baseline: matches!(requester, Requester::Baseline(_)),
+            kind: requester.get_kind(),
         }
     }
 
     /// Returns how often the request of `part` has been forwarded.
     pub fn get_hop_count(&self, part: &Part) -> u8 {
         if let Requester::Peer { hop_count, .. } = self.requests[&part.request].requester { hop_count } else { 0 }
+    }
+
+    /// Returns the replica that forwarded the request of `part`.
+    pub fn find_source(&self, part: &Part) -> Option<ReplicaId> {
+        if let Requester::Peer { source, .. } = self.requests[&part.request].requester { Some(source) } else { None }
     }
 
     /// Records the failure of the excluded update at `offset`.
@@ -240,9 +268,10 @@ impl OpenRequests {
                 outbox.send_response(state, id, body);
             }
             Requester::Peer { source, issuer, id, .. } => {
-                // Only batches of this region can contain the updates, but finality can rest on any region's.
+                // Updates from another region have their home here, so only batches of this region can contain them.
+                // Finality, and a learner's redundant update, can rest on any region's.
                 let mut frontier = state.get_visible_frontier();
-                if failures.iter().all(|failure| failure.1.code != ErrorCode::Sealed) {
+                if !state.is_local(source) && failures.iter().all(|failure| failure.1.code != ErrorCode::Sealed) {
                     frontier.retain(|stream, _| state.is_local(stream.get_origin()));
                 }
                 outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });

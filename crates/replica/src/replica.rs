@@ -35,7 +35,7 @@ use crate::settings::Settings;
 use crate::startup::{StartOptions, load_state};
 use crate::state::ReplicatedState;
 use crate::status::{build_status, explain_key};
-use crate::updates::UpdatePipeline;
+use crate::updates::{UpdatePipeline, WriterRequester};
 use crate::wire::PeerMessage;
 
 const CATALOG_REQUEST_INTERVAL: Micros = 50 * MILLISECOND;
@@ -250,7 +250,9 @@ impl Replica {
                 };
             }
             AdminRequest::Explain { key } => explain_key(state, key).map(AdminResponse::Explanation),
-            AdminRequest::CreateWriter => return self.updates.writer_issuer.submit_request(id, state.get_time()),
+            AdminRequest::CreateWriter => {
+                return self.updates.writer_issuer.submit_request(WriterRequester::Client(id), state.get_time());
+            }
             AdminRequest::GetSchema => Ok(AdminResponse::Schema(state.get_store().get_schema().format_toml())),
             AdminRequest::StartRegion => start_region(state),
             AdminRequest::GetJoinCatalog => describe_join(state),
@@ -310,7 +312,7 @@ impl Replica {
             PeerMessage::Delta(message) => {
                 self.deltas.handle_message(&mut RepairHost { state, outbox }, source, message)
             }
-            PeerMessage::Forward { incarnation, issuer, id, hop_count, after, updates } => {
+            PeerMessage::Forward { incarnation, issuer, id, hop_count, kind, after, updates } => {
                 let Ok(updates) = PackedUpdates::parse(updates) else { return };
                 if incarnation != state.get_replicator().get_incarnation() {
                     // The earlier process may have accepted another copy of this message.
@@ -318,7 +320,7 @@ impl Replica {
                     let frontier = Frontier::default();
                     outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
                 } else if self.updates.forwarder.accept_request(issuer, id) {
-                    let requester = Requester::Peer { source, issuer, id, hop_count };
+                    let requester = Requester::Peer { source, issuer, id, hop_count, kind };
                     self.updates.submit_forwarded_request(state, outbox, requester, updates, after);
                 }
             }
@@ -327,6 +329,10 @@ impl Replica {
                     self.updates.forwarder.handle_reply(id, failures, frontier);
                 }
             }
+            PeerMessage::RequestWriter { id } => {
+                self.updates.writer_issuer.submit_request(WriterRequester::Peer { source, id }, state.get_time())
+            }
+            PeerMessage::Writer { id, result } => self.updates.writer_issuer.handle_reply(state, outbox, id, result),
             PeerMessage::BackupLog(message) => self.backups.handle_message(state, outbox, source, message),
             PeerMessage::RequestReport { id, removed } => {
                 self.removals.send_report(state, outbox, source, id, &removed)

@@ -4,7 +4,6 @@ use latchdb_command::admin::{Explanation, MemberStatus, SealBlocker, Status};
 use latchdb_command::{CommandError, RegionId, ReplicaId, Timestamp};
 use latchdb_replication::{MILLISECOND, SECOND};
 use latchdb_store::KeyState;
-use latchdb_stream::Scope;
 
 use crate::state::ReplicatedState;
 
@@ -69,9 +68,6 @@ pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Sta
     let member = state.get_catalog().get_member(state.get_id());
     let statistics = state.get_store().get_statistics();
     let refusal = replicator.find_refusal();
-    let is_region_destroyed = table.get_watermark(Scope::Regional, state.get_region()) == Timestamp::MAX;
-    let is_admitted =
-        replicator.is_admitted(Scope::Global) && (replicator.is_admitted(Scope::Regional) || is_region_destroyed);
     let blocked_timestamp =
         table.get_sealable_timestamp().min(table.get_max_timestamp().saturating_sub(SEAL_BLOCKER_LAG));
 
@@ -81,7 +77,7 @@ pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Sta
         region: member.region.clone(),
         failure_group: member.failure_group.clone(),
         is_serving: replicator.is_serving(),
-        is_ready: refusal.is_none() && is_admitted && !replicator.is_backlogged(),
+        is_ready: refusal.is_none() && replicator.accepts_sealable_updates() && !replicator.is_backlogged(),
         refusal_reason: refusal.map(|refusal| refusal.to_string()),
         restart_blocker: describe_restart_blocker(state),
         redundancy: replicator.get_redundancy(),

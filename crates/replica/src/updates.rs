@@ -1,4 +1,5 @@
-//! Queues update requests, validates them into batches, and follows each batch to its outcome.
+//! Queues update requests, validates them into batches, and follows each batch to its outcome. A learner forwards them
+//! instead, in the order of the queue.
 
 mod writer_issuer;
 mod writer_routing;
@@ -7,7 +8,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, RegionId, StreamId};
+use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, RegionId, ReplicaId, StreamId};
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
 use latchdb_store::{Exception, MemoryPressure, WriterOwner};
 use latchdb_stream::{BatchOutcome, Scope};
@@ -15,9 +16,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use self::writer_issuer::WriterIssuer;
-use self::writer_routing::{IncrementRoute, OWNER_TIMEOUT, route_increments};
+pub(crate) use self::writer_issuer::WriterRequester;
+use self::writer_routing::{IncrementRoute, MAX_HOP_COUNT, OWNER_TIMEOUT, route_increments};
 use crate::forward::Forwarder;
-use crate::open_requests::{OpenRequests, Part, Requester};
+use crate::open_requests::{OpenRequests, Part, RequestKind, Requester};
 use crate::outbox::Outbox;
 use crate::settings::Settings;
 use crate::shedding::OverloadDetector;
@@ -126,7 +128,7 @@ impl UpdatePipeline {
     }
 
     fn admit_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, part: Part) {
-        if self.queue_bytes > self.max_queue_bytes {
+        if self.queue_bytes + self.forwarder.get_sent_bytes() > self.max_queue_bytes {
             self.open.fail_part(
                 state,
                 outbox,
@@ -183,12 +185,15 @@ impl UpdatePipeline {
             self.queue_bytes = 0;
             for part in std::mem::take(&mut self.queue) {
                 // Only a catalog change can give the region a second failure group again.
-                if part.is_privileged && refusal == Refusal::SingleFailureGroup {
+                if part.is_privileged() && refusal == Refusal::SingleFailureGroup {
                     self.enqueue_part(part);
                 } else {
                     self.open.fail_part(state, outbox, &part, &error);
                 }
             }
+        }
+        if let Some(target) = state.get_replicator().find_forwarding_target() {
+            return self.forward_queued_parts(state, outbox, target);
         }
         if self.overload.is_queue_saturated(state.get_time()) {
             self.shed_queued_parts(state, outbox);
@@ -196,6 +201,16 @@ impl UpdatePipeline {
         if self.get_append_time(state).is_some_and(|time| time <= state.get_time()) {
             self.append_batch(state, outbox);
             self.overload.record_queue(state.get_time(), self.queue.is_empty());
+        }
+    }
+
+    fn forward_queued_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, target: ReplicaId) {
+        while let Some(part) = self.dequeue_part(|_| true) {
+            if self.open.get_hop_count(&part) < MAX_HOP_COUNT {
+                self.forwarder.send_part(state, outbox, &self.open, part, target);
+            } else {
+                self.open.fail_part(state, outbox, &part, &describe_refusal(Refusal::NoOrigin));
+            }
         }
     }
 
@@ -241,7 +256,7 @@ impl UpdatePipeline {
                     // A forced close also commits batches that only the surviving failure group stores.
                     let is_single_copy = state.get_replicator().has_single_failure_group();
                     for part in self.pending.remove(index).parts {
-                        if is_single_copy && !part.is_privileged {
+                        if is_single_copy && !part.is_privileged() {
                             self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS);
                         } else {
                             self.open.resolve_part(state, outbox, &part, []);
@@ -270,8 +285,8 @@ impl UpdatePipeline {
                 update_count += part.updates.get_count();
                 let permissions = UpdatePermissions {
                     memory_pressure: self.memory_pressure,
-                    is_privileged: part.is_privileged,
-                    is_baseline: part.is_baseline,
+                    is_privileged: part.is_privileged(),
+                    is_baseline: part.kind == RequestKind::Baseline,
                 };
                 validated.push((batch.add_updates(&part.updates, permissions, part.after.as_deref()), part));
             }
@@ -319,7 +334,7 @@ impl UpdatePipeline {
             self.open.block_part(blocked);
         }
         for (owner, offsets) in offsets_by_owner {
-            match route_increments(state, owner, self.open.get_hop_count(part)) {
+            match route_increments(state, owner, &self.open, part) {
                 IncrementRoute::Forward(target) => {
                     let selected = self.open.select_updates(part, &offsets);
                     self.forwarder.send_part(state, outbox, &self.open, selected, target);
@@ -368,10 +383,13 @@ impl UpdatePipeline {
         for part in self.deferred.extract_if(.., |part| now >= part.received_at + timeout) {
             self.open.fail_part(state, outbox, &part, &error);
         }
+        let is_cut_off = !self.pending.is_empty() && !state.get_replicator().is_mirror_available();
         for batch in &mut self.pending {
             batch
                 .parts
-                .extract_if(.., |part| now >= part.received_at + REQUEST_TIMEOUT)
+                .extract_if(.., |part| {
+                    now >= part.received_at + REQUEST_TIMEOUT || (is_cut_off && !part.is_privileged())
+                })
                 .for_each(|part| self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS));
         }
         self.pending.retain(|batch| !batch.parts.is_empty());
@@ -392,7 +410,8 @@ impl UpdatePipeline {
         let timeout = if self.overload.is_queue_saturated(now) { self.overload_timeout } else { QUEUE_TIMEOUT };
         let error = CommandError::new(ErrorCode::Overloaded, "the update waited too long for a batch");
         let is_expired = |part: &mut Part| {
-            now >= part.received_at + if part.is_original() && !part.is_privileged { timeout } else { REQUEST_TIMEOUT }
+            now >= part.received_at
+                + if part.is_original() && !part.is_privileged() { timeout } else { REQUEST_TIMEOUT }
         };
         while let Some(part) = self.dequeue_part(is_expired) {
             self.open.fail_part(state, outbox, &part, &error);

@@ -1,7 +1,7 @@
 //! The encoding of peer messages. The transport adds framing, checksums and the wire version.
 
 use bytes::Bytes;
-use latchdb_command::{CommandError, Frontier, ReplicaId, StreamId};
+use latchdb_command::{CommandError, Frontier, ReplicaId, StreamId, WriterId};
 use latchdb_repair::DeltaMessage;
 use latchdb_replication::{Lane, Message};
 use latchdb_stream::{Batch, Descriptor};
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::CatalogChange;
 use crate::disk_losses::UnverifiedLoss;
+use crate::open_requests::RequestKind;
 
 /// The maximum size of a peer message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -31,7 +32,7 @@ pub(crate) enum PeerMessage {
         previous_version: u32,
         changes: Vec<CatalogChange>,
     },
-    /// Packed updates for the process `incarnation`, which is in their home region or owns their writer. `id` increases
+    /// Packed updates for the process `incarnation`, which is an origin or is in their home region. `id` increases
     /// within the process `issuer`.
     Forward {
         incarnation: u64,
@@ -39,7 +40,9 @@ pub(crate) enum PeerMessage {
         id: u64,
         /// How often the updates have been forwarded, this time included.
         hop_count: u8,
-        /// What the sender has applied of the receiver's region. It may have closed a key that these updates change.
+        kind: RequestKind,
+        /// What the sender has applied, and of that only the receiver's region if it is another. It may have closed a key
+        /// that these updates change.
         after: Frontier,
         updates: Bytes,
     },
@@ -49,6 +52,14 @@ pub(crate) enum PeerMessage {
         id: u64,
         failures: Vec<(u32, CommandError)>,
         frontier: Frontier,
+    },
+    /// A learner's `WRITER` request.
+    RequestWriter {
+        id: u64,
+    },
+    Writer {
+        id: u64,
+        result: Result<WriterId, CommandError>,
     },
     Delta(DeltaMessage),
     BackupLog(LogMessage),

@@ -254,6 +254,10 @@ fn are_two_logs_missing(view: &ClusterView, descriptor: &Descriptor) -> bool {
     descriptor.list_known_holders().filter(is_log_missing).count() >= 2
 }
 
+fn is_known_learner(view: &ClusterView, replica: ReplicaId) -> bool {
+    view.get_live_status(replica).is_some_and(|status| !status.role.is_origin)
+}
+
 fn send_request(view: &ClusterView, outbox: &mut Outbox, proposal: &Proposal) {
     let (destinations, request) = proposal.build_request(&view.membership);
     outbox.multicast_message(destinations, Message::Request(request));
@@ -286,11 +290,17 @@ impl Candidate {
             let delay = SECOND + PROPOSER_STAGGER * u64::from(view.replica.0 % 16);
             return (is_orphaned && is_eligible).then_some((CloseReason::OriginRemoved, delay));
         };
-        let stagger = PROPOSER_STAGGER * rank.saturating_sub(1) as u64;
-        if descriptor.is_genesis() || rank == 0 {
-            let reason = if descriptor.is_genesis() { CloseReason::Genesis } else { CloseReason::Abandoned };
-            return Some((reason, PROPOSER_STAGGER * rank as u64));
+        if descriptor.is_genesis() {
+            return Some((CloseReason::Genesis, PROPOSER_STAGGER * rank as u64));
         }
+        // A learner must open a stream to name a successor, and give it up again, so origins propose first.
+        let is_learner = !view.status.role.is_origin;
+        if rank == 0 {
+            return Some((CloseReason::Abandoned, if is_learner { 2 * COMPETITOR_TIMEOUT } else { 0 }));
+        }
+        let other_mirror = descriptor.holders[3 - rank].replica;
+        let is_first = (is_learner, rank) < (is_known_learner(view, other_mirror), 3 - rank);
+        let stagger = if is_first { 0 } else { PROPOSER_STAGGER };
         if !view.membership.is_member(stream_origin.replica) {
             return Some((CloseReason::OriginRemoved, stagger));
         }
@@ -311,7 +321,7 @@ impl Candidate {
             Some(status) if is_confirmed && status.active_generation > descriptor.generation => {
                 return Some((
                     CloseReason::Abandoned,
-                    stagger + if status.is_leaving { 0 } else { COMPETITOR_TIMEOUT },
+                    stagger + if status.is_leaving || !status.role.is_origin { 0 } else { COMPETITOR_TIMEOUT },
                 ));
             }
             _ => {}

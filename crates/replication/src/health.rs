@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::role::RoleStatus;
 
 /// More than a hub's tick, so that the other hub's frames always come first.
 const SLOW_ROUND_TRIP: Micros = 20 * MILLISECOND;
@@ -43,6 +44,7 @@ pub struct PeerStatus {
     pub health: Health,
     /// Whether it has verified two copies of what it has applied from its region.
     pub has_two_copies: bool,
+    pub role: RoleStatus,
 }
 
 #[derive(Default)]

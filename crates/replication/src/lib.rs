@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `replicator` | Owns the other parts, and routes inputs to them |
 //! | `view`, `outbox` | What every part reads, and where it puts messages and log records |
+//! | `role` | Decides whether this replica owns a stream, or forwards updates to one that does |
 //! | `origin`, `mirrors` | Opens this replica's stream, and sends its batches to the mirrors that it has chosen |
 //! | `closer` | Decides when a stream must end, and proposes its `Close` |
 //! | `broadcast`, `hub`, `send_window` | Sends committed entries to every replica, through two hubs |
@@ -46,6 +47,7 @@ mod redundancy;
 mod refill;
 mod repair;
 mod replicator;
+mod role;
 mod send_window;
 mod settings;
 mod truncation;

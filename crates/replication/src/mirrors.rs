@@ -3,6 +3,7 @@
 use latchdb_command::ReplicaId;
 use latchdb_stream::Holder;
 
+use crate::role::is_working_origin;
 use crate::view::ClusterView;
 
 /// Compares two pairs of mirrors. Greater is better.
@@ -33,13 +34,14 @@ pub(crate) fn can_mirror(view: &ClusterView, holder: Holder) -> bool {
 /// Selects two mirrors in two other failure groups, working ones if possible.
 ///
 /// The replicas that have the same index in three groups prefer each other. With such triples, few pairs of failures
-/// hit two holders of one stream.
+/// hit two holders of one stream. Origins go before learners, which would need a new stream to propose a `Close`.
 pub(crate) fn select_mirrors(view: &ClusterView) -> [Holder; 2] {
     let mut groups = view.membership.list_failure_groups(view.region);
     let own_group = groups.iter().position(|group| group.contains(&view.replica)).unwrap_or(0);
     groups.rotate_left(own_group);
     let own_index =
         groups.first().and_then(|group| group.iter().position(|&member| member == view.replica)).unwrap_or(0);
+    let is_overdue = |holder: Holder| view.detector.is_overdue(holder.replica, view.now);
     let select_from_group = |group: &Vec<ReplicaId>| {
         let candidates = group.iter().cycle().skip(own_index % group.len()).take(group.len());
         let processes = candidates.filter_map(|&replica| {
@@ -50,12 +52,13 @@ pub(crate) fn select_mirrors(view: &ClusterView) -> [Holder; 2] {
         let replica = group[own_index % group.len()];
         let unreachable = Holder { replica, incarnation: view.detector.get_last_incarnation(replica) };
         // A process whose log is full still counts in a quorum of two, and mirrors again once it has truncated.
-        processes
-            .min_by_key(|&process| (!can_mirror(view, process), view.detector.is_overdue(process.replica, view.now)))
-            .unwrap_or(unreachable)
+        let rank_process = |&process: &Holder| {
+            (!can_mirror(view, process), is_overdue(process), !is_working_origin(view, process.replica))
+        };
+        processes.min_by_key(rank_process).unwrap_or(unreachable)
     };
     let mut mirrors: Vec<Holder> = groups.iter().skip(1).map(select_from_group).collect();
-    mirrors.sort_by_key(|&mirror| (!can_mirror(view, mirror), !view.is_running(mirror)));
+    mirrors.sort_by_key(|&mirror| (!can_mirror(view, mirror), !view.is_running(mirror), is_overdue(mirror)));
     // While a destroyed failure group has no replacement, a removed member stands in for it.
     let founders = view.membership.get_founders(view.region).iter();
     let removed = founders.filter(|&&founder| !view.membership.is_member(founder));

@@ -122,6 +122,11 @@ impl Origin {
         self.get_stream().is_some_and(OwnStream::is_unmirrored)
     }
 
+    /// Whether the first batch of the current stream is committed.
+    pub fn is_established(&self) -> bool {
+        self.get_stream().is_some_and(|stream| stream.get_committed_sequence() > 0)
+    }
+
     pub fn has_uncommitted_batches(&self) -> bool {
         self.get_stream().is_some_and(|stream| !stream.get_uncommitted_batches().is_empty())
     }
@@ -181,7 +186,7 @@ impl Origin {
         {
             self.abandon_stream();
         }
-        if !view.status.can_vote || view.status.is_leaving {
+        if !view.status.can_vote || view.status.is_leaving || !(view.status.role.is_origin || self.current.is_some()) {
             return None;
         }
         if view.membership.has_single_failure_group(view.replica) {

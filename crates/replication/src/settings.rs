@@ -1,5 +1,7 @@
 //! Intervals and limits of the replication protocol. No guarantee but convergence time depends on them.
 
+use std::num::NonZeroUsize;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +26,8 @@ pub struct ReplicationSettings {
     /// A replica that is behind by more than this on one region's streams requests a state delta. By default it
     /// grows with the number of keys.
     pub state_delta_threshold_bytes: Option<u64>,
+    /// How many replicas of each failure group own streams. In a region of at most three times as many, all do.
+    pub origins_per_failure_group: NonZeroUsize,
     /// The size of the untruncated log. An origin refuses updates when its own batches fill a third of it.
     pub log_limit_bytes: usize,
     /// What a minority of a region may write while it is cut off, since the majority must replay all of it.
@@ -43,6 +47,7 @@ impl Default for ReplicationSettings {
             cache_bytes_per_region: 96 << 20,
             inbox_bytes: 512 << 20,
             state_delta_threshold_bytes: None,
+            origins_per_failure_group: const { NonZeroUsize::new(2).unwrap() },
             log_limit_bytes: 2 << 30,
             minority_backlog_bytes: 32 << 20,
         }

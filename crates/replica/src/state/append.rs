@@ -4,7 +4,7 @@
 //! watermark could pass the close timestamp of a key that the batch still changes.
 
 use bytes::Bytes;
-use latchdb_command::{Frontier, PackedUpdates, RegionId, StreamId, WriterId};
+use latchdb_command::{ErrorCode, Frontier, PackedUpdates, RegionId, StreamId, WriterId};
 use latchdb_replication::Replicator;
 use latchdb_store::{DeltaBuilder, Exception, MemoryPressure, OriginContext, Store, StreamSuccession};
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
@@ -67,7 +67,7 @@ impl OpenBatch<'_> {
         self.payload.get_size()
     }
 
-    /// Defers the updates to sealable keys until `after` is applied.
+    /// Until `after` is applied, defers the updates to sealable keys, and those to events that have not fired here.
     pub fn add_updates(
         &mut self,
         updates: &PackedUpdates,
@@ -76,11 +76,17 @@ impl OpenBatch<'_> {
     ) -> Validation {
         let UpdatePermissions { memory_pressure, is_privileged, is_baseline } = permissions;
         let mut context = OriginContext { memory_pressure, is_privileged, is_baseline, ..self.context };
-        if after.is_some_and(|frontier| !self.table.dominates(frontier)) {
+        let is_behind_sender = after.is_some_and(|frontier| !self.table.dominates(frontier));
+        if is_behind_sender {
             (context.is_admitted_globally, context.is_admitted_regionally) = (false, false);
         }
         let mut exceptions = Vec::new();
         let depends_on_batch = self.store.prepare_updates(updates, &context, self.payload, &mut exceptions);
+        for (_, exception) in exceptions.iter_mut().filter(|_| is_behind_sender) {
+            if matches!(exception, Exception::Rejected(error) if error.code == ErrorCode::Lagging) {
+                *exception = Exception::Deferred;
+            }
+        }
         self.is_needed |= depends_on_batch;
         Validation { exceptions, depends_on_batch }
     }

@@ -2,12 +2,13 @@
 //!
 //! A writer ID is random, and is returned only once the batch that registers it is applied. Whichever replica comes to
 //! own the writer can therefore tell it from an invented one, and knows that its unlogged dots have not counted.
+//! A learner asks its origin for one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::admin::AdminResponse;
-use latchdb_command::{CommandError, ErrorCode, StreamId, WriterId};
-use latchdb_replication::Micros;
+use latchdb_command::{CommandError, ErrorCode, ReplicaId, StreamId, WriterId};
+use latchdb_replication::{Micros, Refusal};
 use latchdb_stream::BatchOutcome;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -16,6 +17,7 @@ use crate::interface::RequestId;
 use crate::outbox::Outbox;
 use crate::state::{OpenBatch, ReplicatedState};
 use crate::timing::REQUEST_TIMEOUT;
+use crate::wire::PeerMessage;
 
 /// The writers of one batch are forgotten together, so this is a small part of the smallest writer table.
 const MAX_BATCH_WRITER_COUNT: usize = 256;
@@ -30,20 +32,46 @@ struct WriterBatch {
     unissued_ids: Vec<WriterId>,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum WriterRequester {
+    Client(RequestId),
+    Peer { source: ReplicaId, id: u64 },
+}
+
+struct ForwardedRequest {
+    client_id: RequestId,
+    deadline: Micros,
+    target: ReplicaId,
+}
+
 pub(crate) struct WriterIssuer {
     /// The unanswered requests, with their deadlines.
-    requests: VecDeque<(RequestId, Micros)>,
+    requests: VecDeque<(WriterRequester, Micros)>,
+    /// By a random ID, so that no reply to an earlier process answers one.
+    forwarded: BTreeMap<u64, ForwardedRequest>,
     last_batch: Option<WriterBatch>,
     random: ChaCha8Rng,
 }
 
 impl WriterIssuer {
     pub fn new(random: ChaCha8Rng) -> WriterIssuer {
-        WriterIssuer { requests: VecDeque::new(), last_batch: None, random }
+        WriterIssuer { requests: VecDeque::new(), forwarded: BTreeMap::new(), last_batch: None, random }
     }
 
-    pub fn submit_request(&mut self, id: RequestId, now: Micros) {
-        self.requests.push_back((id, now + REQUEST_TIMEOUT));
+    pub fn submit_request(&mut self, requester: WriterRequester, now: Micros) {
+        self.requests.push_back((requester, now + REQUEST_TIMEOUT));
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        id: u64,
+        result: Result<WriterId, CommandError>,
+    ) {
+        if let Some(request) = self.forwarded.remove(&id) {
+            send_result(state, outbox, WriterRequester::Client(request.client_id), result);
+        }
     }
 
     /// Whether requests are waiting for `register_writers`.
@@ -70,27 +98,66 @@ impl WriterIssuer {
     }
 
     pub fn answer_requests(&mut self, state: &ReplicatedState, outbox: &mut Outbox) {
-        if self.requests.is_empty() {
+        if self.requests.is_empty() && self.forwarded.is_empty() {
             return;
         }
         let (now, replicator) = (state.get_time(), state.get_replicator());
+        let target = replicator.find_forwarding_target();
+        // A writer that is never used costs nothing, so a request is simply repeated at the next origin.
+        for (_, request) in self.forwarded.extract_if(.., |_, sent| Some(sent.target) != target || now >= sent.deadline)
+        {
+            let index = self.requests.partition_point(|queued| queued.1 <= request.deadline);
+            self.requests.insert(index, (WriterRequester::Client(request.client_id), request.deadline));
+        }
         self.last_batch.take_if(|batch| now >= batch.expires_at || replicator.get_own_stream() != Some(batch.stream));
         if let Some(batch) = &mut self.last_batch
             && state.get_table().get_batch_outcome(batch.stream, batch.sequence) == BatchOutcome::Applied
         {
-            let member = state.get_catalog().get_member(state.get_id());
             let count = self.requests.len().min(batch.unissued_ids.len());
-            for ((id, _), writer_id) in self.requests.drain(..count).zip(batch.unissued_ids.drain(..count)) {
-                let (writer_id, region, replica) =
-                    (writer_id.0.to_string(), member.region.clone(), member.name.clone());
-                outbox.send_admin_response(id, Ok(AdminResponse::Writer { writer_id, region, replica }));
+            for ((requester, _), writer_id) in self.requests.drain(..count).zip(batch.unissued_ids.drain(..count)) {
+                send_result(state, outbox, requester, Ok(writer_id));
             }
         }
         let refusal = replicator.find_refusal();
-        while let Some((id, _)) = self.requests.pop_front_if(|request| refusal.is_some() || now >= request.1) {
+        while let Some((requester, _)) = self.requests.pop_front_if(|request| refusal.is_some() || now >= request.1) {
             let reason =
                 refusal.map_or("no new writer has reached two disks".to_owned(), |refusal| refusal.to_string());
-            outbox.send_admin_response(id, Err(CommandError::new(ErrorCode::Refused, reason)));
+            send_result(state, outbox, requester, Err(CommandError::new(ErrorCode::Refused, reason)));
+        }
+        if let Some(target) = target {
+            self.forward_requests(state, outbox, target);
+        }
+    }
+
+    fn forward_requests(&mut self, state: &ReplicatedState, outbox: &mut Outbox, target: ReplicaId) {
+        for (requester, deadline) in self.requests.drain(..) {
+            if let WriterRequester::Client(client_id) = requester {
+                let id = self.random.random();
+                self.forwarded.insert(id, ForwardedRequest { client_id, deadline, target });
+                outbox.send_message(state, target, PeerMessage::RequestWriter { id });
+            } else {
+                send_result(state, outbox, requester, Err(super::describe_refusal(Refusal::NoOrigin)));
+            }
+        }
+    }
+}
+
+fn send_result(
+    state: &ReplicatedState,
+    outbox: &mut Outbox,
+    requester: WriterRequester,
+    result: Result<WriterId, CommandError>,
+) {
+    match requester {
+        WriterRequester::Peer { source, id } => outbox.send_message(state, source, PeerMessage::Writer { id, result }),
+        WriterRequester::Client(id) => {
+            let member = state.get_catalog().get_member(state.get_id());
+            let build_response = |writer_id: WriterId| AdminResponse::Writer {
+                writer_id: writer_id.0.to_string(),
+                region: member.region.clone(),
+                replica: member.name.clone(),
+            };
+            outbox.send_admin_response(id, result.map(build_response));
         }
     }
 }

@@ -4,13 +4,15 @@ use latchdb_command::{CommandError, ErrorCode, ReplicaId};
 use latchdb_replication::Micros;
 use latchdb_store::WriterOwner;
 
+use crate::open_requests::{OpenRequests, Part};
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
 
 /// Longer than the close of a failed origin's stream takes, and short enough for a forwarder to get the reply.
 pub(crate) const OWNER_TIMEOUT: Micros = REQUEST_TIMEOUT / 2;
-/// To the home region, to the issuer, and to the owner. While replicas disagree about a `Close`, more could be a cycle.
-const MAX_HOP_COUNT: u8 = 3;
+/// To the home region, to the issuer and to the owner, each after a hop from a learner to its origin. While replicas
+/// disagree about a `Close` or a role, more could be a cycle.
+pub(crate) const MAX_HOP_COUNT: u8 = 6;
 
 pub(crate) enum IncrementRoute {
     Forward(ReplicaId),
@@ -19,9 +21,13 @@ pub(crate) enum IncrementRoute {
     Fail(CommandError),
 }
 
-/// `hop_count` is the number of times that the increments have been forwarded.
-pub(crate) fn route_increments(state: &ReplicatedState, owner: WriterOwner, hop_count: u8) -> IncrementRoute {
-    let replicator = state.get_replicator();
+pub(crate) fn route_increments(
+    state: &ReplicatedState,
+    owner: WriterOwner,
+    open: &OpenRequests,
+    part: &Part,
+) -> IncrementRoute {
+    let (replicator, source) = (state.get_replicator(), open.find_source(part));
     let target = match owner {
         WriterOwner::UnappliedBatch => {
             let message = "an increment with this dot has not reached two disks yet; retry the same update";
@@ -33,16 +39,21 @@ pub(crate) fn route_increments(state: &ReplicatedState, owner: WriterOwner, hop_
                            earlier one may have counted; use WRITER for new increments";
             let error = CommandError::new(ErrorCode::Expired, message);
             let is_peer = issuer != state.get_id() && replicator.get_membership().is_member(issuer);
+            // An issuer that has become a learner forwards the increments, with every stream that it has had.
+            let is_from_issuer =
+                source == Some(issuer) && part.after.as_ref().is_some_and(|after| state.get_table().dominates(after));
             if is_peer && !state.is_local(issuer) {
                 // An increment that is forwarded to its home region can overtake the registration of its writer.
                 return IncrementRoute::Wait(error);
-            } else if !is_peer && !has_unclosed_stream(state, issuer) {
+            } else if (!is_peer || is_from_issuer) && !has_unclosed_stream(state, issuer) {
                 return IncrementRoute::Fail(error);
             }
             issuer
         }
     };
-    if target != state.get_id() && hop_count < MAX_HOP_COUNT && replicator.is_reachable(target) == Some(true) {
+    // A learner would return the increments. Its writers pass on with the `Close` of its last stream.
+    let is_cycle = target == state.get_id() || (source == Some(target) && !replicator.is_working_origin(target));
+    if !is_cycle && open.get_hop_count(part) < MAX_HOP_COUNT && replicator.is_reachable(target) == Some(true) {
         return IncrementRoute::Forward(target);
     }
     let message = format!(

@@ -1,7 +1,7 @@
 //! Decides whether this replica may accept updates, and appends their batches.
 
 use bytes::Bytes;
-use latchdb_command::StreamId;
+use latchdb_command::{StreamId, Timestamp};
 use latchdb_stream::{Descriptor, Scope};
 
 use super::Replicator;
@@ -23,6 +23,8 @@ pub enum Refusal {
     RegionNotStarted,
     #[error("no replica in another failure group of this region is reachable")]
     NoMirror,
+    #[error("no origin of this region is available, and this replica has not become one yet")]
+    NoOrigin,
     #[error("this region has only one failure group left; add replicas in other failure groups")]
     SingleFailureGroup,
     #[error("this replica reaches only a minority of its region, which has written minority_backlog_bytes")]
@@ -46,28 +48,42 @@ impl Replicator {
         self.held.permit_genesis_vote();
     }
 
-    /// Returns why no batch with updates may be appended, if that is so.
+    /// Returns why updates may be neither appended nor forwarded, if that is so.
     pub fn find_refusal(&self) -> Option<Refusal> {
-        let view = &self.view;
+        if let Some(refusal) = self.find_local_refusal() {
+            Some(refusal)
+        } else if self.find_forwarding_target().is_some() {
+            None
+        } else if self.is_forwarding() && self.view.status.role.is_eligible {
+            Some(Refusal::NoOrigin)
+        } else if self.origin.is_unmirrored() {
+            Some(Refusal::SingleFailureGroup)
+        } else if !self.origin.has_mirror(&self.view) {
+            Some(Refusal::NoMirror)
+        } else if self.is_minority_backlog_full() {
+            Some(Refusal::MinorityBacklog)
+        } else {
+            self.is_own_log_full().then_some(Refusal::LogFull)
+        }
+    }
+
+    /// Returns the refusal that holds in either role, if any.
+    pub(super) fn find_local_refusal(&self) -> Option<Refusal> {
         if !self.disk.is_log_working() {
             Some(Refusal::LogFailed)
-        } else if view.status.is_leaving {
+        } else if self.view.status.is_leaving {
             Some(Refusal::Leaving)
         } else if !self.catch_up.is_serving() || self.is_own_region_paused() {
             Some(Refusal::CatchingUp)
         } else if self.find_open_genesis().is_some_and(|genesis| !self.held.is_acceptor(&genesis, false)) {
             Some(Refusal::RegionNotStarted)
-        } else if self.origin.is_unmirrored() {
-            Some(Refusal::SingleFailureGroup)
-        } else if !self.origin.has_mirror(view) {
-            Some(Refusal::NoMirror)
-        } else if self.is_minority_backlog_full() {
-            Some(Refusal::MinorityBacklog)
-        } else if self.held.get_byte_count(|origin| origin == view.replica) > view.settings.log_limit_bytes / 3 {
-            Some(Refusal::LogFull)
         } else {
             None
         }
+    }
+
+    pub(super) fn is_own_log_full(&self) -> bool {
+        self.held.get_byte_count(|origin| origin == self.view.replica) > self.view.settings.log_limit_bytes / 3
     }
 
     pub(super) fn get_own_region_bytes(&self) -> u64 {
@@ -82,6 +98,18 @@ impl Replicator {
     /// Whether the next batch may carry updates to the sealable keys of `scope`.
     pub fn is_admitted(&self, scope: Scope) -> bool {
         self.origin.get_stream().is_some_and(|own| own.is_admitted(&self.view.table, scope))
+    }
+
+    /// Whether the next batch may carry updates to every sealable key that can still change.
+    pub(super) fn is_fully_admitted(&self) -> bool {
+        let is_region_destroyed = self.view.get_watermark(Scope::Regional) == Timestamp::MAX;
+        self.is_admitted(Scope::Global) && (self.is_admitted(Scope::Regional) || is_region_destroyed)
+    }
+
+    /// Whether this replica, or the origin to which it forwards, may append updates to sealable keys.
+    pub fn accepts_sealable_updates(&self) -> bool {
+        let target_status = self.find_forwarding_target().and_then(|target| self.view.get_live_status(target));
+        target_status.map_or_else(|| self.is_fully_admitted(), |status| status.role.is_admitted)
     }
 
     /// Whether this replica has announced a watermark that it has not reached, and therefore accepts no sealable update.
@@ -110,10 +138,9 @@ impl Replicator {
     /// The first batch of a stream is an empty heartbeat. Its commit makes the stream known to a mirror, and the mirror's
     /// catalog to the origin, before any update is validated. A barrier on the catalog relies on that.
     pub fn get_append_time(&self) -> Option<Micros> {
-        let is_established = self.origin.get_stream()?.get_committed_sequence() > 0;
         self.origin
             .get_append_time(&self.view)
-            .filter(|_| is_established && !self.broadcaster.is_window_full(&self.view))
+            .filter(|_| self.origin.is_established() && !self.broadcaster.is_window_full(&self.view))
     }
 
     /// Appends `payload`, which was validated with no call to `apply_entries` or `adopt_streams` since. Returns the

@@ -8,6 +8,7 @@ mod copies;
 mod durability;
 mod holding;
 mod messages;
+mod roles;
 mod shutdown;
 mod state_delta;
 mod timers;
@@ -36,6 +37,7 @@ use crate::prober::Prober;
 use crate::redundancy::RedundancyMonitor;
 use crate::refill::LogRefiller;
 use crate::repair::Repairer;
+use crate::role::{RoleSelector, RoleStatus};
 use crate::settings::ReplicationSettings;
 use crate::truncation::Truncator;
 use crate::view::{ClusterView, Random};
@@ -68,6 +70,7 @@ pub struct Replicator {
     random: Random,
     disk: DiskState,
     prober: Prober,
+    roles: RoleSelector,
     origin: Origin,
     held: HeldStreams,
     closer: Closer,
@@ -110,6 +113,7 @@ impl Replicator {
                 round_trip_us: 0,
                 health: Health::Normal,
                 has_two_copies: false,
+                role: RoleStatus::default(),
             },
             settings: options.settings,
             table: StreamTable::new(&options.membership, options.initial_region_count),
@@ -128,6 +132,7 @@ impl Replicator {
             random,
             disk: DiskState::default(),
             prober: Prober::default(),
+            roles: RoleSelector::default(),
             origin: Origin::new(HybridClock::new(options.wall_clock, now)),
             held: HeldStreams::new(options.may_vote_on_genesis),
             closer: Closer::default(),

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
 use latchdb_command::admin::Redundancy;
-use latchdb_stream::Descriptor;
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
@@ -12,7 +11,7 @@ use crate::message::Message;
 /// A longer interval between two timer runs means that this process was paused.
 const STALL_THRESHOLD: Micros = 300 * MILLISECOND;
 /// Spreads retirements so that a region writes about one every two seconds.
-const RETIREMENT_INTERVAL_PER_MEMBER: Micros = 500 * MILLISECOND;
+const RETIREMENT_INTERVAL_PER_STREAM: Micros = 500 * MILLISECOND;
 
 impl Replicator {
     fn get_heartbeat_time(&self) -> Option<Micros> {
@@ -52,6 +51,7 @@ impl Replicator {
         self.next_timer_at = now + self.view.settings.timer_interval_ms * MILLISECOND;
         self.disk.retry_log(now, &mut self.outbox);
         self.update_write_limits();
+        self.update_role();
         let relays = self.broadcaster.list_remote_peers(&self.view);
         self.send_probes(&relays);
         self.view.local_stream_count = self.view.table.list_open_streams(self.view.region).count();
@@ -92,7 +92,7 @@ impl Replicator {
     }
 
     fn send_probes(&mut self, relays: &[ReplicaId]) {
-        let partners: Vec<ReplicaId> = self.closer.list_open_streams().flat_map(Descriptor::list_replicas).collect();
+        let partners = self.list_probe_partners();
         let neighbors = Vec::from_iter(self.broadcaster.list_neighbors());
         let plan = self.prober.plan_probes(&self.view, &partners, &neighbors, relays);
         let (now, detector) = (self.view.now, &mut self.view.detector);
@@ -121,8 +121,8 @@ impl Replicator {
             self.origin.request_admission(view, outbox, random);
         }
         if view.now >= self.next_retirement_at {
-            let member_count = view.membership.get_region_members(view.region).len() as u64;
-            self.next_retirement_at = view.draw_deadline(random, RETIREMENT_INTERVAL_PER_MEMBER * member_count);
+            let stream_count = view.table.list_open_streams(view.region).count().max(1) as u64;
+            self.next_retirement_at = view.draw_deadline(random, RETIREMENT_INTERVAL_PER_STREAM * stream_count);
             self.origin.retire_closed_streams(view);
             self.broadcaster.prune_closed_streams(view);
         }

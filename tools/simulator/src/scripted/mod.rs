@@ -9,5 +9,6 @@ mod counters;
 mod lost_logs;
 mod removal;
 mod repair;
+mod roles;
 mod script;
 mod two_copies;

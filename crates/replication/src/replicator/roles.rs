@@ -1,0 +1,59 @@
+//! Takes and gives up the role of an origin.
+
+use latchdb_command::ReplicaId;
+use latchdb_stream::Descriptor;
+
+use super::Replicator;
+use crate::mirrors::{can_mirror, select_mirrors};
+use crate::role::is_working_origin;
+
+impl Replicator {
+    /// Whether this replica has the role of an origin. A learner may have a stream for a moment, as the successor in a
+    /// `Close` that it has proposed.
+    pub fn is_origin(&self) -> bool {
+        self.view.status.role.is_origin
+    }
+
+    /// Whether `replica` was an origin that accepts updates when it last answered a probe.
+    pub fn is_working_origin(&self, replica: ReplicaId) -> bool {
+        is_working_origin(&self.view, replica)
+    }
+
+    /// Returns the origin to which this replica forwards updates, unless it appends them itself.
+    pub fn find_forwarding_target(&self) -> Option<ReplicaId> {
+        self.roles.get_target().filter(|&target| self.is_forwarding() && self.view.is_live(target))
+    }
+
+    pub(super) fn is_forwarding(&self) -> bool {
+        !self.is_origin() && self.origin.get_stream().is_none()
+    }
+
+    /// Whether the current stream has a mirror, or a new one would.
+    pub fn is_mirror_available(&self) -> bool {
+        let view = &self.view;
+        self.origin.has_mirror(view) || select_mirrors(view).into_iter().any(|mirror| can_mirror(view, mirror))
+    }
+
+    /// Returns the peers that are probed most often.
+    pub(super) fn list_probe_partners(&self) -> Vec<ReplicaId> {
+        let holders = self.closer.list_open_streams().flat_map(Descriptor::list_replicas);
+        holders.chain(self.roles.list_probed_peers(&self.view)).collect()
+    }
+
+    pub(super) fn update_role(&mut self) {
+        let has_mirror = self.is_mirror_available();
+        self.view.status.role.is_eligible =
+            has_mirror && self.view.status.can_mirror && self.find_local_refusal().is_none() && !self.is_own_log_full();
+        self.view.status.role.is_admitted = self.is_fully_admitted();
+        // Only a stream of its own proves that a holder has caught up since it lost the log of an open stream.
+        let has_lost_log = self.closer.list_open_streams().any(|open| open.has_lost_log(self.view.get_identity()));
+        let is_origin = self.roles.select_role(&self.view, has_mirror) || has_lost_log;
+        if std::mem::replace(&mut self.view.status.role.is_origin, is_origin) != is_origin {
+            tracing::info!(is_origin, "changed role");
+        }
+        // The mirrors close the stream, so one of them must have its first batch.
+        if self.roles.should_give_up_stream(&self.view) && self.origin.is_established() {
+            self.origin.abandon_stream();
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Decides whether this replica is an origin, which owns a stream, or a learner, which forwards updates to an origin.
+//!
+//! Each replica decides alone, from the membership and its probes. Any number of origins is safe, so replicas that
+//! disagree only cost a `Close`.
+
+use latchdb_command::ReplicaId;
+use latchdb_stream::Scope;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::{MILLISECOND, Micros};
+use crate::view::ClusterView;
+
+/// The part of a probe reply from which peers derive their own roles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoleStatus {
+    pub is_origin: bool,
+    /// Whether it works as an origin, or would.
+    pub is_eligible: bool,
+    /// Whether its stream may carry updates to sealable keys.
+    pub is_admitted: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct RoleSelector {
+    /// Since when this replica's failure group has had too few origins.
+    vacant_since: Option<Micros>,
+    /// Since when every other origin of the region has been unreachable or silent.
+    isolated_since: Option<Micros>,
+    /// The origin to which this replica forwards updates while it has no stream.
+    target: Option<ReplicaId>,
+}
+
+/// Whether the region is large enough for some members to own no stream.
+pub(crate) fn has_learners(view: &ClusterView) -> bool {
+    view.membership.get_region_members(view.region).len() > get_origin_quota(view).saturating_mul(3)
+        && !view.membership.has_single_failure_group(view.replica)
+}
+
+fn get_origin_quota(view: &ClusterView) -> usize {
+    view.settings.origins_per_failure_group.get()
+}
+
+fn get_role(view: &ClusterView, replica: ReplicaId) -> RoleStatus {
+    view.get_live_status(replica).map(|status| status.role).unwrap_or_default()
+}
+
+pub(crate) fn is_working_origin(view: &ClusterView, replica: ReplicaId) -> bool {
+    matches!(get_role(view, replica), RoleStatus { is_origin: true, is_eligible: true, .. })
+}
+
+fn is_responsive(view: &ClusterView, replica: ReplicaId) -> bool {
+    !view.detector.is_silent(replica, view.now)
+}
+
+fn has_counted_stream(view: &ClusterView, replica: ReplicaId) -> bool {
+    let mut counted = Scope::BOTH.into_iter().flat_map(|scope| view.table.list_counted_streams(view.region, scope));
+    counted.any(|(state, _)| state.descriptor.stream.get_origin() == replica)
+}
+
+fn list_group_peers(view: &ClusterView) -> impl Iterator<Item = ReplicaId> {
+    view.list_local_peers().filter(|&peer| view.membership.is_same_failure_group(peer, view.replica))
+}
+
+/// Whether enough origins of this failure group outrank this one. A working origin with a counted stream outranks
+/// one without, and membership order decides among the former.
+fn is_surplus_origin(view: &ClusterView) -> bool {
+    let is_established = |replica| is_working_origin(view, replica) && has_counted_stream(view, replica);
+    let rivals = list_group_peers(view).filter(|&peer| is_established(peer) && is_responsive(view, peer));
+    rivals.filter(|&peer| peer < view.replica || !is_established(view.replica)).count() >= get_origin_quota(view)
+}
+
+impl RoleSelector {
+    pub fn get_target(&self) -> Option<ReplicaId> {
+        self.target
+    }
+
+    fn is_isolated(&self, view: &ClusterView) -> bool {
+        self.target.is_none_or(|target| !is_responsive(view, target))
+    }
+
+    /// Returns whether this replica is an origin from now on. `has_mirror` says whether a new stream would have one.
+    pub fn select_role(&mut self, view: &ClusterView, has_mirror: bool) -> bool {
+        self.select_target(view);
+        if !has_learners(view) {
+            return true;
+        }
+        let RoleStatus { is_origin, is_eligible, .. } = view.status.role;
+        let origin_count = list_group_peers(view).filter(|&peer| is_working_origin(view, peer)).count();
+        let vacancy_count = get_origin_quota(view).saturating_sub(origin_count);
+        let is_isolated = self.is_isolated(view);
+        for (since, holds) in [(&mut self.vacant_since, vacancy_count > 0), (&mut self.isolated_since, is_isolated)] {
+            *since = (holds && is_eligible && !is_origin).then(|| since.unwrap_or(view.now));
+        }
+        if is_origin {
+            // One that was cut off returns as a learner, and so does not displace its replacement.
+            return has_mirror && !is_surplus_origin(view);
+        }
+        let timeout = view.overload.scale_timeout(view.settings.failure_timeout_ms * MILLISECOND);
+        self.may_fill_vacancy(view, vacancy_count)
+            || self.isolated_since.is_some_and(|since| view.now >= since + timeout)
+    }
+
+    /// Whether a stream of this replica is of no use: another origin takes its updates, and it has no vacancy to fill.
+    pub fn should_give_up_stream(&self, view: &ClusterView) -> bool {
+        !view.status.role.is_origin && self.target.is_some() && self.vacant_since.is_none()
+    }
+
+    /// Vacancies go to the first eligible learners of the failure group, once new probes have had time to return.
+    fn may_fill_vacancy(&self, view: &ClusterView, vacancy_count: usize) -> bool {
+        let Some(vacant_since) = self.vacant_since else { return false };
+        let list_predecessors = || list_group_peers(view).filter(|&peer| peer < view.replica);
+        let is_candidate = |&peer: &ReplicaId| {
+            get_role(view, peer).is_eligible && !get_role(view, peer).is_origin && is_responsive(view, peer)
+        };
+        // The longer delay lets the preferred members go first when a whole failure group starts.
+        let probe_count = if list_predecessors().count() < get_origin_quota(view) { 1 } else { 3 };
+        view.now > vacant_since + probe_count * view.settings.probe_interval_ms * MILLISECOND
+            && list_predecessors().filter(is_candidate).count() < vacancy_count
+    }
+
+    /// Spreads the learners of a failure group over its origins, or over those of other groups that are more available.
+    fn select_target(&mut self, view: &ClusterView) {
+        let mut origins = Vec::from_iter(view.list_local_peers().filter(|&peer| is_working_origin(view, peer)));
+        let rank_origin = |&origin: &ReplicaId| {
+            let is_in_other_group = !view.membership.is_same_failure_group(origin, view.replica);
+            (!is_responsive(view, origin), !get_role(view, origin).is_admitted, is_in_other_group)
+        };
+        let best_rank = origins.iter().map(rank_origin).min();
+        origins.retain(|origin| Some(rank_origin(origin)) == best_rank);
+        let own_index = list_group_peers(view).filter(|&peer| peer < view.replica).count();
+        self.target = origins.get(own_index % origins.len().max(1)).copied();
+    }
+
+    /// Returns the peers whose status `select_role` needs promptly. Without a responsive origin that is all of them,
+    /// since any may have to mirror a stream of this replica.
+    pub fn list_probed_peers(&self, view: &ClusterView) -> Vec<ReplicaId> {
+        if !has_learners(view) {
+            return Vec::new();
+        }
+        let is_needed = |&peer: &ReplicaId| {
+            self.is_isolated(view)
+                || get_role(view, peer).is_origin
+                || (self.vacant_since.is_some() && view.membership.is_same_failure_group(peer, view.replica))
+        };
+        let stream_origins =
+            view.table.list_open_streams(view.region).map(|state| state.descriptor.stream.get_origin());
+        view.list_local_peers().filter(is_needed).chain(stream_origins).collect()
+    }
+}

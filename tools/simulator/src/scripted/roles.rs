@@ -1,0 +1,142 @@
+//! Origins and learners. In a region of 12, node `index` is in failure group `index % 3`.
+
+use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::{
+    Dot, ErrorCode, Operation, Path, RegionId, Request, ResponseBody, Update, UpdatePacker, WriterId,
+};
+use latchdb_replica::{RequestId, Settings};
+
+use super::script::{Script, run_scripts};
+use crate::cluster::{NodeIndex, Reply, StopKind};
+use crate::time::{MILLISECOND, SECOND};
+
+/// Returns the origin of each open stream of the first region, as `observer` has applied them.
+fn list_stream_origins(script: &Script, observer: NodeIndex) -> Vec<u16> {
+    let table = script.cluster.get_replica(observer).unwrap().get_replicator().get_table();
+    let mut origins =
+        Vec::from_iter(table.list_open_streams(RegionId(0)).map(|state| state.descriptor.stream.get_origin().0));
+    origins.sort_unstable();
+    origins
+}
+
+fn wait_for_error_code(script: &mut Script, id: RequestId) -> Option<ErrorCode> {
+    match script.wait_for_response(id).body {
+        ResponseBody::Updates { failures } => failures.first().map(|failure| failure.1.code),
+        ResponseBody::Failed(error) => Some(error.code),
+        body => panic!("an update got {body:?}"),
+    }
+}
+
+fn write_score(script: &mut Script, node: NodeIndex) -> Option<ErrorCode> {
+    let id = script.submit_scores(node, 1);
+    wait_for_error_code(script, id)
+}
+
+fn add_counter_keyspace(script: &mut Script, node: NodeIndex) {
+    let schema = "[keyspaces.hits]\ntype = \"counter\"\n".to_owned();
+    script.run_admin_request(node, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+    script.run_for(SECOND);
+}
+
+fn create_writer(script: &mut Script, node: NodeIndex) -> WriterId {
+    let id = script.cluster.submit_admin_request(node, AdminRequest::CreateWriter);
+    match script.wait_for_reply(id) {
+        Reply::Admin(Ok(AdminResponse::Writer { writer_id, .. })) => WriterId(writer_id.parse().unwrap()),
+        reply => panic!("node {node} issued no writer: {reply:?}"),
+    }
+}
+
+fn write_increment(script: &mut Script, node: NodeIndex, writer_id: WriterId, sequence: u64) -> Option<ErrorCode> {
+    let (mut packer, operation) =
+        (UpdatePacker::default(), Operation::Increment { amount: 1, dot: Dot { writer_id, sequence } });
+    packer.push(&Update { key: b"hits:a", path: Path::ROOT, operation }).unwrap();
+    let id = script.cluster.submit_request(node, Request::Updates(packer.finish()));
+    wait_for_error_code(script, id)
+}
+
+#[test]
+fn learners_accept_every_kind_of_update_without_a_stream() {
+    run_scripts(&[12], &Settings::default(), |script| {
+        add_counter_keyspace(script, 11);
+        let writer_id = create_writer(script, 10);
+        for node in 0..12 {
+            assert_eq!(write_increment(script, node, writer_id, 1 + node as u64), None);
+            script.time_seal(node);
+        }
+        let invented_id = WriterId::new(latchdb_command::ReplicaId(9), 7);
+        for node in [0, 1, 9, 10] {
+            assert_eq!(write_increment(script, node, invented_id, 1), Some(ErrorCode::Expired));
+        }
+        assert_eq!(list_stream_origins(script, 11), [0, 1, 2, 3, 4, 5]);
+    });
+}
+
+#[test]
+fn failed_origin_is_replaced_and_returns_as_a_learner() {
+    for is_restarted in [true, false] {
+        run_scripts(&[12], &Settings::default(), |script| {
+            let others = Vec::from_iter(1..12);
+            add_counter_keyspace(script, 0);
+            let writer_id = create_writer(script, 0);
+            match is_restarted {
+                true => script.cluster.stop_process(0, StopKind::PowerLoss).unwrap(),
+                false => script.cut(&[0], &others),
+            }
+            script.run_for(600 * MILLISECOND);
+            // Its learners have moved to another origin before its failure timeout.
+            [6, 9].into_iter().for_each(|node| assert_eq!(write_score(script, node), None));
+            script.wait_until(|script| list_stream_origins(script, 11) == [1, 2, 3, 4, 5, 6]);
+            script.run_for(2 * SECOND);
+            match is_restarted {
+                true => script.cluster.start_process(0, 0).unwrap(),
+                false => script.heal(&[0], &others),
+            }
+            script.run_for(4 * SECOND);
+            assert_eq!(write_increment(script, 0, writer_id, 1), None);
+            assert_eq!(list_stream_origins(script, 11), [1, 2, 3, 4, 5, 6]);
+        });
+    }
+}
+
+#[test]
+fn two_learners_that_are_cut_off_become_origins_until_the_heal() {
+    run_scripts(&[18], &Settings::default(), |script| {
+        add_counter_keyspace(script, 0);
+        let (pair, others) = ([16, 17], Vec::from_iter(0..16));
+        let cut_at = script.cluster.get_time();
+        script.cut(&pair, &others);
+        assert_eq!(write_score(script, 16), Some(ErrorCode::Unknown));
+        assert!(script.cluster.get_time() < cut_at + 1500 * MILLISECOND);
+        for node in pair {
+            script.wait_until(|script| write_score(script, node).is_none());
+            let writer_id = create_writer(script, node);
+            assert_eq!(write_increment(script, node, writer_id, 1), None);
+        }
+        let duration = script.cluster.get_time() - cut_at;
+        println!("both accept increments after {duration} us");
+        assert!(duration < 3 * SECOND);
+        script.heal(&pair, &others);
+        script.run_for(5 * SECOND);
+        assert_eq!(list_stream_origins(script, 16), [0, 1, 2, 3, 4, 5]);
+    });
+}
+
+#[test]
+fn update_at_an_origin_that_was_just_cut_off_ends_as_unknown() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let cut_at = script.cluster.get_time();
+        script.cut(&[0], &[1, 2]);
+        assert_eq!(write_score(script, 0), Some(ErrorCode::Unknown));
+        assert!(script.cluster.get_time() < cut_at + 1500 * MILLISECOND);
+    });
+}
+
+#[test]
+fn token_of_two_large_regions_names_only_their_origins() {
+    run_scripts(&[30, 30], &Settings::default(), |script| {
+        let id = script.submit_scores(29, 1);
+        let token = script.wait_for_acknowledgement(id);
+        println!("{} streams in {} bytes", token.frontier.get_positions().len(), token.format_text().len());
+        assert!(token.format_text().len() < 400);
+    });
+}
