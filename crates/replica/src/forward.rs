@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use latchdb_command::{CommandError, ErrorCode, Frontier, RegionId, ReplicaId};
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::open_requests::{OpenRequests, Part};
@@ -67,7 +67,11 @@ impl Forwarder {
         part: Part,
         home: RegionId,
     ) {
-        let Some(&target) = state.list_reachable_members(home).choose(&mut self.random) else {
+        let mut members = state.list_reachable_members(home);
+        members.shuffle(&mut self.random);
+        let Some(target) =
+            members.into_iter().max_by_key(|&member| state.get_replicator().rate_update_receiver(member))
+        else {
             let message = format!(
                 "the keyspace's home region {:?} is unreachable",
                 state.get_catalog().get_regions()[usize::from(home.0)]

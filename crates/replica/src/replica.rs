@@ -52,6 +52,8 @@ struct PostponedMessages {
 
 const SINGLE_COPY_ALARM: &str = "some updates are on disk in only one reachable failure group of this region: replace no \
                                  disk until they are copied, which needs a running replica in a second failure group";
+const SLOW_DISK_ALARM: &str = "syncs of the log are blocked, or much slower than at the other origins of this region: \
+                               this replica forwards its updates, and mirrors no new stream";
 
 pub struct Replica {
     settings: Settings,
@@ -457,6 +459,11 @@ impl Replica {
             alarms.raise_alarm("single_copy", SINGLE_COPY_ALARM.to_owned());
         } else {
             alarms.clear_alarm("single_copy");
+        }
+        if state.get_replicator().has_slow_disk() {
+            alarms.raise_alarm("slow_disk", SLOW_DISK_ALARM.to_owned());
+        } else {
+            alarms.clear_alarm("slow_disk");
         }
         if self.is_shutting_down && self.updates.is_idle() && !state.get_replicator().is_handover_pending() {
             self.is_shutting_down = false;

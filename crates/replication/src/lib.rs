@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `replicator` | Owns the other parts, and routes inputs to them |
 //! | `view`, `outbox` | What every part reads, and where it puts messages and log records |
-//! | `role` | Decides whether this replica owns a stream, or forwards updates to one that does |
+//! | `role`, `demotion` | Decides whether this replica owns a stream, or forwards updates to one that does |
 //! | `origin`, `mirrors` | Opens this replica's stream, and sends its batches to the mirrors that it has chosen |
 //! | `closer` | Decides when a stream must end, and proposes its `Close` |
 //! | `broadcast`, `hub`, `send_window` | Sends committed entries to every replica, through two hubs |
@@ -26,6 +26,7 @@ mod cache;
 mod catch_up;
 mod clock;
 mod closer;
+mod demotion;
 mod detector;
 mod disk;
 mod entry_list;

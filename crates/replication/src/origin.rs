@@ -90,6 +90,7 @@ pub(crate) struct Origin {
     next_admission_request_at: Micros,
     /// Since when better mirrors than those of the current stream have seemed to be available.
     improvable_since: Option<Micros>,
+    has_lost_stream: bool,
 }
 
 impl Origin {
@@ -103,6 +104,7 @@ impl Origin {
             appended_at: 0,
             next_admission_request_at: 0,
             improvable_since: None,
+            has_lost_stream: false,
         }
     }
 
@@ -140,6 +142,17 @@ impl Origin {
         if let Some(sender) = self.current.take() {
             self.active_generation = sender.stream.get_descriptor().generation + 1;
         }
+    }
+
+    /// Abandons the current stream because another holder has begun to close it.
+    pub fn abandon_fenced_stream(&mut self) {
+        self.has_lost_stream = true;
+        self.abandon_stream();
+    }
+
+    /// Returns whether `abandon_fenced_stream` has been called since the last call.
+    pub fn take_stream_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_lost_stream)
     }
 
     /// Opens a stream whose generation exceeds `minimum_generation` and that of every known stream.
@@ -184,7 +197,7 @@ impl Origin {
             .get_descriptor()
             .is_some_and(|own| held.is_fenced(own.stream) || view.table.get_close(own.stream).is_some())
         {
-            self.abandon_stream();
+            self.abandon_fenced_stream();
         }
         if !view.status.can_vote || view.status.is_leaving || !(view.status.role.is_origin || self.current.is_some()) {
             return None;

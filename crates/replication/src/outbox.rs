@@ -69,6 +69,11 @@ impl Outbox {
         self.written_ticket
     }
 
+    /// Returns the tickets of the last written record and of the last synced one.
+    pub fn get_sync_progress(&self) -> (SyncTicket, SyncTicket) {
+        (self.written_ticket, self.synced_ticket)
+    }
+
     /// Sends `message` once every record written so far is on disk.
     pub fn send_after_sync(&mut self, destination: ReplicaId, message: Message) {
         if self.synced_ticket == self.written_ticket {

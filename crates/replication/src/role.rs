@@ -8,6 +8,7 @@ use latchdb_stream::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{MILLISECOND, Micros};
+use crate::demotion::{Backoff, DebouncedFlag, SyncMeter, is_sync_slow};
 use crate::view::ClusterView;
 
 /// The part of a probe reply from which peers derive their own roles.
@@ -18,6 +19,11 @@ pub struct RoleStatus {
     pub is_eligible: bool,
     /// Whether its stream may carry updates to sealable keys.
     pub is_admitted: bool,
+    /// Whether it appends or forwards updates.
+    pub accepts_updates: bool,
+    pub sync_delay_us: u32,
+    /// Whether its syncs have long been much slower than those of the other origins.
+    pub has_slow_disk: bool,
 }
 
 #[derive(Default)]
@@ -28,6 +34,11 @@ pub(crate) struct RoleSelector {
     isolated_since: Option<Micros>,
     /// The origin to which this replica forwards updates while it has no stream.
     target: Option<ReplicaId>,
+    pub sync_meter: SyncMeter,
+    slow_disk: DebouncedFlag,
+    backlog: DebouncedFlag,
+    backoff: Backoff,
+    is_demoted: bool,
 }
 
 /// Whether the region is large enough for some members to own no stream.
@@ -38,6 +49,10 @@ pub(crate) fn has_learners(view: &ClusterView) -> bool {
 
 fn get_origin_quota(view: &ClusterView) -> usize {
     view.settings.origins_per_failure_group.get()
+}
+
+fn get_failure_timeout(view: &ClusterView) -> Micros {
+    view.overload.scale_timeout(view.settings.failure_timeout_ms * MILLISECOND)
 }
 
 fn get_role(view: &ClusterView, replica: ReplicaId) -> RoleStatus {
@@ -78,11 +93,41 @@ impl RoleSelector {
         self.target.is_none_or(|target| !is_responsive(view, target))
     }
 
+    /// Compares this replica's syncs with those of the median origin, so that a region of slow disks keeps its roles.
+    pub fn is_last_sync_slow(&self, view: &ClusterView) -> bool {
+        let origins = view.list_local_peers().filter(|&peer| is_working_origin(view, peer));
+        let mut delays = Vec::from_iter(origins.map(|origin| get_role(view, origin).sync_delay_us));
+        delays.sort_unstable();
+        view.status.can_vote
+            && delays
+                .get(delays.len() / 2)
+                .is_some_and(|&median| is_sync_slow(view.status.role.sync_delay_us.into(), median.into()))
+    }
+
+    pub fn detect_slow_disk(&mut self, view: &ClusterView) -> bool {
+        self.slow_disk.update_flag(view.now, self.is_last_sync_slow(view), get_failure_timeout(view))
+    }
+
+    /// Returns whether this replica must leave its updates to another origin. Call it before `select_role`.
+    /// `has_lost_stream` says whether mirrors have closed its stream since the last call, although it was running.
+    pub fn update_demotion(&mut self, view: &ClusterView, is_backlogged: bool, has_lost_stream: bool) -> bool {
+        self.select_target(view);
+        if self.target.is_none() {
+            // A slow origin is better than none.
+            self.backoff = Backoff::default();
+        }
+        let is_slow = self.backlog.update_flag(view.now, is_backlogged, get_failure_timeout(view))
+            || view.status.role.has_slow_disk;
+        let is_backing_off = self.backoff.update_demotion(view.now, is_slow || has_lost_stream);
+        self.is_demoted = (is_slow || is_backing_off) && self.target.is_some();
+        self.is_demoted
+    }
+
     /// Returns whether this replica is an origin from now on. `has_mirror` says whether a new stream would have one.
     pub fn select_role(&mut self, view: &ClusterView, has_mirror: bool) -> bool {
-        self.select_target(view);
-        if !has_learners(view) {
-            return true;
+        if self.is_demoted || !has_learners(view) {
+            (self.vacant_since, self.isolated_since) = (None, None);
+            return !self.is_demoted || view.membership.has_single_failure_group(view.replica);
         }
         let RoleStatus { is_origin, is_eligible, .. } = view.status.role;
         let origin_count = list_group_peers(view).filter(|&peer| is_working_origin(view, peer)).count();
@@ -95,7 +140,7 @@ impl RoleSelector {
             // One that was cut off returns as a learner, and so does not displace its replacement.
             return has_mirror && !is_surplus_origin(view);
         }
-        let timeout = view.overload.scale_timeout(view.settings.failure_timeout_ms * MILLISECOND);
+        let timeout = get_failure_timeout(view);
         self.may_fill_vacancy(view, vacancy_count)
             || self.isolated_since.is_some_and(|since| view.now >= since + timeout)
     }

@@ -124,7 +124,7 @@ impl Replicator {
     fn handle_fenced(&mut self, stream: StreamId, sender: Holder) {
         let Some(holder) = self.origin.find_holder(stream, sender.replica) else { return };
         if holder == sender {
-            self.origin.abandon_stream();
+            self.origin.abandon_fenced_stream();
             self.maintain_own_stream();
         } else if self.view.is_running(holder) {
             // A stream opened now would name the old process again, and be refused in turn.

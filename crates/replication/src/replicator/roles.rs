@@ -1,7 +1,7 @@
 //! Takes and gives up the role of an origin.
 
 use latchdb_command::ReplicaId;
-use latchdb_stream::Descriptor;
+use latchdb_stream::{Descriptor, Record};
 
 use super::Replicator;
 use crate::mirrors::{can_mirror, select_mirrors};
@@ -40,10 +40,39 @@ impl Replicator {
         holders.chain(self.roles.list_probed_peers(&self.view)).collect()
     }
 
+    /// Whether this replica mirrors no new stream and is no origin, because its syncs are slow or blocked.
+    pub fn has_slow_disk(&self) -> bool {
+        self.view.status.role.has_slow_disk
+    }
+
+    /// Rates `replica` as the receiver of updates from another region. Greater is better.
+    pub fn rate_update_receiver(&self, replica: ReplicaId) -> impl Ord + use<> {
+        let accepts_updates = self.view.get_live_status(replica).is_some_and(|status| status.role.accepts_updates);
+        (accepts_updates, self.is_working_origin(replica))
+    }
+
+    fn update_disk_speed(&mut self) {
+        let (written, synced) = self.outbox.get_sync_progress();
+        let delay = self.roles.sync_meter.measure_delay(self.view.now, written, synced);
+        self.view.status.role.sync_delay_us = delay.try_into().unwrap_or(u32::MAX);
+        self.view.status.role.has_slow_disk = self.roles.detect_slow_disk(&self.view);
+        self.view.status.can_mirror &= !self.has_slow_disk();
+        // An idle log would otherwise be judged by its last sync forever.
+        if self.roles.is_last_sync_slow(&self.view) && written == synced {
+            self.outbox.write_record(Record::Probe);
+        }
+    }
+
     pub(super) fn update_role(&mut self) {
+        self.update_disk_speed();
+        let is_backlogged = self.is_serving() && self.is_backlogged() && !self.is_region_backlogged();
+        let is_demoted = self.roles.update_demotion(&self.view, is_backlogged, self.origin.take_stream_loss());
         let has_mirror = self.is_mirror_available();
-        self.view.status.role.is_eligible =
-            has_mirror && self.view.status.can_mirror && self.find_local_refusal().is_none() && !self.is_own_log_full();
+        self.view.status.role.is_eligible = has_mirror
+            && !is_demoted
+            && self.view.status.can_mirror
+            && self.find_local_refusal().is_none()
+            && !self.is_own_log_full();
         self.view.status.role.is_admitted = self.is_fully_admitted();
         // Only a stream of its own proves that a holder has caught up since it lost the log of an open stream.
         let has_lost_log = self.closer.list_open_streams().any(|open| open.has_lost_log(self.view.get_identity()));
@@ -52,8 +81,9 @@ impl Replicator {
             tracing::info!(is_origin, "changed role");
         }
         // The mirrors close the stream, so one of them must have its first batch.
-        if self.roles.should_give_up_stream(&self.view) && self.origin.is_established() {
+        if self.roles.should_give_up_stream(&self.view) && (self.origin.is_established() || self.has_slow_disk()) {
             self.origin.abandon_stream();
         }
+        self.view.status.role.accepts_updates = self.find_refusal().is_none();
     }
 }

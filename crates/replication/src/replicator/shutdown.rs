@@ -29,6 +29,10 @@ impl Replicator {
     pub fn find_restart_blocker(&self) -> Option<ReplicaId> {
         let shared = self.closer.list_open_streams().filter(|open| open.find_holder(self.view.replica).is_some());
         let mut others = shared.flat_map(|open| open.holders).filter(|holder| holder.replica != self.view.replica);
-        others.find(|&holder| !self.view.is_running(holder)).map(|holder| holder.replica)
+        let has_slow_disk =
+            |replica| self.view.get_live_status(replica).is_some_and(|status| status.role.has_slow_disk);
+        others
+            .find(|&holder| !self.view.is_running(holder) || has_slow_disk(holder.replica))
+            .map(|holder| holder.replica)
     }
 }

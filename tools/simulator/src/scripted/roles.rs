@@ -140,3 +140,23 @@ fn token_of_two_large_regions_names_only_their_origins() {
         assert!(token.format_text().len() < 400);
     });
 }
+
+#[test]
+fn origin_with_slow_syncs_forwards_until_they_are_fast_again() {
+    for disk_latency in [400 * MILLISECOND, 8 * SECOND] {
+        run_scripts(&[3], &Settings::default(), |script| {
+            let normal_latency = std::mem::replace(&mut script.cluster.get_node_mut(1).max_disk_latency, disk_latency);
+            script.wait_until(|script| {
+                script.submit_round(0);
+                list_stream_origins(script, 0) == [0, 2] && !script.get_status(1).alarms.is_empty()
+            });
+            script.run_for(SECOND);
+            assert!(script.get_status(0).restart_blocker.is_some());
+            (0..3).for_each(|node| assert!(script.time_seal(node) < 100 * MILLISECOND));
+            script.cluster.get_node_mut(1).max_disk_latency = normal_latency;
+            script.run_for(20 * SECOND);
+            script.wait_until(|script| list_stream_origins(script, 0) == [0, 1, 2]);
+            assert!(script.list_statuses().all(|status| status.alarms.is_empty() && status.restart_blocker.is_none()));
+        });
+    }
+}
