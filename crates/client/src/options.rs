@@ -28,6 +28,8 @@ pub struct ClientOptions {
     pub is_hedging_enabled: bool,
     /// The lower bound of the hedge delay, which otherwise adapts to the measured latency.
     pub min_hedge_delay: Duration,
+    /// Whether updates go to an origin among `addresses`, rather than through the preferred replica, which may forward them.
+    pub is_origin_routing_enabled: bool,
     /// Calls wait while unfinished requests hold about this much memory. Waiting queries have an equal, separate limit.
     pub max_pending_bytes: u32,
 }
@@ -44,6 +46,7 @@ impl ClientOptions {
             max_retry_count: 24,
             is_hedging_enabled: true,
             min_hedge_delay: Duration::from_millis(15),
+            is_origin_routing_enabled: true,
             max_pending_bytes: 64 << 20,
         }
     }

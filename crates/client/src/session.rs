@@ -8,7 +8,7 @@ use crate::batcher::Batcher;
 use crate::query::QueryResults;
 use crate::transport::lock_mutex;
 
-const MAX_RETIRED_STREAMS: usize = 32;
+const MAX_RETIRED_STREAMS: usize = 4;
 
 #[derive(Default)]
 struct TokenState {

@@ -16,6 +16,8 @@ pub enum AdminRequest {
     Explain { key: String },
     /// Returns `Writer`.
     CreateWriter,
+    /// Returns `Origins`.
+    ListOrigins,
     /// Returns `Schema`.
     GetSchema,
     /// Adds the keyspaces, triggers and groups of the TOML text `schema` that do not exist yet. Returns `Done`.
@@ -66,9 +68,11 @@ pub enum AdminResponse {
     Writer {
         writer_id: String,
         region: String,
-        /// The name of the replica that issued the writer. The others of `region` forward its increments.
+        /// The name of the replica that was asked. The writer belongs to its stream, or to that of its origin.
         replica: String,
     },
+    /// The names of the replicas of this region that own streams, first the one that logs this replica's updates.
+    Origins(Vec<String>),
     /// The current schema as TOML.
     Schema(String),
     /// One line for each change that took effect.
@@ -131,6 +135,9 @@ pub struct Status {
     pub is_serving: bool,
     /// Whether the replica serves, keeps up with the cluster, and accepts updates to every keyspace, sealable ones included.
     pub is_ready: bool,
+    /// Whether the replica owns a stream. Otherwise it is a learner, which forwards updates to an origin.
+    #[serde(default)]
+    pub is_origin: bool,
     /// Why updates are refused, if they are.
     pub refusal_reason: Option<String>,
     /// Why stopping this replica now could stall writes or seals, or losing its disk could lose updates.

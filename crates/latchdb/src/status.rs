@@ -47,6 +47,7 @@ fn format_status(status: &Status) -> String {
         ("failure_group", Some(status.failure_group.clone())),
         ("cluster_id", Some(status.cluster_id.clone())),
         ("state", Some(format!("{state}{}", if status.is_repairing { ", repairing" } else { "" }))),
+        ("role", Some(if status.is_origin { "origin" } else { "learner" }.to_owned())),
         ("refusal_reason", status.refusal_reason.clone()),
         ("restart_blocker", status.restart_blocker.clone()),
         ("digest", status.digest.clone()),

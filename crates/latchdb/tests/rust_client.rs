@@ -257,3 +257,31 @@ async fn acknowledgement_of_a_final_key_that_never_fired_is_rejected_permanently
     assert_eq!(seal_and_read(&client, "best:ada").await, FinalValue::Empty);
     assert_eq!(client.submit_update(&acknowledgement).await.into_result().unwrap_err().code, ErrorCode::Malformed);
 }
+
+#[tokio::test]
+async fn updates_go_to_an_origin_and_survive_the_loss_of_its_failure_group() {
+    let options = ClusterOptions { replicas_per_region: 9, ..ClusterOptions::new(&["eu"], SCHEMA) };
+    let cluster = TestCluster::start(BINARY, &options).await;
+    let client =
+        cluster.connect_client(&["eu-7", "eu-8", "eu-1", "eu-2", "eu-3", "eu-4", "eu-5", "eu-6"]).await.unwrap();
+    let increment_count = Cell::new(0);
+    let increment_counter = async |client: &Client| {
+        client.increment_counter("shots:a", 1).await.into_result().unwrap();
+        increment_count.set(increment_count.get() + 1);
+    };
+    let count_updates = async || cluster.get_status("eu-7", false).await.unwrap().counters.acknowledged_updates;
+    wait_until("an update bypasses the learner eu-7", async || {
+        let previous_count = count_updates().await;
+        increment_counter(&client).await;
+        // On a loaded machine, eu-7 may have started long before the preferred origins.
+        let is_origin = cluster.get_status("eu-7", false).await.unwrap().is_origin;
+        (is_origin || count_updates().await == previous_count).then_some(()).ok_or("eu-7 received it")
+    })
+    .await;
+    cluster.kill_replicas(&["eu-1", "eu-4", "eu-7"]).unwrap();
+    let learner_client = cluster.connect_client(&["eu-9"]).await.unwrap();
+    for client in [&client, &learner_client] {
+        join_all((0..100).map(|_| increment_counter(client))).await;
+    }
+    assert_eq!(seal_and_read(&learner_client, "shots:a").await, FinalValue::Integer(increment_count.get()));
+}

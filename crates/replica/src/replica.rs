@@ -255,6 +255,10 @@ impl Replica {
             AdminRequest::CreateWriter => {
                 return self.updates.writer_issuer.submit_request(WriterRequester::Client(id), state.get_time());
             }
+            AdminRequest::ListOrigins => {
+                let origins = state.get_replicator().list_origins().into_iter();
+                Ok(AdminResponse::Origins(origins.map(|origin| state.get_member_name(origin).to_owned()).collect()))
+            }
             AdminRequest::GetSchema => Ok(AdminResponse::Schema(state.get_store().get_schema().format_toml())),
             AdminRequest::StartRegion => start_region(state),
             AdminRequest::GetJoinCatalog => describe_join(state),

@@ -78,6 +78,7 @@ pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Sta
         failure_group: member.failure_group.clone(),
         is_serving: replicator.is_serving(),
         is_ready: refusal.is_none() && replicator.accepts_sealable_updates() && !replicator.is_backlogged(),
+        is_origin: replicator.is_origin(),
         refusal_reason: refusal.map(|refusal| refusal.to_string()),
         restart_blocker: describe_restart_blocker(state),
         redundancy: replicator.get_redundancy(),

@@ -51,10 +51,6 @@ fn get_origin_quota(view: &ClusterView) -> usize {
     view.settings.origins_per_failure_group.get()
 }
 
-fn get_failure_timeout(view: &ClusterView) -> Micros {
-    view.overload.scale_timeout(view.settings.failure_timeout_ms * MILLISECOND)
-}
-
 fn get_role(view: &ClusterView, replica: ReplicaId) -> RoleStatus {
     view.get_live_status(replica).map(|status| status.role).unwrap_or_default()
 }
@@ -105,7 +101,7 @@ impl RoleSelector {
     }
 
     pub fn detect_slow_disk(&mut self, view: &ClusterView) -> bool {
-        self.slow_disk.update_flag(view.now, self.is_last_sync_slow(view), get_failure_timeout(view))
+        self.slow_disk.update_flag(view.now, self.is_last_sync_slow(view), view.get_failure_timeout())
     }
 
     /// Returns whether this replica must leave its updates to another origin. Call it before `select_role`.
@@ -116,7 +112,7 @@ impl RoleSelector {
             // A slow origin is better than none.
             self.backoff = Backoff::default();
         }
-        let is_slow = self.backlog.update_flag(view.now, is_backlogged, get_failure_timeout(view))
+        let is_slow = self.backlog.update_flag(view.now, is_backlogged, view.get_failure_timeout())
             || view.status.role.has_slow_disk;
         let is_backing_off = self.backoff.update_demotion(view.now, is_slow || has_lost_stream);
         self.is_demoted = (is_slow || is_backing_off) && self.target.is_some();
@@ -140,7 +136,7 @@ impl RoleSelector {
             // One that was cut off returns as a learner, and so does not displace its replacement.
             return has_mirror && !is_surplus_origin(view);
         }
-        let timeout = get_failure_timeout(view);
+        let timeout = view.get_failure_timeout();
         self.may_fill_vacancy(view, vacancy_count)
             || self.isolated_since.is_some_and(|since| view.now >= since + timeout)
     }

@@ -13,6 +13,8 @@ use crate::workload::Lane;
 
 /// A client connects to all of its addresses, so whole regions would take a quadratic number of connections.
 const MAX_FAILOVER_REPLICA_COUNT: usize = 16;
+/// A client also lists this many of the first replicas of each failure group: its two origins, and their replacement.
+const ORIGIN_CANDIDATE_COUNT: usize = 3;
 
 #[derive(Clone, Debug, Args)]
 pub struct ClusterOptions {
@@ -82,7 +84,14 @@ impl Cluster {
             *group_size += 1;
         }
         replicas.sort_by_key(|&(index_in_group, _)| index_in_group);
-        replicas.into_iter().take(MAX_FAILOVER_REPLICA_COUNT).map(|(_, replica)| replica).collect()
+        let is_preferred_origin = |replica: &Replica| {
+            let group = self.regions[lane.region].iter().filter(|other| other.failure_group == replica.failure_group);
+            group.take(ORIGIN_CANDIDATE_COUNT).any(|other| other == replica)
+        };
+        let replicas = replicas.into_iter().map(|(_, replica)| replica).enumerate();
+        let selected =
+            replicas.filter(|&(index, replica)| index < MAX_FAILOVER_REPLICA_COUNT || is_preferred_origin(replica));
+        selected.map(|(_, replica)| replica).collect()
     }
 
     /// Returns this generator's lanes. Every generator of `group` must call it.

@@ -48,8 +48,15 @@ pub struct Connection {
 
 impl Connection {
     /// Prefers the first of `replicas`, and retries and hedges among all of them.
-    pub async fn connect(replicas: &[&Replica], credentials: &Credentials) -> anyhow::Result<Connection> {
-        let options = ClientOptions::new(replicas.iter().map(|replica| &replica.resp_address));
+    pub async fn connect(
+        replicas: &[&Replica],
+        credentials: &Credentials,
+        is_origin_routing_enabled: bool,
+    ) -> anyhow::Result<Connection> {
+        let options = ClientOptions {
+            is_origin_routing_enabled,
+            ..ClientOptions::new(replicas.iter().map(|replica| &replica.resp_address))
+        };
         Connection::connect_with_options(replicas[0], options, credentials).await
     }
 

@@ -22,6 +22,9 @@ pub struct DeploymentOptions {
     /// How long to wait for equal digests after the last write, in seconds
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     pub convergence_timeout_s: u64,
+    /// Sends each replica its share of the updates, as stock clients do, so that learners forward them to origins
+    #[arg(long)]
+    pub forward_updates: bool,
     #[command(flatten)]
     pub dataset: Dataset,
     #[command(flatten)]
@@ -52,7 +55,8 @@ impl Deployment {
         let lanes = cluster.assign_lanes(&mut group, options.group.region.as_deref()).await?;
         let connect_target = async |lane| {
             let replicas = cluster.list_failover_replicas(lane);
-            let connection = Connection::connect(&replicas, &options.cluster.credentials).await?;
+            let connection =
+                Connection::connect(&replicas, &options.cluster.credentials, !options.forward_updates).await?;
             let pinned = Connection::connect_pinned(replicas[0], &options.cluster.credentials).await?;
             let monitor = Monitor::new(pinned, group.clock.clone()).await;
             anyhow::Ok(Arc::new(Target { lane, connection, monitor }))

@@ -7,6 +7,7 @@ mod exchange;
 mod handshake;
 mod health;
 mod hedge_budget;
+mod origins;
 mod overload_budget;
 mod pool;
 mod retry;

@@ -1,7 +1,7 @@
 //! The connections of a client, and the choice among them.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use latchdb_command::{ClusterId, CommandError, ErrorCode, SessionToken};
@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::connection::Connection;
 use super::endpoint::{EndpointState, Endpoints};
 use super::hedge_budget::HedgeBudget;
+use super::origins::OriginList;
 use super::overload_budget::OverloadBudget;
 use super::{ConnectError, RetrySchedule, lock_mutex};
 use crate::ClientOptions;
@@ -74,6 +75,7 @@ impl Route {
 pub(crate) struct Pool {
     endpoints: Arc<Endpoints>,
     cluster_id: ClusterId,
+    origins: Mutex<OriginList>,
     pub(super) hedge_budget: HedgeBudget,
     pub(crate) overload_budget: OverloadBudget,
     pub(super) request_count: AtomicU64,
@@ -107,6 +109,7 @@ impl Pool {
         Ok(Pool {
             endpoints,
             cluster_id,
+            origins: Mutex::default(),
             hedge_budget: HedgeBudget::default(),
             overload_budget: OverloadBudget::default(),
             request_count: 0.into(),
@@ -141,6 +144,40 @@ impl Pool {
         schedule: &mut RetrySchedule<'_>,
         is_eligible: impl Fn(&ReplicaIdentity) -> bool,
     ) -> Result<Route, CommandError> {
+        let route = self.find_preferred_route(schedule, is_eligible).await?;
+        schedule.record_attempt(route.index);
+        Ok(route)
+    }
+
+    /// Like `select_route`, but prefers an origin of the selected region that has neither failed nor been tried.
+    pub(crate) async fn select_update_route(
+        &self,
+        schedule: &mut RetrySchedule<'_>,
+        is_eligible_region: impl Fn(&str) -> bool,
+    ) -> Result<Route, CommandError> {
+        let mut route = self.find_preferred_route(schedule, |replica| is_eligible_region(&replica.region)).await?;
+        if self.get_options().is_origin_routing_enabled && self.get_options().addresses.len() > 1 {
+            let (now, mut origins) = (Instant::now(), lock_mutex(&self.origins));
+            origins.refresh_names(&route, now);
+            let origin = list_routes(&lock_mutex(&self.endpoints.states))
+                .filter(|other| other.get_identity().region == route.get_identity().region)
+                .filter(|other| origins.rank_route(other) < origins.rank_route(&route))
+                .filter(|other| schedule.count_attempts(other.index) == 0)
+                .filter(|other| {
+                    other.connection.access_health(|health| !health.is_stalled(now) && !health.is_penalized(now))
+                })
+                .min_by_key(|other| origins.rank_route(other));
+            route = origin.unwrap_or(route);
+        }
+        schedule.record_attempt(route.index);
+        Ok(route)
+    }
+
+    async fn find_preferred_route(
+        &self,
+        schedule: &RetrySchedule<'_>,
+        is_eligible: impl Fn(&ReplicaIdentity) -> bool,
+    ) -> Result<Route, CommandError> {
         let selection = self.endpoints.wait_until(|states| {
             let now = Instant::now();
             let mut best: Option<(Route, _)> = None;
@@ -157,9 +194,7 @@ impl Pool {
             best.map(|best| best.0)
         });
         let deadline = schedule.deadline.min(Instant::now() + CONNECTION_WAIT_TIMEOUT);
-        let route = timeout_at(deadline, selection).await.map_err(|_| self.build_unavailable_error())?;
-        schedule.record_attempt(route.index);
-        Ok(route)
+        timeout_at(deadline, selection).await.map_err(|_| self.build_unavailable_error())
     }
 
     /// Selects a replica that is in the region of `used_routes`, and preferably in none of their failure groups.

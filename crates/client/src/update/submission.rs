@@ -97,7 +97,7 @@ impl Submission {
         let all_indexes = 0..self.statuses.len();
         let route = shared
             .pool
-            .select_route(schedule, |replica| all_indexes.clone().any(|index| self.is_sendable(index, &replica.region)))
+            .select_update_route(schedule, |region| all_indexes.clone().any(|index| self.is_sendable(index, region)))
             .await?;
         let region = &route.get_identity().region;
         let indexes: Vec<usize> = all_indexes.filter(|&index| self.is_sendable(index, region)).collect();

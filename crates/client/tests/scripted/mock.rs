@@ -222,6 +222,7 @@ async fn serve_connection(
 fn answer_setup_request(state: &mut State, request: &BatchRequest) -> Option<AdminResponse> {
     match request {
         BatchRequest::Admin(AdminRequest::GetSchema) => Some(AdminResponse::Schema(SCHEMA.into())),
+        BatchRequest::Admin(AdminRequest::ListOrigins) => Some(AdminResponse::Origins(Vec::new())),
         BatchRequest::Admin(AdminRequest::CreateWriter) => {
             let writer_id = generate_id();
             state.writer_ids.push(WriterId(writer_id));

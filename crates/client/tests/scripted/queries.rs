@@ -110,7 +110,7 @@ async fn session_that_only_writes_drops_retired_streams() {
         replicas[0].set_frontier([(stream, 1)]);
         assert!(client.raise_max("best:a", 1).await.is_acknowledged());
     }
-    wait_until(|| export_frontier(&client).get_positions().len() <= 34).await;
+    wait_until(|| export_frontier(&client).get_positions().len() <= 6).await;
 }
 
 #[tokio::test]

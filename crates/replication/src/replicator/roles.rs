@@ -24,6 +24,16 @@ impl Replicator {
         self.roles.get_target().filter(|&target| self.is_forwarding() && self.view.is_live(target))
     }
 
+    /// Returns the working origins of this region, first the one that logs this replica's updates.
+    pub fn list_origins(&self) -> Vec<ReplicaId> {
+        let members = self.view.membership.get_region_members(self.view.region).iter().copied();
+        let mut origins = Vec::from_iter(members.filter(|&member| self.is_working_origin(member)));
+        let first = self.find_forwarding_target().unwrap_or(self.view.replica);
+        let first_index = origins.iter().position(|&origin| origin == first).unwrap_or(0);
+        origins.rotate_left(first_index);
+        origins
+    }
+
     pub(super) fn is_forwarding(&self) -> bool {
         !self.is_origin() && self.origin.get_stream().is_none()
     }

@@ -31,6 +31,7 @@ pub(super) fn format_info(status: &Status, gateway: &Gateway) -> String {
         format!("replica:{}", status.name),
         format!("region:{}", status.region),
         format!("failure_group:{}", status.failure_group),
+        format!("origin:{}", u8::from(status.is_origin)),
         format!("ready:{}", u8::from(status.is_ready)),
         "\r\n# Stats".to_owned(),
     ];

@@ -90,7 +90,9 @@ impl Rights {
 
     pub fn authorize_admin(&self, request: &AdminRequest) -> Result<(), CommandError> {
         match request {
-            AdminRequest::GetStatus { include_digest: false } | AdminRequest::GetSchema => Ok(()),
+            AdminRequest::GetStatus { include_digest: false } | AdminRequest::GetSchema | AdminRequest::ListOrigins => {
+                Ok(())
+            }
             AdminRequest::GetStatus { include_digest: true } => {
                 self.require_right(Right::Read, ALL_KEYSPACES.as_bytes())
             }

@@ -93,7 +93,7 @@ pub async fn time_commands(options: &CommandsOptions) -> anyhow::Result<Commands
     let cluster = Cluster::read_file(&options.cluster.cluster_file)?;
     let (replica, credentials) = (cluster.get_replica(cluster.list_lanes()[0]), &options.cluster.credentials);
     let (resp_connection, writer_id) = RespConnection::start_session(&replica.resp_address, credentials).await?;
-    let client_connection = Connection::connect(&[replica], credentials).await?;
+    let client_connection = Connection::connect(&[replica], credentials, false).await?;
     let mut interfaces = [
         ("resp", generate_dataset_name(), Interface::Resp(resp_connection)),
         ("client", generate_dataset_name(), Interface::Client(client_connection)),

@@ -186,8 +186,8 @@ async fn connect_driver(
         }
         // A loaded counter is known to be visible only at the replica that was asked.
         _ if !is_writing => Driver::Batches(Connection::connect_pinned(replicas[0], &options.credentials).await?),
-        Interface::Client => Driver::Batches(Connection::connect(&replicas, &options.credentials).await?),
-        Interface::ClientCalls => Driver::Calls(Connection::connect(&replicas, &options.credentials).await?),
+        Interface::Client => Driver::Batches(Connection::connect(&replicas, &options.credentials, false).await?),
+        Interface::ClientCalls => Driver::Calls(Connection::connect(&replicas, &options.credentials, false).await?),
     })
 }
 

@@ -14,6 +14,7 @@ from .resp import RespReply, pack_command, parse_reply
 class ReplicaIdentity:
     cluster_id: int
     region: str
+    name: str
 
 
 class ConnectionState:
@@ -81,6 +82,6 @@ def _parse_hello(frame: RespReply) -> ReplicaIdentity:
     pairs = zip(elements[::2], elements[1::2], strict=False)
     fields = {name: value for name, value in pairs if isinstance(name, bytes) and isinstance(value, bytes)}
     try:
-        return ReplicaIdentity(int(fields[b"cluster_id"], 16), fields[b"region"].decode())
+        return ReplicaIdentity(int(fields[b"cluster_id"], 16), fields[b"region"].decode(), fields[b"replica"].decode())
     except (KeyError, ValueError):
-        raise ProtocolError("the reply to HELLO has no cluster_id and region: this is not a latchdb replica") from None
+        raise ProtocolError("the reply to HELLO has no replica identity: this is not a latchdb replica") from None

@@ -19,7 +19,7 @@ from ..errors import (
     WrongRegionError,
 )
 from ..options import ClientOptions
-from .batch import Reply, Request
+from .batch import AdminRequest, Reply, Request
 from .transport import CONNECTION_ERRORS, Address, Connection, Transport, parse_address
 
 _MIN_BACKOFF_SECONDS = 0.01
@@ -28,6 +28,9 @@ _MIN_DEMOTION_SECONDS = 1.0
 _MAX_DEMOTION_SECONDS = 30.0
 # A probe of an unresponsive replica delays the request that makes it. This factor keeps that below 5% of the time.
 _DEMOTION_PER_LOST_SECOND = 20
+# About as long as the replacement of an origin takes. An outdated list only costs a hop.
+_ORIGIN_REFRESH_SECONDS = 1.0
+_LIST_ORIGINS_REQUEST = AdminRequest({"request": "list_origins"})
 
 
 @dataclass(eq=False)
@@ -35,6 +38,7 @@ class _Endpoint:
     """One address. Threads update it without a lock, because a lost update affects only the order of attempts."""
 
     address: Address
+    name: str | None = None
     region: str | None = None
     demoted_until: float = -math.inf
     has_failed: bool = False
@@ -86,9 +90,30 @@ class Router:
             raise ValueError("addresses is empty: expected at least one host:port")
         self._options = options
         self._cluster_id: int | None = None
+        self._origin_names: list[str] = []
+        self._origins_requested_at = -math.inf
         self.transport = transport
 
-    async def run_operation(self, operation: Operation, wait_seconds: float = 0.0) -> None:
+    async def refresh_origins(self, route: Route) -> CommandError | None:
+        """Asks the replica of `route` for the origins of its region, if that is due. Returns a connection failure."""
+        now = self.transport.get_time()
+        if len(self._endpoints) > 1 and now >= self._origins_requested_at + _ORIGIN_REFRESH_SECONDS:
+            self._origins_requested_at = now
+            match (await route.exchange_request(_LIST_ORIGINS_REQUEST)).results[0]:
+                case {"origins": list(names)}:
+                    self._origin_names = names
+                case UnknownOutcomeError() as error:
+                    return RefusedError(error.message)
+        return None
+
+    def _prefer_origin(self, endpoint: _Endpoint, endpoints: Sequence[_Endpoint]) -> _Endpoint:
+        """Replaces a learner with an origin of its region, or with an address that may turn out to be one."""
+        if endpoint.name is None or endpoint.name in self._origin_names or not self._origin_names:
+            return endpoint
+        usable = [entry for entry in endpoints if not entry.has_failed and entry.region in (None, endpoint.region)]
+        return next((entry for name in [*self._origin_names, None] for entry in usable if entry.name == name), endpoint)
+
+    async def run_operation(self, operation: Operation, wait_seconds: float = 0.0, *, is_update: bool = False) -> None:
         """Makes attempts until `operation` is finished, or the time, the retries or the usable replicas run out."""
         deadline = self.transport.get_time() + self._options.request_timeout_seconds + wait_seconds
         attempt_counts: Counter[_Endpoint] = Counter()
@@ -100,6 +125,9 @@ class Router:
                 return
             now = self.transport.get_time()
             endpoint = min(usable, key=lambda entry: (attempt_counts[entry], entry.get_rank(now, retry_count > 0)))
+            region = endpoint.region if is_update else None
+            if is_update and retry_count == 0 and self._options.max_retry_count > 0:
+                endpoint = self._prefer_origin(endpoint, usable)
             backoff = _compute_backoff(attempt_counts[endpoint], retry_count)
             # An attempt that starts just before the deadline would turn a refusal into an unknown outcome.
             if retry_count > self._options.max_retry_count or (retry_count > 0 and now + 2 * backoff >= deadline):
@@ -108,7 +136,7 @@ class Router:
                 await self.transport.sleep_for(backoff)
             attempt_counts[endpoint] += 1
             retry_count += 1
-            error = await self._run_attempt(operation, endpoint, deadline)
+            error = await self._run_attempt(operation, endpoint, deadline, region)
             if error is not None:
                 operation.record_connect_error(error)
                 if not error.is_transient:
@@ -116,8 +144,10 @@ class Router:
             elif operation.is_finished():
                 return
 
-    async def _run_attempt(self, operation: Operation, endpoint: _Endpoint, deadline: float) -> CommandError | None:
-        """Returns the reason if no connection could be made."""
+    async def _run_attempt(
+        self, operation: Operation, endpoint: _Endpoint, deadline: float, region: str | None
+    ) -> CommandError | None:
+        """Sends nothing outside `region`, if that is given. Returns the reason if no connection could be made."""
         start_time = self.transport.get_time()
 
         def demote_endpoint() -> None:
@@ -133,7 +163,7 @@ class Router:
 
         async def exchange_request(request: Request) -> Reply:
             reply = await _exchange_request(connection, endpoint.address, request, deadline)
-            if all(map(_is_replica_failure, reply.results)):
+            if reply.results and all(map(_is_replica_failure, reply.results)):
                 demote_endpoint()
             else:
                 endpoint.has_failed = False
@@ -147,8 +177,8 @@ class Router:
                 return InvalidRequestError(
                     f"{endpoint.address} is in cluster {identity.cluster_id:016x}, expected {self._cluster_id:016x}"
                 )
-            endpoint.region = identity.region
-            if operation.accepts_region(identity.region):
+            endpoint.name, endpoint.region = identity.name, identity.region
+            if region in (None, identity.region) and operation.accepts_region(identity.region):
                 await operation.run_attempt(
                     Route(endpoint.address, identity.cluster_id, identity.region, exchange_request, demote_endpoint)
                 )

@@ -12,6 +12,7 @@ from ..errors import InvalidRequestError, ProtocolError
 from .encoding import Reader, pack_fixed, pack_varint
 from .process_local import ProcessLocal
 
+_MAX_RETIRED_STREAMS = 4
 _TEXT_VERSION = 1
 _MAX_TEXT_BYTES = 1 << 20
 _NEW_SESSION_TEXT = "new"
@@ -97,6 +98,15 @@ class Session:
     def __init__(self, token: SessionToken | None = None) -> None:
         self.token = token
         self._lock = ProcessLocal(threading.Lock)
+        self._stream_count_before_compaction = 0
+
+    def begin_compaction(self, reply: SessionToken) -> bool:
+        """Whether the token has several more streams than `reply`, and than at the last compaction if that failed."""
+        stream_count = 0 if self.token is None else len(self.token.frontier)
+        is_due = stream_count > max(len(reply.frontier), self._stream_count_before_compaction) + _MAX_RETIRED_STREAMS
+        if is_due:
+            self._stream_count_before_compaction = stream_count
+        return is_due
 
     def export_text(self) -> str:
         token = self.token
@@ -116,6 +126,7 @@ class Session:
         """Records `reply`, which answered a query that was sent with the token `sent`."""
         with self._lock.get_value():
             self._join_locked(reply, sent)
+            self._stream_count_before_compaction = 0
 
     def _join_locked(self, other: SessionToken, sent: SessionToken | None) -> None:
         if (error := self.find_cluster_mismatch(other.cluster_id)) is not None:

@@ -20,7 +20,7 @@ from ..errors import (
     WrongRegionError,
 )
 from ..updates import Dot, Increment, Retry, Update
-from .batch import UpdateRequest, pack_updates, split_into_chunks
+from .batch import QueryRequest, UpdateRequest, pack_updates, split_into_chunks
 from .encoding import Reader
 from .routing import Route, Router
 from .session import Session
@@ -110,7 +110,10 @@ class UpdateItem:
 
 
 class _UpdateOperation:
-    def __init__(self, items: Sequence[UpdateItem], writers: WriterRegistry, on_progress: Callable[[], None]) -> None:
+    def __init__(
+        self, router: Router, items: Sequence[UpdateItem], writers: WriterRegistry, on_progress: Callable[[], None]
+    ) -> None:
+        self._router = router
         self._items = items
         self._writers = writers
         self._on_progress = on_progress
@@ -127,7 +130,10 @@ class _UpdateOperation:
                 item.error = error
 
     async def run_attempt(self, route: Route) -> None:
+        if (error := await self._router.refresh_origins(route)) is not None:
+            return self.record_connect_error(error)
         items = await self._prepare_items(route)
+        grown_sessions = []
         if items:
             request = UpdateRequest(pack_updates((item.packed, item.dot) for item in items), len(items))
             reply = await route.exchange_request(request)
@@ -137,7 +143,14 @@ class _UpdateOperation:
             if reply.token is not None:
                 for session in {item.session for item in items if item.is_finished}:
                     session.join_token(reply.token)
+                    if session.begin_compaction(reply.token):
+                        grown_sessions.append(session)
         self._on_progress()
+        # Only the reply to a query removes retired streams from a token.
+        for session in grown_sessions:
+            sent_token = session.token
+            if (token := (await route.exchange_request(QueryRequest(b"", 0, 0, sent_token))).token) is not None:
+                session.advance_token(sent_token, token)
 
     async def _prepare_items(self, route: Route) -> list[UpdateItem]:
         """Returns the items for this attempt, and assigns a dot of its replica to each increment that has none."""
@@ -177,7 +190,7 @@ async def run_updates(
     """Sends `items`, in several requests if there are many. Calls `on_progress` after each attempt."""
     for chunk in split_into_chunks([len(item.packed) for item in items]):
         try:
-            await router.run_operation(_UpdateOperation(items[chunk], writers, on_progress))
+            await router.run_operation(_UpdateOperation(router, items[chunk], writers, on_progress), is_update=True)
         except UnusableTransportError as error:
             # A caller takes this exception to mean that nothing was sent.
             if not any(item.is_finished or item.may_have_effect for item in items):

@@ -1,0 +1,50 @@
+"""Routing of updates, and the size of session tokens, in a region that has learners."""
+
+from __future__ import annotations
+
+import json
+from typing import Any
+
+from support import SCHEMA_FILE, wait_until
+
+import latchdb
+from latchdb.testing import LocalCluster, start_cluster
+
+
+def get_status(cluster: LocalCluster, address: str) -> dict[str, Any]:
+    return dict(json.loads(cluster.run_command("status", "--json", "--address", address)))
+
+
+def test_updates_bypass_a_preferred_learner() -> None:
+    with start_cluster(SCHEMA_FILE, ["eu", "us"], arguments=["--replicas-per-region", "7"]) as cluster:
+
+        def list_learners() -> list[str]:
+            return [
+                address for address in cluster.list_addresses("eu") if not get_status(cluster, address)["is_origin"]
+            ]
+
+        wait_until(lambda: len(list_learners()) == 1, "one replica is a learner")
+        learner = list_learners()[0]
+        with latchdb.Client([learner, *cluster.list_addresses("eu")]) as client:
+
+            def bypasses_learner() -> bool:
+                previous_count = get_status(cluster, learner)["counters"]["acknowledged_updates"]
+                client.increment_counter("shots:a")
+                return bool(get_status(cluster, learner)["counters"]["acknowledged_updates"] == previous_count)
+
+            wait_until(bypasses_learner, "an update bypasses the learner")
+
+
+def test_session_that_only_writes_drops_retired_streams(cluster: LocalCluster) -> None:
+    [address] = cluster.list_addresses("eu-1")
+    with latchdb.Client(address) as client:
+        # Each restart closes three streams, which would add about 36 characters.
+        for _ in range(8):
+            cluster.run_action("restart", "eu-2")
+            client.increment_counter("shots:a")
+
+        def is_token_compact() -> bool:
+            client.increment_counter("shots:a")
+            return len(client.export_session()) < 200
+
+        wait_until(is_token_compact, "the token has under 200 characters")

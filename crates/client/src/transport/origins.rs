@@ -1,0 +1,42 @@
+//! The replicas that own streams. An update that is sent to one of them is not forwarded.
+
+use std::time::Duration;
+
+use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_protocol::{BatchReply, BatchRequest};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::{AttemptResult, Route};
+
+/// About as long as the replacement of an origin takes. An outdated list only costs a hop.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct OriginList {
+    /// Most preferred first.
+    names: Vec<String>,
+    requested_at: Option<Instant>,
+    reply_receiver: Option<oneshot::Receiver<AttemptResult>>,
+}
+
+impl OriginList {
+    /// Takes the reply to the last request if it has arrived, and asks the replica of `route` again when that is due.
+    pub(super) fn refresh_names(&mut self, route: &Route, now: Instant) {
+        if let Some(Ok(Ok(BatchReply::Admin(AdminResponse::Origins(names))))) =
+            self.reply_receiver.as_mut().map(oneshot::Receiver::try_recv)
+        {
+            self.names = names;
+        }
+        if self.requested_at.is_none_or(|requested_at| now >= requested_at + REFRESH_INTERVAL) {
+            self.requested_at = Some(now);
+            self.reply_receiver =
+                Some(route.connection.send_request(&BatchRequest::Admin(AdminRequest::ListOrigins), None));
+        }
+    }
+
+    /// Lower is better, and all learners are equal.
+    pub(super) fn rank_route(&self, route: &Route) -> usize {
+        self.names.iter().position(|name| *name == route.get_identity().name).unwrap_or(usize::MAX)
+    }
+}
