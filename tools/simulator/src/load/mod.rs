@@ -116,6 +116,7 @@ fn start_cluster(options: &LoadOptions, random: Random) -> Result<Cluster, Viola
     let members = define_members(&vec![options.region_size.into(); options.region_count.into()]);
     let mut settings = Settings::default();
     settings.replication.cache_bytes_per_region = usize::from(options.cache_mib) << 20;
+    settings.replication.origins_per_failure_group = options.origins_per_failure_group;
     settings.log_segment_bytes = 256 << 10;
     let genesis = Genesis { cluster_id: ClusterId(1), event_seed: 1, members, schema: SCHEMA.to_owned() };
     let mut cluster = Cluster::new(random, genesis, settings, false);
@@ -174,6 +175,10 @@ impl LoadRun<'_> {
         for key in keys {
             packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).expect("the update is valid");
         }
+        let replica = self.cluster.get_replica(origin).filter(|_| !self.options.forward_updates);
+        let target = replica.and_then(|replica| replica.get_replicator().find_forwarding_target());
+        let origin =
+            target.map(|target| usize::from(target.0)).filter(|node| self.nodes.contains(node)).unwrap_or(origin);
         self.cluster.submit_request(origin, Request::Updates(packer.finish()))
     }
 
