@@ -402,8 +402,13 @@ fn list_counted_origins(view: &ClusterView, scope: Scope) -> Vec<ReplicaId> {
     let regions = view.table.list_regions().filter(|&region| scope == Scope::Global || region == view.region);
     let counted = regions.flat_map(|region| view.table.list_counted_streams(region, scope));
     let origins = counted.map(|(state, _)| state.descriptor.holders[0]);
+    // Of another region, only the relays are probed, and they may all be learners.
+    let is_reachable = |origin: Holder| match view.membership.get_region(origin.replica) {
+        region if region == view.region => view.is_running(origin),
+        region => view.membership.get_region_members(region).iter().any(|&member| view.is_live(member)),
+    };
     origins
-        .filter(|&origin| origin.replica != view.replica && view.is_running(origin))
+        .filter(|&origin| origin.replica != view.replica && is_reachable(origin))
         .map(|origin| origin.replica)
         .collect()
 }
