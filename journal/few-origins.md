@@ -1,0 +1,52 @@
+# Few origins
+
+## Problem
+
+Every replica owned a stream. Each seal waited for the slowest of 200 origins, every replica applied the heartbeats of all of
+them, and a session token had 775 bytes with two regions of 30. One replica with 100 ms syncs took every seal from 37 to 483 ms.
+
+## Decisions
+
+| Question | Chosen | Rejected, without being built |
+|---|---|---|
+| Who assigns roles | Each replica for itself, from probes. Any number of origins is safe. | A catalog entry, which needs a seal, and so fails when roles must change. |
+| Who fills a vacancy | The first eligible learners of the failure group. A replica that returns finds no vacancy. | Always the first two live members: each restart would move writers twice. |
+| The successor when a learner proposes a `Close` | Its own new stream, which it then abandons. Origins are preferred as mirrors, and propose first. | Another origin's stream. It needs a greater generation, and an abandoned stream is usually the newest. |
+| Catalog changes and imports at a learner | Forwarded with their permissions. | Opening a stream for them, which costs two `Close` records each. |
+| How a library finds origins | It asks for their names, and chooses among its own addresses. | Advertised client addresses, which are wrong behind a proxy, and which the catalog does not have. |
+| When a disk is slow | Relative to the median origin, for 1 s. | A fixed limit, which would demote a whole region of slow disks. |
+
+## What went wrong
+
+- A forwarded update was acknowledged with the frontier of the origin's region only. That suffices for a home region, but a
+  learner's update may be redundant because of any region's batch. Found by reading.
+- A learner kept a successor stream whose mirrors had restarted before its first batch, and could neither use nor abandon it.
+  It now replaces mirrors for as long as it has a stream.
+- The proof that a replica has caught up after losing its log is a stream that it opened. As a learner it opened none, so two
+  disks that were replaced in turn were reported as a loss. A holder that has lost the log of an open stream is now an origin.
+- A new region was never admitted once relays were learners, because it asked only origins that it probed.
+- An increment whose issuer had become a learner would have circled between it and an origin. It now waits at the origin.
+
+## Measurements
+
+The `load` example: 3 regions of 40, two hubs, 1.2 million updates a second for 3 s, `--probe-rate 20 --update-weight 20
+--key-count 20000 --cost-percent 100 --cache-mib 4`. Costs are modelled, so each column is one deterministic run, and not a
+measurement of real machines.
+
+| | All are origins | Few, updates sent to them | Few, `--forward-updates` |
+|---|---|---|---|
+| Acknowledgement p50 / p99, ms | 4 / 17 | 4 / 8 | 18 / 27 |
+| Threshold, beyond the network, p50 / p99, ms | 28 / 45 | 19 / 28 | 20 / 31 |
+| Seal p50 / p99, ms | 233 / 278 | 187 / 206 | 189 / 210 |
+| Messages a second and replica | 2,062 | 1,464 | 2,035 |
+| Engine / network time, % of a core, mean | 41 / 43 | 34 / 35 | 34 / 40 |
+
+A forwarded update is acknowledged 14 ms later. The learner replies only once the broadcast has brought it all that its origin
+had applied, so that its token needs no comparison.
+
+## Left
+
+- A region adds no origins when they are busy, only when one fails, is slow or has a full log.
+- A learner cannot prove that its schema is the newest, so a query of a mistyped keyspace gets `LAGGING` there.
+- An origin refuses a forwarded request with one error for each update, so shedding those is not cheap.
+- Logs are concentrated on six replicas. No run was long enough to fill them.
