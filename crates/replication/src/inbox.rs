@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use latchdb_command::{Frontier, RegionId, RegionSet, StreamId};
 use latchdb_stream::{Close, Entry, HeldStreams, StreamMap};
 
+use crate::clock::Micros;
 use crate::view::ClusterView;
 
 /// An empty queue releases the rest of the capacity that a backlog needed.
@@ -78,6 +79,11 @@ pub(crate) struct Inbox {
     blocked: BTreeSet<StreamId>,
     queued_bytes: QueuedBytes,
     pause: Pause,
+    /// By how many bytes broadcast has outpaced applying. Fetched entries do not raise it, and applying them lowers it,
+    /// so it returns to 0 while a backlog shrinks.
+    deficit_bytes: usize,
+    /// Since when applying has not kept up with the new entries.
+    growing_since: Option<Micros>,
 }
 
 impl Inbox {
@@ -114,6 +120,27 @@ impl Inbox {
             let sequence = view.table.get_sequence(stream) + entry_count;
             self.get_entry(stream, sequence).is_some() || held.get_committed_entry(stream, sequence).is_some()
         })
+    }
+
+    pub fn get_growth_start(&self) -> Option<Micros> {
+        self.growing_since
+    }
+
+    /// Call after applying. Batches in the local log pass no queue, so a stream with `entry_count` of them counts as growth.
+    pub fn update_growth(&mut self, view: &ClusterView, held: &HeldStreams, entry_count: u64) {
+        if !self.has_work() {
+            self.deficit_bytes = 0;
+        }
+        let has_log_backlog = |&stream: &StreamId| {
+            held.get_committed_entry(stream, view.table.get_sequence(stream) + entry_count).is_some()
+        };
+        let is_growing = self.deficit_bytes > 0 || self.scheduled.iter().any(has_log_backlog);
+        self.growing_since = is_growing.then(|| self.growing_since.unwrap_or(view.now));
+    }
+
+    /// Excludes the last `byte_count` inserted bytes from the deficit, because they were fetched.
+    pub fn discount_fetched_bytes(&mut self, byte_count: usize) {
+        self.deficit_bytes = self.deficit_bytes.saturating_sub(byte_count);
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -160,8 +187,10 @@ impl Inbox {
             || (has_room_in_order && sequence == queue.contiguous.max(applied) + 1)
             || (sequence == applied + 1 && !self.pause.regions.contains(region))
         {
+            let previous_bytes = self.queued_bytes.total;
             self.queued_bytes.add_entry(region, &entry);
             queue.insert_entry(entry).inspect(|replaced| self.queued_bytes.remove_entry(region, replaced));
+            self.deficit_bytes += self.queued_bytes.total.saturating_sub(previous_bytes);
         }
         // A `Close` that does not fit here may still be in the log, and commits the batches before it.
         self.schedule_stream(stream);
@@ -246,6 +275,7 @@ impl Inbox {
         if queue.entries.is_empty() {
             queue.entries.shrink_to(IDLE_QUEUE_CAPACITY);
         }
+        self.deficit_bytes = self.deficit_bytes.saturating_sub(queued.as_ref().map_or(0, Entry::get_size));
         logged.or(queued.inspect(|entry| self.queued_bytes.remove_entry(region, entry)))
     }
 }

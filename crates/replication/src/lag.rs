@@ -6,20 +6,14 @@ use crate::settings::ReplicationSettings;
 
 /// A state delta scans every key, and takes as long as the replay of this much backlog for each.
 const DELTA_COST_BYTES_PER_KEY: u64 = 7;
-/// The fixed cost of a state delta, with its pause, in bytes of replay.
-const MIN_DELTA_COST_BYTES: u64 = 64 << 20;
+/// The cost of pausing one region for a state delta, in bytes of replay.
+const PAUSE_COST_BYTES: u64 = 64 << 20;
 /// A snapshot has the changed keys of every region, so adopting one more region costs only its pause. That pays for a
 /// backlog this many times smaller than one that justifies a snapshot.
 const ADOPTION_DIVISOR: u64 = 8;
 /// Batches that are already in the inbox need no fetch, and their replay loads no other replica. They may exceed the
 /// cost of a state delta by this factor.
 const QUEUED_REPLAY_FACTOR: u64 = 2;
-/// Many members of a large region fetch the same batches from another, while a delta crosses once. What a whole region
-/// lacks therefore has a lower limit: divided by its size in units of this many members, up to `MAX_SHARING_DIVISOR`.
-const MEMBERS_PER_SHARING_DIVISOR: usize = 10;
-const MAX_SHARING_DIVISOR: usize = 4;
-/// Fewer peers may all have been paused together with this replica.
-const MIN_LOCAL_REPORT_COUNT: usize = 3;
 
 /// What a replica knows about the size of its next state delta.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,10 +34,6 @@ pub(crate) struct LagRule<'a> {
     replay_limit: u64,
     /// The largest backlog of one region that is replayed although a snapshot is available.
     adoption_limit: u64,
-    /// The largest backlog of one region that is fetched if no local peer has it either.
-    shared_limit: u64,
-    /// The applied bytes of the peers in this region.
-    local_reports: Vec<&'a [u64]>,
 }
 
 impl<'a> LagRule<'a> {
@@ -56,10 +46,10 @@ impl<'a> LagRule<'a> {
         is_serving: bool,
     ) -> LagRule<'a> {
         // After a partition every region has a backlog, and their sum must not cost more than one delta.
-        let delta_bytes =
-            (cost.key_count * DELTA_COST_BYTES_PER_KEY).max(MIN_DELTA_COST_BYTES).max(cost.previous_bytes);
+        let delta_bytes = (cost.key_count * DELTA_COST_BYTES_PER_KEY).max(cost.previous_bytes);
         let region_count = applied_bytes.len() as u64;
-        let threshold = settings.state_delta_threshold_bytes.unwrap_or(delta_bytes / region_count);
+        let threshold =
+            settings.state_delta_threshold_bytes.unwrap_or((delta_bytes / region_count).max(PAUSE_COST_BYTES));
         // A full inbox takes one entry per fetch, so only a backlog that fits is fetched.
         let fetch_limit = threshold.min(settings.inbox_bytes as u64 / region_count);
         LagRule {
@@ -68,26 +58,6 @@ impl<'a> LagRule<'a> {
             fetch_limit,
             replay_limit: threshold.saturating_mul(QUEUED_REPLAY_FACTOR * region_count),
             adoption_limit: if is_serving { fetch_limit / ADOPTION_DIVISOR } else { 0 },
-            shared_limit: fetch_limit,
-            local_reports: Vec::new(),
-        }
-    }
-
-    /// Considers what the peers in this region, which has `member_count` members, have applied.
-    pub fn add_local_reports(&mut self, member_count: usize, reports: Vec<&'a [u64]>) {
-        if reports.len() >= MIN_LOCAL_REPORT_COUNT {
-            self.shared_limit /= (member_count / MEMBERS_PER_SHARING_DIVISOR).clamp(1, MAX_SHARING_DIVISOR) as u64;
-            self.local_reports = reports;
-        }
-    }
-
-    fn get_fetch_limit(&self, region: RegionId, peer_bytes: &[u64]) -> u64 {
-        let index = usize::from(region.0);
-        let local_bytes = self.local_reports.iter().filter_map(|bytes| bytes.get(index)).max().copied().unwrap_or(0);
-        if peer_bytes[index].saturating_sub(local_bytes) > self.shared_limit {
-            self.shared_limit
-        } else {
-            self.fetch_limit
         }
     }
 
@@ -111,7 +81,7 @@ impl<'a> LagRule<'a> {
             list_backlogs().map(|(_, backlog)| backlog).fold(0, u64::saturating_add) <= self.replay_limit;
         let is_costly = |&(region, backlog): &(RegionId, u64)| {
             let exempt_bytes = if is_replayable { self.get_queued_bytes(region) } else { 0 };
-            backlog > self.get_fetch_limit(region, peer_bytes) + exempt_bytes
+            backlog > self.fetch_limit + exempt_bytes
         };
         list_backlogs().filter(is_costly).map(|(region, _)| region).collect()
     }
@@ -163,8 +133,8 @@ mod tests {
                 .fetch_limit
         };
         assert_eq!(get_limit(1, 1_000_000), 64 << 20);
-        assert_eq!(get_limit(5, 1_000_000), (64 << 20) / 5);
-        assert_eq!(get_limit(5, 10_000_000), 14_000_000);
+        assert_eq!(get_limit(5, 1_000_000), 64 << 20);
+        assert_eq!(get_limit(5, 100_000_000), 140_000_000);
         assert_eq!(get_limit(1, 30_000_000), 210_000_000);
         assert_eq!(get_limit(1, 300_000_000), 1 << 30);
     }
@@ -177,10 +147,10 @@ mod tests {
             let rule = LagRule::new(&ReplicationSettings::default(), &[0; 5], &queued_bytes, cost, true);
             !rule.find_lagging_regions([&peer_bytes[..]].into_iter(), NONE, NONE).is_empty()
         };
-        assert!(!needs_delta([0, 0, 0, 0, 300], [0, 0, 0, 0, 260], 0));
-        assert!(needs_delta([0, 0, 0, 0, 300], [0, 0, 0, 0, 250], 0));
-        assert!(needs_delta([150, 150, 150, 150, 0], [150, 150, 150, 150, 0], 0));
-        assert!(!needs_delta([150, 150, 150, 150, 0], [150, 150, 150, 150, 0], 800));
+        assert!(!needs_delta([0, 0, 0, 0, 300], [0, 0, 0, 0, 240], 0));
+        assert!(needs_delta([0, 0, 0, 0, 300], [0, 0, 0, 0, 230], 0));
+        assert!(needs_delta([170, 170, 170, 170, 0], [170, 170, 170, 170, 0], 0));
+        assert!(!needs_delta([170, 170, 170, 170, 0], [170, 170, 170, 170, 0], 800));
     }
 
     #[test]

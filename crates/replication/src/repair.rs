@@ -1,10 +1,15 @@
 //! Fetches missing entries from whichever replica has them.
 
+mod range;
+mod tree;
+
 use std::collections::BTreeMap;
 
 use latchdb_command::{RegionSet, ReplicaId, StreamId};
 use latchdb_stream::{Descriptor, HeldStreams};
 
+pub(crate) use self::range::{CHUNK_BYTES, FetchRange};
+use self::tree::ReplayTree;
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::grace::GraceEstimator;
 use crate::inbox::Inbox;
@@ -17,18 +22,18 @@ const BROADCAST_GRACE: Micros = 40 * MILLISECOND;
 /// How long a replica leaves a fetch from another region to the stream's relay, so that entries cross once.
 const RELAY_TIMEOUT: Micros = SECOND;
 const FETCH_TIMEOUT: Micros = 400 * MILLISECOND;
-/// While a large reply may be crossing regions, only local peers are asked for the same entries.
-const REMOTE_FETCH_TIMEOUT: Micros = 1500 * MILLISECOND;
+/// The first chunk of a backlog may need a new connection to another region.
+const BACKLOG_FETCH_TIMEOUT: Micros = 1500 * MILLISECOND;
 /// How long a gap without a supplier is kept. Each holder is asked within this time.
-const ADVERTISEMENT_TIMEOUT: Micros = 2 * REMOTE_FETCH_TIMEOUT;
-/// A reply with up to this many entries is not large. Waiting for it would hold seals back if its supplier has failed.
-const SMALL_GAP_ENTRY_COUNT: u64 = 64;
+const ADVERTISEMENT_TIMEOUT: Micros = 2 * BACKLOG_FETCH_TIMEOUT;
+/// A gap of more entries is a backlog, which a whole region may lack. It is fetched along the `ReplayTree`.
+const MAX_LOST_ENTRY_COUNT: u64 = 64;
 /// The size of the replies in flight, over all streams.
 const FETCH_WINDOW_BYTES: usize = 24 << 20;
 /// Bounds the fetches that clients can cause.
 const CLIENT_FETCH_INTERVAL: Micros = 100 * MILLISECOND;
 const MIN_FETCH_BYTES: usize = 64 << 10;
-const MAX_FETCH_BYTES: usize = 2 << 20;
+const MAX_FETCH_BYTES: usize = 8 << 20;
 const MAX_SUPPLIER_COUNT: usize = 4;
 
 /// The peers that have applied the next entry of a gap, and do not have it.
@@ -53,8 +58,22 @@ impl Evictions {
     /// nothing about the logs of the holders, so those get the time of an unanswered fetch and of one more.
     fn is_decisive(&self, now: Micros, has_unheard_holder: bool) -> bool {
         (self.has_home_peer && !has_unheard_holder)
-            || self.first_reported_at.is_some_and(|time| now >= time + REMOTE_FETCH_TIMEOUT + FETCH_TIMEOUT)
+            || self.first_reported_at.is_some_and(|time| now >= time + BACKLOG_FETCH_TIMEOUT + FETCH_TIMEOUT)
     }
+}
+
+/// Whom a replica asks for the entries of a gap.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Route {
+    /// The gap is no backlog: any supplier, local ones first.
+    #[default]
+    Direct,
+    /// Its neighbor in the `ReplayTree`.
+    Tree,
+    /// It is the root, and its neighbor lacks the entries too: any supplier, remote ones first.
+    Import,
+    /// Its parent has not supplied the entries: any supplier, local ones first.
+    Fallback,
 }
 
 /// A stream in which some peer is ahead.
@@ -72,14 +91,13 @@ struct Gap {
     /// Fetching starts if `due_sequence` is not received by `fetch_at`.
     due_sequence: u64,
     fetch_at: Micros,
-    /// No fetch goes to another region before this time.
-    remote_fetch_at: Micros,
+    route: Route,
     received: u64,
     progressed_at: Micros,
     /// When a peer last reported to have applied an entry.
     advertised_at: Micros,
-    /// The first sequence of the fetch in flight.
-    requested: Option<u64>,
+    /// What remains of the fetch in flight.
+    requested: Option<FetchRange>,
     attempt_count: usize,
     evictions: Evictions,
     is_relayed_here: bool,
@@ -90,13 +108,15 @@ struct Gap {
 #[derive(Default)]
 pub(crate) struct Repairer {
     gaps: BTreeMap<StreamId, Gap>,
+    /// The fetches of children in the `ReplayTree`, for entries that this replica is fetching itself.
+    deferred: BTreeMap<(StreamId, ReplicaId), FetchRange>,
     grace: GraceEstimator,
     next_client_fetch_at: Micros,
 }
 
 impl Repairer {
-    /// Notes that the entry at `sequence` exists, and that `supplier` probably has the entries up to it.
-    pub fn record_supplier(&mut self, view: &ClusterView, stream: StreamId, sequence: u64, supplier: ReplicaId) {
+    /// Notes that the entry at `sequence` exists.
+    fn extend_gap(&mut self, view: &ClusterView, stream: StreamId, sequence: u64) -> &mut Gap {
         let gap = self.gaps.entry(stream).or_insert_with(|| Gap {
             stream,
             due_sequence: sequence,
@@ -107,6 +127,12 @@ impl Repairer {
         gap.advertised_at = view.now;
         gap.target = gap.target.max(sequence);
         gap.committed = gap.committed.max(sequence.saturating_sub(1));
+        gap
+    }
+
+    /// Notes that the entry at `sequence` exists, and that `supplier` probably has the entries up to it.
+    pub fn record_supplier(&mut self, view: &ClusterView, stream: StreamId, sequence: u64, supplier: ReplicaId) {
+        let gap = self.extend_gap(view, stream, sequence);
         gap.suppliers.retain(|known| known.0 != supplier);
         gap.suppliers.push((supplier, sequence));
         let is_alike = |known: &(ReplicaId, u64)| view.is_local(known.0) == view.is_local(supplier);
@@ -114,6 +140,28 @@ impl Repairer {
             let oldest = gap.suppliers.iter().position(is_alike).unwrap_or(0);
             gap.suppliers.remove(oldest);
         }
+    }
+
+    /// Keeps the fetch of `source` for entries after `received` until they arrive, if they are a backlog and `source` is
+    /// a child of this replica. Returns whether it did.
+    pub fn defer_fetch(&mut self, view: &ClusterView, source: ReplicaId, range: FetchRange, received: u64) -> bool {
+        let is_backlog = range.committed.min(range.last) > received + MAX_LOST_ENTRY_COUNT
+            || self.gaps.get(&range.stream).is_some_and(|gap| gap.route != Route::Direct);
+        let is_deferred = is_backlog
+            && range.first > received
+            && !view.is_local(range.stream.get_origin())
+            && build_tree(view, range.stream).find_parent(source) == Some(view.replica);
+        if is_deferred {
+            self.extend_gap(view, range.stream, range.committed);
+            self.deferred.insert((range.stream, source), range);
+        }
+        is_deferred
+    }
+
+    /// Removes and returns the deferred fetches whose first entry has arrived, or is no longer expected.
+    pub fn take_due_fetches(&mut self) -> Vec<(ReplicaId, FetchRange)> {
+        let is_due = |range: &FetchRange| self.gaps.get(&range.stream).is_none_or(|gap| gap.received >= range.first);
+        self.deferred.extract_if(.., |_, range| is_due(range)).map(|((_, source), range)| (source, range)).collect()
     }
 
     /// Sends one fetch to the origin, without waiting for gossip, the grace period or the relay.
@@ -154,7 +202,7 @@ impl Repairer {
 
     /// Whether some entry is overdue.
     pub fn is_fetching(&self) -> bool {
-        self.gaps.values().any(|gap| gap.attempt_count > 0)
+        self.gaps.values().any(Gap::is_fetching)
     }
 
     pub fn run_timers(&mut self, view: &ClusterView, outbox: &mut Outbox, inbox: &mut Inbox, held: &HeldStreams) {
@@ -164,7 +212,7 @@ impl Repairer {
     }
 
     fn get_fetch_size(&self) -> u32 {
-        let fetching_count = self.gaps.values().filter(|gap| gap.attempt_count > 0 || gap.requested.is_some()).count();
+        let fetching_count = self.gaps.values().filter(|gap| gap.is_fetching()).count();
         (FETCH_WINDOW_BYTES / fetching_count.max(self.gaps.len() / 4).max(1)).clamp(MIN_FETCH_BYTES, MAX_FETCH_BYTES)
             as u32
     }
@@ -185,18 +233,25 @@ impl Repairer {
         gap.target = gap.target.max(reply.applied);
         held.raise_committed(reply.stream, gap.committed);
         inbox.schedule_stream(reply.stream);
-        if gap.requested.take_if(|first| *first == reply.first).is_none() {
-            return;
-        }
-        gap.remote_fetch_at = if view.is_local(reply.source) { gap.remote_fetch_at } else { 0 };
-        if reply.has_entries && inbox.get_received_sequence(view, held, reply.stream) < reply.first {
+        let Some(range) = gap.requested.take_if(|range| range.first == reply.first) else { return };
+        if reply.entry_count > 0 && inbox.get_received_sequence(view, held, reply.stream) < reply.first {
             // The inbox is full. Repeating the fetch at once would spin, and every duplicated reply would add a loop.
             gap.fetch_at = view.now + FETCH_TIMEOUT;
-        } else if reply.has_entries {
+        } else if let Some(remainder) = range.skip_chunk(reply.entry_count, reply.byte_count) {
+            gap.requested = Some(remainder);
+            gap.due_sequence = gap.target;
+            gap.fetch_at = view.now + gap.get_timeout(view, remainder);
+        } else if reply.entry_count > 0 {
             // The same supplier continues at once, even from another region.
             gap.fetch_at = view.now;
-            gap.due_sequence = gap.due_sequence.max(reply.applied.min(gap.target));
+            gap.due_sequence = match gap.route {
+                Route::Direct => gap.due_sequence.max(reply.applied.min(gap.target)),
+                _ => gap.target,
+            };
             gap.is_relayed_here |= !view.is_local(reply.source);
+            if matches!(gap.route, Route::Import | Route::Fallback) {
+                gap.route = if view.is_local(reply.source) { Route::Fallback } else { Route::Import };
+            }
         } else {
             gap.suppliers.retain(|known| known.0 != reply.source);
             if reply.applied >= reply.first {
@@ -205,6 +260,7 @@ impl Repairer {
                 gap.advertised_at = view.now;
                 gap.evictions.add_peer(reply.source, is_home, view.now);
             }
+            gap.leave_tree(view);
             gap.fetch_at = view.now + BROADCAST_GRACE * (gap.attempt_count as u64).saturating_sub(1).min(10);
         }
         if !gap.advance(view, outbox, inbox, held, &mut self.grace, max_bytes) {
@@ -218,13 +274,18 @@ pub(crate) struct FetchReply {
     pub source: ReplicaId,
     pub stream: StreamId,
     pub first: u64,
-    pub has_entries: bool,
+    pub entry_count: usize,
+    pub byte_count: usize,
     pub applied: u64,
     pub descriptor: Option<Descriptor>,
 }
 
 fn may_answer(view: &ClusterView, peer: ReplicaId) -> bool {
     view.membership.is_member(peer) && (view.is_live(peer) || !view.detector.is_probed(peer))
+}
+
+fn build_tree(view: &ClusterView, stream: StreamId) -> ReplayTree {
+    ReplayTree::new(stream, view.list_local_peers().filter(|&peer| may_answer(view, peer)).chain([view.replica]))
 }
 
 fn get_grace(view: &ClusterView, grace: &GraceEstimator) -> Micros {
@@ -235,6 +296,10 @@ fn get_grace(view: &ClusterView, grace: &GraceEstimator) -> Micros {
 }
 
 impl Gap {
+    fn is_fetching(&self) -> bool {
+        self.attempt_count > 0 || self.requested.is_some()
+    }
+
     fn has_unheard_holder(&self, view: &ClusterView) -> bool {
         let is_unheard = |holder: &ReplicaId| {
             *holder != view.replica && may_answer(view, *holder) && !self.evictions.peers.contains(holder)
@@ -244,6 +309,22 @@ impl Gap {
 
     fn is_evicted(&self, view: &ClusterView) -> bool {
         self.attempt_count >= 3 && self.evictions.is_decisive(view.now, self.has_unheard_holder(view))
+    }
+
+    /// Returns how long the next chunk of `range` may take. A backlog gets the time in which it can have been written.
+    fn get_timeout(&self, view: &ClusterView, range: FetchRange) -> Micros {
+        let entry_count = range.last.min(self.target).saturating_sub(range.first);
+        let limit =
+            if matches!(self.route, Route::Tree | Route::Import) { BACKLOG_FETCH_TIMEOUT } else { FETCH_TIMEOUT };
+        entry_count.saturating_mul(view.get_batch_interval()).clamp(FETCH_TIMEOUT, limit)
+    }
+
+    fn leave_tree(&mut self, view: &ClusterView) {
+        if self.route == Route::Tree {
+            let is_root = build_tree(view, self.stream).find_parent(view.replica).is_none();
+            self.route = if is_root { Route::Import } else { Route::Fallback };
+            self.attempt_count = 0;
+        }
     }
 
     /// Sends a fetch if one is due. Returns whether the gap remains.
@@ -266,8 +347,7 @@ impl Gap {
             self.progressed_at = view.now;
             self.attempt_count = 0;
             self.evictions = Evictions::default();
-            self.remote_fetch_at = 0;
-            if self.requested.take_if(|first| *first <= received).is_some() {
+            if self.requested.take_if(|range| range.first <= received).is_some() {
                 self.fetch_at = view.now + get_grace(view, grace);
             }
         }
@@ -292,31 +372,41 @@ impl Gap {
             return true;
         }
         self.descriptor = self.descriptor.or(view.table.get_stream(stream).map(|state| state.descriptor));
+        let first = received + 1;
+        let last = inbox.find_next_sequence(stream, first).map_or(u64::MAX, |next| next - 1);
+        let is_backlog = last.min(self.target) - received > MAX_LOST_ENTRY_COUNT;
+        if self.route == Route::Direct && is_backlog && !view.is_local(stream.get_origin()) {
+            (self.route, self.attempt_count) = (Route::Tree, 0);
+        } else if self.attempt_count >= 2 {
+            // The root has had the time to ask a second supplier.
+            self.leave_tree(view);
+        }
         let Some(supplier) = self.select_supplier(view, stream) else {
             self.fetch_at = view.now + get_grace(view, grace);
             return true;
         };
-        let first = received + 1;
-        let last = inbox.find_next_sequence(stream, first).map_or(u64::MAX, |next| next - 1);
-        outbox.send_message(supplier, Message::Fetch { stream, first, last, committed: self.committed, max_bytes });
+        // A replica is the root of few streams, and each further fetch would cost it a round trip between regions.
+        let max_bytes = if self.route == Route::Import { MAX_FETCH_BYTES as u32 } else { max_bytes };
+        let range = FetchRange { stream, first, last, committed: self.committed, max_bytes };
+        outbox.send_message(supplier, range.build_message());
         grace.record_fetch(view.now, stream, first);
-        self.requested = Some(first);
+        self.requested = Some(range);
         self.attempt_count += 1;
-        self.fetch_at = view.now + FETCH_TIMEOUT;
-        // A holder that has advertised nothing is only a guess, and may be the failed origin.
-        let is_large = last.min(self.target) - received > SMALL_GAP_ENTRY_COUNT;
-        if is_large && !view.is_local(supplier) && self.suppliers.iter().any(|known| known.0 == supplier) {
-            self.remote_fetch_at = view.now + REMOTE_FETCH_TIMEOUT;
-        }
+        self.fetch_at = view.now + self.get_timeout(view, range);
         true
     }
 
     /// Rotates through the peers that may have the next entry: local suppliers, remote ones, then the holders.
     fn select_supplier(&self, view: &ClusterView, stream: StreamId) -> Option<ReplicaId> {
-        let may_cross_regions = self.is_relayed_here
-            || !self.evictions.peers.is_empty()
-            || view.now >= self.progressed_at + RELAY_TIMEOUT
-            || view.rank_relays(stream.get_origin(), view.region).first() == Some(&view.replica);
+        let first_relay = view.rank_relays(stream.get_origin(), view.region).first().copied();
+        let is_importer = match self.route {
+            Route::Tree => return build_tree(view, stream).find_neighbor(view.replica).or(Some(stream.get_origin())),
+            Route::Direct => self.is_relayed_here || first_relay == Some(view.replica),
+            Route::Import => true,
+            Route::Fallback => false,
+        };
+        let may_cross_regions =
+            is_importer || !self.evictions.peers.is_empty() || view.now >= self.progressed_at + RELAY_TIMEOUT;
         let advertised = self.suppliers.iter().rev().filter(|known| known.1 > self.received).map(|known| known.0);
         let (local, remote): (Vec<_>, Vec<_>) = advertised.partition(|&peer| view.is_local(peer));
         let holders =
@@ -324,9 +414,12 @@ impl Gap {
         let mut candidates: Vec<ReplicaId> = Vec::new();
         // Once a cache in the stream's region lacks the entry, the others probably do too.
         let remote = if self.evictions.has_home_peer && self.has_unheard_holder(view) { Vec::new() } else { remote };
-        for peer in local.into_iter().chain(remote).chain(holders) {
-            let is_allowed = peer != view.replica
-                && (view.is_local(peer) || (may_cross_regions && view.now >= self.remote_fetch_at));
+        // The relay has had the time to fetch the entries, and its gossip may not have arrived.
+        let relay = first_relay.filter(|_| {
+            self.route == Route::Direct && may_cross_regions && !is_importer && !view.is_local(stream.get_origin())
+        });
+        for peer in local.into_iter().chain(relay).chain(remote).chain(holders) {
+            let is_allowed = peer != view.replica && (view.is_local(peer) || may_cross_regions);
             if may_answer(view, peer) && is_allowed && !candidates.contains(&peer) {
                 candidates.push(peer);
             }
@@ -338,6 +431,9 @@ impl Gap {
         }
         if candidates.iter().any(|peer| !self.evictions.peers.contains(peer)) {
             candidates.retain(|peer| !self.evictions.peers.contains(peer));
+        }
+        if self.route == Route::Import {
+            candidates.sort_by_key(|&peer| view.is_local(peer));
         }
         candidates.get(self.attempt_count % candidates.len().max(1)).copied()
     }

@@ -6,8 +6,9 @@ use latchdb_stream::{Batch, Entry};
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
 
-/// How long a replica may apply without a break before it stops holding seals back, and before it sheds updates.
+/// How long a replica may apply without a break before it stops holding seals back.
 const FALLING_BEHIND_TIMEOUT: Micros = 100 * MILLISECOND;
+/// How long its backlog may grow before it sheds updates.
 const BACKLOG_TIMEOUT: Micros = 500 * MILLISECOND;
 /// A replica that is always busy, but never this many entries behind on a stream, is keeping up.
 const BACKLOG_ENTRY_COUNT: u64 = 16;
@@ -33,15 +34,17 @@ impl Replicator {
         self.backlogged_since.is_some_and(|since| self.view.now > since + FALLING_BEHIND_TIMEOUT)
     }
 
-    /// Whether this replica cannot apply batches as fast as the cluster commits them.
+    /// Whether this replica cannot apply batches as fast as the cluster commits them. One that replays a backlog
+    /// faster than that is busy, but refusing updates is not necessary for it to become current.
     pub fn is_backlogged(&self) -> bool {
-        self.backlogged_since.is_some_and(|since| self.view.now > since + BACKLOG_TIMEOUT)
+        self.inbox.get_growth_start().is_some_and(|since| self.view.now > since + BACKLOG_TIMEOUT)
             && self.inbox.has_backlog(&self.view, &self.held, BACKLOG_ENTRY_COUNT)
     }
 
     /// Applies about `max_bytes` of entries to the stream table, and passes each to `visit` with its region. The caller
     /// joins the payloads into its state before it reads the table again.
     pub fn apply_entries(&mut self, max_bytes: usize, mut visit: impl FnMut(RegionId, Entry)) {
+        self.serve_deferred_fetches();
         let mut byte_count = 0;
         while byte_count < max_bytes
             && let Some(entry) = self.inbox.pop_applicable_entry(&self.view, &self.held)
@@ -57,6 +60,7 @@ impl Replicator {
             visit(region, entry);
         }
         self.view.table.refresh_watermarks();
+        self.inbox.update_growth(&self.view, &self.held, BACKLOG_ENTRY_COUNT);
         self.backlogged_since = self.inbox.has_work().then(|| self.backlogged_since.unwrap_or(self.view.now));
         self.origin.set_behind(!self.inbox.get_paused_regions().is_empty() || self.is_falling_behind());
     }

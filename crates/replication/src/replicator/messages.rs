@@ -1,7 +1,5 @@
 //! Routes peer messages to the parts of the protocol.
 
-use std::ops::RangeInclusive;
-
 use latchdb_command::{Frontier, ReplicaId, StreamId};
 use latchdb_stream::{Entry, StreamState};
 
@@ -10,7 +8,7 @@ use crate::gossip::build_gossip_reply;
 use crate::health::PeerStatus;
 use crate::message::{Gossip, Message};
 use crate::refill::read_chunk;
-use crate::repair::FetchReply;
+use crate::repair::{CHUNK_BYTES, FetchRange, FetchReply};
 
 impl Replicator {
     /// `source` has the same members as this replica, or fewer.
@@ -78,13 +76,15 @@ impl Replicator {
             }
             Message::Gossip(gossip) => self.handle_gossip(source, *gossip),
             Message::Fetch { stream, first, last, committed, max_bytes } => {
-                let reply = self.handle_fetch(stream, first..=last, committed, max_bytes as usize);
-                self.outbox.send_message(source, reply);
+                self.handle_fetch(source, FetchRange { stream, first, last, committed, max_bytes });
             }
             Message::Fetched { stream, first, entries, applied, descriptor } => {
-                let reply = FetchReply { source, stream, first, has_entries: !entries.is_empty(), applied, descriptor };
-                self.counters.fetched_batches += entries.len() as u64;
+                let (entry_count, byte_count) = (entries.len(), entries.iter().map(Entry::get_size).sum());
+                let reply = FetchReply { source, stream, first, entry_count, byte_count, applied, descriptor };
+                self.counters.fetched_batches += entry_count as u64;
+                let previous_bytes = self.inbox.get_byte_count();
                 entries.into_iter().for_each(|entry| self.receive_entry(source, entry));
+                self.inbox.discount_fetched_bytes(self.inbox.get_byte_count().saturating_sub(previous_bytes));
                 self.repairer.handle_fetched(&self.view, &mut self.outbox, &mut self.inbox, &mut self.held, reply);
             }
             Message::QueryCheckpoint { round, is_urgent } => {
@@ -182,19 +182,23 @@ impl Replicator {
         }
     }
 
-    /// Returns the reply.
-    fn handle_fetch(
-        &mut self,
-        stream: StreamId,
-        range: RangeInclusive<u64>,
-        committed: u64,
-        max_bytes: usize,
-    ) -> Message {
-        let (state, first) = (self.view.table.get_stream(stream), *range.start());
+    pub(super) fn serve_deferred_fetches(&mut self) {
+        for (source, range) in self.repairer.take_due_fetches() {
+            self.handle_fetch(source, range);
+        }
+    }
+
+    /// Sends the chunks of `range` that are here, and defers the rest if it is on its way.
+    fn handle_fetch(&mut self, source: ReplicaId, range: FetchRange) {
+        let FetchRange { stream, committed, .. } = range;
+        let state = self.view.table.get_stream(stream);
         let applied = state.map_or(0, StreamState::get_batch_count);
         // After a restart, the checkpoint may be the only record that a logged batch is committed.
         self.held.raise_committed(stream, committed.max(applied));
         self.inbox.schedule_stream(stream);
+        let received = self.inbox.get_received_sequence(&self.view, &self.held, stream);
+        let is_paused = self.inbox.get_paused_regions().contains(self.view.membership.get_stream_region(stream));
+        let may_defer = self.is_serving() && !is_paused;
         let find_entry = |sequence: u64| {
             let close = state.and_then(|state| state.close).filter(|close| close.length + 1 == sequence);
             (close.map(|close| Entry::Close(Box::new(close))))
@@ -202,16 +206,24 @@ impl Replicator {
                 .or_else(|| self.held.get_committed_entry(stream, sequence))
                 .or_else(|| self.inbox.get_entry(stream, sequence).cloned())
         };
-        let mut byte_count = 0;
-        let mut entries = Vec::new();
-        for entry in range.map_while(find_entry) {
-            byte_count += entry.get_size();
-            entries.push(entry);
-            if byte_count >= max_bytes {
-                break;
+        let mut remainder = Some(range);
+        while let Some(range @ FetchRange { first, last, max_bytes, .. }) = remainder {
+            let mut byte_count = 0;
+            let mut entries = Vec::new();
+            for entry in (first..=last).map_while(find_entry) {
+                byte_count += entry.get_size();
+                entries.push(entry);
+                if byte_count >= CHUNK_BYTES.min(max_bytes as usize) {
+                    break;
+                }
             }
+            if entries.is_empty() && may_defer && self.repairer.defer_fetch(&self.view, source, range, received) {
+                return;
+            }
+            remainder = range.skip_chunk(entries.len(), byte_count);
+            let descriptor = state.map(|state| state.descriptor);
+            self.outbox.send_message(source, Message::Fetched { stream, first, entries, applied, descriptor });
         }
-        Message::Fetched { stream, first, entries, applied, descriptor: state.map(|state| state.descriptor) }
     }
 }
 

@@ -20,11 +20,7 @@ impl Replicator {
     pub fn find_lagging_regions(&self, cost: StateDeltaCost, excluded: RegionSet) -> RegionSet {
         let peers = self.list_peer_progress().map(|progress| &progress.region_bytes[..]);
         let evicted = self.repairer.find_evicted_regions(&self.view);
-        let mut rule = self.build_lag_rule(cost);
-        let local = self.list_peer_progress().filter(|progress| self.view.is_local(progress.peer));
-        let member_count = self.view.membership.get_region_members(self.view.region).len();
-        rule.add_local_reports(member_count, local.map(|progress| &progress.region_bytes[..]).collect());
-        rule.find_lagging_regions(peers, evicted, excluded)
+        self.build_lag_rule(cost).find_lagging_regions(peers, evicted, excluded)
     }
 
     /// Returns the regions in which the table `streams` of a snapshot is far enough ahead to be worth downloading.

@@ -260,6 +260,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn backlog_of_a_short_cut_crosses_regions_about_once() {
+        let get_rate = |report: &LoadReport, name| report.rates.iter().find(|rate| rate.0 == name).unwrap().1;
+        let arguments = "load --region-count 2 --region-size 7 --duration-s 7 --rate 400000 --update-weight 100 \
+                         --probe-rate 5 --cache-mib 16 --cut-s";
+        let run_with_cut = |cut_s| run_load(&LoadOptions::parse_from(arguments.split(' ').chain([cut_s]))).unwrap();
+        let [connected, cut] = ["0", "4"].map(run_with_cut);
+        // Broadcast sends two copies for 3 of the 7 s, so 1.25 copies of the backlog give 11 / 14.
+        let name = "bytes received from other regions";
+        assert!(get_rate(&cut, name) < get_rate(&connected, name) * 11.0 / 14.0, "{connected}{cut}");
+        assert_eq!(get_rate(&cut, "state delta bytes"), 0.0, "{cut}");
+        assert!(cut.outcomes_by_second[6].seal_latencies.iter().all(|&latency| latency < SECOND), "{cut}");
+    }
+
+    #[test]
+    fn replay_of_a_shrinking_backlog_refuses_no_update() {
+        let arguments = "load --region-count 2 --region-size 3 --duration-s 5 --rate 2000000 --update-weight 100 \
+                         --probe-rate 5 --cache-mib 32 --cut-s 2 --cost-percent 140";
+        let report = run_load(&LoadOptions::parse_from(arguments.split(' '))).unwrap();
+        assert!(report.outcomes_by_second.iter().all(|outcomes| outcomes.refused_update_count == 0), "{report}");
+    }
+
+    #[test]
     fn costs_overload_a_cluster_in_the_same_way_in_every_run() {
         let run_with_cost = |cost_percent: &str| {
             let arguments = "load --region-count 1 --region-size 3 --duration-s 2 --rate 500000 --update-weight 100";

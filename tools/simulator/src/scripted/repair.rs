@@ -43,21 +43,33 @@ fn region_that_was_cut_off_shares_one_delta_for_all_other_regions() {
 }
 
 #[test]
-fn large_region_shares_a_delta_for_a_backlog_that_one_replica_would_fetch() {
+fn large_region_fetches_a_few_large_batches_across_regions_at_most_twice() {
     let mut settings = Settings::default();
     settings.replication.state_delta_threshold_bytes = Some(600_000);
     run_scripts(&[3, 30], &settings, |script| {
-        let count_deltas_after_cut = |script: &mut Script, first_isolated: usize| -> u64 {
+        let sum_imported_bytes = |script: &Script| -> u64 {
+            script.list_statuses().skip(3).map(|status| status.counters.cross_region_bytes_received).sum()
+        };
+        let measure_import_after_cut = |script: &mut Script, first_isolated: usize| -> u64 {
             let (connected, isolated) = (Vec::from_iter(0..first_isolated), Vec::from_iter(first_isolated..33));
             script.cut(&connected, &isolated);
             write_backlog(script, &[0]);
+            let previous_bytes = sum_imported_bytes(script);
             script.heal(&connected, &isolated);
             script.wait_for_keys();
-            script.run_for(SECOND);
-            script.list_statuses().map(|status| status.counters.state_deltas).sum()
+            sum_imported_bytes(script) - previous_bytes
         };
-        assert_eq!(count_deltas_after_cut(script, 32), 0);
-        assert_eq!(count_deltas_after_cut(script, 3), 30);
+        let imported_bytes = [32, 3].map(|first_isolated| measure_import_after_cut(script, first_isolated));
+        let replica = script.cluster.get_replica(0).unwrap();
+        let backlog_bytes = replica.get_replicator().get_table().get_region_bytes()[0] / 2;
+        let copy_counts = imported_bytes.map(|bytes| (bytes + backlog_bytes / 2) / backlog_bytes);
+        // A gap of so few entries does not use the replay tree, and each of the two relays may fetch it.
+        assert!(
+            copy_counts[0] <= 1 && copy_counts[1] <= 2,
+            "imported {imported_bytes:?} for backlogs of {backlog_bytes} bytes"
+        );
+        script.run_for(SECOND);
+        assert!(script.list_statuses().all(|status| status.counters.state_deltas == 0));
     });
 }
 
