@@ -52,7 +52,8 @@ checkpointed that, and no log has a record of one. Streams below it are forgotte
 ## Removed members
 
 The batch interval was proportional to the replicas ever created, which was the slowdown. Gossip also listed each removed
-replica; it now has at most one range more than there are members.
+replica; it now has at most one range more than there are members. After 1,000 removals, the seal p50 was 62 ms in
+`b70c83b` and is 18 ms now, from 16 ms in both, in one run each.
 
 Stored stream IDs have a 12-bit origin and 52 random bits, so the origin could not simply be widened. Reusing IDs was
 rejected: removals are not ordered with the catalog, and closed streams name their holders for good. Origin 4,095 was never
