@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::ReplicaId;
-use latchdb_replication::{Health, MILLISECOND, Micros, SECOND};
+use latchdb_replication::{MILLISECOND, Micros, SECOND};
 
-use crate::compression::EncodedChunk;
 use crate::host::Host;
-use crate::message::DeltaOffer;
+use crate::installation::InstallQueue;
+use crate::message::{ChunkGroup, DeltaOffer};
 
 const CHUNK_TIMEOUT: Micros = SECOND;
 /// Added for the first chunk from another region, which needs a new connection in each direction.
@@ -17,21 +17,20 @@ const CONNECTION_TIMEOUT: Micros = SECOND;
 const HEDGE_DELAY: Micros = 250 * MILLISECOND;
 const HEDGE_DIVISOR: usize = 12;
 const MAX_STALL_COUNT: usize = 3;
-const MIN_OWNER_COUNT: usize = 8;
 /// Keeps one connection's share below the transport's queue limit.
-const WINDOW_PER_SUPPLIER: usize = 512;
+const WINDOW_PER_SUPPLIER: usize = 128;
 /// About 130 MB, which fills a round trip of 260 ms at the rate at which a machine can receive.
-const MAX_WINDOW: usize = 2048;
+const MAX_WINDOW: usize = 512;
 
 pub(crate) struct Download {
     pub offer: DeltaOffer,
     /// The size of the chunks that have arrived.
     pub byte_count: u64,
-    /// The members of this region, or only the source.
+    /// Empty until the download is complete.
+    pub install_queue: InstallQueue,
+    /// The owners of stripes in this region, or only the source.
     suppliers: Vec<ReplicaId>,
-    /// The suppliers that own stripes. An owner sends as much as it receives, and the region waits for the slowest.
-    owners: Vec<ReplicaId>,
-    chunks: BTreeMap<u32, EncodedChunk>,
+    chunks: BTreeMap<u32, ChunkGroup>,
     outstanding: BTreeSet<u32>,
     next_index: u32,
     chunk_count: Option<u32>,
@@ -44,14 +43,15 @@ pub(crate) struct Download {
 impl Download {
     pub fn new(host: &impl Host, offer: DeltaOffer) -> Download {
         let (source, members) = (offer.id.source, host.get_membership().get_region_members(host.get_region()));
-        let suppliers = if host.is_local(source) { vec![source] } else { members.to_vec() };
-        // In a small region, every connection to the source is needed for its bandwidth.
-        let mut owners = suppliers.clone();
-        owners.retain(|&member| host.get_replicator().rate_replica(member) <= Health::Normal);
+        let mut suppliers = if host.is_local(source) { vec![source] } else { offer.owners.clone() };
+        suppliers.retain(|supplier| members.contains(supplier));
+        if suppliers.is_empty() {
+            suppliers.push(host.get_id());
+        }
         Download {
             offer,
             byte_count: 0,
-            owners: if owners.len() < MIN_OWNER_COUNT.max(suppliers.len() / 2) { suppliers.clone() } else { owners },
+            install_queue: InstallQueue::default(),
             suppliers,
             chunks: BTreeMap::new(),
             outstanding: BTreeSet::new(),
@@ -61,6 +61,15 @@ impl Download {
             stall_count: 0,
             hedge_at: None,
         }
+    }
+
+    /// Returns whether the download can wait, since it has not begun and this replica owns no stripe.
+    pub fn postpone_start(&mut self, host: &impl Host) -> bool {
+        let can_wait = self.next_index == 0 && !self.suppliers.contains(&host.get_id());
+        if can_wait {
+            self.progressed_at = self.progressed_at.max(host.get_time());
+        }
+        can_wait
     }
 
     pub fn is_failed(&self) -> bool {
@@ -94,7 +103,7 @@ impl Download {
         if indexes.is_empty() {
             return indexes_by_supplier;
         }
-        let mut owners = self.owners.clone();
+        let mut owners = self.suppliers.clone();
         owners.retain(|&peer| peer == self.offer.id.source || host.get_replicator().is_reachable(peer) == Some(true));
         // After a stall, a chunk goes through another owner, unless the source may just not have produced it yet.
         let produced_count = self.chunk_count.or(self.chunks.last_key_value().map(|(last, _)| last + 1)).unwrap_or(0);
@@ -109,8 +118,10 @@ impl Download {
 
     /// Returns `true` once.
     fn poll_hedge(&mut self, now: Micros) -> bool {
-        let Some(chunk_count) = self.chunk_count.filter(|_| self.suppliers.len() > 1) else { return false };
-        if (chunk_count as usize).saturating_sub(self.chunks.len()) > chunk_count as usize / HEDGE_DIVISOR {
+        let Some(chunk_count) = self.chunk_count.filter(|_| self.suppliers.len() > 1) else {
+            return false;
+        };
+        if (chunk_count as usize).saturating_sub(self.chunks.len()) > (chunk_count as usize).div_ceil(HEDGE_DIVISOR) {
             return false;
         }
         let is_due = now >= *self.hedge_at.get_or_insert(now + HEDGE_DELAY);
@@ -120,15 +131,15 @@ impl Download {
         is_due
     }
 
-    /// Returns the suppliers in their order for the chunk `index`. Replicas that disagree on whether one of them is an
-    /// owner still agree on all other chunks, and its chunks spread over the rest.
+    /// Returns the suppliers in their order for the chunk `index`. Replicas that disagree on whether one of them is
+    /// reachable still agree on all other chunks, and its chunks spread over the rest.
     fn list_stripe_candidates(&self, index: u32) -> impl Iterator<Item = ReplicaId> {
         let (count, index) = (self.suppliers.len(), index as usize);
         let substitute_offsets = (0..count - 1).map(move |step| 1 + (index / count + step) % (count - 1));
         [0].into_iter().chain(substitute_offsets).map(move |offset| self.suppliers[(index + offset) % count])
     }
 
-    pub fn handle_data(&mut self, host: &impl Host, index: u32, chunk: EncodedChunk) {
+    pub fn handle_data(&mut self, host: &impl Host, index: u32, chunk: ChunkGroup) {
         // A stripe owner receives chunks that its peers asked for before it does.
         if self.outstanding.remove(&index) {
             self.byte_count += chunk.get_size() as u64;
@@ -143,7 +154,8 @@ impl Download {
         self.outstanding.split_off(&chunk_count);
     }
 
-    pub fn pop_chunk(&mut self) -> Option<EncodedChunk> {
-        self.chunks.pop_first().map(|(_, chunk)| chunk)
+    /// Moves the chunks to `install_queue`.
+    pub fn finish_download(&mut self) {
+        self.install_queue = InstallQueue::new(std::mem::take(&mut self.chunks).into_values());
     }
 }

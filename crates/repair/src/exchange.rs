@@ -9,6 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::forecast::RepairForecast;
 use crate::history::{EpochHistory, SavedHistory};
 use crate::host::Host;
+use crate::keepalive::KeepaliveSender;
 use crate::message::{DeltaId, DeltaMessage};
 use crate::receiver::{DeltaCounters, DeltaReceiver};
 use crate::source::DeltaSource;
@@ -20,6 +21,7 @@ pub struct DeltaExchange {
     source: DeltaSource,
     stripes: StripeCache,
     forecast: RepairForecast,
+    keepalives: KeepaliveSender,
 }
 
 impl DeltaExchange {
@@ -29,6 +31,7 @@ impl DeltaExchange {
             source: DeltaSource::new(EpochHistory::restore_samples(now, history), ChaCha8Rng::from_rng(random)),
             stripes: StripeCache::default(),
             forecast: RepairForecast::default(),
+            keepalives: KeepaliveSender::default(),
         }
     }
 
@@ -72,7 +75,11 @@ impl DeltaExchange {
             {
                 self.receiver.handle_offer(host, addressee, *offer)
             }
-            DeltaMessage::Offer { .. } => {}
+            // The sender may be a delegate, to which this replica has no connection for its requests.
+            DeltaMessage::Keepalive { is_bulk: true } => {
+                host.send_message(sender, DeltaMessage::Keepalive { is_bulk: false })
+            }
+            DeltaMessage::Offer { .. } | DeltaMessage::Keepalive { .. } => {}
             DeltaMessage::Decline { addressee } => self.receiver.handle_decline(host, addressee),
             DeltaMessage::RequestChunks { id, indexes } if id.source == host.get_id() => {
                 self.source.handle_chunk_request(host, sender, id, indexes)
@@ -102,18 +109,20 @@ impl DeltaExchange {
         self.source.run_timers(host);
         self.stripes.expire_chunks(host);
         self.forecast.run_timers(host);
+        self.keepalives.run_timers(host);
     }
 
     pub fn run_turn(&mut self, host: &mut impl Host) {
         self.source.produce_chunks(host);
-        for (supplier, id, indexes) in self.receiver.plan_requests(host) {
+        let is_scanning = self.source.has_urgent_scan(host.get_time());
+        for (supplier, id, indexes) in self.receiver.plan_requests(host, is_scanning) {
             if supplier == host.get_id() {
                 self.request_stripe_chunks(host, supplier, id, indexes);
             } else {
                 host.send_message(supplier, DeltaMessage::RequestChunks { id, indexes });
             }
         }
-        if !self.source.has_urgent_scan(host.get_time()) && self.receiver.install_chunk(host) {
+        if !is_scanning && self.receiver.install_chunks(host) {
             // A peer that has installed the same snapshot must not be sent its keys again.
             self.source.history.take_sample(host);
         }

@@ -29,6 +29,14 @@ pub trait Host {
     fn begin_install(&mut self, position: &SnapshotPosition);
     /// Joins `chunk`, with the counter columns and dots of the regions `adopted`.
     fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError>;
+    /// See `Store::install_in_parallel`.
+    fn install_in_parallel(
+        &mut self,
+        chunks: &[&[u8]],
+        keyspace_index: u32,
+        keyspace_chunks: &[&[u8]],
+        adopted: RegionSet,
+    ) -> Result<(), DecodeError>;
     /// Adopts the stream positions of the regions `adopted`.
     fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet);
     /// `destinations` may be empty.

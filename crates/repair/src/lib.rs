@@ -15,6 +15,8 @@ mod exchange;
 mod forecast;
 mod history;
 mod host;
+mod installation;
+mod keepalive;
 mod message;
 mod receiver;
 mod selection;

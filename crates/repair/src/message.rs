@@ -41,6 +41,8 @@ pub struct DeltaRequest {
     pub(crate) region: RegionId,
     /// Every region that the requester would adopt.
     pub(crate) regions: RegionSet,
+    /// The members of the requester's region that should own stripes.
+    pub(crate) owners: Vec<ReplicaId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,11 +53,24 @@ pub struct DeltaOffer {
     pub(crate) position: SnapshotPosition,
     /// The regions that the snapshot was requested for.
     pub(crate) regions: RegionSet,
+    /// The owners in the first request from each region. A chunk for which two members chose different owners would
+    /// cross twice.
+    pub(crate) owners: Vec<ReplicaId>,
+}
+
+/// The unit of a transfer, which an index names. It has several of the store's chunks, each with its first keyspace.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ChunkGroup(pub(crate) Vec<(Option<u32>, EncodedChunk)>);
+
+impl ChunkGroup {
+    pub(crate) fn get_size(&self) -> usize {
+        self.0.iter().map(|(_, chunk)| chunk.get_size()).sum()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChunkContent {
-    Data(EncodedChunk),
+    Data(ChunkGroup),
     /// The index is past the last chunk. It answers every such index of the requester.
     End {
         chunk_count: u32,
@@ -93,11 +108,20 @@ pub enum DeltaMessage {
         index: u32,
         content: ChunkContent,
     },
+    /// Only opens the connection of its lane.
+    Keepalive {
+        is_bulk: bool,
+    },
 }
 
 impl DeltaMessage {
     pub fn is_bulk(&self) -> bool {
-        matches!(self, DeltaMessage::Offer { is_bulk: true, .. } | DeltaMessage::Chunk { .. })
+        matches!(
+            self,
+            DeltaMessage::Offer { is_bulk: true, .. }
+                | DeltaMessage::Keepalive { is_bulk: true }
+                | DeltaMessage::Chunk { .. }
+        )
     }
 
     pub(crate) fn is_valid(&self, membership: &Membership) -> bool {
@@ -108,7 +132,7 @@ impl DeltaMessage {
             }
             DeltaMessage::Offer { offer, .. } => offer.position.is_valid(membership),
             DeltaMessage::RequestChunks { id, .. } => membership.is_known(id.source),
-            DeltaMessage::Decline { .. } | DeltaMessage::Chunk { .. } => true,
+            DeltaMessage::Decline { .. } | DeltaMessage::Chunk { .. } | DeltaMessage::Keepalive { .. } => true,
         }
     }
 }

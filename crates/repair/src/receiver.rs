@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::download::Download;
 use crate::host::Host;
 use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
-use crate::selection::{ATTEMPTS_PER_REGION, select_source};
+use crate::selection::{ATTEMPTS_PER_REGION, select_owners, select_source};
 
 const LOCAL_OFFER_TIMEOUT: Micros = 1200 * MILLISECOND;
 /// The request and the offer each open a connection, which takes five round trips in all with TLS.
@@ -168,7 +168,8 @@ impl DeltaReceiver {
     fn send_request(&mut self, host: &mut impl Host, source: ReplicaId, lagging: RegionSet, region: RegionId) {
         tracing::info!(source = host.get_member_name(source), regions = lagging.0, "requesting a state delta");
         let frontier = host.get_table().get_full_frontier();
-        host.send_message(source, DeltaMessage::Request(DeltaRequest { frontier, region, regions: lagging }));
+        let owners = select_owners(host, lagging);
+        host.send_message(source, DeltaMessage::Request(DeltaRequest { frontier, region, regions: lagging, owners }));
         let deadline = host.get_time() + if host.is_local(source) { LOCAL_OFFER_TIMEOUT } else { REMOTE_OFFER_TIMEOUT };
         let regions = lagging.union(get_absent_regions(host)).difference(self.collect_regions(|_| true));
         self.transfers.push(Transfer { regions, phase: Phase::Requested { source, region, deadline } });
@@ -224,11 +225,14 @@ impl DeltaReceiver {
         self.update_pause(host);
     }
 
-    /// Returns the chunks to request from each supplier.
-    pub fn plan_requests(&mut self, host: &impl Host) -> Vec<(ReplicaId, DeltaId, Vec<u32>)> {
+    /// Returns the chunks to request from each supplier. `is_scanning` says that another region waits for this replica.
+    pub fn plan_requests(&mut self, host: &impl Host, is_scanning: bool) -> Vec<(ReplicaId, DeltaId, Vec<u32>)> {
         let (mut requests, transfer_count) = (Vec::new(), self.transfers.len());
         for transfer in &mut self.transfers {
             let Phase::Downloading(download) = &mut transfer.phase else { continue };
+            if is_scanning && download.postpone_start(host) {
+                continue;
+            }
             let id = download.offer.id;
             requests.extend(
                 download
@@ -254,25 +258,23 @@ impl DeltaReceiver {
             }
         }
         if let Some(chunk_count) = download.get_complete_count()
-            && let Transfer { regions, phase: Phase::Downloading(download) } = self.transfers.remove(position)
+            && let Transfer { regions, phase: Phase::Downloading(mut download) } = self.transfers.remove(position)
         {
             tracing::info!(chunk_count, "downloaded a state delta");
+            download.finish_download();
             self.transfers.push(Transfer { regions, phase: Phase::Downloaded(download) });
         }
     }
 
-    /// Installs one chunk. Returns whether a delta is complete.
-    pub fn install_chunk(&mut self, host: &mut impl Host) -> bool {
+    /// Installs the chunks of one turn. Returns whether a delta is complete.
+    pub fn install_chunks(&mut self, host: &mut impl Host) -> bool {
         let Some(position) = self.transfers.iter().position(Transfer::is_downloaded) else { return false };
         let transfer = &mut self.transfers[position];
         let Phase::Downloaded(download) = &mut transfer.phase else { return false };
         if !host.is_installing() {
             host.begin_install(&download.offer.position);
         }
-        if let Some(chunk) = download.pop_chunk() {
-            // Some columns are already raised, so the only way back from a malformed chunk is the checkpoint.
-            let chunk = chunk.decode().expect("a state delta chunk is not valid LZ4");
-            host.install_chunk(&chunk, transfer.regions).expect("a state delta chunk is malformed");
+        if download.install_queue.install_chunks(host, transfer.regions) {
             return false;
         }
         tracing::info!("installed a state delta");

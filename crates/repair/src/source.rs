@@ -4,16 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
-use latchdb_store::{ScanId, SnapshotStep};
+use latchdb_store::{ScanId, SnapshotStep, find_chunk_keyspace};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::compression::{ChunkEncoder, EncodedChunk};
+use crate::compression::ChunkEncoder;
 use crate::history::EpochHistory;
 use crate::host::Host;
-use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest, IDLE_TIMEOUT};
+use crate::message::{ChunkContent, ChunkGroup, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest, IDLE_TIMEOUT};
 use crate::selection::select_delegate;
 
+/// About 256 KiB. Each message costs every member a wakeup and a partly filled packet.
+const CHUNKS_PER_GROUP: usize = 4;
 /// Bounds the memory for snapshots, each of which is at most the encoded state.
 const MAX_SNAPSHOT_COUNT: usize = 3;
 /// How long a request waits for this replica to dominate the requester, or for a free snapshot.
@@ -48,7 +50,8 @@ struct Snapshot {
     /// `None` once every chunk is produced.
     scan: Option<ScanId>,
     encoder: ChunkEncoder,
-    chunks: Vec<EncodedChunk>,
+    open_group: ChunkGroup,
+    chunks: Vec<ChunkGroup>,
     /// Requests for chunks that are not produced yet.
     waiting: BTreeSet<(u32, ReplicaId)>,
     created_at: Micros,
@@ -62,13 +65,14 @@ impl Snapshot {
     }
 
     /// The first requester of another region starts the download for all its members.
-    fn send_offer(&mut self, host: &mut impl Host, requester: ReplicaId, addressee: ReplicaId) {
-        let membership = host.get_membership();
+    fn send_offer(&mut self, host: &mut impl Host, requester: ReplicaId, waiting: &WaitingRequest) {
+        let (membership, addressee) = (host.get_membership(), waiting.addressee);
         let (region, mut destinations) = (membership.get_region(requester), vec![requester]);
         if !self.offered_regions.contains(region) {
             self.offered_regions = self.offered_regions.union(RegionSet::from_iter([region]));
             self.urgent_until = self.created_at + PRIORITY_PERIOD;
             destinations = membership.get_region_members(region).to_vec();
+            self.offer.owners.extend(&waiting.request.owners);
         }
         self.used_at = host.get_time();
         for is_bulk in [false, true] {
@@ -82,9 +86,15 @@ impl Snapshot {
     fn advance_scan(&mut self, host: &mut impl Host) {
         match self.scan.map(|scan| host.poll_snapshot(scan)) {
             None | Some(SnapshotStep::InProgress) => {}
-            Some(SnapshotStep::Chunk(chunk)) => self.chunks.push(self.encoder.encode_chunk(chunk)),
+            Some(SnapshotStep::Chunk(chunk)) => {
+                self.open_group.0.push((find_chunk_keyspace(&chunk), self.encoder.encode_chunk(chunk)));
+                if self.open_group.0.len() >= CHUNKS_PER_GROUP {
+                    self.chunks.push(std::mem::take(&mut self.open_group));
+                }
+            }
             Some(SnapshotStep::Finished) => {
-                let byte_count: usize = self.chunks.iter().map(EncodedChunk::get_size).sum();
+                self.chunks.extend(Some(std::mem::take(&mut self.open_group)).filter(|group| !group.0.is_empty()));
+                let byte_count: usize = self.chunks.iter().map(ChunkGroup::get_size).sum();
                 tracing::info!(chunk_count = self.chunks.len(), byte_count, "scanned a state delta");
                 self.scan = None;
             }
@@ -142,9 +152,8 @@ impl DeltaSource {
             self.delegates.retain(|_, delegate| host.get_time() < delegate.1);
             let region = host.get_membership().get_region(requester);
             let entry = self.delegates.entry(region);
-            let (delegate, _) = *entry.or_insert_with(|| {
-                (select_delegate(host, &mut self.random, region), host.get_time() + DELEGATION_PERIOD)
-            });
+            let (delegate, _) = *entry
+                .or_insert_with(|| (select_delegate(host, host.get_id(), region), host.get_time() + DELEGATION_PERIOD));
             if delegate != host.get_id() {
                 return host.send_message(delegate, DeltaMessage::Delegate { requester, request });
             }
@@ -169,7 +178,7 @@ impl DeltaSource {
         for (requester, waiting) in std::mem::take(&mut self.requests) {
             let addressee = waiting.addressee;
             if let Some(snapshot) = self.find_snapshot(host, requester, &waiting.request) {
-                snapshot.send_offer(host, requester, addressee);
+                snapshot.send_offer(host, requester, &waiting);
             } else if host.get_time() >= waiting.received_at + REQUEST_TIMEOUT {
                 host.send_message(requester, DeltaMessage::Decline { addressee });
             } else {
@@ -219,7 +228,7 @@ impl DeltaSource {
         let (epoch, base) = self.history.find_base(&request.frontier, base_margin);
         let id = DeltaId { source: host.get_id(), number: self.random.random() };
         let (scan, position) = host.begin_snapshot(epoch);
-        let offer = DeltaOffer { id, base, position, regions: request.regions };
+        let offer = DeltaOffer { id, base, position, regions: request.regions, owners: Vec::new() };
         tracing::info!(epoch, "taking a snapshot for a state delta");
         Some(self.snapshots.push_mut(Snapshot {
             applied: offer.position.streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect(),
@@ -227,6 +236,7 @@ impl DeltaSource {
             offered_regions: RegionSet::from_iter([host.get_region()]),
             scan: Some(scan),
             encoder: ChunkEncoder::default(),
+            open_group: ChunkGroup::default(),
             chunks: Vec::new(),
             waiting: BTreeSet::new(),
             created_at: host.get_time(),

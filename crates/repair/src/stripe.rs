@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use latchdb_command::ReplicaId;
 use latchdb_replication::{Micros, SECOND};
 
-use crate::compression::EncodedChunk;
 use crate::host::Host;
-use crate::message::{ChunkContent, DeltaId, DeltaMessage, IDLE_TIMEOUT};
+use crate::message::{ChunkContent, ChunkGroup, DeltaId, DeltaMessage, IDLE_TIMEOUT};
 
 /// A chunk is requested again only if the source has sent nothing for this long: it may be queued behind others.
 const RETRY_TIMEOUT: Micros = SECOND;
@@ -21,7 +20,7 @@ struct PendingChunk {
 #[derive(Default)]
 struct Stripe {
     pending: BTreeMap<u32, PendingChunk>,
-    chunks: BTreeMap<u32, EncodedChunk>,
+    chunks: BTreeMap<u32, ChunkGroup>,
     chunk_count: Option<u32>,
     received_at: Micros,
     used_at: Micros,

@@ -104,6 +104,8 @@ pub(crate) struct Checkpointer {
     retirement_timestamp: Timestamp,
     /// The size of the log records written since the last checkpoint began.
     log_growth: u64,
+    /// Whether an installation has cancelled a checkpoint since the last complete one.
+    was_cancelled: bool,
     checkpoint_count: u64,
     checkpoint_interval_ms: u64,
     checkpoint_log_bytes: u64,
@@ -121,6 +123,7 @@ impl Checkpointer {
             retired_keyspace_count: 0,
             retirement_timestamp: 0,
             log_growth: 0,
+            was_cancelled: false,
             checkpoint_count: 0,
             checkpoint_interval_ms: settings.checkpoint_interval_ms,
             checkpoint_log_bytes: settings.checkpoint_log_bytes,
@@ -221,7 +224,22 @@ impl Checkpointer {
             .then_some(running.next_step_at)
     }
 
+    /// A running scan makes an installation encode the old state of each key, and use one thread. The next checkpoint
+    /// is not cancelled, so that a series of state deltas cannot prevent them all.
+    fn cancel_for_installation(&mut self, state: &mut ReplicatedState) {
+        if state.is_installing()
+            && !self.was_cancelled
+            && let Some(running) = &mut self.running
+            && let Some(scan) = running.scan.take()
+        {
+            state.cancel_scan(scan);
+            (running.is_failed, self.was_cancelled, self.due_at) = (true, true, Some(state.get_time()));
+            self.running.take_if(|running| running.pending_command_count == 0);
+        }
+    }
+
     pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        self.cancel_for_installation(state);
         if self.get_deadline().is_some_and(|deadline| deadline <= state.get_time())
             && let Some(running) = &mut self.running
             && let Some(scan) = running.scan
@@ -271,6 +289,7 @@ impl Checkpointer {
         tracing::debug!("wrote a checkpoint");
         alarms.clear_alarm("checkpoint_failed");
         self.checkpoint_count += 1;
+        self.was_cancelled = false;
         self.checkpointed_version = finished.table_version;
         state.handle_checkpoint(finished.frontier);
         outbox.compact_catalog_records(state.get_catalog());

@@ -71,6 +71,16 @@ impl Host for RepairHost<'_> {
         self.state.install_chunk(chunk, adopted)
     }
 
+    fn install_in_parallel(
+        &mut self,
+        chunks: &[&[u8]],
+        keyspace_index: u32,
+        keyspace_chunks: &[&[u8]],
+        adopted: RegionSet,
+    ) -> Result<(), DecodeError> {
+        self.state.install_in_parallel(chunks, keyspace_index, keyspace_chunks, adopted)
+    }
+
     fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet) {
         self.state.finish_install(position, adopted);
     }

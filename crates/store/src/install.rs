@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use latchdb_command::RegionSet;
 
 use crate::codec::DecodeError;
-use crate::codec::chunk::{ChunkReader, ChunkRecord, Stamp};
+use crate::codec::chunk::{ChunkReader, ChunkRecord, ChunkWriter, Stamp};
 use crate::codec::name::NameDecoder;
 use crate::feed::MARK_PAYLOAD;
 use crate::keyspace::{Access, Observers, Target};
@@ -13,8 +13,34 @@ use crate::table_id::TableId;
 use crate::{GROUP_LENGTH, Store};
 
 #[cold]
-fn reject_record(table: TableId) -> DecodeError {
+pub(crate) fn reject_record(table: TableId) -> DecodeError {
     DecodeError::new(format!("snapshot chunk has a record for table {table:?} that does not match the schema"))
+}
+
+/// Calls `visit` with groups of the records of `chunk`. Those whose table `is_deferred` are copied to `deferred` instead.
+#[inline(always)]
+pub(crate) fn visit_record_groups(
+    chunk: &[u8],
+    names: &mut NameDecoder,
+    is_deferred: impl Fn(TableId) -> bool,
+    deferred: &mut ChunkWriter,
+    mut visit: impl FnMut(&[ChunkRecord<'_>], &NameDecoder) -> Result<(), DecodeError>,
+) -> Result<(), DecodeError> {
+    let mut reader = ChunkReader::new(chunk)?;
+    while !reader.is_empty() {
+        names.begin_group();
+        let mut records = ArrayVec::<_, GROUP_LENGTH>::new();
+        while !reader.is_empty() && !records.is_full() && names.has_capacity() {
+            let record = reader.read_record(names).ok_or_else(|| DecodeError::new("snapshot chunk is corrupt"))?;
+            if is_deferred(record.table) {
+                deferred.put_record(record.table, names.get_name(record.name), record.payload);
+            } else {
+                records.push(record);
+            }
+        }
+        visit(&records, names)?;
+    }
+    Ok(())
 }
 
 /// Runs `change` in the epoch `stamp`, or in the current one.
@@ -34,25 +60,29 @@ impl Store {
     ///
     /// A key can be partly installed, so the caller raises the finality watermarks only after the last chunk.
     pub fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
-        let mut reader = ChunkReader::new(chunk)?;
+        self.install_other_tables(chunk, adopted, None, &mut ChunkWriter::default())
+    }
+
+    /// Installs `chunk`, except that it copies the records of `deferred_table` to `deferred`.
+    pub(crate) fn install_other_tables(
+        &mut self,
+        chunk: &[u8],
+        adopted: RegionSet,
+        deferred_table: Option<TableId>,
+        deferred: &mut ChunkWriter,
+    ) -> Result<(), DecodeError> {
+        let (is_deferred, mut buffer) = (|table| Some(table) == deferred_table, Vec::new());
         self.run_with_scratch(|store, scratch| {
-            let (names, mut buffer) = (&mut scratch.names, Vec::new());
-            while !reader.is_empty() {
-                names.begin_group();
-                let mut records = ArrayVec::<_, GROUP_LENGTH>::new();
-                while !reader.is_empty() && !records.is_full() && names.has_capacity() {
-                    let record = reader.read_record(names);
-                    records.push(record.ok_or_else(|| DecodeError::new("snapshot chunk is corrupt"))?);
-                }
-                store.install_records(&records, names, adopted, &mut buffer)?;
-            }
-            Ok(())
+            visit_record_groups(chunk, &mut scratch.names, is_deferred, deferred, |records, names| {
+                store.install_records(records, names, adopted, &mut buffer)
+            })
         })
     }
 
     /// Call it after the last chunk of a snapshot, in the step that adopts its stream positions.
     pub fn finish_install(&mut self, adopted: RegionSet) {
         self.writers.adopt_staged_tables(adopted);
+        self.observers.watches.trigger_deferred_tables();
     }
 
     fn install_records(

@@ -55,11 +55,18 @@ pub struct Watches {
     /// Empty until the first registration.
     shards: Vec<HashTable<WatchId>>,
     triggered: Vec<WatchId>,
+    /// The tables that have changed without triggering their watches.
+    deferred_tables: Vec<TableId>,
 }
 
 impl Default for Watches {
     fn default() -> Watches {
-        Watches { watch_counts: [0; TABLE_CLASS_COUNT], shards: Vec::new(), triggered: Vec::new() }
+        Watches {
+            watch_counts: [0; TABLE_CLASS_COUNT],
+            shards: Vec::new(),
+            triggered: Vec::new(),
+            deferred_tables: Vec::new(),
+        }
     }
 }
 
@@ -105,6 +112,16 @@ impl Watches {
         }
         self.watch_counts[get_table_class(table.get_ordinal())] -= (self.triggered.len() - start) as u32;
         self.triggered[start..].sort_unstable();
+    }
+
+    pub fn defer_table(&mut self, table: TableId) {
+        if !self.deferred_tables.contains(&table) {
+            self.deferred_tables.push(table);
+        }
+    }
+
+    pub fn trigger_deferred_tables(&mut self) {
+        std::mem::take(&mut self.deferred_tables).into_iter().for_each(|table| self.trigger_table(table));
     }
 
     pub fn take_triggered(&mut self) -> Vec<WatchId> {

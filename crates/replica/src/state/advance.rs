@@ -46,6 +46,18 @@ impl ReplicatedState {
         self.store.install_chunk(chunk, adopted)
     }
 
+    /// See `Store::install_in_parallel`.
+    pub fn install_in_parallel(
+        &mut self,
+        chunks: &[&[u8]],
+        keyspace_index: u32,
+        keyspace_chunks: &[&[u8]],
+        adopted: RegionSet,
+    ) -> Result<(), DecodeError> {
+        assert!(self.is_installing, "chunks were installed before begin_install, so no token covers them");
+        self.store.install_in_parallel(chunks, keyspace_index, keyspace_chunks, adopted)
+    }
+
     /// Adopts the positions of a snapshot whose last chunk is installed.
     pub fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet) {
         assert!(std::mem::take(&mut self.is_installing), "finish_install was called before begin_install");

@@ -17,6 +17,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 use super::expiry::Expiry;
 use crate::{ClientTlsConfig, PeerTlsConfig, ServerError, files};
 
+/// The default of 64 KiB would split a large message into many system calls, each with a partly filled packet.
+const PEER_WRITE_BUFFER_BYTES: usize = 1 << 20;
+
 /// Returns the DNS name by which a certificate identifies `replica_name` to its peers. It is never resolved.
 pub(crate) fn format_peer_name(replica_name: &str) -> String {
     format!("{replica_name}.replica.latchdb.internal")
@@ -76,7 +79,11 @@ impl PeerTls {
     }
 
     pub async fn connect_peer(&self, socket: TcpStream, name: &str) -> io::Result<client::TlsStream<TcpStream>> {
-        self.connector.connect(build_server_name(name)?, socket).await
+        self.connector
+            .connect_with(build_server_name(name)?, socket, |connection| {
+                connection.set_buffer_limit(Some(PEER_WRITE_BUFFER_BYTES))
+            })
+            .await
     }
 
     /// The caller must check the name in the certificate.

@@ -146,6 +146,11 @@ impl<'a> ChunkReader<'a> {
         self.reader.is_empty()
     }
 
+    pub fn read_first_table(mut self) -> Option<TableId> {
+        self.reader.read_u32()?;
+        self.reader.read_u32().map(TableId::from_ordinal)
+    }
+
     /// Returns `None` if the record is corrupt.
     #[inline(always)]
     pub fn read_record(&mut self, names: &mut NameDecoder) -> Option<ChunkRecord<'a>> {

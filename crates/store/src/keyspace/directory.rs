@@ -123,6 +123,10 @@ impl Keyspaces {
         schema_index as usize + 1
     }
 
+    pub fn get_hash_seed(&self) -> u64 {
+        self.hash_seed
+    }
+
     #[inline(always)]
     pub fn hash_name<'a>(&self, name: &'a [u8]) -> HashedName<'a> {
         HashedName::new(name, self.hash_seed)

@@ -1,6 +1,6 @@
 //! Snapshots and digests that span many steps while writes continue.
 
-use latchdb_command::{Operation, RegionId, RegionSet};
+use latchdb_command::{Condition, Operation, Path, Query, RegionId, RegionSet, Threshold};
 use latchdb_store::Store;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -83,6 +83,39 @@ fn stamped_snapshot_preserves_what_changed_since_each_epoch() {
     assert_eq!(copy.compute_digest(), expected_digest);
     let restored_epochs = (0..expected.len()).map(Store::get_restored_epoch);
     assert_eq!(Vec::from_iter(restored_epochs.map(|epoch| compute_delta_digest(&mut copy, epoch))), expected);
+}
+
+#[test]
+fn parallel_installation_equals_serial_installation_for_any_assignment_of_chunks() {
+    let mut writer = Writer::new(5);
+    let mut source = writer.create_loaded_replica();
+    let mut replica = Replica::from_snapshot(1, &source.take_snapshot(0));
+    let epoch = source.advance_epoch();
+    source.commit_update("best:watched", Operation::Max(7), 1);
+    (0..30).for_each(|_| writer.write_batch(&mut source, 5000));
+    let chunks = source.take_snapshot(epoch);
+
+    // `wins` and `shots` have triggers, and a running scan must see each change to `best`.
+    let keyspaces = replica.get_schema().get_keyspaces();
+    let find_index = |name| keyspaces.iter().position(|keyspace| keyspace.name == name).unwrap() as u32 + 1;
+    let [wins, shots, best] = ["wins", "shots", "best"].map(find_index);
+    let scan = replica.begin_digest();
+    assert!(!replica.can_install_in_parallel(best));
+    replica.cancel_scan(scan);
+    assert_eq!([wins, shots, best].map(|index| replica.can_install_in_parallel(index)), [false, false, true]);
+
+    let condition = Condition::Threshold { key: b"best:watched", path: Path::ROOT, threshold: Threshold::AtLeast(7) };
+    let (_, watches) = replica.watch_query(&Query::Condition(condition));
+    let mut follower = Replica::from_snapshot(2, &replica.take_snapshot(0));
+    let installation_epoch = replica.advance_epoch();
+    for step in Vec::from_iter(chunks.iter().map(Vec::as_slice)).chunks(2) {
+        replica.install_in_parallel(&step[..1], best, &step[1..], RegionSet::ALL).unwrap();
+    }
+    replica.finish_install(RegionSet::ALL);
+    assert_eq!(replica.compute_digest(), source.compute_digest());
+    assert_eq!(replica.take_triggered_watches(), watches);
+    follower.install_snapshot(&replica.take_snapshot(installation_epoch), RegionSet::ALL);
+    assert_eq!(follower.compute_digest(), source.compute_digest(), "an installed key was not stamped");
 }
 
 #[test]

@@ -97,6 +97,23 @@ fn slow_replica_delegates_a_delta_to_another() {
 }
 
 #[test]
+fn source_of_one_delta_owns_no_stripe_of_the_opposite_delta() {
+    run_scripts(&[3, 9], &build_delta_settings(), |script| {
+        let (connected, isolated) = (Vec::from_iter(0..3), Vec::from_iter(3..12));
+        script.cut(&connected, &isolated);
+        write_backlog(script, &[0, 3]);
+        // The first region sends its requests to replica 3, which is also the first candidate for chunk 0.
+        let crossed_before = script.get_status(3).counters.cross_region_bytes_received;
+        script.heal(&connected, &isolated);
+        script.wait_for_keys();
+
+        let counters = script.get_status(3).counters;
+        let crossed_bytes = counters.cross_region_bytes_received - crossed_before;
+        assert!(crossed_bytes < counters.state_delta_bytes / 2, "{crossed_bytes} bytes crossed for {counters:?}");
+    });
+}
+
+#[test]
 fn region_does_not_wait_for_a_stripe_owner_that_stalls() {
     run_scripts(&[3, 18], &build_delta_settings(), |script| {
         let (connected, isolated) = (Vec::from_iter(0..3), Vec::from_iter(3..21));

@@ -1,0 +1,41 @@
+//! Keeps dialing, during a partition, the connections that its repair will need.
+//!
+//! The request, the offer and the first request for chunks would otherwise each open a connection in turn, for two
+//! round trips each. These connections all open at the heal, together with the one whose gossip reports it.
+
+use latchdb_replication::{MILLISECOND, Micros};
+
+use crate::host::Host;
+use crate::message::DeltaMessage;
+use crate::selection::{find_shared_source, predict_source};
+
+/// The transport dials only while a message is queued, and discards the queue after each failed attempt.
+const KEEPALIVE_INTERVAL: Micros = 200 * MILLISECOND;
+
+#[derive(Default)]
+pub(crate) struct KeepaliveSender {
+    next_send_at: Micros,
+}
+
+impl KeepaliveSender {
+    pub fn run_timers(&mut self, host: &mut impl Host) {
+        if host.get_time() < self.next_send_at {
+            return;
+        }
+        self.next_send_at = host.get_time() + KEEPALIVE_INTERVAL;
+        let (membership, own_region) = (host.get_membership(), host.get_region());
+        let (mut sources, mut receivers) = (Vec::new(), Vec::new());
+        for region in membership.list_regions().filter(|&region| region != own_region) {
+            let members = membership.get_region_members(region);
+            if members.iter().any(|&member| host.get_replicator().is_reachable(member) == Some(true)) {
+                continue;
+            }
+            sources.extend(find_shared_source(membership, region, own_region, 0));
+            if predict_source(host, region) == Some(host.get_id()) {
+                receivers.extend(members);
+            }
+        }
+        host.multicast_message(sources, DeltaMessage::Keepalive { is_bulk: false });
+        host.multicast_message(receivers, DeltaMessage::Keepalive { is_bulk: true });
+    }
+}
