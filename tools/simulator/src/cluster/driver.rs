@@ -199,8 +199,13 @@ impl Cluster {
     fn send_message(&mut self, source: NodeIndex, destinations: &[ReplicaId], lane: Lane, message: &Bytes) {
         self.fingerprint.write_u64(self.now);
         self.fingerprint.write(message);
-        self.repair_message_count += u64::from(lane == Lane::Repair);
-        if let Some(watch) = self.send_watch.as_mut().filter(|watch| watch.lane == lane) {
+        // A fault that waits for a repair must not be spent on a keepalive. Formatting a long message would be slow.
+        let is_keepalive =
+            lane == Lane::Repair && message.len() < 256 && describe_message(message).contains("Keepalive");
+        self.repair_message_count += u64::from(lane == Lane::Repair && !is_keepalive);
+        if is_keepalive {
+            self.keepalive_links.extend(destinations.iter().map(|destination| (source, usize::from(destination.0))));
+        } else if let Some(watch) = self.send_watch.as_mut().filter(|watch| watch.lane == lane) {
             watch.remaining_count -= 1;
             if self.send_watch.take_if(|watch| watch.remaining_count == 0).is_some() {
                 self.notices.push_back(Notice::WatchedSend { node: source });

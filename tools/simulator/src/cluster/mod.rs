@@ -8,7 +8,7 @@ mod node;
 mod processor;
 mod tcp;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::Hasher;
 
 use bytes::Bytes;
@@ -135,6 +135,8 @@ pub struct Cluster {
     pub repair_message_count: u64,
     pub logged_batch_count: u64,
     pub network: Network,
+    /// The links on whose repair lane a keepalive has been sent.
+    pub keepalive_links: BTreeSet<Link>,
     pub coverage: Coverage,
 }
 
@@ -161,6 +163,7 @@ impl Cluster {
             is_tracing,
             turn_count: 0,
             repair_message_count: 0,
+            keepalive_links: BTreeSet::new(),
             logged_batch_count: 0,
             coverage: Coverage::default(),
         };

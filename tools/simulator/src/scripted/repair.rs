@@ -97,6 +97,19 @@ fn slow_replica_delegates_a_delta_to_another() {
 }
 
 #[test]
+fn one_source_dials_every_member_of_a_region_only_while_it_is_unreachable() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        script.cluster.keepalive_links.clear();
+        script.run_for(3 * SECOND);
+        assert!(script.cluster.keepalive_links.is_empty());
+        script.cut(&[0, 1, 2], &[3, 4, 5]);
+        script.run_for(4 * SECOND);
+        let expected = [list_links(&[2], &[3, 4, 5]), list_links(&[3], &[0, 1, 2])].concat();
+        assert_eq!(Vec::from_iter(script.cluster.keepalive_links.clone()), expected);
+    });
+}
+
+#[test]
 fn source_of_one_delta_owns_no_stripe_of_the_opposite_delta() {
     run_scripts(&[3, 9], &build_delta_settings(), |script| {
         let (connected, isolated) = (Vec::from_iter(0..3), Vec::from_iter(3..12));
