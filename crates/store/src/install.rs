@@ -1,4 +1,4 @@
-//! Joining snapshot chunks, with the same staged prefetch as deltas.
+//! Joining snapshot chunks, with the same staged prefetch as batches.
 
 use arrayvec::ArrayVec;
 use latchdb_command::RegionSet;

@@ -3,8 +3,8 @@
 //! The store is deterministic and single-threaded. It has no I/O, clock or randomness, and no call does unbounded work.
 //! The one exception is invisible: once a table is large, a background thread faults in its next memory pages.
 //!
-//! - An origin turns client updates into a delta with [`Store::prepare_updates`], which changes nothing.
-//! - Every replica joins committed deltas, in any order, with [`Store::apply_deltas`].
+//! - An origin turns client updates into a batch with [`Store::prepare_updates`], which changes nothing.
+//! - Every replica joins committed batches, in any order, with [`Store::join_batches`].
 //! - [`Store::advance_finality`] makes closed keys final, and [`Store::evaluate_queries`] answers from the result.
 //! - [`Store::begin_snapshot`] and [`Store::install_chunk`] carry state to checkpoints and to lagging replicas.
 //! - [`Store::run_maintenance`] does the deferred work, and must be called until it returns `false`.
@@ -36,7 +36,7 @@ mod watch;
 mod writers;
 
 pub use codec::DecodeError;
-pub use codec::delta::{Delta, DeltaBuilder};
+pub use codec::payload::{PayloadBuilder, UpdateBatch};
 pub use export::StoredKey;
 pub use key_move::MoveCursor;
 pub use keyspace::CATALOG_KEYSPACE;

@@ -1,4 +1,4 @@
-//! The origin's validation of updates, which decides what enters a delta.
+//! The origin's validation of updates, which decides what enters a batch.
 
 use arrayvec::ArrayVec;
 use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, RegionId, StreamId, Timestamp, Update};
@@ -6,7 +6,7 @@ use latchdb_lattice::{self as lattice, Lattice, LatticeType};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cell::Cell;
-use crate::codec::delta::{Change, DeltaBuilder};
+use crate::codec::payload::{Change, PayloadBuilder};
 use crate::feed::EventState;
 use crate::keyspace::{Access, Keyspace, Layout, Target, get_inline_number};
 use crate::request_order::RequestOrder;
@@ -27,7 +27,7 @@ pub enum MemoryPressure {
 /// What the origin knows when it validates updates.
 pub struct OriginContext<'a> {
     pub region: RegionId,
-    /// The stream to which the delta will be appended.
+    /// The stream to which the batch will be appended.
     pub stream: StreamId,
     pub streams: &'a dyn StreamSuccession,
     /// The region of each replica, indexed by `ReplicaId`, to check the issuer of a writer ID.
@@ -39,13 +39,13 @@ pub struct OriginContext<'a> {
     pub memory_pressure: MemoryPressure,
     /// Whether the request comes from the replica itself: it may name `$catalog` and acknowledge inactive groups.
     pub is_privileged: bool,
-    /// Whether each update also acknowledges the events that it would fire by itself, in the same delta.
+    /// Whether each update also acknowledges the events that it would fire by itself, in the same batch.
     pub is_baseline: bool,
-    /// Whether the whole state is on two disks. Otherwise an update enters the delta even if the state contains it.
+    /// Whether the whole state is on two disks. Otherwise an update enters the batch even if the state contains it.
     pub is_state_durable: bool,
 }
 
-/// Why an update is neither in the delta nor already contained in the state.
+/// Why an update is neither in the batch nor already contained in the state.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Exception {
     Rejected(CommandError),
@@ -92,27 +92,27 @@ fn get_access<'a>(update: &Update<'a>) -> Access<'a> {
 struct Preparation<'a> {
     store: &'a Store,
     context: &'a OriginContext<'a>,
-    delta: &'a mut DeltaBuilder,
+    builder: &'a mut PayloadBuilder,
     dots: DotValidator<'a>,
     order: RequestOrder,
 }
 
 impl Store {
-    /// Validates `updates` against the current state without changing it, and adds to `delta` those that the state does
-    /// not contain. Appends to `exceptions`, in item order, each update that is neither added nor contained.
-    /// Returns whether any update depends on `delta` being committed.
+    /// Validates `updates` against the current state without changing it, and adds to `builder` those that the state
+    /// does not contain. Appends to `exceptions`, in item order, each update that is neither added nor contained.
+    /// Returns whether any update depends on that batch being committed.
     pub fn prepare_updates(
         &mut self,
         updates: &PackedUpdates,
         context: &OriginContext<'_>,
-        delta: &mut DeltaBuilder,
+        builder: &mut PayloadBuilder,
         exceptions: &mut Vec<(u32, Exception)>,
     ) -> bool {
-        let initial_size = delta.get_size();
+        let initial_size = builder.get_size();
         let mut preparation = Preparation {
             store: self,
             context,
-            delta,
+            builder,
             dots: DotValidator::new(&self.writers, context),
             order: RequestOrder::default(),
         };
@@ -145,8 +145,8 @@ impl Store {
                 }
             }
         }
-        preparation.dots.finish_run(preparation.delta);
-        delta.get_size() > initial_size
+        preparation.dots.finish_run(preparation.builder);
+        builder.get_size() > initial_size
     }
 }
 
@@ -165,7 +165,7 @@ impl Preparation<'_> {
         result
     }
 
-    /// Returns `Ok` if the update is contained in the state or was added to the delta.
+    /// Returns `Ok` if the update is contained in the state or was added to the batch.
     #[inline(always)]
     fn prepare_update(&mut self, update: &Update<'_>, target: &Target<'_>) -> Result<(), Exception> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
@@ -204,7 +204,7 @@ impl Preparation<'_> {
         let is_contained = match (dot, lattice_update) {
             (Some(client_dot), lattice::Update::Increment { amount, .. }) => {
                 let fingerprint = || compute_fingerprint(target, update.path, amount);
-                dot = self.dots.validate_dot(client_dot, keyspace.home_region.is_some(), fingerprint, self.delta)?;
+                dot = self.dots.validate_dot(client_dot, keyspace.home_region.is_some(), fingerprint, self.builder)?;
                 dot.is_none()
             }
             (_, lattice::Update::Max(number) | lattice::Update::Min(number)) if keyspace.layout != Layout::Cell => {
@@ -240,8 +240,8 @@ impl Preparation<'_> {
         if self.context.is_baseline {
             self.acknowledge_baseline(update, &lattice_update, keyspace, target, false);
         }
-        self.store.put_marks(keyspace.index, target.key.name, self.delta);
-        self.delta.put_record(keyspace.index, target.key.name, update.path, &Change::Update(lattice_update), dot);
+        self.store.put_marks(keyspace.index, target.key.name, self.builder);
+        self.builder.put_record(keyspace.index, target.key.name, update.path, &Change::Update(lattice_update), dot);
         if dot.is_some() {
             self.dots.consume_dot();
         }
@@ -250,8 +250,8 @@ impl Preparation<'_> {
 
     /// Acknowledges, for every group, the events that `lattice_update` fires on an empty key.
     ///
-    /// An update that enters the delta repeats acknowledgements that this replica has applied, because another replica
-    /// may apply this delta before theirs.
+    /// An update that enters the batch repeats acknowledgements that this replica has applied, because another replica
+    /// may apply this batch before theirs.
     #[cold]
     fn acknowledge_baseline(
         &mut self,
@@ -268,7 +268,7 @@ impl Preparation<'_> {
             let state = self.store.observers.feeds.get_feed(group_index).get_event_state(target.key);
             if !is_contained || state != EventState::Acknowledged {
                 let change = Change::FeedAck { group_index };
-                self.delta.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
+                self.builder.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
             }
         }
     }
@@ -305,7 +305,7 @@ impl Preparation<'_> {
             if !self.is_admitted(keyspace) {
                 return Err(Exception::Deferred);
             }
-            self.delta.mark_sealable();
+            self.builder.mark_sealable();
         }
         Ok(())
     }
@@ -340,7 +340,7 @@ impl Preparation<'_> {
             return Err(reject_update(ErrorCode::Overloaded, update.key, "cannot grow: the memory limit is reached"));
         }
         if keyspace.definition.is_sealable {
-            self.delta.mark_sealable();
+            self.builder.mark_sealable();
         }
         Ok(())
     }
@@ -365,8 +365,8 @@ impl Preparation<'_> {
         } else {
             self.admit_repetition(keyspace)?;
         }
-        self.store.put_marks(keyspace.index, target.key.name, self.delta);
-        self.delta.put_record(keyspace.index, target.key.name, update.path, &Change::Seal { timestamp: 0 }, None);
+        self.store.put_marks(keyspace.index, target.key.name, self.builder);
+        self.builder.put_record(keyspace.index, target.key.name, update.path, &Change::Seal { timestamp: 0 }, None);
         Ok(())
     }
 
@@ -384,7 +384,7 @@ impl Preparation<'_> {
             _ => None,
         };
         let change = change.ok_or_else(|| keyspace.build_moving_error())?;
-        self.delta.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
+        self.builder.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
         Ok(())
     }
 
@@ -421,7 +421,7 @@ impl Preparation<'_> {
                 }
             }
         }
-        self.delta.put_record(
+        self.builder.put_record(
             keyspace.index,
             target.key.name,
             update.path,

@@ -1,31 +1,31 @@
-//! The effect of deltas that the store may not apply, because they are not known to be committed.
+//! The effect of batches that the store may not apply, because they are not known to be committed.
 
 use latchdb_encoding::Reader;
 
 use crate::Store;
 use crate::codec::DecodeError;
-use crate::codec::delta::{Delta, RecordHead};
 use crate::codec::name::NameDecoder;
+use crate::codec::payload::{RecordHead, UpdateBatch};
 
 impl Store {
-    /// Copies the keys that `deltas` name into `preview`, an empty store with this schema, and applies `deltas` there.
-    /// The join of both stores is this store after `deltas`. Returns the number of keys that `deltas` create.
-    pub fn preview_deltas(&self, deltas: &[Delta<'_>], preview: &mut Store) -> Result<u64, DecodeError> {
+    /// Copies the keys that `batches` name into `preview`, an empty store with this schema, and applies `batches` there.
+    /// The join of both stores is this store after `batches`. Returns the number of keys that `batches` create.
+    pub fn preview_batches(&self, batches: &[UpdateBatch<'_>], preview: &mut Store) -> Result<u64, DecodeError> {
         preview.writers = self.writers.create_preview();
-        for delta in deltas {
-            self.copy_named_keys(delta, preview).ok_or_else(|| DecodeError::new("delta payload is corrupt"))?;
+        for batch in batches {
+            self.copy_named_keys(batch, preview).ok_or_else(|| DecodeError::new("batch payload is corrupt"))?;
         }
         let copied_key_count = preview.get_key_count();
-        preview.apply_deltas(deltas)?;
+        preview.join_batches(batches)?;
         Ok(preview.get_key_count() - copied_key_count)
     }
 
-    fn copy_named_keys(&self, delta: &Delta<'_>, preview: &mut Store) -> Option<()> {
-        let (mut reader, mut names) = (Reader::new(delta.payload), NameDecoder::default());
+    fn copy_named_keys(&self, batch: &UpdateBatch<'_>, preview: &mut Store) -> Option<()> {
+        let (mut reader, mut names) = (Reader::new(batch.payload), NameDecoder::default());
         while !reader.is_empty() {
             names.begin_group();
             let head = RecordHead::read(&mut reader, &mut names)?;
-            head.read_body(&mut reader, delta)?;
+            head.read_body(&mut reader, batch)?;
             let (index, name) = (head.keyspace_index, names.get_name(head.name));
             let keyspace = self.keyspaces.get(index as usize)?;
             if let Some((_, entry)) = keyspace.find_entry(&self.keyspaces.locate_name(index, name)) {

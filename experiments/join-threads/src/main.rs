@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use latchdb_command::{ClusterId, Dot, Operation, Path, RegionId, StreamId, Update, UpdatePacker, WriterId};
-use latchdb_store::{Delta, DeltaBuilder, MemoryPressure, OriginContext, Store};
+use latchdb_store::{MemoryPressure, OriginContext, PayloadBuilder, Store, UpdateBatch};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Zipf};
@@ -32,7 +32,7 @@ struct Shard {
     shard_count: usize,
     store: Store,
     packer: UpdatePacker,
-    builder: DeltaBuilder,
+    builder: PayloadBuilder,
     last_sequence: u64,
 }
 
@@ -125,8 +125,8 @@ impl Shard {
 
     fn join_payloads(&mut self, payloads: &[Vec<u8>]) {
         let payloads = payloads.iter().filter(|payload| !payload.is_empty());
-        let deltas = Vec::from_iter(payloads.map(|payload| Delta { region: REGION, timestamp: 1, payload }));
-        self.store.apply_deltas(&deltas).unwrap();
+        let batches = Vec::from_iter(payloads.map(|payload| UpdateBatch { region: REGION, timestamp: 1, payload }));
+        self.store.join_batches(&batches).unwrap();
     }
 }
 

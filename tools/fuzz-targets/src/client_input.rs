@@ -14,7 +14,7 @@ use latchdb_protocol::{
 
 use crate::parts::{join_parts, split_parts};
 use crate::samples::{OTHER_COMMANDS, QUERIES, UPDATES, pack_commands};
-use crate::store_input::{create_filled_store, prepare_delta, try_apply_delta, verify_store};
+use crate::store_input::{create_filled_store, prepare_payload, try_join_payload, verify_store};
 
 /// Returns the arguments of each request in `input`, which arrives `read_size` bytes at a time, and whether the stream
 /// is free of protocol errors.
@@ -106,7 +106,7 @@ pub(crate) fn build_batch_seeds() -> Vec<Vec<u8>> {
     connections.map(encode_connection).into()
 }
 
-/// Accepted items survive repacking, and a store executes them. Every delta that an origin prepares can be applied.
+/// Accepted items survive repacking, and a store executes them. Every batch that an origin prepares can be applied.
 pub(crate) fn check_packed_items(input: &[u8]) -> bool {
     let input = Bytes::copy_from_slice(input);
     let (updates, queries) = (PackedUpdates::parse(input.clone()), PackedQueries::parse(input));
@@ -117,8 +117,8 @@ pub(crate) fn check_packed_items(input: &[u8]) -> bool {
         assert!(packer.finish().iter().eq(updates.iter()));
 
         let mut store = create_filled_store();
-        let delta = prepare_delta(&mut store, updates);
-        assert!(try_apply_delta(&mut store, &delta));
+        let batch = prepare_payload(&mut store, updates);
+        assert!(try_join_payload(&mut store, &batch));
         verify_store(&mut store);
     }
     if let Ok(queries) = &queries {

@@ -1,10 +1,10 @@
-//! Targets for the store's encodings: deltas and snapshot chunks.
+//! Targets for the store's encodings: batches and snapshot chunks.
 
 use std::sync::LazyLock;
 
 use latchdb_command::{ClusterId, PackedQueries, PackedUpdates, RegionId, RegionSet, StreamId, WriterId};
 use latchdb_schema::{Schema, SchemaChange};
-use latchdb_store::{Delta, DeltaBuilder, MemoryPressure, OriginContext, SnapshotStep, Store};
+use latchdb_store::{MemoryPressure, OriginContext, PayloadBuilder, SnapshotStep, Store, UpdateBatch};
 
 use crate::parts::{join_parts, split_parts};
 use crate::samples::{QUERIES, REGIONS, SCHEMA, UPDATES, pack_commands};
@@ -18,21 +18,22 @@ fn create_store() -> Store {
     REGIONS.iter().for_each(|region| store.add_region(region));
     CHANGES.iter().for_each(|change| store.apply_schema_change(change).unwrap());
     store.set_own_region(RegionId(0));
-    let mut builder = DeltaBuilder::default();
+    let mut builder = PayloadBuilder::default();
     builder.register_writer(WriterId(1), STREAM);
-    assert!(try_apply_delta(&mut store, &builder.finish()));
+    assert!(try_join_payload(&mut store, &builder.finish()));
     store
 }
 
 /// Returns a store with a value of every type, so that an input is joined into existing keys as well as new ones.
 pub(crate) fn create_filled_store() -> Store {
-    static DELTA: LazyLock<Vec<u8>> = LazyLock::new(|| prepare_delta(&mut create_store(), &pack_commands(&UPDATES).0));
+    static DELTA: LazyLock<Vec<u8>> =
+        LazyLock::new(|| prepare_payload(&mut create_store(), &pack_commands(&UPDATES).0));
     let mut store = create_store();
-    assert!(try_apply_delta(&mut store, &DELTA));
+    assert!(try_join_payload(&mut store, &DELTA));
     store
 }
 
-pub(crate) fn prepare_delta(store: &mut Store, updates: &PackedUpdates) -> Vec<u8> {
+pub(crate) fn prepare_payload(store: &mut Store, updates: &PackedUpdates) -> Vec<u8> {
     let context = OriginContext {
         region: RegionId(0),
         stream: STREAM,
@@ -45,13 +46,13 @@ pub(crate) fn prepare_delta(store: &mut Store, updates: &PackedUpdates) -> Vec<u
         is_baseline: false,
         is_state_durable: true,
     };
-    let mut builder = DeltaBuilder::default();
+    let mut builder = PayloadBuilder::default();
     store.prepare_updates(updates, &context, &mut builder, &mut Vec::new());
     builder.finish()
 }
 
-pub(crate) fn try_apply_delta(store: &mut Store, payload: &[u8]) -> bool {
-    store.apply_deltas(&[Delta { region: RegionId(0), timestamp: 1, payload }]).is_ok()
+pub(crate) fn try_join_payload(store: &mut Store, payload: &[u8]) -> bool {
+    store.join_batches(&[UpdateBatch { region: RegionId(0), timestamp: 1, payload }]).is_ok()
 }
 
 fn take_snapshot(store: &mut Store) -> Vec<Vec<u8>> {
@@ -91,34 +92,34 @@ fn check_parts(input: &[u8], try_join_part: fn(&mut Store, &[u8]) -> bool) -> bo
     is_accepted
 }
 
-pub(crate) fn check_deltas(input: &[u8]) -> bool {
-    check_parts(input, try_apply_delta)
+pub(crate) fn check_payloads(input: &[u8]) -> bool {
+    check_parts(input, try_join_payload)
 }
 
 pub(crate) fn check_chunks(input: &[u8]) -> bool {
     check_parts(input, |store, chunk| store.install_chunk(chunk, RegionSet::ALL).is_ok())
 }
 
-pub(crate) fn build_delta_seeds() -> Vec<Vec<u8>> {
+pub(crate) fn build_payload_seeds() -> Vec<Vec<u8>> {
     let mut store = create_store();
     let mut commit_commands = |commands| {
-        let delta = prepare_delta(&mut store, &pack_commands(commands).0);
-        assert!(try_apply_delta(&mut store, &delta));
-        delta
+        let batch = prepare_payload(&mut store, &pack_commands(commands).0);
+        assert!(try_join_payload(&mut store, &batch));
+        batch
     };
     UPDATES.chunks(4).map(|commands| join_parts(commands.chunks(2).map(&mut commit_commands))).collect()
 }
 
 pub(crate) fn build_chunk_seeds() -> Vec<Vec<u8>> {
-    let build_store = |delta: Vec<u8>| {
+    let build_store = |batch: Vec<u8>| {
         let mut store = create_store();
-        assert!(split_parts(&delta).into_iter().all(|part| try_apply_delta(&mut store, part)));
+        assert!(split_parts(&batch).into_iter().all(|part| try_join_payload(&mut store, part)));
         store
     };
     let mut final_store = create_filled_store();
-    let seal = prepare_delta(&mut final_store, &pack_commands(&["SEAL season:1", "SEAL podium:1"]).0);
-    assert!(try_apply_delta(&mut final_store, &seal));
+    let seal = prepare_payload(&mut final_store, &pack_commands(&["SEAL season:1", "SEAL podium:1"]).0);
+    assert!(try_join_payload(&mut final_store, &seal));
     verify_store(&mut final_store);
-    let stores = build_delta_seeds().into_iter().map(build_store).chain([final_store]);
+    let stores = build_payload_seeds().into_iter().map(build_store).chain([final_store]);
     stores.map(|mut store| join_parts(take_snapshot(&mut store))).collect()
 }

@@ -27,7 +27,7 @@ pub const TARGETS: [Target; 13] = [
     define_target("schema_text", schema_input::check_schema_text, schema_input::build_schema_seeds),
     define_target("peer_frames", peer_input::check_peer_frames, peer_input::build_frame_seeds),
     define_target("peer_messages", peer_input::check_peer_messages, peer_input::build_message_seeds),
-    define_target("store_deltas", store_input::check_deltas, store_input::build_delta_seeds),
+    define_target("batch_payloads", store_input::check_payloads, store_input::build_payload_seeds),
     define_target("snapshot_chunks", store_input::check_chunks, store_input::build_chunk_seeds),
     define_target("log_segment", disk_input::check_log_segment, disk_input::build_segment_seeds),
     define_target("log_records", disk_input::check_log_records, disk_input::build_record_seeds),

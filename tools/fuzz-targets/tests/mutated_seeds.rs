@@ -77,7 +77,7 @@ define_tests! {
     schema_text: 10_000,
     peer_frames: 2_000,
     peer_messages: 2_000,
-    store_deltas: 5_000,
+    batch_payloads: 5_000,
     snapshot_chunks: 5_000,
     log_segment: 10_000,
     log_records: 2_000,

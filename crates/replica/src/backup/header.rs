@@ -4,7 +4,7 @@ use bytes::Bytes;
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, Frontier, RegionId, Timestamp};
 use latchdb_repair::SnapshotPosition;
-use latchdb_store::{Delta, Store};
+use latchdb_store::{Store, UpdateBatch};
 use latchdb_stream::StreamState;
 use serde::{Deserialize, Serialize};
 
@@ -70,12 +70,12 @@ impl BackupHeader {
         }
     }
 
-    /// Accounts for `deltas`, which `store` has not applied, and returns the keys that they change.
-    pub(super) fn include_deltas(&mut self, store: &Store, deltas: &[Delta<'_>]) -> Result<Store, StartError> {
+    /// Accounts for `batches`, which `store` has not applied, and returns the keys that they change.
+    pub(super) fn include_batches(&mut self, store: &Store, batches: &[UpdateBatch<'_>]) -> Result<Store, StartError> {
         let mut preview = self.create_store()?;
         self.key_count +=
-            store.preview_deltas(deltas, &mut preview).map_err(|error| StartError::Failed(error.to_string()))?;
-        self.max_timestamp = deltas.iter().map(|delta| delta.timestamp).fold(self.max_timestamp, Timestamp::max);
+            store.preview_batches(batches, &mut preview).map_err(|error| StartError::Failed(error.to_string()))?;
+        self.max_timestamp = batches.iter().map(|batch| batch.timestamp).fold(self.max_timestamp, Timestamp::max);
         Ok(preview)
     }
 

@@ -3,7 +3,7 @@
 use latchdb_command::admin::{AdminResponse, Binary};
 use latchdb_command::{CommandError, ErrorCode, ReplicaId};
 use latchdb_replication::{Micros, SECOND};
-use latchdb_store::{Delta, ScanId, SnapshotStep, Store};
+use latchdb_store::{ScanId, SnapshotStep, Store, UpdateBatch};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -152,15 +152,15 @@ impl BackupSource {
         collector: &LogCollector,
     ) -> Result<AdminResponse, CommandError> {
         let mut header = BackupHeader::new(state, &self.genesis, collector.find_omission(state));
-        let deltas = Vec::from_iter(collector.list_undecided_batches(state).0.into_iter().map(|batch| Delta {
+        let batches = Vec::from_iter(collector.list_undecided_batches(state).0.into_iter().map(|batch| UpdateBatch {
             region: state.get_membership().get_stream_region(batch.stream),
             timestamp: batch.timestamp,
             payload: &batch.payload,
         }));
         let mut preview = None;
-        if !deltas.is_empty() {
+        if !batches.is_empty() {
             let mut store = header
-                .include_deltas(state.get_store(), &deltas)
+                .include_batches(state.get_store(), &batches)
                 .map_err(|error| CommandError::new_malformed(error.to_string()))?;
             let scan = store.begin_snapshot(0);
             preview = Some((Box::new(store), scan));
@@ -168,7 +168,7 @@ impl BackupSource {
         let (backup_id, (scan, _)) = (u64::from(self.random.random::<u32>()), state.begin_snapshot(0));
         let active_at = state.get_time();
         self.transfers.push(Transfer { backup_id, scan, preview, sent_chunk_count: 0, read: None, active_at });
-        tracing::info!(backup_id, undecided_batch_count = deltas.len(), "started a backup");
+        tracing::info!(backup_id, undecided_batch_count = batches.len(), "started a backup");
         Ok(AdminResponse::BackupStarted { backup_id, header: Binary(header.encode()) })
     }
 

@@ -2,7 +2,7 @@
 
 use latchdb_command::RegionSet;
 use latchdb_repair::SnapshotPosition;
-use latchdb_store::{DecodeError, Delta};
+use latchdb_store::{DecodeError, UpdateBatch};
 use latchdb_stream::{BatchOutcome, Entry, Scope};
 
 use super::ReplicatedState;
@@ -25,12 +25,12 @@ impl ReplicatedState {
         if self.get_table().get_version() == version {
             return;
         }
-        let payloads: Vec<Delta<'_>> = batches
+        let payloads: Vec<UpdateBatch<'_>> = batches
             .iter()
-            .map(|(region, batch)| Delta { region: *region, timestamp: batch.timestamp, payload: &batch.payload })
+            .map(|(region, batch)| UpdateBatch { region: *region, timestamp: batch.timestamp, payload: &batch.payload })
             .collect();
         // Every payload was built by a replica and checksummed since. Skipping one would serve a state with a hole.
-        self.store.apply_deltas(&payloads).expect("a committed batch is malformed");
+        self.store.join_batches(&payloads).expect("a committed batch is malformed");
         self.propagate_frontier();
     }
 

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use latchdb_command::{ErrorCode, Frontier, PackedUpdates, RegionId, StreamId, WriterId};
 use latchdb_replication::Replicator;
-use latchdb_store::{DeltaBuilder, Exception, MemoryPressure, OriginContext, Store, StreamSuccession};
+use latchdb_store::{Exception, MemoryPressure, OriginContext, PayloadBuilder, Store, StreamSuccession};
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
@@ -15,7 +15,7 @@ use super::ReplicatedState;
 pub(crate) struct OpenBatch<'a> {
     table: &'a StreamTable,
     store: &'a mut Store,
-    payload: &'a mut DeltaBuilder,
+    payload: &'a mut PayloadBuilder,
     context: OriginContext<'a>,
     /// Whether the outcome of some update depends on this batch.
     is_needed: bool,

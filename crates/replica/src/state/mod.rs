@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use latchdb_command::{ClusterId, Frontier, RegionId, ReplicaId, SessionToken, StreamId, Timestamp};
 use latchdb_replication::{Micros, Replicator, ReplicatorOptions};
-use latchdb_store::{DeltaBuilder, Store};
+use latchdb_store::{PayloadBuilder, Store};
 use latchdb_stream::{Membership, Scope, StreamTable};
 
 pub(crate) use self::append::{OpenBatch, UpdatePermissions};
@@ -46,7 +46,7 @@ pub(crate) struct ReplicatedState {
     /// Outside `append_batch`, it holds only the dots of the own batches that are not decided.
     /// The streams whose acceptance keys have been found in the store.
     accepted_losses: BTreeSet<StreamId>,
-    payload: DeltaBuilder,
+    payload: PayloadBuilder,
     /// The last token, with the table version that it was made from.
     token: Option<(u64, Arc<SessionToken>)>,
 }
@@ -74,7 +74,7 @@ impl ReplicatedState {
             unapplied_positions: Frontier::default(),
             is_installing: false,
             accepted_losses: BTreeSet::new(),
-            payload: DeltaBuilder::default(),
+            payload: PayloadBuilder::default(),
             token: None,
         }
     }

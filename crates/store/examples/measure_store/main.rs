@@ -11,7 +11,7 @@ use latchdb_command::{
     ClusterId, Condition, PackedUpdates, Path, Query, QueryPacker, RegionId, RegionSet, StreamId, Threshold, Timestamp,
 };
 use latchdb_schema::SchemaChange;
-use latchdb_store::{Delta, DeltaBuilder, Epoch, MemoryPressure, OriginContext, SnapshotStep, Store};
+use latchdb_store::{Epoch, MemoryPressure, OriginContext, PayloadBuilder, SnapshotStep, Store, UpdateBatch};
 
 use crate::timer::Timer;
 use crate::workload::{REGIONS, WRITER_COUNT, Workload, get_writer_id};
@@ -42,10 +42,10 @@ struct Arguments {
     keys: u64,
     #[arg(long, default_value_t = 6_000_000)]
     updates: usize,
-    /// The number of items in one request and in one delta.
+    /// The number of items in one request and in one batch.
     #[arg(long, default_value_t = 50)]
     batch_items: usize,
-    /// The number of deltas in one call of `apply_deltas`.
+    /// The number of batches in one call of `join_batches`.
     #[arg(long, default_value_t = 20)]
     turn_batches: usize,
     #[arg(long, value_enum, default_value_t = KeyDistribution::Uniform)]
@@ -82,10 +82,10 @@ fn create_store() -> Store {
         store.apply_schema_change(&change).unwrap();
     }
     store.set_own_region(REGIONS[0]);
-    let mut builder = DeltaBuilder::default();
+    let mut builder = PayloadBuilder::default();
     for (writer_index, &region) in (0..WRITER_COUNT).zip(REGIONS.iter().cycle()) {
         builder.register_writer(get_writer_id(writer_index), STREAM);
-        store.apply_deltas(&[Delta { region, timestamp: 1, payload: &builder.finish() }]).unwrap();
+        store.join_batches(&[UpdateBatch { region, timestamp: 1, payload: &builder.finish() }]).unwrap();
     }
     store
 }
@@ -94,7 +94,7 @@ fn prepare_payload(
     store: &mut Store,
     region: RegionId,
     updates: &PackedUpdates,
-    builder: &mut DeltaBuilder,
+    builder: &mut PayloadBuilder,
 ) -> Vec<u8> {
     let context = OriginContext {
         region,
@@ -118,7 +118,7 @@ fn prepare_payload(
 
 fn update_all_keys(store: &mut Store, workload: &mut Workload, phase: &str) {
     let initial_count = store.get_statistics().applied_update_count;
-    let (mut timer, mut builder) = (Timer::default(), DeltaBuilder::default());
+    let (mut timer, mut builder) = (Timer::default(), PayloadBuilder::default());
     for keyspace in ["shots", "best", "wins", "board"] {
         let (key_count, initial_bytes) = (workload.count_keys(keyspace), store.get_statistics().memory_bytes);
         // A batch has 1,000 players of one region. A tally's event stands for earlier matches.
@@ -130,7 +130,7 @@ fn update_all_keys(store: &mut Store, workload: &mut Workload, phase: &str) {
             }
             let region = REGIONS[batch_index % REGIONS.len()];
             let payload = prepare_payload(store, region, &workload.packer.finish(), &mut builder);
-            timer.time_call(|| store.apply_deltas(&[Delta { region, timestamp: 1, payload: &payload }])).unwrap();
+            timer.time_call(|| store.join_batches(&[UpdateBatch { region, timestamp: 1, payload: &payload }])).unwrap();
         }
         if key_count > 0 {
             let bytes = store.get_statistics().memory_bytes - initial_bytes;
@@ -140,30 +140,30 @@ fn update_all_keys(store: &mut Store, workload: &mut Workload, phase: &str) {
     timer.print_report(phase, (store.get_statistics().applied_update_count - initial_count) as usize);
 }
 
-/// Calls `between_turns` after each call of `apply_deltas`.
+/// Calls `between_turns` after each call of `join_batches`.
 fn measure_joins(store: &mut Store, workload: &mut Workload, phase: &str, mut between_turns: impl FnMut(&mut Store)) {
-    let (batches, mut timer, mut builder) = (workload.generate_batches(), Timer::default(), DeltaBuilder::default());
+    let (batches, mut timer, mut builder) = (workload.generate_batches(), Timer::default(), PayloadBuilder::default());
     let prepare_batch = |(region, updates): &(RegionId, PackedUpdates)| {
         timer.time_call(|| prepare_payload(store, *region, updates, &mut builder))
     };
     let payloads: Vec<Vec<u8>> = batches.iter().map(prepare_batch).collect();
     let update_count = batches.len() * workload.arguments.batch_items;
     timer.print_report("prepare", update_count);
-    let deltas: Vec<Delta<'_>> = batches
+    let batches: Vec<UpdateBatch<'_>> = batches
         .iter()
         .zip(&payloads)
-        .map(|(batch, payload)| Delta { region: batch.0, timestamp: START_TIMESTAMP, payload })
+        .map(|(batch, payload)| UpdateBatch { region: batch.0, timestamp: START_TIMESTAMP, payload })
         .collect();
     let (mut timer, initial_count) = (Timer::default(), store.get_statistics().applied_update_count);
-    for turn in deltas.chunks(workload.arguments.turn_batches) {
-        timer.time_call(|| store.apply_deltas(turn)).unwrap();
+    for turn in batches.chunks(workload.arguments.turn_batches) {
+        timer.time_call(|| store.join_batches(turn)).unwrap();
         between_turns(store);
     }
     let applied_count = (store.get_statistics().applied_update_count - initial_count) as usize;
     timer.print_report(phase, applied_count);
     let payload_bytes: usize = payloads.iter().map(Vec::len).sum();
     let (size, share) = (payload_bytes as f64 / applied_count as f64, 100 * applied_count / update_count);
-    println!("{:<22}{size:>7.1} bytes/item, {share}% of the updates sent", "delta");
+    println!("{:<22}{size:>7.1} bytes/item, {share}% of the updates sent", "batch");
 }
 
 fn measure_queries(store: &mut Store, workload: &mut Workload) {

@@ -1,7 +1,7 @@
 //! The exchange of state deltas after a partition that separated the last region from the others.
 
 use latchdb_command::Timestamp;
-use latchdb_store::{Delta, DeltaBuilder, Store};
+use latchdb_store::{PayloadBuilder, Store, UpdateBatch};
 use rand::RngExt;
 
 use crate::timer::Timer;
@@ -15,7 +15,7 @@ const BATCH_LENGTH: u64 = 1000;
 struct Partition<'a> {
     majority: &'a mut Store,
     minority: Store,
-    builder: DeltaBuilder,
+    builder: PayloadBuilder,
     timestamp: Timestamp,
 }
 
@@ -26,7 +26,7 @@ impl Partition<'_> {
         let region = REGIONS[region_index];
         let payload = &prepare_payload(store, region, &workload.packer.finish(), &mut self.builder);
         self.timestamp += 1000;
-        store.apply_deltas(&[Delta { region, timestamp: self.timestamp, payload }]).unwrap();
+        store.join_batches(&[UpdateBatch { region, timestamp: self.timestamp, payload }]).unwrap();
     }
 
     /// Applies the effect of `update_count` updates to `keyspace`.
@@ -66,7 +66,8 @@ pub fn measure_repair(majority: &mut Store, workload: &mut Workload, partition_s
     let (mut minority, key_count) = (create_store(), majority.get_key_count());
     measure_install(&mut minority, measure_scan(majority, 0, "snapshot"), key_count, "install into empty");
     let epochs = [majority.advance_epoch(), minority.advance_epoch()];
-    let mut partition = Partition { majority, minority, builder: DeltaBuilder::default(), timestamp: START_TIMESTAMP };
+    let mut partition =
+        Partition { majority, minority, builder: PayloadBuilder::default(), timestamp: START_TIMESTAMP };
     for (keyspace, share) in KEYSPACE_SHARES {
         if workload.is_selected(keyspace) {
             partition.apply_updates(workload, keyspace, partition_s * UPDATE_RATE * u64::from(share) / 1000);

@@ -7,8 +7,8 @@ use latchdb_lattice::Update;
 
 use super::dot_runs::DotRuns;
 use crate::GROUP_LENGTH;
-use crate::codec::delta::{Change, Delta, NumberKind, RecordHead};
 use crate::codec::name::{NameDecoder, NameSpan};
+use crate::codec::payload::{Change, NumberKind, RecordHead, UpdateBatch};
 use crate::keyspace::{Keyspace, Layout};
 
 /// An increment of an inline counter, or an update to an inline `max` or `min`.
@@ -39,7 +39,7 @@ pub struct CellRecord<'a> {
     pub dot_index: u32,
 }
 
-/// The buffers that `apply_deltas` and `install_chunk` reuse. They hold nothing between calls.
+/// The buffers that `join_batches` and `install_chunk` reuse. They hold nothing between calls.
 #[derive(Default)]
 pub struct Scratch {
     pub names: NameDecoder,
@@ -70,13 +70,13 @@ impl Scratch {
         }
     }
 
-    /// Decodes records from `input`, the remainder of the payload of `delta`, until it is empty or a group is full.
+    /// Decodes records from `input`, the remainder of the payload of `batch`, until it is empty or a group is full.
     /// Returns `None` if a record is corrupt.
     #[inline(never)]
     pub(super) fn decode_records<'a>(
         &mut self,
         input: &mut Reader<'a>,
-        delta: &Delta<'a>,
+        batch: &UpdateBatch<'a>,
         cell_records: &mut CellRecords<'a>,
     ) -> Option<()> {
         // The reader stays in registers as long as only inlined functions borrow it.
@@ -86,9 +86,9 @@ impl Scratch {
             let kind = self.number_lists.get(head.keyspace_index as usize)?.kind;
             if kind.is_some_and(|kind| head.is_number(kind)) {
                 let dot_index = self.dots.extend_run(kind == Some(NumberKind::Increment));
-                self.push_number(head, reader.read_varint()?, dot_index, delta.region.0);
+                self.push_number(head, reader.read_varint()?, dot_index, batch.region.0);
             } else {
-                reader = self.decode_other_record(head, reader, delta, cell_records)?;
+                reader = self.decode_other_record(head, reader, batch, cell_records)?;
                 if cell_records.is_full() {
                     break;
                 }
@@ -114,18 +114,18 @@ impl Scratch {
         &mut self,
         head: RecordHead,
         mut reader: Reader<'a>,
-        delta: &Delta<'a>,
+        batch: &UpdateBatch<'a>,
         cell_records: &mut CellRecords<'a>,
     ) -> Option<Reader<'a>> {
-        let (path, change, dot) = head.read_body(&mut reader, delta)?;
+        let (path, change, dot) = head.read_body(&mut reader, batch)?;
         let (keyspace_index, mut dot_index) = (head.keyspace_index, 0);
         if let Change::Registration(registration) = change {
-            self.dots.add_registration(delta, registration);
+            self.dots.add_registration(batch, registration);
             return Some(reader);
         }
         if let Change::Update(Update::Increment { column, amount }) = change {
             if dot.is_some() {
-                self.dots.begin_run(delta, dot);
+                self.dots.begin_run(batch, dot);
             }
             dot_index = self.dots.extend_run(true);
             if path.is_root() && self.number_lists[keyspace_index as usize].kind == Some(NumberKind::Increment) {

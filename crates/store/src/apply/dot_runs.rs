@@ -1,10 +1,10 @@
-//! The dots of the increments that one call of `apply_deltas` decodes, as runs of consecutive sequences.
+//! The dots of the increments that one call of `join_batches` decodes, as runs of consecutive sequences.
 
 use std::ops::Range;
 
 use latchdb_command::{RegionId, Timestamp, WriterId};
 
-use crate::codec::delta::{Delta, LoggedDot, Registration};
+use crate::codec::payload::{LoggedDot, Registration, UpdateBatch};
 use crate::table::PrefetchQueue;
 use crate::writers::{Run, Writers};
 
@@ -58,8 +58,8 @@ fn iter_runs(runs: &[DotRun], indexes: Range<u32>) -> impl Iterator<Item = (&Dot
 impl DotRuns {
     /// Sets the dot of the next increment. Call it with `None` at the start of each payload.
     #[inline]
-    pub fn begin_run(&mut self, delta: &Delta<'_>, first_dot: Option<LoggedDot>) {
-        let run = DotRun { region: delta.region, timestamp: delta.timestamp, first_dot, first_index: self.next_index };
+    pub fn begin_run(&mut self, batch: &UpdateBatch<'_>, first_dot: Option<LoggedDot>) {
+        let run = DotRun { region: batch.region, timestamp: batch.timestamp, first_dot, first_index: self.next_index };
         self.has_legacy_run |= run.is_legacy();
         self.runs.pop_if(|last| last.first_index == run.first_index);
         self.runs.push(run);
@@ -73,8 +73,8 @@ impl DotRuns {
         index
     }
 
-    pub fn add_registration(&mut self, delta: &Delta<'_>, registration: Registration) {
-        self.registrations.push((delta.region, delta.timestamp, registration));
+    pub fn add_registration(&mut self, batch: &UpdateBatch<'_>, registration: Registration) {
+        self.registrations.push((batch.region, batch.timestamp, registration));
     }
 
     /// Call it before joining the increments that were decoded since the last call. Returns whether any is a duplicate,

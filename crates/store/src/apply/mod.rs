@@ -1,4 +1,4 @@
-//! Joining committed deltas.
+//! Joining committed batches.
 //!
 //! Joins commute, so records are sorted as they are decoded: inline numbers by keyspace, and all others into one list.
 //! That keeps the loops over numbers short and predictable, and gives the rarer cells, which need more levels of
@@ -15,7 +15,7 @@ use latchdb_lattice::Update;
 pub use self::decode::Scratch;
 use self::decode::{CellRecord, CellRecords};
 use crate::codec::DecodeError;
-use crate::codec::delta::{Change, Delta};
+use crate::codec::payload::{Change, UpdateBatch};
 use crate::keyspace::{Access, Layout, Target};
 use crate::table::PrefetchQueue;
 use crate::writers::compute_fingerprint;
@@ -28,7 +28,7 @@ const PAYLOAD_PREFETCH_COUNT: usize = 16;
 
 #[cold]
 fn reject_payload() -> DecodeError {
-    DecodeError::new("delta payload is corrupt or names an unknown keyspace")
+    DecodeError::new("batch payload is corrupt or names an unknown keyspace")
 }
 
 fn get_access<'a>(record: &CellRecord<'a>) -> Access<'a> {
@@ -41,15 +41,15 @@ fn get_access<'a>(record: &CellRecord<'a>) -> Access<'a> {
 }
 
 impl Store {
-    /// Joins `deltas` into the state, prefetching across all of them. Updates to retired keyspaces are skipped.
-    /// Increments are not idempotent, so each delta must be applied once.
+    /// Joins `batches` into the state, prefetching across all of them. Updates to retired keyspaces are skipped.
+    /// Increments are not idempotent, so each batch must be applied once.
     ///
     /// A committed update is joined even if its key is closed here: its origin accepted it before learning of that.
-    pub fn apply_deltas(&mut self, deltas: &[Delta<'_>]) -> Result<(), DecodeError> {
-        if deltas.iter().all(|delta| delta.payload.is_empty()) {
+    pub fn join_batches(&mut self, batches: &[UpdateBatch<'_>]) -> Result<(), DecodeError> {
+        if batches.iter().all(|batch| batch.payload.is_empty()) {
             return Ok(());
         }
-        self.run_with_scratch(|store, scratch| store.join_deltas(deltas, scratch))
+        self.run_with_scratch(|store, scratch| store.join_in_groups(batches, scratch))
     }
 
     /// An error discards the buffers, because records may be left in them.
@@ -65,33 +65,33 @@ impl Store {
         Ok(())
     }
 
-    fn join_deltas(&mut self, deltas: &[Delta<'_>], scratch: &mut Scratch) -> Result<(), DecodeError> {
+    fn join_in_groups(&mut self, batches: &[UpdateBatch<'_>], scratch: &mut Scratch) -> Result<(), DecodeError> {
         if !self.inactive_groups.is_empty() {
-            deltas
+            batches
                 .iter()
-                .try_for_each(|delta| self.apply_marks(delta, &mut scratch.names))
+                .try_for_each(|batch| self.apply_marks(batch, &mut scratch.names))
                 .ok_or_else(reject_payload)?;
         }
         let mut cell_records = CellRecords::new();
         scratch.add_number_lists(&self.keyspaces);
         let mut queue = PrefetchQueue::default();
-        for (index, delta) in deltas.iter().enumerate() {
+        for (index, batch) in batches.iter().enumerate() {
             // Payloads were written by other threads, so they are not in this core's cache.
             if index.is_multiple_of(PAYLOAD_PREFETCH_COUNT) {
-                for Delta { payload, .. } in deltas[index..].iter().take(PAYLOAD_PREFETCH_COUNT) {
+                for UpdateBatch { payload, .. } in batches[index..].iter().take(PAYLOAD_PREFETCH_COUNT) {
                     queue.push_range(payload[..payload.len().min(PAYLOAD_PREFETCH_BYTES)].as_ptr_range());
                 }
                 queue.issue_prefetches();
             }
-            if usize::from(delta.region.0) >= RegionId::LIMIT {
-                let message = format!("delta has region {}: expected 0..{}", delta.region.0, RegionId::LIMIT);
+            if usize::from(batch.region.0) >= RegionId::LIMIT {
+                let message = format!("batch has region {}: expected 0..{}", batch.region.0, RegionId::LIMIT);
                 return Err(DecodeError::new(message));
             }
-            let mut reader = Reader::new(delta.payload);
-            scratch.dots.begin_run(delta, None);
+            let mut reader = Reader::new(batch.payload);
+            scratch.dots.begin_run(batch, None);
             scratch.names.reset();
             loop {
-                scratch.decode_records(&mut reader, delta, &mut cell_records).ok_or_else(reject_payload)?;
+                scratch.decode_records(&mut reader, batch, &mut cell_records).ok_or_else(reject_payload)?;
                 if reader.is_empty() && !cell_records.is_full() {
                     break;
                 }
@@ -193,7 +193,7 @@ impl Store {
             };
             if outcome.is_none() {
                 let name = &keyspace.definition.name;
-                return Err(DecodeError::new(format!("delta has an update that is not valid for keyspace {name:?}")));
+                return Err(DecodeError::new(format!("batch has an update that is not valid for keyspace {name:?}")));
             }
         }
         drop(targets);

@@ -1,8 +1,8 @@
-//! The byte formats of delta payloads and snapshot chunks.
+//! The byte formats of batch payloads and snapshot chunks.
 
 pub mod chunk;
-pub mod delta;
 pub mod name;
+pub mod payload;
 
 /// A payload or chunk that is corrupt, or that does not match the schema. Part of it may have been joined.
 #[derive(Debug, thiserror::Error)]

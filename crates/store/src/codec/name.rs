@@ -1,4 +1,4 @@
-//! Front coding of key names, shared by delta payloads and snapshot chunks.
+//! Front coding of key names, shared by batch payloads and snapshot chunks.
 //!
 //! A name starts with one byte. Its high nibble is the length of the prefix shared with the previous name; 15 means
 //! that a varint with the remainder follows. Its low nibble is the length of a suffix of decimal digits, which follows

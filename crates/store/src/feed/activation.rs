@@ -13,8 +13,8 @@ use latchdb_lattice::Set;
 
 use super::Shard;
 use crate::Store;
-use crate::codec::delta::{Change, Delta, DeltaBuilder, RecordHead};
 use crate::codec::name::NameDecoder;
+use crate::codec::payload::{Change, PayloadBuilder, RecordHead, UpdateBatch};
 
 /// The payload of a mark in a snapshot. An acknowledgement is in the same table, with an empty payload.
 pub const MARK_PAYLOAD: &[u8] = &[1];
@@ -40,31 +40,31 @@ impl Store {
         keyspace.has_fired(trigger, &cell) && !group.marked_keys.contains(name)
     }
 
-    /// Adds the records that must be in the same delta as any change to the value of the key `name`. A replica that
+    /// Adds the records that must be in the same batch as any change to the value of the key `name`. A replica that
     /// lacks the key's earlier updates cannot tell that its event is old, so that is acknowledged instead of marked.
     #[inline(always)]
-    pub(crate) fn put_marks(&self, keyspace_index: u32, name: &[u8], delta: &mut DeltaBuilder) {
+    pub(crate) fn put_marks(&self, keyspace_index: u32, name: &[u8], builder: &mut PayloadBuilder) {
         for group in self.inactive_groups.iter().filter(|group| group.keyspace_index == keyspace_index) {
-            self.put_mark(group, name, delta);
+            self.put_mark(group, name, builder);
         }
     }
 
     #[cold]
-    fn put_mark(&self, group: &InactiveGroup, name: &[u8], delta: &mut DeltaBuilder) {
+    fn put_mark(&self, group: &InactiveGroup, name: &[u8], builder: &mut PayloadBuilder) {
         let group_index = group.group_index;
         let change =
             if self.is_old_event(group, name) { Change::FeedAck { group_index } } else { Change::Mark { group_index } };
-        delta.put_record(group.keyspace_index, name, Path::ROOT, &change, None);
+        builder.put_record(group.keyspace_index, name, Path::ROOT, &change, None);
     }
 
-    /// Records the marks in `delta`. Call it before any update of `delta` is joined. Returns `None` if it is corrupt.
+    /// Records the marks in `batch`. Call it before any update of `batch` is joined. Returns `None` if it is corrupt.
     #[cold]
-    pub(crate) fn apply_marks(&mut self, delta: &Delta<'_>, names: &mut NameDecoder) -> Option<()> {
-        let mut reader = Reader::new(delta.payload);
+    pub(crate) fn apply_marks(&mut self, batch: &UpdateBatch<'_>, names: &mut NameDecoder) -> Option<()> {
+        let mut reader = Reader::new(batch.payload);
         names.reset();
         while !reader.is_empty() {
             let head = RecordHead::read(&mut reader, names)?;
-            if let (_, Change::Mark { group_index }, _) = head.read_body(&mut reader, delta)? {
+            if let (_, Change::Mark { group_index }, _) = head.read_body(&mut reader, batch)? {
                 self.mark_key(group_index, names.get_name(head.name));
             }
             names.begin_group();

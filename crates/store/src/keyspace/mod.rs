@@ -43,7 +43,7 @@ impl Layout {
 }
 
 pub struct Keyspace {
-    /// The index in deltas and snapshots, which counts the catalog.
+    /// The index in batches and snapshots, which counts the catalog.
     pub index: u32,
     pub definition: Definition,
     /// The triggers that have a group.

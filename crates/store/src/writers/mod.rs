@@ -72,7 +72,7 @@ pub struct Writers {
     /// The dots of the batches of storage version 1, in which several streams could log one dot. Such batches are
     /// deduplicated when they are applied. No new one is written, so these sets do not grow.
     pub legacy_dots: ByRegion<DotSet>,
-    /// In a preview, the dots of its deltas. A batch that is not committed can repeat those of a successor stream.
+    /// In a preview, the dots of its batches. A batch that is not committed can repeat those of a successor stream.
     previewed_dots: Option<ByRegion<DotSet>>,
     /// The region whose fingerprints are recorded. Only a replica of that region can own its writers.
     pub own_region: Option<RegionId>,

@@ -9,7 +9,7 @@ use latchdb_command::{StreamId, Timestamp, WriterId};
 use latchdb_encoding::{Reader, put_fixed, put_varint};
 
 use super::window::{DotWindow, Run, WindowSize};
-use crate::codec::delta::Registration;
+use crate::codec::payload::Registration;
 
 /// A full table has at most this many runs for each writer, on average, and as many fingerprints.
 const MAX_MEAN_WINDOW_LENGTH: usize = 16;

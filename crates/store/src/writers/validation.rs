@@ -10,7 +10,7 @@ use latchdb_command::{CommandError, Dot, ErrorCode, RegionId, RegionSet, Replica
 use super::Writers;
 use super::table::Writer;
 use super::window::DotState;
-use crate::codec::delta::{DeltaBuilder, Registration};
+use crate::codec::payload::{PayloadBuilder, Registration};
 use crate::prepare::{Exception, OriginContext};
 
 /// Set in the ID of an alias. No ID that a client sends has this bit.
@@ -47,9 +47,9 @@ pub enum WriterOwner {
     Unknown { issuer: ReplicaId },
 }
 
-/// Consecutive dots that are being added to the delta, and the unused ones that may follow them.
+/// Consecutive dots that are being added to the batch, and the unused ones that may follow them.
 struct OpenRun {
-    /// As the delta has it, so possibly of an alias.
+    /// As the batch has it, so possibly of an alias.
     first_dot: Dot,
     /// As the client sends it.
     next_dot: Dot,
@@ -96,7 +96,7 @@ impl<'a> DotValidator<'a> {
         dot: Dot,
         has_home_region: bool,
         compute_fingerprint: impl FnOnce() -> u64,
-        delta: &mut DeltaBuilder,
+        builder: &mut PayloadBuilder,
     ) -> Result<Option<Dot>, Exception> {
         if let Some(run) = &self.run
             && run.next_dot == dot
@@ -105,21 +105,21 @@ impl<'a> DotValidator<'a> {
         {
             return Ok(Some(Dot { writer_id: run.first_dot.writer_id, ..dot }));
         }
-        self.finish_run(delta);
-        self.run = self.open_run(dot, has_home_region, compute_fingerprint(), delta)?;
+        self.finish_run(builder);
+        self.run = self.open_run(dot, has_home_region, compute_fingerprint(), builder)?;
         Ok(self.run.as_ref().map(|run| run.first_dot))
     }
 
-    /// Records that the last result of `validate_dot` is in the delta.
+    /// Records that the last result of `validate_dot` is in the batch.
     #[inline(always)]
     pub fn consume_dot(&mut self) {
         self.run.as_mut().expect("validate_dot opened a run").next_dot.sequence += 1;
     }
 
     /// Call it after the last dot of the request.
-    pub fn finish_run(&mut self, delta: &mut DeltaBuilder) {
+    pub fn finish_run(&mut self, builder: &mut PayloadBuilder) {
         if let Some(run) = self.run.take().filter(|run| run.next_dot.sequence > run.first_dot.sequence) {
-            delta.get_unapplied_dots().insert_run(run.first_dot, run.next_dot.sequence - 1);
+            builder.get_unapplied_dots().insert_run(run.first_dot, run.next_dot.sequence - 1);
         }
     }
 
@@ -129,7 +129,7 @@ impl<'a> DotValidator<'a> {
         dot: Dot,
         has_home_region: bool,
         fingerprint: u64,
-        delta: &mut DeltaBuilder,
+        builder: &mut PayloadBuilder,
     ) -> Result<Option<OpenRun>, Exception> {
         let table = &self.writers.tables[usize::from(self.context.region.0)];
         let (mut logged_dot, mut writer) = (dot, table.find_writer(dot.writer_id));
@@ -149,7 +149,7 @@ impl<'a> DotValidator<'a> {
                 return Err(reject_dot(ErrorCode::Malformed, dot, problem));
             }
         };
-        let last_absent = delta.get_unapplied_dots().find_last_absent(logged_dot);
+        let last_absent = builder.get_unapplied_dots().find_last_absent(logged_dot);
         let last_unused = last_unused.min(last_absent.ok_or(Exception::Undecided(WriterOwner::UnappliedBatch))?);
         match writer.and_then(|writer| Some((writer.stream.get()?, &writer.stream))) {
             Some((stream, cache)) => self.check_ownership(dot, stream, cache)?,
@@ -161,7 +161,7 @@ impl<'a> DotValidator<'a> {
                 let cache = &table.genesis_successor;
                 self.check_ownership(dot, cache.get().unwrap_or(self.context.streams.get_genesis_stream()), cache)?;
                 let (writer_id, stream) = (logged_dot.writer_id, self.context.stream);
-                delta.put_registration(Registration { writer_id, stream, issued_at: Some(issued_at) });
+                builder.put_registration(Registration { writer_id, stream, issued_at: Some(issued_at) });
             }
         }
         let has_home_region = (!is_issued_here).then_some(has_home_region);

@@ -2,7 +2,7 @@
 
 use latchdb_command::{RegionId, RegionSet};
 use latchdb_encoding::put_varint;
-use latchdb_store::Delta;
+use latchdb_store::UpdateBatch;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -61,7 +61,7 @@ proptest! {
     ) {
         let mut replica = Replica::new(0);
         let payload = mutate_bytes(replica.prepare_batch(&updates, 1).0.payload, &mutations);
-        let _ = replica.apply_deltas(&[Delta { region: RegionId(0), timestamp: 1, payload: &payload }]);
+        let _ = replica.join_batches(&[UpdateBatch { region: RegionId(0), timestamp: 1, payload: &payload }]);
         assert_state_is_valid(&mut replica);
     }
 
@@ -89,8 +89,9 @@ fn rejects_truncated_input_and_unknown_version_region_or_keyspace() {
     source.extend_schema("keyspaces.later = { type = 'tally' }", None);
     let (known, unknown) =
         (source.commit_update("wins:a", create_tally("e"), 1), source.commit_update("later:a", create_tally("e"), 1));
-    let apply_payload =
-        |region, payload| Replica::new(0).apply_deltas(&[Delta { region: RegionId(region), timestamp: 1, payload }]);
+    let apply_payload = |region, payload| {
+        Replica::new(0).join_batches(&[UpdateBatch { region: RegionId(region), timestamp: 1, payload }])
+    };
     assert!(apply_payload(0, &known.payload).is_ok());
     assert!(apply_payload(32, &known.payload).is_err());
     assert!(apply_payload(0, &unknown.payload).is_err());
@@ -113,8 +114,8 @@ fn rejects_increment_that_continues_no_dot_of_its_own_payload() {
         Replica::new(0).prepare_batch(&updates, 1).0.payload
     };
     let apply_payloads = |payloads: &[&[u8]]| {
-        let deltas = payloads.iter().map(|&payload| Delta { region: RegionId(0), timestamp: 1, payload });
-        Replica::new(0).apply_deltas(&deltas.collect::<Vec<_>>())
+        let batches = payloads.iter().map(|&payload| UpdateBatch { region: RegionId(0), timestamp: 1, payload });
+        Replica::new(0).join_batches(&batches.collect::<Vec<_>>())
     };
     let first_record = prepare_payload(&[1]);
     let continuation = prepare_payload(&[1, 2]).split_off(first_record.len());

@@ -8,7 +8,7 @@ use latchdb_command::{
 };
 use latchdb_schema::SchemaChange;
 use latchdb_store::{
-    Delta, DeltaBuilder, Epoch, Exception, MemoryPressure, OriginContext, ScanId, SnapshotStep, Store, WatchId,
+    Epoch, Exception, MemoryPressure, OriginContext, PayloadBuilder, ScanId, SnapshotStep, Store, UpdateBatch, WatchId,
     WriterOwner,
 };
 
@@ -72,7 +72,7 @@ pub fn create_increment(region: u8, sequence: u64, amount: u64) -> Operation<'st
 
 /// Returns a batch of `STREAM` that issues the writer with `number` in `region`.
 pub fn create_registration(region: u8, number: u64, timestamp: Timestamp) -> Batch {
-    let mut builder = DeltaBuilder::default();
+    let mut builder = PayloadBuilder::default();
     builder.register_writer(WriterId::new(ReplicaId(region.into()), number), STREAM);
     Batch { region: RegionId(region), timestamp, payload: builder.finish() }
 }
@@ -166,7 +166,7 @@ impl Replica {
         for TestUpdate { key, path, operation } in updates {
             packer.push(&Update { key, path: Path::pack(path, &mut buffer), operation: *operation }).unwrap();
         }
-        let (mut builder, mut exceptions) = (DeltaBuilder::default(), Vec::new());
+        let (mut builder, mut exceptions) = (PayloadBuilder::default(), Vec::new());
         let is_dependent = self.store.prepare_updates(&packer.finish(), &self.context, &mut builder, &mut exceptions);
         assert_eq!(is_dependent, builder.get_size() > 0);
         (Batch { region: self.context.region, timestamp, payload: builder.finish() }, exceptions)
@@ -202,9 +202,12 @@ impl Replica {
     }
 
     pub fn apply_batches<'a>(&mut self, batches: impl IntoIterator<Item = &'a Batch>) {
-        let convert_batch =
-            |batch: &'a Batch| Delta { region: batch.region, timestamp: batch.timestamp, payload: &batch.payload };
-        self.apply_deltas(&batches.into_iter().map(convert_batch).collect::<Vec<_>>()).unwrap();
+        let convert_batch = |batch: &'a Batch| UpdateBatch {
+            region: batch.region,
+            timestamp: batch.timestamp,
+            payload: &batch.payload,
+        };
+        self.join_batches(&batches.into_iter().map(convert_batch).collect::<Vec<_>>()).unwrap();
     }
 
     pub fn finish_maintenance(&mut self) {

@@ -1,10 +1,10 @@
-//! The hold after a restore, previews of uncommitted deltas, and moves.
+//! The hold after a restore, previews of uncommitted batches, and moves.
 
 use std::ops::ControlFlow;
 
 use latchdb_command::{Answer, ErrorCode, FinalValue, Operation};
 use latchdb_schema::SchemaChange;
-use latchdb_store::{Delta, MoveCursor};
+use latchdb_store::{MoveCursor, UpdateBatch};
 
 use crate::harness::{
     Batch, Outcome, REGION_NAMES, Replica, create_feed_query, create_fill, create_final_query, create_increment,
@@ -67,8 +67,8 @@ fn snapshot_joined_with_preview_equals_the_applied_state() {
     replica.commit_updates(&create_updates(1, "a", 0), 1);
     let (batch, _) = replica.prepare_batch(&create_updates(3, "b", 1), 2);
     let (mut preview, digest) = (Replica::new(0), replica.compute_digest());
-    let delta = Delta { region: batch.region, timestamp: batch.timestamp, payload: &batch.payload };
-    assert_eq!(replica.preview_deltas(&[delta], &mut preview).unwrap(), 1);
+    let previewed = UpdateBatch { region: batch.region, timestamp: batch.timestamp, payload: &batch.payload };
+    assert_eq!(replica.preview_batches(&[previewed], &mut preview).unwrap(), 1);
     assert_eq!(replica.compute_digest(), digest);
     let mut joined = Replica::from_snapshot(0, &[preview.take_snapshot(0), replica.take_snapshot(0)].concat());
     replica.apply_batches([&batch]);

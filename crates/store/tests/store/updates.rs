@@ -171,7 +171,7 @@ const NAME_PATTERN: &str = concat!(
 
 proptest! {
     #[test]
-    fn names_survive_deltas_and_snapshots(
+    fn names_survive_payloads_and_snapshots(
         names in prop::collection::btree_set(NAME_PATTERN, 1..100),
     ) {
         let keys: Vec<_> = names.iter().map(|name| format!("best:{name}")).collect();

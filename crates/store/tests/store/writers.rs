@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use latchdb_command::{Dot, ErrorCode, Operation, RegionSet, ReplicaId, StreamId, WriterId};
-use latchdb_store::{Delta, Exception, StreamSuccession, WriterOwner};
+use latchdb_store::{Exception, StreamSuccession, UpdateBatch, WriterOwner};
 use proptest::prelude::*;
 
 use crate::harness::*;
@@ -192,8 +192,9 @@ fn preview_skips_the_dots_that_a_successor_has_logged_again() {
     let (mut source, mut preview) = (Replica::new(0), Replica::new(0));
     source.apply_batches([&create_batch([1, 2])]);
     let batches = [[2, 3], [3, 4]].map(create_batch);
-    let deltas = batches.each_ref().map(|batch| Delta { region: batch.region, timestamp: 3, payload: &batch.payload });
-    source.preview_deltas(&deltas, &mut preview).unwrap();
+    let batches =
+        batches.each_ref().map(|batch| UpdateBatch { region: batch.region, timestamp: 3, payload: &batch.payload });
+    source.preview_batches(&batches, &mut preview).unwrap();
     let mut snapshots = [source.take_snapshot(0), preview.take_snapshot(0)];
     for _ in 0..2 {
         let mut restored = Replica::from_snapshot(0, &snapshots.concat());

@@ -1,4 +1,4 @@
-//! The format of a delta payload: a sequence of records, one per update.
+//! The format of a batch payload: a sequence of records, one per update.
 //!
 //! A record is a header byte (kind, path flag and keyspace index), a front-coded name, the path if any, and the fields
 //! of its kind. A record can be skipped without the schema. The log and the transport add the version and a checksum.
@@ -37,7 +37,7 @@ const KEYSPACE_ESCAPE: u32 = 7;
 
 /// The payload of a committed batch.
 #[derive(Clone, Copy, Debug)]
-pub struct Delta<'a> {
+pub struct UpdateBatch<'a> {
     /// The region of the batch's origin. It selects the counter column and the writer table.
     pub region: RegionId,
     pub timestamp: Timestamp,
@@ -61,7 +61,7 @@ pub struct LoggedDot {
     pub is_legacy: bool,
 }
 
-/// What one record does to its key. The column of an increment and the timestamps come from the [`Delta`].
+/// What one record does to its key. The column of an increment and the timestamps come from the [`UpdateBatch`].
 #[derive(Clone, Copy, Debug)]
 pub enum Change<'a> {
     Update(Update<'a>),
@@ -77,7 +77,7 @@ pub enum Change<'a> {
     Join {
         payload: &'a [u8],
     },
-    /// The delta changes the key, and its origin knew of this inactive group. See `feed/activation.rs`.
+    /// The batch changes the key, and its origin knew of this inactive group. See `feed/activation.rs`.
     Mark {
         group_index: u32,
     },
@@ -85,7 +85,7 @@ pub enum Change<'a> {
 
 /// Accumulates the payload of one batch.
 #[derive(Debug, Default)]
-pub struct DeltaBuilder {
+pub struct PayloadBuilder {
     payload: Vec<u8>,
     names: NameEncoder,
     previous_dot: Option<Dot>,
@@ -99,8 +99,8 @@ fn get_successor(dot: Dot) -> Option<Dot> {
     Some(Dot { sequence: dot.sequence.checked_add(1)?, ..dot })
 }
 
-impl DeltaBuilder {
-    /// Returns the payload size so far. It is 0 exactly when the delta is empty.
+impl PayloadBuilder {
+    /// Returns the payload size so far. It is 0 exactly when the batch is empty.
     pub fn get_size(&self) -> usize {
         self.payload.len()
     }
@@ -261,16 +261,16 @@ impl RecordHead {
         self.format == kind as u8
     }
 
-    /// Reads the remainder of a record of `delta`, or returns `None` if it is corrupt. An increment without a dot has
+    /// Reads the remainder of a record of `batch`, or returns `None` if it is corrupt. An increment without a dot has
     /// the successor of the dot of the payload's previous increment.
     #[inline(always)]
     pub fn read_body<'a>(
         self,
         reader: &mut Reader<'a>,
-        delta: &Delta<'a>,
+        batch: &UpdateBatch<'a>,
     ) -> Option<(Path<'a>, Change<'a>, Option<LoggedDot>)> {
         let path = if self.format & PATH_FLAG == 0 { Path::ROOT } else { Path::parse(reader.read_bytes()?)? };
-        let (column, timestamp, mut dot) = (delta.region.0, delta.timestamp, None);
+        let (column, timestamp, mut dot) = (batch.region.0, batch.timestamp, None);
         let change = match self.format & KIND_MASK {
             INCREMENT => Change::Update(Update::Increment { column, amount: reader.read_varint()? }),
             kind @ (INCREMENT_WITH_DOT | LEGACY_INCREMENT_WITH_DOT) => {

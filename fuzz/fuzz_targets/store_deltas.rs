@@ -1,5 +1,0 @@
-#![no_main]
-
-libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    (latchdb_fuzz_targets::find_target("store_deltas").check_input)(input);
-});
