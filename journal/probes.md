@@ -89,5 +89,8 @@ coalescing at the origin, deeper prefetch, a cache of hot counters, and a separa
 ## Deferred joins
 
 [`deferred-join-probe`](../experiments/deferred-join-probe/README.md) buffers increments by hash partition, so that several share one page
-walk. It gained no throughput. The design is also wrong: pending increments do not commute with the absolute columns of a state delta.
-The real store gave 50 for 51, and 90 for 50.
+walk. A read must then scan its partition's buffer. One run on a heavily loaded machine, with Zipf 1.0, gave 240 ns for an immediate
+increment. With 500,000 pending it gave 116 ns and 12 microseconds a read, and with 2 million, 69 ns and 24 microseconds. The peak has one query
+for four updates, so the design gains no throughput.
+
+It is also wrong: pending increments do not commute with the absolute columns of a state delta. The real store gave 50 for 51, and 90 for 50.

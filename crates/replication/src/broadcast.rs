@@ -23,7 +23,7 @@ use crate::view::ClusterView;
 const CANDIDATE_COUNT: usize = 4;
 
 /// The recent sequences of one stream that have been fanned out.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct SequenceWindow {
     highest: u64,
     /// Bit `n` stands for `highest - n`.
@@ -39,6 +39,11 @@ impl SequenceWindow {
         let new_bit = 1u128.unbounded_shl(to_shift(self.highest - sequence)) & !self.bits;
         self.bits |= new_bit;
         new_bit != 0
+    }
+
+    /// Whether `sequence` is not new, and a later one has followed it.
+    fn is_overtaken(&self, sequence: u64) -> bool {
+        sequence < self.highest && !self.clone().insert_sequence(sequence)
     }
 }
 
@@ -69,11 +74,13 @@ impl Broadcaster {
         self.hub_candidates = view.get_grid().rank_roots(view.region);
         let own_rank = self.hub_candidates.iter().position(|&member| member == view.replica).unwrap_or(0);
         self.is_probing_relays |= own_rank < CANDIDATE_COUNT;
+        // Between regions of equal size, replicas then probe those that probe them, over the same connections.
+        let first_contact_index = own_rank - own_rank % CANDIDATE_COUNT;
         (self.relay_candidates, self.contacts) = Default::default();
         for (region, grid) in view.membership.list_regions().zip(&view.grids) {
             if region != view.region && !view.membership.get_region_members(region).is_empty() {
                 self.relay_candidates.push(grid.rank_roots(view.region).into_iter().take(CANDIDATE_COUNT).collect());
-                self.contacts.extend(grid.rank_contacts(own_rank).into_iter().take(CANDIDATE_COUNT));
+                self.contacts.extend(grid.rank_contacts(first_contact_index).into_iter().take(CANDIDATE_COUNT));
             }
         }
     }
@@ -133,6 +140,13 @@ impl Broadcaster {
     ) {
         if !view.get_grid().has_forwarders() {
             return self.unforwarded.push(entries);
+        }
+        // After a retransmission, a round trip's frames arrive at once, long after the other tree has delivered them.
+        let is_overtaken = |entry: &Entry| {
+            self.fanned_out.get(&entry.get_stream()).is_some_and(|window| window.is_overtaken(entry.get_sequence()))
+        };
+        if entries.iter().all(is_overtaken) {
+            return;
         }
         let forwarders = view.get_grid().select_forwarders(source, hub_index.into(), |peer| view.rate_carrier(peer));
         self.send_to_neighbors(outbox, forwarders, Message::Forward { entries });

@@ -11,6 +11,11 @@ use crate::cluster::NodeIndex;
 use crate::time::{MILLISECOND, Micros, SECOND};
 
 const REGION_SIZE: usize = 13;
+/// The hubs of the first region, and their relays in the second.
+const HUBS: [NodeIndex; 2] = [12, 10];
+const RELAYS: [NodeIndex; 2] = [REGION_SIZE + 11, REGION_SIZE + 9];
+/// Half of it exceeds the simulated delays and jitter on the way from a hub to a leaf.
+const LONG_TICK: Micros = 40 * MILLISECOND;
 /// The polling interval of a script and a hub's tick. Failure detection and repair each take longer.
 const DELAY_TOLERANCE: Micros = 40 * MILLISECOND;
 
@@ -81,10 +86,8 @@ fn loss_of_any_failure_group_delays_nobody_else() {
 
 #[test]
 fn frames_use_substitutes_after_the_loss_of_both_replicas_with_a_role() {
-    let hubs = [12, 10];
-    let relays = [REGION_SIZE + 11, REGION_SIZE + 9];
     let forwarders = [REGION_SIZE + 11, REGION_SIZE + 8];
-    for lost_nodes in [hubs, relays, forwarders] {
+    for lost_nodes in [HUBS, RELAYS, forwarders] {
         let delayed_count = Cell::new(0);
         run_scripts(&[REGION_SIZE, REGION_SIZE], &Settings::default(), |script| {
             let expected = time_broadcast(script, &[]);
@@ -104,6 +107,39 @@ fn frames_use_substitutes_after_the_loss_of_both_replicas_with_a_role() {
         // A probe can reveal the loss before the first frame, but not in every run.
         assert!(delayed_count.get() > 0, "{lost_nodes:?} share no role");
     }
+}
+
+/// Writes in the first region for ten ticks. Returns the bytes that a leaf of the second region has received and that its
+/// first relay has sent, in percent of one copy.
+fn measure_traffic(script: &mut Script, is_first_relay_stalled: bool) -> [u64; 2] {
+    let read_counters = |script: &Script| {
+        let [leaf, first, second] = [REGION_SIZE, RELAYS[0], RELAYS[1]].map(|node| script.get_status(node).counters);
+        [leaf.peer_bytes_received, first.peer_bytes_sent, second.cross_region_bytes_received]
+    };
+    let (before, end) = (read_counters(script), script.cluster.get_time() + 10 * LONG_TICK);
+    if is_first_relay_stalled {
+        script.cluster.network.stall_links(&[(HUBS[0], RELAYS[0])], end);
+    }
+    while script.cluster.get_time() < end {
+        script.submit_scores(0, 150);
+        script.run_for(LONG_TICK / 8);
+    }
+    script.wait_for_keys();
+    script.run_for(2 * LONG_TICK);
+    let after = read_counters(script);
+    [0, 1].map(|index| 100 * (after[index] - before[index]) / (after[2] - before[2]))
+}
+
+#[test]
+fn forwarders_drop_duplicates_and_a_relay_drops_overtaken_frames() {
+    let mut settings = Settings::default();
+    settings.replication.wide_area_tick_us = Some(LONG_TICK);
+    run_scripts(&[REGION_SIZE, REGION_SIZE], &settings, |script| {
+        let [leaf_percent, relay_percent] = measure_traffic(script, false);
+        assert!(leaf_percent < 125, "a leaf received {leaf_percent}% of one copy");
+        let [_, stalled_percent] = measure_traffic(script, true);
+        assert!(4 * stalled_percent < relay_percent, "the relay sent {stalled_percent}%, and {relay_percent}% before");
+    });
 }
 
 #[test]
