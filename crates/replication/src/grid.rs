@@ -16,12 +16,41 @@ pub(crate) const HUB_COUNT: usize = 2;
 const MAX_SINGLE_COLUMN_SIZE: usize = 12;
 /// This many members at the start of a failure group are its preferred origins.
 const GROUP_ORIGIN_COUNT: usize = 2;
+/// A relay sends whole frames, and a forwarder normally half of each.
+const RELAY_LOAD: usize = HUB_COUNT;
 
 struct Column {
-    /// The members without another role come first.
+    /// Hubs and origins come last.
     members: Vec<ReplicaId>,
-    /// The number of members over which the trees are spread.
-    forwarder_count: usize,
+    /// The number of members that are neither.
+    free_count: usize,
+    /// The preferred forwarder of each hub, by region.
+    forwarders: Vec<[Option<ReplicaId>; HUB_COUNT]>,
+}
+
+impl Column {
+    /// A relay forwards for its own column. Every other tree gets the least loaded member that is not in the tree of the
+    /// other hub. `roots` are indexed by region.
+    fn new(mut members: Vec<ReplicaId>, origins: &[ReplicaId], hubs: &[ReplicaId], roots: &[Vec<ReplicaId>]) -> Column {
+        let rank_role = |member: ReplicaId| (origins.contains(&member), hubs.contains(&member));
+        members.sort_by_key(|&member| rank_role(member));
+        let free_count = members.partition_point(|&member| rank_role(member) == (false, false));
+        let find_relays = |pair: &Vec<ReplicaId>| {
+            [0, 1].map(|hub_index| pair.get(hub_index).copied().filter(|root| members[..free_count].contains(root)))
+        };
+        let mut forwarders = Vec::from_iter(roots.iter().map(find_relays));
+        for (source, hub_index) in (0..roots.len()).flat_map(|source| [(source, 0), (source, 1)]) {
+            let other_tree = [forwarders[source][1 - hub_index], roots[source].get(1 - hub_index).copied()];
+            let rank_member = |&member: &ReplicaId| {
+                let load = RELAY_LOAD * roots.iter().filter(|pair| pair.contains(&member)).count()
+                    + forwarders.iter().filter(|pair| pair.contains(&Some(member))).count();
+                (other_tree.contains(&Some(member)), rank_role(member), load)
+            };
+            forwarders[source][hub_index] =
+                forwarders[source][hub_index].or(members.iter().copied().min_by_key(rank_member));
+        }
+        Column { members, free_count, forwarders }
+    }
 }
 
 #[derive(Default)]
@@ -29,8 +58,6 @@ pub(crate) struct Grid {
     /// The members of each failure group, last first.
     groups: Vec<Vec<ReplicaId>>,
     columns: Vec<Column>,
-    /// The preferred roots for the frames of each region.
-    roots: Vec<Vec<ReplicaId>>,
     region_index: usize,
     region_count: usize,
 }
@@ -43,13 +70,8 @@ impl Grid {
         let (region_index, region_count) = (usize::from(region.0), membership.get_region_count());
         let mut grid = Grid { groups, region_index, region_count, ..Grid::default() };
         let list_roots = |source| grid.rank_roots(source).into_iter().take(HUB_COUNT).collect();
-        grid.roots = membership.list_regions().map(list_roots).collect();
-        let hubs = &grid.roots[region_index];
-        let build_column = |mut members: Vec<ReplicaId>| {
-            members.sort_by_key(|member| (origins.contains(member), hubs.contains(member)));
-            let free_count = members.partition_point(|member| !origins.contains(member) && !hubs.contains(member));
-            Column { forwarder_count: free_count.max(HUB_COUNT).min(members.len()), members }
-        };
+        let roots: Vec<Vec<ReplicaId>> = membership.list_regions().map(list_roots).collect();
+        let build_column = |members| Column::new(members, &origins, &roots[region_index], &roots);
         grid.columns = split_into_columns(&grid.groups).into_iter().map(build_column).collect();
         grid
     }
@@ -107,18 +129,13 @@ impl Grid {
         hub_index: usize,
         rate_peer: impl Fn(ReplicaId) -> R,
     ) -> Vec<ReplicaId> {
-        // The first members of a column are also relays, so they are the last to get a tree.
-        let first_index = self.get_first_tree_index(source) + HUB_COUNT;
-        let roots = &self.roots[usize::from(source.0)];
+        let tree_index = self.get_first_tree_index(source) + hub_index;
         let select_forwarder = |column: &Column| {
-            let mut indexes = [0, 1].map(|offset| (first_index + offset) % column.forwarder_count);
-            // The trees must share no member, so a root forwards only in its own.
-            if roots.iter().rev().zip(indexes).any(|(&other_root, index)| column.members[index] == other_root) {
-                indexes.reverse();
-            }
-            let (index, other_index) = (indexes[hub_index], indexes[1 - hub_index]);
-            let candidates = column.members[index..column.forwarder_count].iter().chain(&column.members).copied();
-            candidates.min_by_key(|&candidate| (rate_peer(candidate), candidate == column.members[other_index]))
+            let pair = column.forwarders[usize::from(source.0)];
+            // The trees of a failed forwarder go to different substitutes.
+            let substitutes = &column.members[tree_index % column.free_count.max(1)..column.free_count];
+            let candidates = pair[hub_index].iter().chain(substitutes).chain(&column.members).copied();
+            candidates.min_by_key(|&candidate| (rate_peer(candidate), Some(candidate) == pair[1 - hub_index]))
         };
         self.columns.iter().filter_map(select_forwarder).collect()
     }
@@ -211,16 +228,18 @@ mod tests {
     fn spreads_the_trees_of_five_regions_over_the_members_without_another_role() {
         let membership = build_membership(&[14, 13, 13]);
         let grid = Grid::new(&membership, REGION);
-        let mut role_counts = BTreeMap::<u16, usize>::new();
+        let mut loads = BTreeMap::<u16, usize>::new();
         for source in membership.list_regions() {
             let mut members = [0, 1].map(|hub_index| grid.select_forwarders(source, hub_index, |_| ())).concat();
             assert_eq!(BTreeSet::from_iter(&members).len(), 12);
-            members.extend(grid.rank_roots(source).into_iter().take(HUB_COUNT).filter(|_| source != REGION));
-            members.iter().for_each(|member| *role_counts.entry(member.0).or_default() += 1);
+            if source != REGION {
+                members.extend(grid.rank_roots(source)[..HUB_COUNT].repeat(RELAY_LOAD));
+            }
+            members.iter().for_each(|member| *loads.entry(member.0).or_default() += 1);
         }
         assert_eq!(grid.rank_roots(REGION)[..HUB_COUNT], [ReplicaId(13), ReplicaId(26)]);
-        let unused = Vec::from_iter((0..40).filter(|member| !role_counts.contains_key(member)));
-        assert_eq!((unused, role_counts.values().max()), (vec![0, 1, 13, 14, 15, 26, 27, 28], Some(&3)));
+        let unused = Vec::from_iter((0..40).filter(|member| !loads.contains_key(member)));
+        assert_eq!((unused, loads.values().max()), (vec![0, 1, 13, 14, 15, 26, 27, 28], Some(&3)));
     }
 
     #[test]
