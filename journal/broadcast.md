@@ -58,6 +58,8 @@ slow machine can fall far behind, until it takes a state delta.
 
 ## A hub for each region
 
+[Two hubs](two-hubs.md) have since replaced this design, and the option `--wide-area-copies` below.
+
 With ticks on all three stages, an update waited up to 44 ms for them alone, and each replica still sent 1,300 frames a
 second. Under a budget of M messages a second, stages of degree d wait at least (sum of the square roots of d)^2 / M in all:
 43 ms for the degrees 8, 5 and 6. Only fewer, larger frames escape that. If a region first joins its batches into one
