@@ -221,6 +221,15 @@ impl Operator {
         reply: Reply,
     ) -> Result<(), Violation> {
         let (task, invoke_us) = self.attempts.remove(&id).expect("the caller has checked `is_awaiting`");
+        // A machine that is lost right after another cannot prove that it has no last copy, so it must be given up.
+        if let (AdminRequest::RemoveReplica { name }, Reply::Admin(Err(error))) = (&task.request, &reply)
+            && error.message.contains("may have the last copy")
+            && cluster.list_nodes().all(|node| cluster.get_name(node) != name)
+        {
+            let request = AdminRequest::DeclareDestroyed { names: vec![name.clone()] };
+            self.send_task(cluster, Task { request, ..task });
+            return Ok(());
+        }
         let error_code = match reply {
             Reply::Admin(result) => result.err().map(|error| error.code),
             Reply::ConnectionRefused => Some(ErrorCode::Refused),
