@@ -44,6 +44,17 @@ I expected separate forwarders to shorten the tail under such pauses. They did n
 set it. They cost 6% more bytes. They stay because a dead shared forwarder stops a region's frames to its column until a probe is
 overdue and the gap is fetched, while a dead separate one costs half a tick.
 
+## A lost failure group
+
+Simulated once each, with `--region-count 3 --rate 300000 --failure-count 14 --loss-per-mille 0` and the other options above.
+
+| Variant | Excess p50 / p99 / maximum, ms | Slowest seal, ms | Fetched batches/s |
+|---|---|---|---|
+| One hub, 40 origins | 18 / 509 / 904 | 1,173 | 251 |
+| Two hubs, 6 origins (`98925af`) | 13 / 23 / 29 | 894 | 0 |
+
+Seals still wait until the streams of the lost origins are closed.
+
 ## Local processes
 
 Three alternating runs of 4 s each, with every replica an origin, on a machine whose load average was four times its cores. They resolve
