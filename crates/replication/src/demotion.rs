@@ -37,6 +37,26 @@ pub(crate) fn is_sync_slow(delay: Micros, peer_delay: Micros) -> bool {
     delay > SLOW_SYNC_MARGIN + SLOW_SYNC_FACTOR * peer_delay
 }
 
+/// Tells a process that is paused for most of the time from one that has had a pause. Each pause may be too short for its
+/// mirrors to close its stream.
+#[derive(Default)]
+pub(crate) struct StallMeter {
+    resumed_at: Option<Micros>,
+    is_repeated: bool,
+}
+
+impl StallMeter {
+    /// Records that this process did not run for `duration`, until `now`.
+    pub fn record_stall(&mut self, now: Micros, duration: Micros) {
+        self.is_repeated = self.resumed_at.replace(now).is_some_and(|resumed_at| now - resumed_at < 2 * duration);
+    }
+
+    /// Returns whether a stall since the last call was longer than the run before it.
+    pub fn take_repeated_stall(&mut self) -> bool {
+        std::mem::take(&mut self.is_repeated)
+    }
+}
+
 /// Follows a condition once that has been unchanged for a timeout.
 #[derive(Default)]
 pub(crate) struct DebouncedFlag {

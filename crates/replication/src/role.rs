@@ -8,7 +8,7 @@ use latchdb_stream::Scope;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{MILLISECOND, Micros};
-use crate::demotion::{Backoff, DebouncedFlag, SyncMeter, is_sync_slow};
+use crate::demotion::{Backoff, DebouncedFlag, StallMeter, SyncMeter, is_sync_slow};
 use crate::view::ClusterView;
 
 /// The part of a probe reply from which peers derive their own roles.
@@ -35,6 +35,7 @@ pub(crate) struct RoleSelector {
     /// The origin to which this replica forwards updates while it has no stream.
     target: Option<ReplicaId>,
     pub sync_meter: SyncMeter,
+    pub stall_meter: StallMeter,
     slow_disk: DebouncedFlag,
     backlog: DebouncedFlag,
     backoff: Backoff,
@@ -105,8 +106,8 @@ impl RoleSelector {
     }
 
     /// Returns whether this replica must leave its updates to another origin. Call it before `select_role`.
-    /// `has_lost_stream` says whether mirrors have closed its stream since the last call, although it was running.
-    pub fn update_demotion(&mut self, view: &ClusterView, is_backlogged: bool, has_lost_stream: bool) -> bool {
+    /// `has_failed` says whether, since the last call, it has stalled again or mirrors have closed its stream.
+    pub fn update_demotion(&mut self, view: &ClusterView, is_backlogged: bool, has_failed: bool) -> bool {
         self.select_target(view);
         if self.target.is_none() {
             // A slow origin is better than none.
@@ -114,7 +115,7 @@ impl RoleSelector {
         }
         let is_slow = self.backlog.update_flag(view.now, is_backlogged, view.get_failure_timeout())
             || view.status.role.has_slow_disk;
-        let is_backing_off = self.backoff.update_demotion(view.now, is_slow || has_lost_stream);
+        let is_backing_off = self.backoff.update_demotion(view.now, is_slow || has_failed);
         self.is_demoted = (is_slow || is_backing_off) && self.target.is_some();
         self.is_demoted
     }

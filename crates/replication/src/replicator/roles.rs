@@ -76,7 +76,8 @@ impl Replicator {
     pub(super) fn update_role(&mut self) {
         self.update_disk_speed();
         let is_backlogged = self.is_serving() && self.is_backlogged() && !self.is_region_backlogged();
-        let is_demoted = self.roles.update_demotion(&self.view, is_backlogged, self.origin.take_stream_loss());
+        let has_failed = self.origin.take_stream_loss() | self.roles.stall_meter.take_repeated_stall();
+        let is_demoted = self.roles.update_demotion(&self.view, is_backlogged, has_failed);
         let has_mirror = self.is_mirror_available();
         self.view.status.role.is_eligible = has_mirror
             && !is_demoted

@@ -47,6 +47,7 @@ impl Replicator {
         let stall = now - self.next_timer_at;
         if stall > STALL_THRESHOLD {
             self.view.detector.handle_local_stall(stall, now);
+            self.roles.stall_meter.record_stall(now, stall);
         }
         self.next_timer_at = now + self.view.settings.timer_interval_ms * MILLISECOND;
         self.disk.retry_log(now, &mut self.outbox);

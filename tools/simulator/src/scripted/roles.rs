@@ -160,3 +160,17 @@ fn origin_with_slow_syncs_forwards_until_they_are_fast_again() {
         });
     }
 }
+
+#[test]
+fn origin_that_is_paused_most_of_the_time_stops_delaying_seals() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        for pause_index in 0..16 {
+            let resume_time = script.cluster.get_time() + 600 * MILLISECOND;
+            script.cluster.pause_process(1, 600 * MILLISECOND);
+            if pause_index >= 10 {
+                assert!(script.time_seal(0) < 100 * MILLISECOND);
+            }
+            script.run_for(resume_time + 50 * MILLISECOND - script.cluster.get_time());
+        }
+    });
+}
