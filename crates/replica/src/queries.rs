@@ -31,6 +31,7 @@ type QueueEntry = (RequestId, u64);
 struct OpenQuery {
     serial_number: u64,
     is_evaluated: bool,
+    received_at: Micros,
     queries: PackedQueries,
     /// Until this time, undecided answers are not returned.
     wait_until: Micros,
@@ -199,6 +200,7 @@ impl QueryPipeline {
         let open = OpenQuery {
             serial_number,
             is_evaluated: false,
+            received_at: state.get_time(),
             queries,
             wait_until,
             lag_until,
@@ -305,7 +307,7 @@ impl QueryPipeline {
         let (id, _) = entry;
         let is_waiting = state.get_time() < request.wait_until;
         let (mut results, list_size) =
-            state.evaluate_queries(&request.queries, is_waiting.then_some(&mut request.watches));
+            state.evaluate_queries(&request.queries, request.received_at, is_waiting.then_some(&mut request.watches));
         *cost += request.queries.get_count() + list_size as u32;
         if !std::mem::replace(&mut request.is_evaluated, true) {
             self.query_count += u64::from(request.queries.get_count());
@@ -325,7 +327,7 @@ impl QueryPipeline {
         let is_lagging = state.get_time() < request.lag_until
             && results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging));
         if is_lagging && !is_waiting {
-            state.evaluate_queries(&request.queries, Some(&mut request.watches));
+            state.evaluate_queries(&request.queries, request.received_at, Some(&mut request.watches));
         }
         let is_empty_page = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if events.is_empty());
         let has_empty_page = results.iter().any(is_empty_page);

@@ -21,6 +21,8 @@ pub struct RoleStatus {
     pub is_admitted: bool,
     /// Whether it appends or forwards updates.
     pub accepts_updates: bool,
+    /// Whether no replica can have a newer schema, which only an origin can know.
+    pub is_schema_current: bool,
     pub sync_delay_us: u32,
     /// Whether its syncs have long been much slower than those of the other origins.
     pub has_slow_disk: bool,

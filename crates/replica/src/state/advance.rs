@@ -87,6 +87,7 @@ impl ReplicatedState {
             && self.replicator.is_admitted(Scope::Global)
             && !is_key_filled(&mut self.store, &format_catalog_key(self.catalog.get_version() + 1));
         self.store.set_schema_current(is_current);
+        self.replicator.set_schema_current(is_current);
     }
 
     fn apply_catalog_change(&mut self, change: CatalogChange) {

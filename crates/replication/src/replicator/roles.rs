@@ -4,6 +4,7 @@ use latchdb_command::ReplicaId;
 use latchdb_stream::{Descriptor, Record};
 
 use super::Replicator;
+use crate::clock::Micros;
 use crate::mirrors::{can_mirror, select_mirrors};
 use crate::role::is_working_origin;
 
@@ -32,6 +33,20 @@ impl Replicator {
         let first_index = origins.iter().position(|&origin| origin == first).unwrap_or(0);
         origins.rotate_left(first_index);
         origins
+    }
+
+    pub fn set_schema_current(&mut self, is_current: bool) {
+        self.view.status.role.is_schema_current = is_current;
+    }
+
+    /// Whether this learner's origin has had the newest schema after `time`. This replica has that schema too, because it
+    /// handles a probe reply only once it has the sender's catalog.
+    pub fn is_schema_confirmed_since(&self, time: Micros) -> bool {
+        let confirmed_target =
+            self.roles.get_target().filter(|&target| self.view.detector.is_confirmed_since(target, time));
+        confirmed_target
+            .and_then(|target| self.view.get_live_status(target))
+            .is_some_and(|status| status.role.is_schema_current)
     }
 
     pub(super) fn is_forwarding(&self) -> bool {

@@ -2,7 +2,8 @@
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::{
-    Dot, ErrorCode, Operation, Path, RegionId, Request, ResponseBody, Update, UpdatePacker, WriterId,
+    Dot, ErrorCode, Operation, Path, Query, QueryPacker, RegionId, Request, ResponseBody, Update, UpdatePacker,
+    WriterId,
 };
 use latchdb_replica::{RequestId, Settings};
 
@@ -171,6 +172,24 @@ fn origin_that_is_paused_most_of_the_time_stops_delaying_seals() {
                 assert!(script.time_seal(0) < 100 * MILLISECOND);
             }
             script.run_for(resume_time + 50 * MILLISECOND - script.cluster.get_time());
+        }
+    });
+}
+
+#[test]
+fn learner_rejects_an_unknown_keyspace_only_while_it_reaches_its_origin() {
+    run_scripts(&[9], &Settings::default(), |script| {
+        for (unreachable_nodes, expected) in [(0..0, ErrorCode::Malformed), (0..8, ErrorCode::Lagging)] {
+            script.cut(&[8], &Vec::from_iter(unreachable_nodes));
+            let mut packer = QueryPacker::default();
+            packer.push(&Query::Progress { key: b"typo:a", path: Path::ROOT }).unwrap();
+            let id = script
+                .cluster
+                .submit_request(8, Request::Queries { queries: packer.finish(), after: None, wait_ms: 0 });
+            let ResponseBody::Queries(results) = script.wait_for_response(id).body else {
+                panic!("the request failed")
+            };
+            assert_eq!(results[0].as_ref().unwrap_err().code, expected);
         }
     });
 }
