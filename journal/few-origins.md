@@ -26,6 +26,10 @@ them, and a session token had 775 bytes with two regions of 30. One replica with
   disks that were replaced in turn were reported as a loss. A holder that has lost the log of an open stream is now an origin.
 - A new region was never admitted once relays were learners, because it asked only origins that it probed.
 - An increment whose issuer had become a learner would have circled between it and an origin. It now waits at the origin.
+- Only an origin could prove that its schema is the newest, so a learner answered a mistyped keyspace with `LAGGING`. It now
+  waits for a probe of its origin that is newer than the query. Trusting the last probe would misreport a new keyspace.
+- Pauses of 600 ms in every 650 stayed below the lag timeout, and took seals from 57 to 633 ms on local processes. A replica now
+  counts its own pauses, but only those longer than its run before them, so that one stall of a whole host demotes nobody.
 
 ## Measurements
 
@@ -47,6 +51,6 @@ had applied, so that its token needs no comparison.
 ## Left
 
 - A region adds no origins when they are busy, only when one fails, is slow or has a full log.
-- A learner cannot prove that its schema is the newest, so a query of a mistyped keyspace gets `LAGGING` there.
+- At a learner, a token with limited rights gets `LAGGING` instead of `NOPERM` for the feed of an undefined trigger.
 - An origin refuses a forwarded request with one error for each update, so shedding those is not cheap.
 - Logs are concentrated on six replicas. No run was long enough to fill them.
