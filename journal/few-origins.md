@@ -48,6 +48,24 @@ measurement of real machines.
 A forwarded update is acknowledged 14 ms later. The learner replies only once the broadcast has brought it all that its origin
 had applied, so that its token needs no comparison.
 
+`latchdb bench` on 15 local replicas of one region, 30,000 updates a second for 6 s, in three alternating runs. Other work kept
+the load average of the 32 cores at 75 to 100. No run had a refusal or a wrong answer.
+
+| | All are origins | Few, updates sent to them | Few, `--forward-updates` |
+|---|---|---|---|
+| Acknowledgement p50, ms | 13, 16, 23 | 19, 25, 28 | 23, 31, 21 |
+| Acknowledgement p99, ms | 57, 65, 92 | 105, 85, 135 | 75, 113, 55 |
+| Seal p50, ms | 44, 56, 70 | 50, 52, 68 | 49, 59, 49 |
+| Bytes into a replica for each update | 26, 25, 23 | 19, 18, 17 | 21, 20, 22 |
+
+Traffic fell by a quarter, but latency did not: acknowledgements were slower with few origins in all three pairs. Forwarded
+updates beat direct ones in two, so noise is as large as that difference. Its cause is not known, and needs a quiet machine.
+
+Mean seal latency of two local regions of three, 20 ms apart, without and with one degraded replica, in one run: 41 and 44 ms with
+100 ms syncs, 43 and 45 with blocked syncs, 46 and 47 with the pauses above, and 52 and 54 with a one-way partition.
+
+In the simulator, a token has 175 bytes with two regions of 30. Two learners that are cut off accept increments after 1.54 s.
+
 ## Left
 
 - A region adds no origins when they are busy, only when one fails, is slow or has a full log.
