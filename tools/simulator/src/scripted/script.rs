@@ -25,7 +25,8 @@ pub const TIMEOUT: Micros = 10 * SECOND;
 pub struct Script {
     pub cluster: Cluster,
     replies: BTreeMap<RequestId, Reply>,
-    key_count: usize,
+    /// The number of keys that were written. The next update has the key that follows them.
+    pub key_count: usize,
 }
 
 /// Runs `test` on several clusters that differ in their delays. Each has started and become idle.

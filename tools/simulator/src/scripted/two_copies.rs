@@ -221,3 +221,33 @@ fn declaration_of_a_destroyed_region_returns_once_its_updates_have_two_copies() 
         script.wait_for_keys();
     });
 }
+
+#[test]
+fn resent_update_of_a_lost_region_survives_a_power_loss() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        script.run_for(2 * SECOND);
+        write_scores(script, 3, 1);
+        script.wait_for_keys();
+        (3..6).for_each(|node| script.destroy_node(node));
+        script.run_for(SECOND);
+        script.key_count = 0;
+        write_scores(script, 0, 1);
+
+        stop_nodes(script, &[0, 1, 2]);
+        start_nodes(script, &[0, 1, 2]);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn removal_succeeds_only_after_a_slow_disk_has_written_the_second_copy() {
+    run_scripts(&[4], &Settings::default(), |script| {
+        (0..10).for_each(|_| write_scores(script, 0, 8_000));
+        stop_nodes(script, &[0]);
+        script.run_for(3 * SECOND);
+        (1..4).for_each(|node| script.cluster.get_node_mut(node).max_disk_latency = SECOND / 5);
+        let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
+        script.wait_until(|script| script.run_admin_request(1, removal.clone()).is_ok());
+        script.cluster.check_removal(0).unwrap();
+    });
+}
