@@ -122,6 +122,7 @@ SCENARIOS = {
     "process-large": Scenario("eu,us", 13, inject_process_faults),
     "network-small": Scenario("eu,us", 5, inject_network_faults, SMALL_LIMITS),
     "network-large": Scenario("eu,us", 13, inject_network_faults),
+    "network-deltas": Scenario("eu,us", 13, inject_network_faults, SMALL_LIMITS),
     "disk-small": Scenario("eu,us", 3, inject_disk_faults),
     "disk-large": Scenario("eu", 15, inject_disk_faults, SMALL_LIMITS),
     "operator-small": Scenario("eu,us", 5, run_operator_commands, removed_names=("eu-1", "us-2")),
