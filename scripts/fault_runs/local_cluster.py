@@ -17,6 +17,14 @@ class CommandFailedError(Exception):
     """A `latchdb` command exited with a status other than 0."""
 
 
+def read_output(process: subprocess.Popen[str]) -> str:
+    """Waits for `process`, and returns its standard output if it has succeeded."""
+    output, errors = process.communicate()
+    if process.returncode != 0:
+        raise CommandFailedError(f"{str(process.args)[:200]}: {output}{errors}")
+    return output
+
+
 def retry_call(function: Callable[[], Result], timeout_seconds: float = 40) -> Result:
     """Repeats `function` while it raises the error of a command, for up to `timeout_seconds`."""
     deadline = time.monotonic() + timeout_seconds
@@ -40,11 +48,11 @@ class LocalCluster:
     def run_latchdb(self, *arguments: object, at: str | None = None) -> str:
         """Runs a command in the output directory, addressed to replica `at`."""
         address = ["--address", self.replicas[at]["resp_address"]] if at else []
-        command = [str(self.binary), *map(str, arguments), *address]
-        process = subprocess.run(command, cwd=self.output_directory, capture_output=True, text=True, check=False)
-        if process.returncode != 0:
-            raise CommandFailedError(f"{' '.join(command[1:])}: {process.stdout[-3000:]}{process.stderr[-1000:]}")
-        return process.stdout
+        return read_output(self.start_latchdb(*arguments, *address))
+
+    def start_latchdb(self, *arguments: object) -> subprocess.Popen[str]:
+        command, pipe = [str(self.binary), *map(str, arguments)], subprocess.PIPE
+        return subprocess.Popen(command, cwd=self.output_directory, stdout=pipe, stderr=pipe, text=True)
 
     def run_action(self, *arguments: object) -> str:
         return self.run_latchdb("cluster", "--directory", self.directory, *arguments)

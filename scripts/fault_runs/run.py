@@ -4,15 +4,16 @@ import argparse
 import json
 import random
 import shutil
+import signal
 import sys
 import threading
 import time
 import traceback
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import redis
-from local_cluster import CommandFailedError, LocalCluster
+from local_cluster import CommandFailedError, LocalCluster, read_output
 from scenarios import SCENARIOS, Scenario
 from stock_clients import SCHEMA, StockSession, count_replies, read_converged_totals
 
@@ -42,10 +43,8 @@ def record_scenario(cluster: LocalCluster, scenario: Scenario, seed: int) -> lis
     ]
     with ThreadPoolExecutor(STOCK_SESSION_COUNT + len(commands)) as executor:
         deadline = time.monotonic() + RUN_SECONDS
-        tools = {
-            name: executor.submit(cluster.run_latchdb, *command.split(), f"--seed={seed}")
-            for name, command in commands.items()
-        }
+        processes = {name: cluster.start_latchdb(*line.split(), f"--seed={seed}") for name, line in commands.items()}
+        tools = {name: executor.submit(read_output, process) for name, process in processes.items()}
         workloads = [executor.submit(session.run_workload, stop_event) for session in sessions]
         try:
             time.sleep(WARMUP_SECONDS)
@@ -54,6 +53,12 @@ def record_scenario(cluster: LocalCluster, scenario: Scenario, seed: int) -> lis
             time.sleep(max(0, deadline - time.monotonic() - 1))
         finally:
             stop_event.set()
+        # The recorder times G2 from its own last update, so a generator that is behind its schedule must not go on.
+        processes["load"].send_signal(signal.SIGSTOP)
+        try:
+            wait([tools["recorder"]])
+        finally:
+            processes["load"].send_signal(signal.SIGCONT)
     violations = [f"{name}: {tool.exception()}" for name, tool in tools.items() if tool.exception()]
     for name, tool in tools.items():
         cluster.write_file(f"{name}.txt", str(tool.exception() or tool.result()))
@@ -85,7 +90,7 @@ def main() -> int:
             violations = [traceback.format_exc()]
         finally:
             cluster.run_action("stop")
-        print(f"  {len(violations)} violations", *violations[:5], sep="\n  ", flush=True)
+        print(f"  {len(violations)} violations", *(text[:2000] for text in violations[:5]), sep="\n  ", flush=True)
         if violations:
             exit_code = 1
         else:

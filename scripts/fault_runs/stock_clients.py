@@ -119,11 +119,11 @@ class StockSession:
                     client = self.clients[self.random.choice(self.local_names)]
                     self.writer_id, self.sequence = client.execute_command("WRITER"), 0
             else:
-                self.write_key()
+                self.write_key(stop_event)
                 self.read_final_value(self.random.choice(self.records[-5:]))
         return self.records
 
-    def write_key(self) -> None:
+    def write_key(self, stop_event: threading.Event) -> None:
         keyspace = self.random.choice(KEYSPACES)
         record = KeyRecord(f"{keyspace}:{self.seed}-{len(self.records)}")
         self.records.append(record)
@@ -137,6 +137,8 @@ class StockSession:
         updates = [*increments[:LATE_INDEX], *seals, increments[LATE_INDEX]]
         self.send_pipeline(self.random.choice(self.local_names), [increments[TRANSACTION_INDEX][0]], True)
         for attempt in (updates, [increments[REUSED_INDEX], *updates]):
+            if stop_event.is_set():
+                return
             results = self.send_pipeline(self.random.choice(self.local_names), [command for command, _ in attempt])
             for (_, replies), result in zip(attempt, results, strict=True):
                 replies.extend(result)
