@@ -49,11 +49,11 @@ A gap also needs a delta when nobody has its entries. On 27 replicas, three took
 replies, but one report of an eviction was enough to cause that. Now every reachable holder must report one, or 1.9 s must
 pass after the first. That run was not repeated.
 
-**After a restart, a source has no epochs older than its checkpoint**, so a requester that is behind that checkpoint gets
+**After a restart, a source had no epochs older than its checkpoint**, so a requester that was behind that checkpoint got
 every key. On 27 replicas that all lost power during a partition, 50 KB of differences became deltas of 22.6 MB, and the heal
 took 12.4 s at 1% loss. A log below 64 MiB is now kept while another region is unreachable, so such a backlog is replayed; a
-scripted test shows that, and the run was not repeated. A backlog above the switch still costs the whole store after a
-restart. Storing each key's epoch in the checkpoint would fix that, at the price of a new format.
+scripted test shows that, and the run was not repeated. A backlog above the switch cost the whole store after a
+restart, until checkpoints got [stamps](#stamps-in-checkpoints).
 
 ## Compression
 
@@ -203,3 +203,50 @@ and 0.1% loss, once each:
 
 With those buffers, 147 MB reached the same region in 4.3 s. A size that is set no longer grows, so it is set only where the
 system grants all of it.
+
+## Stamps in checkpoints
+
+A checkpoint now has the epoch history, at most 128 frontiers, and one byte for each record: the number of samples before its
+last change. A new store starts at epoch 256, so that the byte is itself an epoch and loading needs no mapping. In the simulator,
+a source that restarted twice sends less than 1.25 times the delta of one that did not. The cost to checkpoints and to start-up was
+not measured, nor was a restart on machines.
+
+Records no longer arrive in the order of their epochs. The feeds assumed that in two places, which now take a maximum.
+
+## A traced heal
+
+92 two-core machines: 40 in the region that was cut off, and 13 in each other one. 30 million keys at peak load, cuts of 58 s, and
+a delta of 164 to 168 MB into the large region. One run each, on the same machines, whose speeds differ twofold. Lifting the
+partition took up to 1.9 s, so times run from the first request for a delta.
+
+| Version | Scan | Sent by the source | Last download | Median installed | Last installed | Other regions, median |
+|---|---|---|---|---|---|---|
+| A. Before | 3.5 s | 305 MB | 4.1 s | 6.0 s | 6.7 s | 3.5 to 4.1 s |
+| B. Keepalives, groups of 4 chunks, 1 MiB TLS buffer, no window | 3.7 s | 378 MB | 4.8 s | 6.9 s | 8.3 s | 4.1 to 4.8 s |
+| C. The window again; agreed owners without sources; two threads | 0.9 s | 196 MB | 4.6 s | 5.8 s | 6.6 s | 3.3 to 4.9 s |
+| D. The threads get 5 and 3 chunks instead of 3 each (**chosen**) | 2.6 s | Not traced | 4.4 s | 5.6 s | 7.0 s | 2.8 to 4.4 s |
+
+**These runs show no gain for the last replica of the large region.** They are also not quite comparable: C and D have the
+broadcast through two hubs, the load ended about a second later in B and D than in A, and in C the source got its request 1.3 s late, after the load had ended.
+
+| Change | Gain by itself |
+|---|---|
+| Keepalives | From the snapshot to the median member's offer: 0.4 to 0.8 s in A, and 0.06 to 0.15 s in D. In B a delegate served, whose connections were cold, so delegates are now predictable. |
+| The offer names the owners | The source sends 1.2 times the delta instead of 1.8. Members had rated their peers differently, and each of their choices fetched the chunk. |
+| No window | Worse, or no better. Dropped. |
+| Sources own no stripe, and download after their scan | Not measured alone. |
+| Groups of chunks, and the TLS buffer | Not measured alone. By count, 5 packets instead of 8. |
+| Two threads, and no running checkpoint | Median installation 1.9 and 2.2 s in A and B, and 1.8 and 2.0 s in C and D: **within the noise**. I had expected 35%. The two virtual cores may share a physical one, which was not checked. |
+
+With uniform keys and a cut of 77 s, version D with few origins moved 352 MB. The scan took 4.7 s, the last download ended after
+6.9 s, and the last installation after 12.2 s, which was 10.9 s after the last update. 482,000 updates were refused. **G2 is still missed
+there.** A cut of 5 minutes was not measured: its generators had not started when the partition began.
+
+What the traces leave:
+
+- Receivers have 0 to 12% idle time while they download, about half of the rest in the virtual network or stolen, and the
+  installation follows in series. Both need fewer bytes and keys; overlapping them could now gain little on these machines.
+- A scan takes 0.5 to 0.9 s on an idle source, and up to four times that beside the load. A source whose request arrives after
+  its own offer has begun to download, and is the slowest.
+- In A, one replica outside the large region had 40% steal and took 10.7 s to install 81 MB, most likely behind its backlog of joins.
+- The heap is still being faulted in for a second after the heal, which took a quarter of a core-second at two sampled receivers.
