@@ -85,7 +85,8 @@ Seeds start at 0. The faults marked * fail so early that each was enabled by its
 | A counter is too high after a restore and an added region | `refused_updates_have_no_effect` | 2,495 | 2 |
 
 Three of these checks changed afterwards, so their counts may include false alarms. The resend check also required the batches
-before the acknowledged one, which may rightly be under repair. The history kept final answers whose keys were lost, although
+before the acknowledged one, which may rightly be under repair, and counted a loss that occurred while the reply was on its way.
+The history kept final answers whose keys were lost, although
 replaying updates to those keys is the documented recovery. And a replica now learns of its removal in the server's handshake,
 which is not simulated, so only its refusal to restart is checked.
 

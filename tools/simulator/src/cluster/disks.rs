@@ -7,6 +7,7 @@ use latchdb_storage::MemoryFileSystem;
 
 use super::{Cluster, NodeIndex, Notice};
 use crate::durability::{DiskContents, DiskLoss, check_copies, get_stream_region, has_removed, is_batch_stored_twice};
+use crate::time::Micros;
 use crate::violation::{Violation, ensure};
 
 impl Cluster {
@@ -27,7 +28,7 @@ impl Cluster {
     pub fn damage_disk(&mut self, node: NodeIndex, damage: impl FnOnce(&mut Arc<MemoryFileSystem>)) {
         let state = &mut self.nodes[node];
         let (contents, start_count) = (state.get_counted_contents().cloned(), state.start_count);
-        state.disk_losses.extend(contents.map(|contents| DiskLoss { contents, start_count }));
+        state.disk_losses.extend(contents.map(|contents| DiskLoss { contents, time: self.now, start_count }));
         damage(&mut state.disk);
         state.contents = DiskContents::default();
         state.contents.read_disk(&state.disk);
@@ -47,10 +48,12 @@ impl Cluster {
     }
 
     /// Call when `node` has acknowledged an update whose key no other update has, and that ends in `key_suffix`.
-    pub fn check_acknowledgement(&self, node: NodeIndex, key_suffix: &str) -> Result<(), Violation> {
+    pub fn check_acknowledgement(&self, node: NodeIndex, sent_at: Micros, key_suffix: &str) -> Result<(), Violation> {
+        // The origin of a forwarded update may have acknowledged it before a loss that `node` has since learned of.
+        let has_later_loss = self.nodes.iter().flat_map(|state| &state.disk_losses).any(|loss| loss.time > sent_at);
+        let observer = self.get_replica(node).filter(|_| !has_later_loss);
         let positions = Vec::from_iter(self.invariants.list_batches_containing(key_suffix.as_bytes()));
-        let is_durable =
-            positions.iter().any(|&position| is_batch_stored_twice(&self.nodes, position, self.get_replica(node)));
+        let is_durable = positions.iter().any(|&position| is_batch_stored_twice(&self.nodes, position, observer));
         ensure!(
             is_durable,
             "acknowledged_single_copy",
