@@ -188,10 +188,20 @@ fn open_log_on_disk(path: &Path) -> (Arc<DataDirectory>, Log) {
 /// Takes the data directory, and another one of the same replica.
 type Fault = fn(&Path, &Path) -> io::Result<()>;
 
+/// Repeats the removal if the log's background thread has created a segment meanwhile.
+fn remove_live_directory(path: &Path) -> io::Result<()> {
+    loop {
+        match fs::remove_dir_all(path) {
+            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => {}
+            result => return result,
+        }
+    }
+}
+
 #[test]
 fn appends_nothing_after_its_files_are_deleted_renamed_or_replaced() {
     let faults_of_active_segment: [Fault; 7] = [
-        |data, _| fs::remove_dir_all(data),
+        |data, _| remove_live_directory(data),
         |data, _| fs::rename(data, data.with_extension("old")),
         |data, other| fs::rename(data, data.with_extension("old")).and_then(|()| fs::rename(other, data)),
         |data, _| fs::remove_file(data.join(FIRST_SEGMENT)),
