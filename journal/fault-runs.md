@@ -11,7 +11,7 @@ commands. `scripts/fault_runs` adds stock clients that misuse dots, and sequence
 | Method | Result |
 |---|---|
 | Reading the code, and scripting the suspect sequence | Three defects. After `--no-backfill` and then `schema move`, no replica could restart and no backup could be read: the replay of the move depended on an activation that is deferred at every start. A key of 1 KiB stalled a move to a longer name. A backup counted as complete during `logs_lost`. |
-| 33 scenario runs on six builds | No wrong answer. Three false reports of G2, described below. |
+| 34 scenario runs on six builds | No wrong answer. Three false reports of G2, described below. |
 | `disk-small` on release 0.1.0 | 9,120 violations, all from the redis-py check |
 | 75 moves in three chains, with a kill, a wipe or a cut during each | No lost update, and no paid event delivered again. A moved key can read as pending in its destination until the replica has the whole copy. |
 | Data directories of 0.1.0, with hedged increments in logs, four groups and two removed replicas | The same values, events and event IDs at all eight replicas |
