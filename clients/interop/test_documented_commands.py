@@ -47,6 +47,8 @@ OTHER_BLOCKS = [
     ("docs/simulation.md", "", "its first line, in scripts/test; the rest runs for many minutes"),
     ("docs/verification.md", "", "not run: they record how a cluster of many machines was checked"),
     ("examples/tournament/README.md", "", "scripts/test-install"),
+    ("experiments/floor-probe/README.md", "", "not run: an experiment, outside the product"),
+    ("experiments/path-probe/README.md", "", "not run: an experiment, outside the product"),
 ]
 
 

@@ -110,7 +110,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 require_confirmation(warning, "accept loss")?;
             }
             apply_change(&connection, &AdminRequest::AcceptLoss)?;
-            println!("No loss holds final answers back.");
+            println!("Every known loss is accepted, so final answers resume.");
         }
         Action::CheckRestart => {
             let name = retry_until_timeout(connection.get_timeout(), || check_restart(connection.get_status()));
