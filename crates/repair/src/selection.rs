@@ -63,10 +63,13 @@ pub(crate) fn find_shared_source(
     Some(members[index])
 }
 
-/// A source scans in the time that its joins leave, so a slow machine takes many times longer than a fast one.
+/// A source scans in the time that its joins leave, so a slow machine takes many times longer than a fast one. An
+/// origin has the least such time, and its scan would delay updates.
 fn select_fittest(host: &impl Host, mut replicas: Vec<ReplicaId>) -> Vec<ReplicaId> {
-    let best = replicas.iter().map(|&replica| host.get_replicator().rate_replica(replica)).min();
-    replicas.retain(|&replica| Some(host.get_replicator().rate_replica(replica)) == best);
+    let origins = host.get_replicator().list_origins();
+    let get_rank = |replica: &ReplicaId| (host.get_replicator().rate_replica(*replica), origins.contains(replica));
+    let best = replicas.iter().map(get_rank).min();
+    replicas.retain(|replica| Some(get_rank(replica)) == best);
     replicas
 }
 
