@@ -51,7 +51,9 @@ pub(crate) fn has_learners(view: &ClusterView) -> bool {
 }
 
 fn get_origin_quota(view: &ClusterView) -> usize {
-    view.settings.origins_per_failure_group.get()
+    let region_size = view.membership.get_region_members(view.region).len();
+    // A larger region has more clients, whose packets saturate six origins. See `journal/few-origins.md`.
+    view.settings.origins_per_failure_group.map_or((region_size / 10).clamp(2, 4), usize::from)
 }
 
 fn get_role(view: &ClusterView, replica: ReplicaId) -> RoleStatus {

@@ -27,7 +27,8 @@ pub struct ReplicationSettings {
     /// grows with the number of keys.
     pub state_delta_threshold_bytes: Option<u64>,
     /// How many replicas of each failure group own streams. In a region of at most three times as many, all do.
-    pub origins_per_failure_group: NonZeroUsize,
+    /// By default it grows with the region.
+    pub origins_per_failure_group: Option<NonZeroUsize>,
     /// The size of the untruncated log. An origin refuses updates when its own batches fill a third of it.
     pub log_limit_bytes: usize,
     /// What a minority of a region may write while it is cut off, since the majority must replay all of it.
@@ -47,7 +48,7 @@ impl Default for ReplicationSettings {
             cache_bytes_per_region: 96 << 20,
             inbox_bytes: 512 << 20,
             state_delta_threshold_bytes: None,
-            origins_per_failure_group: const { NonZeroUsize::new(2).unwrap() },
+            origins_per_failure_group: None,
             log_limit_bytes: 2 << 30,
             minority_backlog_bytes: 32 << 20,
         }

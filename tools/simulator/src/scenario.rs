@@ -283,7 +283,7 @@ fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round],
     replication.log_limit_bytes = shrink(replication.log_limit_bytes, 16 << 10, 256 << 10);
     if settings.log_segment_bytes.is_multiple_of(2) {
         // Regions of four or more replicas then have learners.
-        settings.replication.origins_per_failure_group = std::num::NonZeroUsize::MIN;
+        settings.replication.origins_per_failure_group = Some(std::num::NonZeroUsize::MIN);
     }
     settings
 }

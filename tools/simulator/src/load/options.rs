@@ -13,8 +13,8 @@ pub struct LoadOptions {
     #[arg(long, default_value_t = 40, value_parser = value_parser!(u16).range(3..=800))]
     pub region_size: u16,
     /// With a third of --region-size or more, every replica owns a stream
-    #[arg(long, default_value = "2")]
-    pub origins_per_failure_group: std::num::NonZeroUsize,
+    #[arg(long)]
+    pub origins_per_failure_group: Option<std::num::NonZeroUsize>,
     /// Sends updates to learners too, as stock clients do. Otherwise a learner's share goes to its origin
     #[arg(long)]
     pub forward_updates: bool,
