@@ -38,7 +38,7 @@ pub(crate) fn select_source(
         nearly_current.map(|progress| progress.peer).filter(|&peer| host.is_local(peer)).collect();
     let attempt = failure_count % ATTEMPTS_PER_REGION;
     let candidates = if !local.is_empty() && attempt < SHARED_SOURCE_COUNT {
-        if failure_count == 0 { select_fittest(host, local) } else { local }
+        if failure_count == 0 { prefer_learners(host, select_fittest(host, local)) } else { local }
     } else if region != host.get_region()
         && attempt < SHARED_SOURCE_COUNT
         && let Some(shared) = find_shared_source(membership, region, host.get_region(), attempt)
@@ -63,14 +63,18 @@ pub(crate) fn find_shared_source(
     Some(members[index])
 }
 
-/// A source scans in the time that its joins leave, so a slow machine takes many times longer than a fast one. An
-/// origin has the least such time, and its scan would delay updates.
+/// A source scans in the time that its joins leave, so a slow machine takes many times longer than a fast one.
 fn select_fittest(host: &impl Host, mut replicas: Vec<ReplicaId>) -> Vec<ReplicaId> {
-    let origins = host.get_replicator().list_origins();
-    let get_rank = |replica: &ReplicaId| (host.get_replicator().rate_replica(*replica), origins.contains(replica));
-    let best = replicas.iter().map(get_rank).min();
-    replicas.retain(|replica| Some(get_rank(replica)) == best);
+    let best = replicas.iter().map(|&replica| host.get_replicator().rate_replica(replica)).min();
+    replicas.retain(|&replica| Some(host.get_replicator().rate_replica(replica)) == best);
     replicas
+}
+
+/// Origins are the busiest replicas, and a scan would delay their updates.
+fn prefer_learners(host: &impl Host, replicas: Vec<ReplicaId>) -> Vec<ReplicaId> {
+    let origins = host.get_replicator().list_origins();
+    let learners = Vec::from_iter(replicas.iter().copied().filter(|replica| !origins.contains(replica)));
+    if learners.is_empty() { replicas } else { learners }
 }
 
 /// Returns the replica that should serve `region` in place of `addressee`, which the requesters there have chosen
