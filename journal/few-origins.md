@@ -66,6 +66,32 @@ Mean seal latency of two local regions of three, 20 ms apart, without and with o
 
 In the simulator, a token has 175 bytes with two regions of 30. Two learners that are cut off accept increments after 1.54 s.
 
+## On 200 machines
+
+One set of machines as they came, with TLS, at peak. Each variant had one run of 60 s, and one of 130 s with a 6 s cut of a region,
+the kill and restart of a failure group, and a power loss. Single runs do not show that differences of this size are real.
+
+| | `b70c83b` | 6 origins, `e12c5ec` | 12 origins, `37b9a02` | 40 origins, `37b9a02` |
+|---|---|---|---|---|
+| Threshold excess p99, ms | 166 | 121 | 121 | Seconds |
+| Sealed p99; in the home region, ms | 790; 650 | 811; 344 | 592; 382 | Over 5 s |
+| Acknowledgement p99, ms | 64 | 171 | 100 | Not run alone |
+| Not acknowledged around the cut, millions | 1.3 | 2.5 | 1.9 | 1.3 |
+| Normal after the heal, s | 23 | 14 | 18 | Never |
+| Not acknowledged around the restart, millions | 0 | 2.6 | 0.5 | 0 |
+
+- **The simulator was wrong about origins.** It predicted faster acknowledgements. Six real origins were about 80% busy, and the
+  sampled learners 40 to 70%. The default quota now grows to four a failure group.
+- **Refusals got worse than the release's.** Replay adds joins to origins that have no slack. With six, an origin with a backlog
+  was demoted, and its replacement was too: 40 changes of role and 63 closed streams followed one restart.
+- Restarted replicas also took their state deltas, of 335 MB, from origins. They now prefer learners. That change is part of the
+  third column, and was not measured alone. That build also preferred learners as sources for other regions, which was taken back.
+- With two hubs and every replica an origin, no second was normal, even before the faults. The likely cause is 40 senders for each hub.
+  One machine had silent links just before that run, so it is not conclusive.
+- After a cut of 58 s, one region was served by its second source, and finished last, 9.1 s after the heal.
+
+Urgent sections and cheaper joins are the next step: every failure above starts with an engine that has no time for a backlog.
+
 ## Left
 
 - A region adds no origins when they are busy, only when one fails, is slow or has a full log.
