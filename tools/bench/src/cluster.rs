@@ -13,8 +13,8 @@ use crate::workload::Lane;
 
 /// A client connects to all of its addresses, so whole regions would take a quadratic number of connections.
 const MAX_FAILOVER_REPLICA_COUNT: usize = 16;
-/// A client also lists this many of the first replicas of each failure group: its two origins, and their replacement.
-const ORIGIN_CANDIDATE_COUNT: usize = 3;
+/// A client also lists this many of the first replicas of each failure group: its origins, and their replacements.
+const ORIGIN_CANDIDATE_COUNT: usize = 10;
 
 #[derive(Clone, Debug, Args)]
 pub struct ClusterOptions {

@@ -43,6 +43,9 @@ pub struct RunOptions {
     /// A threshold or sealed answer that takes longer is a miss, in seconds
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=3_000))]
     pub answer_timeout_s: u64,
+    /// Starts the warm-up no earlier than this Unix time, in seconds, so that faults can be scheduled against it
+    #[arg(long, value_name = "SECONDS")]
+    pub start_time: Option<u32>,
     #[command(flatten)]
     pub deployment: DeploymentOptions,
     #[command(flatten)]
@@ -67,6 +70,8 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<GeneratorResul
         read_back.values_before = read_back::read_values(&deployment.targets[0].connection, &namer, &cells).await?;
     }
     let ready_times_us = deployment.group.gather_values(deployment.group.clock.get_time_us()).await?;
+    let ready_us = ready_times_us.into_iter().max().unwrap_or(0) + START_DELAY_US;
+    let start_time = deployment.group.broadcast_value(Some(options.start_time.unwrap_or(0))).await?;
     let context = Arc::new(Context {
         records: Records::new(&schedule.plan.workload).into(),
         schedule,
@@ -74,7 +79,7 @@ pub async fn run_workload(options: &RunOptions) -> anyhow::Result<GeneratorResul
         bounds,
         modelled_until_us: Default::default(),
         clock: deployment.group.clock.clone(),
-        start_us: ready_times_us.into_iter().max().unwrap_or(0) + START_DELAY_US,
+        start_us: ready_us.max(u64::from(start_time) * 1_000_000),
         history: deployment.history.clone(),
         one_way_delays_us,
         send_interval_us: options.send_interval_us,
