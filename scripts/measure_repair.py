@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Measures how long local replicas take to catch up. Each scenario starts and preloads its own cluster.
 
-  heal   cuts one region off (or, with --cut-all, every region) under load, and heals when the load ends
-  empty  restarts one replica without its data while the load continues
-  pause  pauses one failure group while the load continues
+  heal     cuts one region off (or, with --cut-all, every region) under load, and heals when the load ends
+  empty    restarts one replica without its data while the load continues
+  restart  kills one failure group, and restarts it with its data while the load continues
+  pause    pauses one failure group while the load continues
 
 Options that this script does not know are passed to `latchdb bench run`.
 """
@@ -11,6 +12,7 @@ Options that this script does not know are passed to `latchdb bench run`.
 import argparse
 import contextlib
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -44,6 +46,19 @@ class Cluster:
 
     def run_cluster_command(self, *arguments: str) -> None:
         run_command(self.options.binary, "cluster", "--directory", str(self.options.directory), *arguments)
+
+    def read_replicas(self) -> list[JsonObject]:
+        replicas: list[JsonObject] = json.loads((self.options.directory / "cluster.json").read_text())["replicas"]
+        return replicas
+
+    def pin_replicas(self) -> None:
+        """Restricts each running replica to its own --cores-per-replica cores, from the highest core down."""
+        cores, count = sorted(os.sched_getaffinity(0), reverse=True), self.options.cores_per_replica
+        for index, replica in enumerate(self.read_replicas()):
+            own_cores = {cores[(index * count + offset) % len(cores)] for offset in range(count)}
+            for thread in Path(f"/proc/{replica.get('pid')}/task").glob("*"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), own_cores)
 
     def build_bench_command(self, subcommand: str) -> list[str]:
         manifest_path = self.options.directory / "cluster.json"
@@ -84,9 +99,11 @@ def start_cluster(options: argparse.Namespace, bench_arguments: list[str]) -> It
     cluster = Cluster(argparse.Namespace(**{**vars(options), "directory": directory}), bench_arguments, [])
     try:
         topology = [f"--regions={','.join(regions)}", f"--replicas-per-region={options.replicas_per_region}"]
-        cluster.run_cluster_command("start", f"--schema={schema_path}", *topology, *network, *settings)
-        cluster.replicas.extend(json.loads((directory / "cluster.json").read_text())["replicas"])
+        ports = [f"--base-port={options.base_port}"] if options.base_port else []
+        cluster.run_cluster_command("start", f"--schema={schema_path}", *topology, *ports, *network, *settings)
+        cluster.replicas.extend(cluster.read_replicas())
         run_command(*cluster.build_bench_command("preload"))
+        cluster.pin_replicas()
         yield cluster
     finally:
         cluster.run_cluster_command("stop")
@@ -108,7 +125,7 @@ def run_load(cluster: Cluster, duration_s: float) -> Iterator[None]:
 
 
 def print_result(cluster: Cluster, description: str) -> None:
-    names = ["state_deltas", "state_delta_bytes", "fetched_batches"]
+    names = ["state_deltas", "state_delta_bytes", "fetched_batches", "refused_updates"]
     totals = ", ".join(f"{name} {sum_counter(cluster.replicas, name)}" for name in names)
     print(f"{description}; totals since the start: {totals}", flush=True)
 
@@ -170,26 +187,45 @@ def is_serving(replica: JsonObject) -> bool:
         return False
 
 
-def measure_empty_replica(cluster: Cluster, fault_s: float) -> None:
-    replica = cluster.replicas[-1]
-    with run_load(cluster, fault_s + cluster.options.recovery_s):
-        cluster.run_cluster_command("kill", replica["name"])
-        shutil.rmtree(replica["data_directory"])
+def measure_restart(cluster: Cluster, fault_s: float, replicas: list[JsonObject], *, is_wiped: bool) -> None:
+    names = [replica["name"] for replica in replicas]
+
+    def are_serving() -> bool:
+        cluster.pin_replicas()
+        return all(is_serving(replica) for replica in replicas)
+
+    with run_load(cluster, cluster.options.lead_s + fault_s + cluster.options.recovery_s):
+        time.sleep(cluster.options.lead_s)
+        cluster.run_cluster_command("kill", *names)
+        for replica in replicas if is_wiped else []:
+            shutil.rmtree(replica["data_directory"])
         time.sleep(fault_s)
         start_time = time.monotonic()
-        # The command returns only when the replica accepts updates, which can be later than serving queries.
+        # The command returns only when the replicas accept updates, which can be later than serving queries.
         with ThreadPoolExecutor() as executor:
-            restart = executor.submit(cluster.run_cluster_command, "restart", replica["name"])
-            wait_until(lambda: is_serving(replica))
+            restart = executor.submit(cluster.run_cluster_command, "restart", *names)
+            wait_until(are_serving)
             serving_s = time.monotonic() - start_time
-            current_s = serving_s + measure_catch_up([replica])
+            current_s = serving_s + measure_catch_up(replicas)
             restart.result()
     print_result(cluster, f"serving after {serving_s:.2f} s, current after {current_s:.2f} s")
 
 
-def measure_pause(cluster: Cluster, fault_s: float) -> None:
+def list_last_group(cluster: Cluster) -> list[JsonObject]:
     last = cluster.replicas[-1]
-    group = [other for other in cluster.replicas if all(other[key] == last[key] for key in ["region", "failure_group"])]
+    return [other for other in cluster.replicas if all(other[key] == last[key] for key in ["region", "failure_group"])]
+
+
+def measure_empty_replica(cluster: Cluster, fault_s: float) -> None:
+    measure_restart(cluster, fault_s, cluster.replicas[-1:], is_wiped=True)
+
+
+def measure_group_restart(cluster: Cluster, fault_s: float) -> None:
+    measure_restart(cluster, fault_s, list_last_group(cluster), is_wiped=False)
+
+
+def measure_pause(cluster: Cluster, fault_s: float) -> None:
+    group = list_last_group(cluster)
     names = [replica["name"] for replica in group]
     with run_load(cluster, 1 + fault_s + cluster.options.recovery_s):
         time.sleep(1)
@@ -201,17 +237,25 @@ def measure_pause(cluster: Cluster, fault_s: float) -> None:
 
 
 def main() -> None:
-    scenarios = {"heal": measure_heal, "empty": measure_empty_replica, "pause": measure_pause}
+    scenarios = {
+        "heal": measure_heal,
+        "empty": measure_empty_replica,
+        "restart": measure_group_restart,
+        "pause": measure_pause,
+    }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("--directory", type=Path, required=True, help="is created, and keeps the logs")
     parser.add_argument("--binary", default=DEFAULT_BINARY)
     parser.add_argument("--regions", type=int, default=1, choices=range(1, len(REGION_NAMES) + 1))
     parser.add_argument("--replicas-per-region", type=int, default=3)
+    parser.add_argument("--cores-per-replica", type=int, default=2)
+    parser.add_argument("--base-port", type=int, help="the default is free ports")
     parser.add_argument("--keys", type=int, default=3_000_000)
     parser.add_argument("--rate", type=int, default=200_000)
     parser.add_argument("--fault-s", type=float, nargs="+", default=[7], help="one measurement for each duration")
     parser.add_argument("--recovery-s", type=float, default=20, help="how long the load outlasts the fault")
+    parser.add_argument("--lead-s", type=float, default=0, help="how long the load precedes a kill")
     parser.add_argument("--cut-all", action="store_true")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE")
     options, bench_arguments = parser.parse_known_args()

@@ -7,10 +7,13 @@
 //! Freezing a final value bypasses this rule. It changes no answer and no digest, so a scan may see either form.
 
 mod digest;
+mod selection;
 mod snapshot;
 
 use arrayvec::ArrayVec;
 use digest::DigestSink;
+use selection::Selection;
+pub use selection::{SnapshotSection, SnapshotShare};
 use snapshot::SnapshotSink;
 pub use snapshot::SnapshotStep;
 
@@ -33,6 +36,13 @@ const END_ORDINAL: u32 = u32::MAX;
 /// Receives the entries of a scan. Each `put` returns its cost in units of `STEP_BUDGET`.
 trait Sink {
     fn includes_keyspace(&self, keyspace: &Keyspace) -> bool;
+    fn includes_acknowledgements(&self, _: &Keyspace) -> bool {
+        true
+    }
+    /// Applies to keys and to acknowledgements.
+    fn includes_name(&self, _: &[u8]) -> bool {
+        true
+    }
     /// Precedes each `put`, with the epoch of its entry.
     fn set_epoch(&mut self, _: Epoch) {}
     fn put_inline_entry(&mut self, keyspace: &Keyspace, entry: Entry<'_>) -> usize;
@@ -86,6 +96,9 @@ fn walk_cells(keyspace: &Keyspace, walk: &mut Walk, sink: &mut impl Sink, budget
         let (mut group, mut group_budget) = (ArrayVec::<_, GROUP_LENGTH>::new(), GROUP_LENGTH);
         let epochs = walk.since..walk.start_epoch;
         let is_last_group = keyspace.table.visit_entries(&mut walk.cursor, epochs, &mut group_budget, |id, entry| {
+            if !sink.includes_name(entry.name) {
+                return 0;
+            }
             let cell = &keyspace.cells[get_cell_index(entry)];
             queue.push_address(std::ptr::from_ref(cell).cast());
             group.push((id, entry.epoch, entry.name, cell));
@@ -142,6 +155,9 @@ impl<S: Sink> Scan<S> {
                         return walk_cells(keyspace, walk, sink, budget);
                     }
                     keyspace.table.visit_entries(&mut walk.cursor, epochs, budget, |_, entry| {
+                        if !sink.includes_name(entry.name) {
+                            return 1;
+                        }
                         sink.set_epoch(entry.epoch);
                         sink.put_inline_entry(keyspace, entry)
                     })
@@ -149,8 +165,14 @@ impl<S: Sink> Scan<S> {
                 _ => true,
             },
             TableId::Group(index) => match feeds.find_feed(index) {
-                Some(feed) if walk.includes_keyspace(&keyspaces[feed.keyspace_index]) => {
+                Some(feed)
+                    if walk.includes_keyspace(&keyspaces[feed.keyspace_index])
+                        && sink.includes_acknowledgements(&keyspaces[feed.keyspace_index]) =>
+                {
                     feed.visit_acknowledgements(&mut walk.cursor, epochs, budget, |name, epoch| {
+                        if !sink.includes_name(name) {
+                            return 1;
+                        }
                         sink.set_epoch(epoch);
                         sink.put_acknowledgement(index, name)
                     })
@@ -161,7 +183,10 @@ impl<S: Sink> Scan<S> {
     }
 
     fn preserve_entry(&mut self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) {
-        if self.walk.is_entry_needed(keyspace.index, id, entry.epoch) && self.sink.includes_keyspace(keyspace) {
+        if self.walk.is_entry_needed(keyspace.index, id, entry.epoch)
+            && self.sink.includes_keyspace(keyspace)
+            && self.sink.includes_name(entry.name)
+        {
             self.sink.set_epoch(entry.epoch);
             match keyspace.layout {
                 Layout::Cell => self.sink.put_cell(keyspace, entry.name, &keyspace.cells[get_cell_index(entry)]),
@@ -224,7 +249,7 @@ impl Store {
     /// Starts a point-in-time snapshot of the writer tables, and of the keys and feed acknowledgements that changed in
     /// `since` or later; 0 selects everything. Updates continue meanwhile, and several scans may run at once.
     pub fn begin_snapshot(&mut self, since: Epoch) -> ScanId {
-        self.add_snapshot(since, None)
+        self.add_snapshot(since, None, None)
     }
 
     /// Starts a snapshot of everything, which records between which of the ascending `epochs` each entry last changed.
@@ -239,7 +264,7 @@ impl Store {
             "{} epochs do not fit in a stamp",
             epochs.len()
         );
-        self.add_snapshot(0, Some(epochs))
+        self.add_snapshot(0, Some(epochs), None)
     }
 
     /// See `begin_stamped_snapshot`. Epoch 1 is for the entries that are older than every one of its `epochs`.
@@ -247,9 +272,9 @@ impl Store {
         index as Epoch + 2
     }
 
-    fn add_snapshot(&mut self, since: Epoch, stamp_epochs: Option<Vec<Epoch>>) -> ScanId {
-        let scan =
-            self.create_scan(since, SnapshotSink::new(&self.writers, self.inactive_groups.clone(), stamp_epochs));
+    fn add_snapshot(&mut self, since: Epoch, stamp_epochs: Option<Vec<Epoch>>, selection: Option<Selection>) -> ScanId {
+        let sink = SnapshotSink::new(&self.writers, self.inactive_groups.clone(), stamp_epochs, selection);
+        let scan = self.create_scan(since, sink);
         self.observers.scans.snapshots.push_mut(scan).id
     }
 

@@ -4,7 +4,7 @@ use latchdb_command::{RegionId, RegionSet, Timestamp};
 use latchdb_encoding::put_signed;
 use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, inline_counter};
 
-use super::Sink;
+use super::{Selection, Sink, SnapshotSection};
 use crate::Epoch;
 use crate::cell::{Cell, RELEASE_COST};
 use crate::codec::chunk::{ChunkWriter, Stamp};
@@ -38,6 +38,8 @@ pub struct SnapshotSink {
     writer: ChunkWriter,
     /// In a stamped snapshot, the first epoch of each stamp above the lowest.
     stamp_epochs: Option<Vec<Epoch>>,
+    /// `None` selects everything.
+    selection: Option<Selection>,
     large_values: Vec<LargeValue>,
     inactive_groups: Vec<InactiveGroup>,
     payload: Vec<u8>,
@@ -60,21 +62,25 @@ impl SnapshotSink {
         writers: &Writers,
         inactive_groups: Vec<InactiveGroup>,
         stamp_epochs: Option<Vec<Epoch>>,
+        selection: Option<Selection>,
     ) -> SnapshotSink {
         let mut writer = ChunkWriter::default();
         writer.stamp = stamp_epochs.is_some().then_some(Stamp::MIN);
-        for (region, table) in RegionSet::ALL.iter().zip(&*writers.tables) {
+        let has_counters = selection.as_ref().is_none_or(|selection| selection.section == SnapshotSection::Counters);
+        let writer_regions = if has_counters { RegionSet::ALL } else { RegionSet::EMPTY };
+        for (region, table) in writer_regions.iter().zip(&*writers.tables) {
             table.encode_pieces(|piece| {
                 writer.put_record(TableId::Dots, &DotRecordName::Writers(region).encode(), piece)
             });
         }
-        let regions = RegionSet::ALL.iter().zip(&*writers.legacy_dots).filter(|(_, dots)| !dots.is_bottom());
+        let regions = writer_regions.iter().zip(&*writers.legacy_dots).filter(|(_, dots)| !dots.is_bottom());
         let large_values = regions
             .map(|(region, dots)| LargeValue::LegacyDots { region, pieces: Splitter::new(dots.clone()) })
             .collect();
         SnapshotSink {
             writer,
             stamp_epochs,
+            selection,
             large_values,
             inactive_groups,
             payload: Vec::new(),
@@ -96,8 +102,17 @@ impl SnapshotSink {
 }
 
 impl Sink for SnapshotSink {
-    fn includes_keyspace(&self, _: &Keyspace) -> bool {
-        true
+    fn includes_keyspace(&self, keyspace: &Keyspace) -> bool {
+        self.selection.as_ref().is_none_or(|selection| selection.includes_table(keyspace, false))
+    }
+
+    fn includes_acknowledgements(&self, keyspace: &Keyspace) -> bool {
+        self.selection.as_ref().is_none_or(|selection| selection.includes_table(keyspace, true))
+    }
+
+    #[inline(always)]
+    fn includes_name(&self, name: &[u8]) -> bool {
+        self.selection.as_ref().is_none_or(|selection| selection.includes_name(name))
     }
 
     #[inline(always)]

@@ -1,7 +1,7 @@
 //! Snapshots and digests that span many steps while writes continue.
 
 use latchdb_command::{Condition, Operation, Path, Query, RegionId, RegionSet, Threshold};
-use latchdb_store::Store;
+use latchdb_store::{Shard, SnapshotSection, SnapshotShare, Store};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -53,6 +53,32 @@ impl Writer {
         (0..30).for_each(|_| self.write_batch(&mut replica, 5000));
         replica
     }
+}
+
+#[test]
+fn sections_of_all_shares_have_each_key_once_although_writes_continue() {
+    let mut writer = Writer::new(5);
+    let mut replica = writer.create_loaded_replica();
+    replica.commit_updates(&["e1", "e2", "e3"].map(|event| create_update("wins:a", create_tally(event))), 1);
+    replica.commit_update("wins:a", Operation::FeedAck { trigger: "prize", group: "payer" }, 1);
+    let expected = (replica.compute_digest(), replica.get_key_count());
+    let shards = (0..3).map(|index| SnapshotShare::Lattices(Shard { index, count: 3 }));
+    let shares = shards.chain([SnapshotShare::Counters]);
+    let scans = Vec::from_iter(shares.flat_map(|share| replica.begin_snapshot_sections(0, share)));
+    let (mut copy, mut key_count) = (Replica::new(1), 0);
+    for (section, scan) in scans {
+        writer.write_batch(&mut replica, 2000);
+        let mut chunks = Vec::new();
+        replica.finish_snapshot(scan, &mut chunks);
+        key_count += Replica::from_snapshot(1, &chunks).get_key_count();
+        copy.install_snapshot(
+            &chunks,
+            if section == SnapshotSection::Counters { RegionSet::ALL } else { RegionSet::EMPTY },
+        );
+        assert!(!copy.read_feed("prize", "payer").contains(&"wins:a".to_owned()));
+    }
+    assert_eq!((copy.compute_digest(), key_count), expected);
+    assert!(copy.read_feed("prize", "auditor").contains(&"wins:a".to_owned()));
 }
 
 #[test]
