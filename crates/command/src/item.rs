@@ -144,6 +144,8 @@ pub enum Query<'a> {
     Condition(Condition<'a>),
     /// Answers `Progress`. A `max` without a value answers `Pending`, or the error `NEVER` once it is final.
     Progress { key: &'a [u8], path: Path<'a> },
+    /// Requires a keyspace with `progress_top`.
+    Standings { key: &'a [u8], query: StandingsQuery<'a> },
     /// Answers `Filled`.
     Filled { key: &'a [u8] },
     /// Answers `Final`, `Pending` or the error `CONFLICT`. Without a `cursor`, a value that fits one page is not paged.
@@ -154,4 +156,15 @@ pub enum Query<'a> {
     Conflicts { key: &'a [u8] },
     /// Answers `Feed`. An empty `cursor` starts at the first unacknowledged event.
     Feed { trigger: &'a str, group: &'a str, shard_index: u32, shard_count: u32, cursor: &'a [u8], count: u32 },
+}
+
+/// A query on the scores of a map, which are clamped to the keyspace's `progress_cap`. Its answer only grows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StandingsQuery<'a> {
+    /// Answers `Scores`.
+    Top { count: u32 },
+    /// Answers `Reached`. Without a `cursor`, a list that fits one page is not paged.
+    Reached { score: i64, cursor: Option<&'a str>, count: Option<u32> },
+    /// Answers `Progress`: the number of members with a higher score, up to `progress_top`.
+    Above { score: i64 },
 }

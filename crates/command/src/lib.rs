@@ -17,7 +17,7 @@ mod update_codec;
 pub use error::{CommandError, ErrorCode, quote_bytes};
 pub use frontier::Frontier;
 pub use ids::{ClusterId, Dot, RegionId, RegionSet, ReplicaId, StreamId, Timestamp, WriterId};
-pub use item::{Condition, Operation, Path, PathBuffer, Query, Threshold, Update, get_keyspace};
+pub use item::{Condition, Operation, Path, PathBuffer, Query, StandingsQuery, Threshold, Update, get_keyspace};
 pub use packed::{PackedQueries, PackedUpdates, QueryPacker, UpdatePacker};
 pub use request::{Answer, FeedEvent, FinalValue, Request, Response, ResponseBody};
 pub use token::SessionToken;

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use latchdb_encoding::Reader;
 
-use crate::{CommandError, Condition, Operation, Path, Query, Threshold, Update};
+use crate::{CommandError, Condition, Operation, Path, Query, StandingsQuery, Threshold, Update};
 
 pub const MAX_KEY_BYTES: usize = 1 << 10;
 /// Applies to a path segment, a member and an event ID.
@@ -25,11 +25,12 @@ pub const MAX_ITEM_BYTES: usize = 2 << 20;
 /// The maximum number of `ALLOF` and `ANYOF` levels around a threshold.
 pub const MAX_CONDITION_DEPTH: usize = 8;
 pub const MAX_CONDITION_THRESHOLDS: usize = 128;
-/// Applies to `COUNT` in `FINAL` and `FEED`.
+/// Applies to `COUNT` in `FINAL`, `REACHED` and `FEED`.
 pub const MAX_PAGE_COUNT: u32 = 100_000;
-/// The page size of a `FINAL` without `COUNT`.
+/// The page size of a `FINAL` or `REACHED` without `COUNT`.
 pub const DEFAULT_PAGE_COUNT: u32 = 1000;
 pub const MAX_FEED_CURSOR_BYTES: usize = 4 << 10;
+pub const MAX_REACHED_CURSOR_BYTES: usize = 1 + 3 * MAX_MEMBER_BYTES;
 pub const MAX_WAIT_MS: u32 = 3_600_000;
 pub const MAX_TOKEN_STREAMS: usize = 1 << 15;
 pub const MAX_TOKEN_TEXT_BYTES: usize = 1 << 20;
@@ -74,6 +75,17 @@ pub fn validate_query(query: &Query<'_>) -> Result<(), CommandError> {
             validate_range("threshold count", threshold_count, 1..=MAX_CONDITION_THRESHOLDS as u64)
         }
         Query::Progress { key, path } => validate_target(key, path),
+        Query::Standings { key, query } => {
+            validate_target(key, Path::ROOT)?;
+            match query {
+                StandingsQuery::Top { count } => validate_page_count(count),
+                StandingsQuery::Reached { cursor, count, .. } => {
+                    validate_length("cursor length", cursor.unwrap_or_default().as_bytes(), MAX_REACHED_CURSOR_BYTES)?;
+                    count.map_or(Ok(()), validate_page_count)
+                }
+                StandingsQuery::Above { .. } => Ok(()),
+            }
+        }
         Query::Filled { key } | Query::Conflicts { key } => validate_target(key, Path::ROOT),
         Query::Final { key, path, count, .. } => {
             validate_target(key, path)?;

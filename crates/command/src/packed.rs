@@ -9,7 +9,7 @@ use crate::limits::{
 };
 use crate::query_codec::{put_query, read_query};
 use crate::update_codec::{put_update, read_update};
-use crate::{CommandError, Dot, Operation, Query, Update};
+use crate::{CommandError, Dot, Operation, Query, StandingsQuery, Update};
 
 /// A validated sequence of updates.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -147,10 +147,12 @@ impl PackedQueries {
 #[inline]
 fn add_page_size(element_count: &mut u32, query: &Query<'_>) {
     match *query {
-        Query::Final { count, .. } => {
+        Query::Final { count, .. } | Query::Standings { query: StandingsQuery::Reached { count, .. }, .. } => {
             *element_count = element_count.saturating_add(count.unwrap_or(DEFAULT_PAGE_COUNT))
         }
-        Query::Feed { count, .. } => *element_count = element_count.saturating_add(count),
+        Query::Feed { count, .. } | Query::Standings { query: StandingsQuery::Top { count }, .. } => {
+            *element_count = element_count.saturating_add(count)
+        }
         _ => {}
     }
 }

@@ -4,7 +4,7 @@ use latchdb_encoding::{Reader, put_bytes, put_signed, put_varint};
 
 use crate::limits::{MAX_CONDITION_DEPTH, MAX_CONDITION_THRESHOLDS};
 use crate::update_codec::{PATH_FLAG, put_target, read_target};
-use crate::{Condition, Path, Query, Threshold};
+use crate::{Condition, Path, Query, StandingsQuery, Threshold};
 
 const AT_LEAST: u8 = 0;
 const AT_MOST: u8 = 1;
@@ -17,6 +17,9 @@ const FINAL: u8 = 7;
 const RANK: u8 = 8;
 const CONFLICTS: u8 = 9;
 const FEED: u8 = 10;
+const TOP: u8 = 11;
+const REACHED: u8 = 12;
+const ABOVE: u8 = 13;
 
 const CURSOR_FLAG: u8 = 0x20;
 const COUNT_FLAG: u8 = 0x40;
@@ -26,6 +29,7 @@ pub(crate) fn put_query(output: &mut Vec<u8>, query: &Query<'_>) {
     match *query {
         Query::Condition(ref condition) => put_condition(output, condition),
         Query::Progress { key, path } => put_target(output, PROGRESS, key, path),
+        Query::Standings { key, query } => put_standings_query(output, key, query),
         Query::Filled { key } => put_target(output, FILLED, key, Path::ROOT),
         Query::Final { key, path, cursor, count } => {
             put_target(output, FINAL | cursor.map_or(0, |_| CURSOR_FLAG) | count.map_or(0, |_| COUNT_FLAG), key, path);
@@ -44,6 +48,26 @@ pub(crate) fn put_query(output: &mut Vec<u8>, query: &Query<'_>) {
             put_varint(output, shard_count.into());
             put_bytes(output, cursor);
             put_varint(output, count.into());
+        }
+    }
+}
+
+fn put_standings_query(output: &mut Vec<u8>, key: &[u8], query: StandingsQuery<'_>) {
+    match query {
+        StandingsQuery::Top { count } => {
+            put_target(output, TOP, key, Path::ROOT);
+            put_varint(output, count.into());
+        }
+        StandingsQuery::Reached { score, cursor, count } => {
+            let tag = REACHED | cursor.map_or(0, |_| CURSOR_FLAG) | count.map_or(0, |_| COUNT_FLAG);
+            put_target(output, tag, key, Path::ROOT);
+            put_signed(output, score);
+            cursor.into_iter().for_each(|cursor| put_bytes(output, cursor.as_bytes()));
+            count.into_iter().for_each(|count| put_varint(output, count.into()));
+        }
+        StandingsQuery::Above { score } => {
+            put_target(output, ABOVE, key, Path::ROOT);
+            put_signed(output, score);
         }
     }
 }
@@ -102,7 +126,22 @@ pub(crate) fn read_query<'a>(reader: &mut Reader<'a>) -> Option<Query<'a>> {
             let count = if tag & COUNT_FLAG == 0 { None } else { Some(reader.read_u32()?) };
             Query::Final { key, path, cursor, count }
         }
+        _ if matches!(tag, TOP | ABOVE) || tag & !(CURSOR_FLAG | COUNT_FLAG) == REACHED => {
+            Query::Standings { key: reader.read_bytes()?, query: read_standings_query(reader, tag)? }
+        }
         _ => Query::Condition(read_threshold(reader, tag)?),
+    })
+}
+
+fn read_standings_query<'a>(reader: &mut Reader<'a>, tag: u8) -> Option<StandingsQuery<'a>> {
+    Some(match tag {
+        TOP => StandingsQuery::Top { count: reader.read_u32()? },
+        ABOVE => StandingsQuery::Above { score: reader.read_signed()? },
+        _ => StandingsQuery::Reached {
+            score: reader.read_signed()?,
+            cursor: if tag & CURSOR_FLAG == 0 { None } else { Some(reader.read_text()?) },
+            count: if tag & COUNT_FLAG == 0 { None } else { Some(reader.read_u32()?) },
+        },
     })
 }
 

@@ -39,6 +39,13 @@ pub enum Answer {
     Pending,
     Yes,
     Progress(i64),
+    /// The highest known scores of a map, descending.
+    Scores(Vec<i64>),
+    /// Members in byte order, each with a lower bound of its score. A page has a `next_cursor`, which is "0" in the last.
+    Reached {
+        members: Vec<(Vec<u8>, i64)>,
+        next_cursor: Option<Box<str>>,
+    },
     Filled(Vec<u32>),
     Final(FinalValue),
     /// A page of a final collection. `next_cursor` is 0 after the last page.

@@ -25,6 +25,11 @@ pub trait Lattice: Clone + Default + Eq {
 
     /// Returns the bytes allocated for this value, in time independent of its size. Clones share them until changed.
     fn get_heap_size(&self) -> usize;
+
+    /// Returns the number by which a map ranks a member with this value.
+    fn get_score(&self) -> i64 {
+        0
+    }
 }
 
 /// Returns the size of the allocation behind an `Arc<T>`, including its two reference counts.

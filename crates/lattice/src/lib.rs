@@ -46,6 +46,7 @@ mod dynamic;
 mod lattice;
 mod member;
 mod pieces;
+mod score_index;
 mod trie;
 mod types;
 
@@ -58,6 +59,7 @@ pub use dynamic::prefetch::AccessPlan;
 pub use dynamic::ranking::{Ranking, RankingBuilder};
 pub use dynamic::record::Record;
 pub use dynamic::release::Releaser;
+pub use dynamic::standings::Standings;
 pub use dynamic::value::Value;
 pub use latchdb_encoding::Reader;
 pub use lattice::{Lattice, MAX_TOTAL};

@@ -2,7 +2,9 @@
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::limits::{MAX_CONDITION_THRESHOLDS, validate_condition_depth, validate_update, validate_wait_ms};
-use latchdb_command::{CommandError, Condition, Dot, Operation, Path, PathBuffer, Query, Threshold, Update, WriterId};
+use latchdb_command::{
+    CommandError, Condition, Dot, Operation, Path, PathBuffer, Query, StandingsQuery, Threshold, Update, WriterId,
+};
 
 use crate::arguments::{UpperCaseName, build_value_error};
 use crate::command::parse_admin_request;
@@ -76,25 +78,25 @@ const SHARD: u8 = 32;
 
 /// The keyword options after a command's positional arguments. They may come in any order.
 #[derive(Default)]
-struct Options<'a> {
+struct Options<'a, 'b> {
     path: Path<'a>,
     after: Option<SessionStart>,
     wait_ms: Option<u32>,
     dot: Option<Dot>,
     /// Positioned at the value, whose type depends on the command.
-    cursor: Option<Arguments<'a>>,
+    cursor: Option<Arguments<'b>>,
     count: Option<u32>,
     shard: Option<(u32, u32)>,
 }
 
-impl<'a> Options<'a> {
+impl<'a, 'b> Options<'a, 'b> {
     /// Consumes all remaining arguments.
     #[inline(always)]
-    fn parse<'b: 'a>(
+    fn parse(
         arguments: &mut Arguments<'b>,
         accepted: u8,
         path_buffer: &'a mut PathBuffer,
-    ) -> Result<Options<'a>, CommandError> {
+    ) -> Result<Options<'a, 'b>, CommandError> {
         let (mut options, mut after_count) = (Options::default(), 0);
         path_buffer.clear();
         while !arguments.is_empty() {
@@ -124,7 +126,7 @@ impl<'a> Options<'a> {
     }
 
     #[inline(always)]
-    fn build_query<'b>(self, query: Query<'b>) -> Command<'b> {
+    fn build_query<'c>(self, query: Query<'c>) -> Command<'c> {
         Command::Query { query, wait_ms: self.wait_ms.unwrap_or(0), after: self.after }
     }
 }
@@ -215,6 +217,11 @@ fn parse_key_query<'a>(
         let path = options.path;
         return Ok(options.build_query(Query::Condition(Condition::Threshold { key, path, threshold })));
     }
+    if name == b"PROGRESS"
+        && let Some(command) = parse_standings_query(key, arguments)?
+    {
+        return Ok(command);
+    }
     let member = if name == b"RANK" { arguments.take_bytes("member")? } else { &[] };
     let accepted = match name {
         b"PROGRESS" => AT,
@@ -236,6 +243,29 @@ fn parse_key_query<'a>(
         _ => Query::Conflicts { key },
     };
     Ok(options.build_query(query))
+}
+
+/// Returns `None`, and consumes nothing, unless the next argument is `TOP`, `REACHED` or `ABOVE`.
+fn parse_standings_query<'a>(
+    key: &'a [u8],
+    arguments: &mut Arguments<'a>,
+) -> Result<Option<Command<'a>>, CommandError> {
+    let (mut query, accepted) = if arguments.take_keyword("TOP") {
+        (StandingsQuery::Top { count: arguments.take_u32("count")? }, 0)
+    } else if arguments.take_keyword("REACHED") {
+        (StandingsQuery::Reached { score: arguments.take_i64("score")?, cursor: None, count: None }, CURSOR | COUNT)
+    } else if arguments.take_keyword("ABOVE") {
+        (StandingsQuery::Above { score: arguments.take_i64("score")? }, 0)
+    } else {
+        return Ok(None);
+    };
+    let mut path_buffer = PathBuffer::default();
+    let options = Options::parse(arguments, accepted, &mut path_buffer)?;
+    if let StandingsQuery::Reached { cursor, count, .. } = &mut query {
+        *cursor = options.cursor.clone().map(|mut value| value.take_text("cursor")).transpose()?;
+        *count = options.count;
+    }
+    Ok(Some(options.build_query(Query::Standings { key, query })))
 }
 
 fn parse_feed<'a>(arguments: &mut Arguments<'a>, cursor_buffer: &'a mut Vec<u8>) -> Result<Command<'a>, CommandError> {

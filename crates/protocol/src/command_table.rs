@@ -50,7 +50,9 @@ pub const COMMANDS: &[CommandDescription] = &[
     describe_command("CONTAINS", "readonly", "key member [AT segment].. [WAIT ms]", "Tests for a member."),
     describe_command("ALLOF", "readonly", "operand_count condition.. [WAIT ms]", "Tests whether all conditions hold."),
     describe_command("ANYOF", "readonly", "operand_count condition.. [WAIT ms]", "Tests whether any condition holds."),
-    describe_command("PROGRESS", "readonly", "key [AT segment]..", "Returns a lower bound of a capped value."),
+    describe_command("PROGRESS", "readonly",
+        "key [[AT segment].. | TOP n | REACHED score [CURSOR c] [COUNT n] | ABOVE score]",
+        "Returns a lower bound of a capped value, or the live standings of a map."),
     describe_command("FILLED", "readonly", "key", "Returns the indexes of the slots known to be filled."),
     describe_command("FINAL", "readonly", "key [AT segment].. [WAIT ms] [CURSOR c] [COUNT n]", "Reads a final value."),
     describe_command("RANK", "readonly", "key member [AT segment].. [WAIT ms]", "Returns a final rank and score."),
@@ -85,7 +87,7 @@ const ALTERNATIVES: &[(&str, &str)] = &[
     ("SCARD ZCARD ZCOUNT HLEN LLEN PFCOUNT", "its answer may change. Use ATLEAST key n, which counts members"),
     (
         "ZRANGE ZREVRANGE ZRANGEBYSCORE ZREVRANGEBYSCORE ZSCAN ZRANK ZREVRANK",
-        "ranks may change. Use SEAL key, and then FINAL key or RANK key member",
+        "ranks may change. Use PROGRESS key TOP n, or SEAL key and then FINAL key or RANK key member",
     ),
     (
         "NOT NONEOF EXACTLY EQUALS LESSTHAN BELOW",

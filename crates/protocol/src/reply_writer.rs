@@ -115,6 +115,18 @@ impl<'a> ReplyWriter<'a> {
             Answer::Yes => self.write_integer(1),
             Answer::Progress(value) => self.write_integer(*value),
             Answer::Filled(indexes) => self.write_array(indexes, |writer, &index| writer.write_integer(index.into())),
+            Answer::Scores(scores) => self.write_array(scores, |writer, &score| writer.write_integer(score)),
+            Answer::Reached { members, next_cursor } => {
+                if let Some(next_cursor) = next_cursor {
+                    self.write_array_header(2);
+                    self.write_bulk(next_cursor.as_bytes());
+                }
+                self.write_array(members, |writer, (member, score)| {
+                    writer.write_array_header(2);
+                    writer.write_bulk(member);
+                    writer.write_integer(*score);
+                });
+            }
             Answer::Final(value) => self.write_final_value(value),
             Answer::FinalPage { next_cursor, page } => {
                 self.write_array_header(2);

@@ -57,6 +57,15 @@ pub enum SchemaChange {
     CancelMove {
         source: String,
     },
+    /// Requires a keyspace in which no path has a top, so that no answer of `PROGRESS` falls.
+    AddProgressCap {
+        keyspace: String,
+        progress_cap: u64,
+    },
+    AddProgressTop {
+        keyspace: String,
+        progress_top: u32,
+    },
 }
 
 /// Reports the change after it has taken effect.
@@ -74,6 +83,12 @@ impl fmt::Display for SchemaChange {
             }
             Self::ActivateGroup { trigger, group } => {
                 write!(formatter, "activated group {group} of trigger {trigger} without backfill")
+            }
+            Self::AddProgressCap { keyspace, progress_cap } => {
+                write!(formatter, "added progress_cap = {progress_cap} to keyspace {keyspace}")
+            }
+            Self::AddProgressTop { keyspace, progress_top } => {
+                write!(formatter, "added progress_top = {progress_top} to keyspace {keyspace}")
             }
             Self::RetireKeyspace { keyspace } => write!(formatter, "retired keyspace {keyspace}"),
             Self::BeginMove { source, destination, definition } => {

@@ -26,6 +26,7 @@ pub struct KeyspaceTable {
     pub sealable: Option<bool>,
     pub home_region: Option<String>,
     pub progress_cap: Option<u64>,
+    pub progress_top: Option<u32>,
     #[serde(default)]
     pub triggers: BTreeMap<String, TriggerTable>,
 }
@@ -132,13 +133,14 @@ pub fn format_condition(condition: &TriggerCondition, path: &[String]) -> String
 
 impl Keyspace {
     /// Returns the key of each setting, and its TOML value unless it has the default.
-    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 4] {
+    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 5] {
         let is_slots = matches!(self.lattice_type, latchdb_lattice::LatticeType::Slots { .. });
         [
             ("type", Some(quote_string(&self.lattice_type.to_string()).to_string())),
             ("sealable", (self.is_sealable && !is_slots).then(|| true.to_string())),
             ("home_region", self.home_region.as_deref().map(|region| quote_string(region).to_string())),
             ("progress_cap", self.progress_cap.map(|cap| cap.to_string())),
+            ("progress_top", self.progress_top.map(|count| count.to_string())),
         ]
     }
 }

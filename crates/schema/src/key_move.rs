@@ -70,6 +70,9 @@ impl Schema {
         }
         let mut changed = self.clone();
         changed.add_keyspace(destination_name, definition)?;
+        if let Some(progress_top) = source.progress_top.filter(|_| definition.progress_cap.is_some()) {
+            changed.add_progress_top(destination_name, progress_top)?;
+        }
         for trigger in self.iter_triggers(source) {
             let definition = TriggerDefinition { path: trigger.path.clone(), condition: trigger.condition.clone() };
             changed.trigger_indexes.remove(&trigger.name);

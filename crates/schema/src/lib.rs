@@ -27,6 +27,7 @@ mod error;
 mod file;
 mod key_move;
 mod plan;
+mod progress;
 mod schema;
 mod validate;
 

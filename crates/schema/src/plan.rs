@@ -4,7 +4,7 @@ use latchdb_lattice::LatticeType;
 
 use crate::file::{KeyspaceTable, SchemaFile, TriggerTable, format_condition};
 use crate::validate::{check_name, resolve_keyspace};
-use crate::{Schema, SchemaChange, SchemaError};
+use crate::{Keyspace, Schema, SchemaChange, SchemaError};
 
 impl Schema {
     /// Returns the schema that the TOML `text` defines. `regions` lists the valid values of `home_region`.
@@ -72,7 +72,7 @@ impl Schema {
         }
         if !planner.changes.is_empty() {
             return reject(format!(
-                "{destination:?} has a new trigger or group: add it after the move, with `schema apply`"
+                "{destination:?} has a new trigger or group, or a new progress_top: add it after the move, with `schema apply`"
             ));
         }
         Ok(change)
@@ -129,16 +129,18 @@ impl Planner {
         check_name("keyspace", name)?;
         let reject = |reason| Err(SchemaError::InvalidKeyspace { keyspace: name.to_owned(), reason });
         let definition = table.build_definition();
-        let requested = resolve_keyspace(0, name, &definition)?;
+        let requested = Keyspace { progress_top: table.progress_top, ..resolve_keyspace(0, name, &definition)? };
         if table.sealable == Some(false) && matches!(requested.lattice_type, LatticeType::Slots { .. }) {
             return reject("sealable = false does not apply to slots, which always seal when full".to_owned());
         }
         if let Some(region) = table.home_region.as_ref().filter(|region| !regions.contains(region)) {
             return reject(format!("home_region {region:?} is not a region: expected one of {regions:?}"));
         }
-        let Some(existing) = self.planned.find_keyspace(name.as_bytes()) else {
-            return self.add_change(SchemaChange::AddKeyspace { keyspace: name.to_owned(), definition });
-        };
+        if self.planned.find_keyspace(name.as_bytes()).is_none() {
+            self.add_change(SchemaChange::AddKeyspace { keyspace: name.to_owned(), definition })?;
+        }
+        self.plan_progress_settings(name, table)?;
+        let existing = self.planned.require_keyspace(name)?;
         existing.check_not_retired()?;
         let mut settings = existing.list_settings().into_iter().zip(requested.list_settings());
         let Some((current, requested)) = settings.find(|(current, requested)| current != requested) else {
@@ -147,6 +149,18 @@ impl Planner {
         let [current, requested] = [current, requested]
             .map(|(key, value)| value.map_or_else(|| format!("no {key} setting"), |value| format!("{key} = {value}")));
         Err(SchemaError::Redefined { kind: "keyspace", name: name.to_owned(), current, requested })
+    }
+
+    fn plan_progress_settings(&mut self, name: &str, table: &KeyspaceTable) -> Result<(), SchemaError> {
+        let &Keyspace { progress_cap: existing_cap, progress_top: existing_top, .. } =
+            self.planned.require_keyspace(name)?;
+        if let (None, Some(progress_cap)) = (existing_cap, table.progress_cap) {
+            self.add_change(SchemaChange::AddProgressCap { keyspace: name.to_owned(), progress_cap })?;
+        }
+        if let (None, Some(progress_top)) = (existing_top, table.progress_top) {
+            self.add_change(SchemaChange::AddProgressTop { keyspace: name.to_owned(), progress_top })?;
+        }
+        Ok(())
     }
 
     fn plan_trigger(&mut self, keyspace: &str, name: &str, table: &TriggerTable) -> Result<(), SchemaError> {

@@ -36,6 +36,8 @@ pub struct Keyspace {
     pub is_sealable: bool,
     pub home_region: Option<String>,
     pub progress_cap: Option<u64>,
+    /// The number of highest scores that `PROGRESS .. TOP` can return. It requires `progress_cap`.
+    pub progress_top: Option<u32>,
     /// Whether updates are refused until a retirement is completed or cancelled.
     pub is_retiring: bool,
     pub is_retired: bool,
@@ -170,6 +172,8 @@ impl Schema {
                 self.begin_move(source, destination, definition)
             }
             SchemaChange::FinishMove { source, copy_timestamp } => self.finish_move(source, *copy_timestamp),
+            SchemaChange::AddProgressCap { keyspace, progress_cap } => self.add_progress_cap(keyspace, *progress_cap),
+            SchemaChange::AddProgressTop { keyspace, progress_top } => self.add_progress_top(keyspace, *progress_top),
             SchemaChange::CancelMove { source } => self.cancel_move(source),
             SchemaChange::BeginRetirement { keyspace } | SchemaChange::CancelRetirement { keyspace } => {
                 let keyspace = self.require_keyspace(keyspace)?;

@@ -1,7 +1,8 @@
 //! The rules for one name or one definition.
 
-use latchdb_lattice::{LatticeType, MAX_TOTAL, Threshold, TypeError};
+use latchdb_lattice::{LatticeType, Threshold, TypeError};
 
+use crate::progress::check_progress_cap;
 use crate::{Keyspace, KeyspaceDefinition, SchemaError, Trigger, TriggerCondition};
 
 const NAME_LIMIT: usize = 64;
@@ -39,34 +40,13 @@ pub fn resolve_keyspace(index: u32, name: &str, definition: &KeyspaceDefinition)
         lattice_type,
         home_region,
         progress_cap,
+        progress_top: None,
         is_retiring: false,
         is_retired: false,
         moved_to: None,
         moved_from: None,
         trigger_indexes: Vec::new(),
     })
-}
-
-fn check_progress_cap(lattice_type: &LatticeType, progress_cap: u64) -> Result<(), String> {
-    match lattice_type {
-        _ if !(1..=MAX_TOTAL).contains(&progress_cap) => {
-            Err(format!("progress_cap is {progress_cap}: expected 1 to {MAX_TOTAL}"))
-        }
-        LatticeType::Tally { cap: Some(cap) } if progress_cap > *cap => {
-            Err(format!("progress_cap {progress_cap} is above the cap of {lattice_type}"))
-        }
-        _ if !has_progress(lattice_type) => Err(format!(
-            "progress_cap does not apply to type {lattice_type}: expected a counter, tally, max, set or map"
-        )),
-        _ => Ok(()),
-    }
-}
-
-fn has_progress(lattice_type: &LatticeType) -> bool {
-    match lattice_type {
-        LatticeType::Record(fields) => fields.iter().any(|field| has_progress(&field.lattice_type)),
-        _ => lattice_type.check_threshold(&Threshold::AtLeast(0)).is_ok(),
-    }
 }
 
 pub fn check_trigger(keyspace: &Keyspace, trigger: &Trigger) -> Result<(), SchemaError> {

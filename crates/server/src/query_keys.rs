@@ -8,6 +8,7 @@ pub(crate) fn visit_keys(query: &Query<'_>, visit: &mut impl FnMut(&[u8])) {
     match *query {
         Query::Condition(ref condition) => visit_condition_keys(condition, visit),
         Query::Progress { key, .. }
+        | Query::Standings { key, .. }
         | Query::Filled { key }
         | Query::Final { key, .. }
         | Query::Rank { key, .. }

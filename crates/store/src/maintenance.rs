@@ -84,7 +84,13 @@ impl Store {
     pub fn run_maintenance(&mut self) -> bool {
         let mut budget = STEP_BUDGET;
         self.finalize_keys(&mut budget);
-        let tasks = [Store::build_ranking, Store::backfill_feed, Store::freeze_slots, Store::release_garbage];
+        let tasks = [
+            Store::build_ranking,
+            Store::index_standings,
+            Store::backfill_feed,
+            Store::freeze_slots,
+            Store::release_garbage,
+        ];
         // Each task does one step in turn, and returns its cost or `None` if it has no work.
         while budget > 0 {
             let costs = tasks.iter().filter_map(|run_task| run_task(self));
@@ -117,6 +123,10 @@ impl Store {
 
     fn build_ranking(&mut self) -> Option<usize> {
         self.rankings.build_next(&mut self.observers.watches).then_some(LARGE_STEP_COST)
+    }
+
+    fn index_standings(&mut self) -> Option<usize> {
+        self.backfill_standings().then_some(LARGE_STEP_COST)
     }
 
     fn freeze_slots(&mut self) -> Option<usize> {

@@ -9,7 +9,7 @@ use crate::feed::InactiveGroup;
 use crate::hold::FinalityHold;
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Observers};
 use crate::maintenance::Maintenance;
-use crate::query::Rankings;
+use crate::query::{Rankings, UnindexedKeys};
 use crate::scan::FIRST_EPOCH;
 use crate::watch::WatchId;
 use crate::writers::Writers;
@@ -41,6 +41,7 @@ pub struct Store {
     pub(crate) observers: Observers,
     pub(crate) inactive_groups: Vec<InactiveGroup>,
     pub(crate) rankings: Rankings,
+    pub(crate) unindexed_keys: UnindexedKeys,
     pub(crate) maintenance: Maintenance,
     /// `None` until the first use, and during each use.
     pub(crate) scratch: Option<Box<Scratch>>,
@@ -78,6 +79,7 @@ impl Store {
             observers: Observers { epoch: FIRST_EPOCH, version: 0, scans, watches, feeds },
             inactive_groups: Vec::new(),
             rankings: Rankings::default(),
+            unindexed_keys: UnindexedKeys::new(),
             maintenance: Maintenance::default(),
             scratch: None,
             event_seed,
@@ -165,6 +167,8 @@ impl Store {
             SchemaChange::BeginRetirement { .. }
             | SchemaChange::CancelRetirement { .. }
             | SchemaChange::RetireKeyspace { .. }
+            | SchemaChange::AddProgressCap { .. }
+            | SchemaChange::AddProgressTop { .. }
             | SchemaChange::FinishMove { .. }
             | SchemaChange::CancelMove { .. } => self.refresh_definitions(),
         }

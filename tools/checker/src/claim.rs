@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU8;
 
 use crate::history::Condition;
 use crate::history::{Answer, Event, FinalValue, Operation, Outcome, Query, Request, Threshold, Update};
-use crate::model::is_well_formed;
+use crate::model::{Standings, is_well_formed};
 use crate::record::Record;
 use crate::schema::{Keyspace, Trigger, TriggerCondition, Type};
 use crate::{Check, Report, Schema};
@@ -26,6 +26,7 @@ pub(crate) enum Claim<'a> {
     },
     Yes(&'a Threshold),
     Progress(i64),
+    Standings(Standings<'a>),
     Filled(&'a [u32]),
     /// A threshold query was pending.
     Undecided(&'a Threshold),
@@ -72,6 +73,7 @@ impl Claim<'_> {
                 get_progress_cap(keyspace, value_type).is_some_and(|cap| (minimum..=cap).contains(&value))
             }
             (Claim::Filled(indexes), Type::Slots(_)) => indexes.is_sorted_by(|left, right| left < right),
+            (Claim::Standings(standings), _) => standings.is_well_formed(keyspace),
             (Claim::Conflict, Type::Slots(_)) => true,
             (Claim::Conflicts(slots), Type::Slots(_)) => {
                 slots.is_sorted_by(|left, right| left.0 < right.0)
@@ -144,6 +146,7 @@ impl KeyClaim<'_> {
             Claim::Yes(_) | Claim::LateUpdate => true,
             Claim::Progress(value) => value != 0 || *self.value_type == Type::Max,
             Claim::Filled(indexes) => !indexes.is_empty(),
+            Claim::Standings(standings) => standings.is_informative(),
             claim => claim.is_outcome(),
         }
     }
@@ -156,6 +159,7 @@ pub(crate) fn get_single_key(event: &Event) -> Option<&str> {
         Event::Query(query) => match &query.request {
             Request::Condition(Condition::Threshold { key, .. })
             | Request::Progress { key, .. }
+            | Request::Standings { key, .. }
             | Request::Filled { key }
             | Request::Final { key, .. }
             | Request::Rank { key, .. }
@@ -252,6 +256,10 @@ impl<'a> ClaimCollector<'a, '_> {
             }
             (Request::Progress { key, path }, Answer::Pending) => (key, &path[..], Claim::Undecided(&HAS_VALUE)),
             (Request::Progress { key, path }, Answer::Never) => (key, &path[..], Claim::Never(&HAS_VALUE)),
+            (&Request::Standings { ref key, query }, answer) => match Standings::from_answer(query, answer) {
+                Some(standings) => (key, root, Claim::Standings(standings)),
+                None => return self.report_wrong_answer_kind(record),
+            },
             (Request::Filled { key }, Answer::Filled(indexes)) => (key, root, Claim::Filled(indexes)),
             (Request::Final { key, path }, Answer::Final(value)) => (key, &path[..], Claim::Final(value)),
             (Request::Final { key, path }, Answer::Conflict) => (key, &path[..], Claim::Conflict),

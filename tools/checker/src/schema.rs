@@ -20,6 +20,7 @@ pub(crate) struct Keyspace {
     pub value_type: Type,
     pub is_sealable: bool,
     pub progress_cap: Option<i64>,
+    pub progress_top: Option<usize>,
     pub triggers: Vec<Trigger>,
 }
 
@@ -66,6 +67,7 @@ struct KeyspaceTable {
     #[serde(default)]
     sealable: bool,
     progress_cap: Option<i64>,
+    progress_top: Option<usize>,
     /// A home region changes where updates are accepted, and none of the guarantees.
     #[serde(default, rename = "home_region")]
     _home_region: Option<String>,
@@ -163,6 +165,7 @@ fn build_keyspace(name: &str, table: KeyspaceTable) -> Result<Keyspace, String> 
         value_type,
         is_sealable: table.sealable,
         progress_cap: table.progress_cap,
+        progress_top: table.progress_top,
     })
 }
 

@@ -2,7 +2,8 @@
 
 use latchdb_checker::history;
 use latchdb_client::UpdateOutcome;
-use latchdb_command::{self as command, CommandError, Path};
+use latchdb_command::limits::MAX_PAGE_COUNT;
+use latchdb_command::{self as command, CommandError, Path, StandingsQuery};
 
 use crate::generator::PlannedUpdate;
 
@@ -50,6 +51,9 @@ pub(crate) fn with_query<T>(
         Request::Progress { key, path } => {
             Query::Progress { key: key.as_bytes(), path: Path::pack(path, &mut buffers[0]) }
         }
+        Request::Standings { key, query } => {
+            Query::Standings { key: key.as_bytes(), query: convert_standings_query(*query) }
+        }
         Request::Filled { key } => Query::Filled { key: key.as_bytes() },
         Request::Final { key, path } => {
             Query::Final { key: key.as_bytes(), path: Path::pack(path, &mut buffers[0]), cursor: None, count: None }
@@ -62,6 +66,16 @@ pub(crate) fn with_query<T>(
             Query::Feed { trigger, group, shard_index, shard_count, cursor: feed_cursor, count: FEED_PAGE_COUNT }
         }
     })
+}
+
+fn convert_standings_query(query: history::StandingsQuery) -> StandingsQuery<'static> {
+    match query {
+        history::StandingsQuery::Top(count) => StandingsQuery::Top { count },
+        history::StandingsQuery::Reached(score) => {
+            StandingsQuery::Reached { score, cursor: None, count: Some(MAX_PAGE_COUNT) }
+        }
+        history::StandingsQuery::Above(score) => StandingsQuery::Above { score },
+    }
 }
 
 fn count_thresholds(condition: &history::Condition) -> usize {
@@ -125,6 +139,10 @@ pub(crate) fn convert_answer(
         Ok(Source::Pending) => Answer::Pending,
         Ok(Source::Yes) => Answer::Yes,
         Ok(Source::Progress(value)) => Answer::Progress(value),
+        Ok(Source::Scores(scores)) => Answer::Scores(scores),
+        Ok(Source::Reached { members, .. }) => {
+            Answer::Reached(members.into_iter().map(|(member, score)| (decode_text(member), score)).collect())
+        }
         Ok(Source::Filled(indexes)) => Answer::Filled(indexes),
         // The workload's final values fit one page, so the checker reports a page that omits anything.
         Ok(Source::Final(value) | Source::FinalPage { page: value, .. }) => Answer::Final(convert_final_value(value)),

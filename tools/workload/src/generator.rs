@@ -3,7 +3,7 @@
 //! A key's name contains the number of the current *generation*, a short interval of wall-clock time. All sessions of
 //! all recorders therefore write to the same few keys without coordinating, and move on when those are full or sealed.
 
-use latchdb_checker::history::{Condition, Operation, Request, Threshold};
+use latchdb_checker::history::{Condition, Operation, Request, StandingsQuery, Threshold};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -187,6 +187,13 @@ impl Generator<'_> {
             Operation::Seal | Operation::FeedAck { .. } => vec![],
         };
         requests.extend(path.first().map(|member| build_threshold(&[], Threshold::Contains(member.clone()))));
+        // Every map of numbers has `progress_top = 3`.
+        if path.len() == 1 {
+            let score = if let Operation::Max(value) = operation { *value } else { self.rng.random_range(1..40) };
+            let queries = [StandingsQuery::Top(3), StandingsQuery::Reached(score), StandingsQuery::Above(score - 1)];
+            requests
+                .push(Request::Standings { key: key.clone(), query: queries[self.rng.random_range(0..queries.len())] });
+        }
         if is_sealable {
             requests.push(build_final(&[]));
             match (&path[..], operation) {

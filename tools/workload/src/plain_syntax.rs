@@ -1,6 +1,7 @@
 //! The plain RESP commands and their replies, as `docs/commands.md` describes them.
 
-use latchdb_checker::history::{Answer, Condition, Dot, FinalValue, Operation, Request, Threshold};
+use latchdb_checker::history::{Answer, Condition, Dot, FinalValue, Operation, Request, StandingsQuery, Threshold};
+use latchdb_command::limits::MAX_PAGE_COUNT;
 use redis::{Cmd, FromRedisValue, Value};
 
 use crate::generator::PlannedUpdate;
@@ -32,13 +33,23 @@ pub(crate) fn encode_query(request: &Request, wait_ms: u64) -> Option<Cmd> {
     match request {
         Request::Condition(condition) => append_condition(&mut command, condition),
         Request::Progress { key, path } => append_path(command.arg(("PROGRESS", key)), path),
+        Request::Standings { key, query } => {
+            _ = match query {
+                StandingsQuery::Top(count) => command.arg(("PROGRESS", key, "TOP", count)),
+                StandingsQuery::Reached(score) => {
+                    command.arg(("PROGRESS", key, "REACHED", score, "COUNT", MAX_PAGE_COUNT))
+                }
+                StandingsQuery::Above(score) => command.arg(("PROGRESS", key, "ABOVE", score)),
+            }
+        }
         Request::Filled { key } => _ = command.arg(("FILLED", key)),
         Request::Final { key, path } => append_path(command.arg(("FINAL", key)), path),
         Request::Rank { key, path, member } => append_path(command.arg(("RANK", key, member)), path),
         Request::Conflicts { key } => _ = command.arg(("CONFLICTS", key)),
         Request::Feed { .. } => return None,
     }
-    if wait_ms > 0 && !matches!(request, Request::Progress { .. } | Request::Filled { .. }) {
+    if wait_ms > 0 && !matches!(request, Request::Progress { .. } | Request::Standings { .. } | Request::Filled { .. })
+    {
         command.arg(("WAIT", wait_ms));
     }
     Some(command)
@@ -72,7 +83,11 @@ pub(crate) fn decode_answer(request: &Request, reply: Value) -> Option<Answer> {
     Some(match (request, reply) {
         (_, Value::Nil) => Answer::Pending,
         (Request::Condition(_), Value::Int(1)) => Answer::Yes,
-        (Request::Progress { .. }, Value::Int(value)) => Answer::Progress(value),
+        (Request::Progress { .. } | Request::Standings { .. }, Value::Int(value)) => Answer::Progress(value),
+        (Request::Standings { query: StandingsQuery::Top(_), .. }, reply) => Answer::Scores(decode_value(reply)?),
+        (Request::Standings { .. }, Value::Array(members)) => {
+            Answer::Reached(members.into_iter().map(decode_value).collect::<Option<_>>()?)
+        }
         (Request::Filled { .. }, reply) => Answer::Filled(decode_value(reply)?),
         (Request::Final { key, path }, reply) => Answer::Final(decode_final_value(key, path.last(), reply)?),
         (Request::Rank { .. }, reply) => decode_value(reply).map(|(rank, score)| Answer::Rank { rank, score })?,

@@ -12,4 +12,5 @@ mod query;
 pub mod ranking;
 pub mod record;
 pub mod release;
+pub mod standings;
 pub mod value;

@@ -4,7 +4,7 @@
 //! one step. Those ranges are the blocks of the result.
 
 use crate::pieces::Position;
-use crate::{LatticeType, Member, Value};
+use crate::{Lattice, LatticeType, Member, Value};
 
 /// The number of members that one poll distributes or sorts.
 const STEP_MEMBER_COUNT: usize = 2048;
@@ -23,11 +23,6 @@ pub struct Ranking {
     is_ascending: bool,
     /// Sorted and not empty, each after the index of its first entry.
     blocks: Vec<(usize, Box<[Entry]>)>,
-}
-
-fn get_score(value: &Value) -> i64 {
-    // The type only matters for bottom, which is not a member's value.
-    value.get_number(&LatticeType::Counter).unwrap_or(0)
 }
 
 impl Value {
@@ -54,7 +49,7 @@ impl Ranking {
     pub fn find_member(&self, value: &Value, member: &[u8]) -> Option<(usize, i64)> {
         let score = match value {
             Value::Top(top) => top.get_entries().iter().find(|entry| *entry.member == *member)?.score,
-            Value::Map(map) => get_score(map.get(member)?),
+            Value::Map(map) => map.get(member)?.get_score(),
             _ => 0,
         };
         let compare_entry = |entry: &Entry| (entry.0, &*entry.1).cmp(&(self.convert_sort_key(score), member));
@@ -173,7 +168,9 @@ impl RankingBuilder {
     /// Adds one step's members from `start` on to `input`, and returns the position of the next one.
     fn read_members(&mut self, start: Position) -> Option<Position> {
         let mut members: Box<dyn Iterator<Item = (Position, &Member, i64)>> = match &self.value {
-            Value::Map(map) => Box::new(map.iter_from(start).map(|(at, member, value)| (at, member, get_score(value)))),
+            Value::Map(map) => {
+                Box::new(map.iter_from(start).map(|(at, member, value)| (at, member, value.get_score())))
+            }
             Value::Set(set) => Box::new(set.iter_from(start).map(|(at, member)| (at, member, 0))),
             Value::Top(top) => {
                 let entries = top.get_entries().iter().enumerate().skip(start.index);

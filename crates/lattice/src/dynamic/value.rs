@@ -201,4 +201,10 @@ impl Lattice for Value {
     fn get_heap_size(&self) -> usize {
         Value::get_heap_size(self)
     }
+
+    #[inline]
+    fn get_score(&self) -> i64 {
+        // The type only matters for bottom, which is not a member's value.
+        self.get_number(&LatticeType::Counter).unwrap_or(0)
+    }
 }

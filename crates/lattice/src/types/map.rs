@@ -6,14 +6,30 @@ use triomphe::Arc;
 use crate::lattice::get_arc_size;
 use crate::member::hash_member;
 use crate::pieces::{PieceWriter, Position, Split};
+use crate::score_index::ScoreIndex;
 use crate::trie::{Descent, Entry, Trie};
 use crate::{Lattice, Member};
 
 /// A map whose values are joined member by member. A member is present exactly when its value is not bottom.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Map<V: Lattice> {
-    entries: Arc<Trie<MapEntry<V>>>,
+    contents: Arc<Contents<V>>,
 }
+
+#[derive(Clone, Debug, Default)]
+struct Contents<V: Lattice> {
+    entries: Trie<MapEntry<V>>,
+    /// Follows every change to `entries`, once `index_scores` has created it.
+    score_index: Option<Box<ScoreIndex>>,
+}
+
+impl<V: Lattice> PartialEq for Contents<V> {
+    fn eq(&self, other: &Contents<V>) -> bool {
+        self.entries == other.entries
+    }
+}
+
+impl<V: Lattice> Eq for Contents<V> {}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct MapEntry<V> {
@@ -40,25 +56,25 @@ impl<V: Lattice> Entry for MapEntry<V> {
 
 impl<V: Lattice> Map<V> {
     pub fn len(&self) -> usize {
-        self.entries.len()
+        self.contents.entries.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.contents.entries.is_empty()
     }
 
     #[inline]
     pub fn get(&self, member: &[u8]) -> Option<&V> {
-        self.entries.get(hash_member(member), member).map(|entry| &entry.value)
+        self.contents.entries.get(hash_member(member), member).map(|entry| &entry.value)
     }
 
     /// Yields the members in canonical order, which is that of their hashes.
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &V)> {
-        self.entries.iter().map(|entry| (&*entry.member, &entry.value))
+        self.contents.entries.iter().map(|entry| (&*entry.member, &entry.value))
     }
 
     pub(crate) fn iter_from(&self, start: Position) -> impl Iterator<Item = (Position, &Member, &V)> {
-        self.entries.iter_from(start).map(|(position, entry)| (position, &entry.member, &entry.value))
+        self.contents.entries.iter_from(start).map(|(position, entry)| (position, &entry.member, &entry.value))
     }
 
     /// Calls `raise_value` with the value of `member`, which is bottom if absent. `raise_value` must not lower the
@@ -67,15 +83,24 @@ impl<V: Lattice> Map<V> {
     pub fn update(&mut self, member: &[u8], raise_value: impl FnOnce(&mut V) -> bool) -> bool {
         let hash = hash_member(member);
         let mut is_changed = false;
-        Arc::make_mut(&mut self.entries).upsert(hash, member, |entry| match entry {
+        let Contents { entries, score_index } = Arc::make_mut(&mut self.contents);
+        entries.upsert(hash, member, |entry| match entry {
             Some(entry) => {
+                let indexed = score_index.as_mut().map(|index| (index, entry.value.get_score()));
                 is_changed = raise_value(&mut entry.value);
+                if let Some((index, _)) = indexed.filter(|&(_, old_score)| entry.value.get_score() != old_score) {
+                    index.raise_score(&entry.member, entry.value.get_score());
+                }
                 None
             }
             None => {
                 let mut value = V::default();
                 is_changed = raise_value(&mut value);
-                (!value.is_bottom()).then(|| MapEntry { hash, member: member.into(), value })
+                let entry = (!value.is_bottom()).then(|| MapEntry { hash, member: member.into(), value })?;
+                if let Some(index) = score_index {
+                    index.raise_score(&entry.member, entry.value.get_score());
+                }
+                Some(entry)
             }
         });
         is_changed
@@ -83,12 +108,37 @@ impl<V: Lattice> Map<V> {
 
     #[inline]
     pub(crate) fn begin_descent(&self, member: &[u8]) -> Descent<'_, MapEntry<V>> {
-        self.entries.begin_descent(hash_member(member))
+        self.contents.entries.begin_descent(hash_member(member))
     }
 
-    /// Calls [`Trie::release_leaf`], and returns the values of the leaf.
+    /// Returns the index of the scores, if it has every member.
+    pub(crate) fn get_score_index(&self) -> Option<&ScoreIndex> {
+        self.contents.score_index.as_deref().filter(|index| index.backfill_position.is_none())
+    }
+
+    /// Creates the index of the scores unless it exists, and adds up to `member_count` missing members to it.
+    pub(crate) fn index_scores(&mut self, top_count: usize, member_count: usize) {
+        let index = Arc::make_mut(&mut self.contents).score_index.take();
+        let mut index = index.unwrap_or_else(|| Box::new(ScoreIndex::new(top_count)));
+        self.copy_scores(&mut index, member_count);
+        Arc::make_mut(&mut self.contents).score_index = Some(index);
+    }
+
+    /// Adds up to `member_count` members to `index`, from its backfill position on.
+    pub(crate) fn copy_scores(&self, index: &mut ScoreIndex, member_count: usize) {
+        let Some(mut members) = index.backfill_position.map(|start| self.iter_from(start)) else { return };
+        for (_, member, value) in members.by_ref().take(member_count) {
+            index.raise_score(member, value.get_score());
+        }
+        index.backfill_position = members.next().map(|(position, ..)| position);
+    }
+
+    /// Frees a node of the score index, or else calls [`Trie::release_leaf`] and returns the values of the leaf.
     pub(crate) fn release_leaf(&mut self) -> Option<impl Iterator<Item = V> + use<V>> {
-        Some(Arc::get_mut(&mut self.entries)?.release_leaf()?.into_iter().map(|entry| entry.value))
+        let Contents { entries, score_index } = Arc::get_mut(&mut self.contents)?;
+        let has_released_node = score_index.as_mut().is_some_and(|index| index.release_node());
+        let leaf = if has_released_node { Vec::new() } else { entries.release_leaf()? };
+        Some(leaf.into_iter().map(|entry| entry.value))
     }
 
     /// Joins `other` into `self`, with `join_values` as the join of each member's values.
@@ -101,7 +151,7 @@ impl<V: Lattice> Map<V> {
 
 impl<V: Lattice + Split> Split for Map<V> {
     fn write_piece(&self, writer: &mut PieceWriter<'_>) -> bool {
-        self.entries.write_entries(writer, |writer, entry| {
+        self.contents.entries.write_entries(writer, |writer, entry| {
             put_bytes(writer.output, &entry.member);
             entry.value.write_piece(writer)
         })
@@ -120,6 +170,7 @@ impl<V: Lattice> Lattice for Map<V> {
     }
 
     fn get_heap_size(&self) -> usize {
-        get_arc_size::<Trie<MapEntry<V>>>() + self.entries.get_heap_size()
+        let index_size = self.contents.score_index.as_ref().map_or(0, |index| index.get_heap_size());
+        get_arc_size::<Contents<V>>() + self.contents.entries.get_heap_size() + index_size
     }
 }

@@ -13,6 +13,8 @@ const FINAL_PAGE: u8 = 6;
 const RANK: u8 = 7;
 const CONFLICTS: u8 = 8;
 const FEED: u8 = 9;
+const SCORES: u8 = 12;
+const REACHED: u8 = 13;
 
 const VALUE_EMPTY: u8 = 0;
 const VALUE_INTEGER: u8 = 1;
@@ -62,6 +64,18 @@ pub(super) fn put_result(output: &mut Vec<u8>, result: &Result<Answer, CommandEr
             output.push(FILLED);
             put_list(output, indexes, |output, &index| put_varint(output, index.into()));
         }
+        Ok(Answer::Scores(scores)) => {
+            output.push(SCORES);
+            put_list(output, scores, |output, &score| put_signed(output, score));
+        }
+        Ok(Answer::Reached { members, next_cursor }) => {
+            output.push(REACHED);
+            put_bytes(output, next_cursor.as_deref().unwrap_or_default().as_bytes());
+            put_list(output, members, |output, (member, score)| {
+                put_bytes(output, member);
+                put_signed(output, *score);
+            });
+        }
         Ok(Answer::Final(value)) => {
             output.push(FINAL);
             put_final_value(output, value);
@@ -102,6 +116,11 @@ pub(super) fn read_result(reader: &mut Reader<'_>) -> Option<Result<Answer, Comm
         ERROR => return read_error(reader).map(Err),
         PROGRESS => Answer::Progress(reader.read_signed()?),
         FILLED => Answer::Filled(reader.read_list(Reader::read_u32)?),
+        SCORES => Answer::Scores(reader.read_list(Reader::read_signed)?),
+        REACHED => Answer::Reached {
+            next_cursor: Some(reader.read_text()?).filter(|cursor| !cursor.is_empty()).map(Box::from),
+            members: reader.read_list(|reader| Some((read_byte_string(reader)?, reader.read_signed()?)))?,
+        },
         FINAL => Answer::Final(read_final_value(reader, 0)?),
         FINAL_PAGE => Answer::FinalPage { next_cursor: reader.read_varint()?, page: read_final_value(reader, 0)? },
         RANK => Answer::Rank { rank: reader.read_varint()?, score: reader.read_signed()? },

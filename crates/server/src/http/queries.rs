@@ -8,7 +8,7 @@ use axum::response::Response;
 use latchdb_command::limits::validate_wait_ms;
 use latchdb_command::{
     Answer, CommandError, Condition, ErrorCode, FeedEvent, FinalValue, PackedQueries, Query, QueryPacker, Request,
-    ResponseBody, SessionToken, Threshold, quote_bytes,
+    ResponseBody, SessionToken, StandingsQuery, Threshold, quote_bytes,
 };
 use latchdb_protocol::{DEFAULT_FEED_COUNT, format_feed_cursor, parse_feed_cursor};
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,23 @@ pub(super) enum QueryItem {
         key: ByteString,
         at: Option<Vec<ByteString>>,
     },
+    /// The `count` highest known scores of a map whose keyspace has `progress_top`.
+    Top {
+        key: ByteString,
+        count: u32,
+    },
+    /// The members of such a map that are known to have reached `score`.
+    Reached {
+        key: ByteString,
+        score: Integer,
+        cursor: Option<String>,
+        count: Option<u32>,
+    },
+    /// A `progress` result: the number of members that are known to have a higher score, up to `progress_top`.
+    Above {
+        key: ByteString,
+        score: Integer,
+    },
     Filled {
         key: ByteString,
     },
@@ -115,6 +132,16 @@ enum QueryResult {
     Progress {
         lower_bound: Integer,
     },
+    /// Descending. The score at each index only rises.
+    Top {
+        scores: Vec<Integer>,
+    },
+    /// In byte order. `next_cursor` is present for a page, and is `0` after the last one.
+    Reached {
+        members: Vec<ReachedMember>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        next_cursor: Option<String>,
+    },
     Filled {
         indexes: Vec<u32>,
     },
@@ -158,6 +185,12 @@ struct Entry {
 }
 
 #[derive(Serialize, ToSchema)]
+struct ReachedMember {
+    member: ByteString,
+    lower_bound: Integer,
+}
+
+#[derive(Serialize, ToSchema)]
 struct DisputedSlot {
     index: u32,
     candidates: Vec<ByteString>,
@@ -175,6 +208,16 @@ impl QueryItem {
         let (mut buffer, mut threshold_buffers) = (Vec::new(), Vec::new());
         packer.push(&match self {
             QueryItem::Progress { key, at } => Query::Progress { key: &key.0, path: pack_path(at, &mut buffer) },
+            QueryItem::Top { key, count } => {
+                Query::Standings { key: &key.0, query: StandingsQuery::Top { count: *count } }
+            }
+            QueryItem::Reached { key, score, cursor, count } => {
+                let query = StandingsQuery::Reached { score: score.0, cursor: cursor.as_deref(), count: *count };
+                Query::Standings { key: &key.0, query }
+            }
+            QueryItem::Above { key, score } => {
+                Query::Standings { key: &key.0, query: StandingsQuery::Above { score: score.0 } }
+            }
             QueryItem::Filled { key } => Query::Filled { key: &key.0 },
             QueryItem::Final { key, at, cursor, count } => {
                 let cursor = cursor.as_deref().map(parse_page_cursor).transpose()?;
@@ -264,6 +307,13 @@ impl From<Result<Answer, CommandError>> for QueryResult {
             Ok(Answer::Pending) => QueryResult::NotYetKnown,
             Ok(Answer::Yes) => QueryResult::Yes,
             Ok(Answer::Progress(value)) => QueryResult::Progress { lower_bound: Integer(value) },
+            Ok(Answer::Scores(scores)) => QueryResult::Top { scores: scores.into_iter().map(Integer).collect() },
+            Ok(Answer::Reached { members, next_cursor }) => {
+                let convert_member =
+                    |(member, score)| ReachedMember { member: ByteString(member), lower_bound: Integer(score) };
+                let members = members.into_iter().map(convert_member).collect();
+                QueryResult::Reached { members, next_cursor: next_cursor.map(String::from) }
+            }
             Ok(Answer::Filled(indexes)) => QueryResult::Filled { indexes },
             Ok(Answer::Final(value)) => QueryResult::Final { value: value.into(), next_cursor: None },
             Ok(Answer::FinalPage { next_cursor, page }) => {

@@ -82,6 +82,7 @@ impl Keyspaces {
             is_sealable: true,
             home_region: None,
             progress_cap: None,
+            progress_top: None,
             is_retiring: false,
             is_retired: false,
             moved_to: None,

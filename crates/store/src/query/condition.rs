@@ -101,7 +101,9 @@ impl Evaluation<'_> {
         let path_type = keyspace.get_type().resolve_path(path.iter()).map_err(convert_type_error)?;
         let cell = keyspace.read_key(&target);
         let value = cell.value.get_path(keyspace.get_type(), path.iter());
-        let progress = value.get_progress(path_type, keyspace.definition.progress_cap).map_err(convert_type_error)?;
+        let progress = value.get_progress(path_type, keyspace.definition.progress_cap);
+        // A newer schema may have added a `progress_cap`.
+        let progress = progress.map_err(|error| self.store.keyspaces.reject_unknown_name(convert_type_error(error)))?;
         match progress {
             Some(lower_bound) => Ok(Answer::Progress(lower_bound)),
             // A `max` without a value has no lower bound, and meets no threshold.

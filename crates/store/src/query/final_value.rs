@@ -6,14 +6,11 @@ use latchdb_command::limits::DEFAULT_PAGE_COUNT;
 use latchdb_command::{Answer, CommandError, ErrorCode, FinalValue, Path, quote_bytes};
 use latchdb_lattice::{LatticeType, Ranking, RankingBuilder, Slots, Value};
 
-use super::{ELEMENT_BYTES, Evaluation, MAX_REPLY_BYTES, get_watch};
+use super::{ELEMENT_BYTES, Evaluation, MAX_PAGE_BYTES, MAX_REPLY_BYTES, get_watch};
 use crate::cell::Cell;
 use crate::keyspace::{Keyspace, Target, get_cell_index};
 use crate::store::{build_key_error, convert_type_error};
 
-/// The page length without `COUNT`. A slot array is limited only by `MAX_PAGE_BYTES`.
-/// Holds 64 slot values of the maximum size.
-const MAX_PAGE_BYTES: usize = 5 << 20;
 /// Applies to the members below the entries of one page, which are sorted for each query.
 const MAX_NESTED_MEMBERS: usize = 16 << 10;
 

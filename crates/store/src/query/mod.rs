@@ -5,11 +5,13 @@ mod feed;
 mod final_value;
 mod rankings;
 mod report;
+mod standings;
 
 use arrayvec::ArrayVec;
 use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries, Query, Threshold};
 pub use rankings::Rankings;
 pub use report::{KeyReport, KeyState};
+pub use standings::UnindexedKeys;
 
 use crate::keyspace::{Access, Target};
 use crate::table_id::TableId;
@@ -18,6 +20,8 @@ use crate::{GROUP_LENGTH, Store};
 
 /// The approximate size limit of all lists in the answers of one request.
 const MAX_REPLY_BYTES: usize = 16 << 20;
+/// Holds 64 slot values of the maximum size.
+const MAX_PAGE_BYTES: usize = 5 << 20;
 /// What a list element counts for in a size limit, besides its bytes.
 const ELEMENT_BYTES: usize = 32;
 
@@ -25,6 +29,7 @@ const ELEMENT_BYTES: usize = 32;
 struct Evaluation<'a> {
     store: &'a Store,
     rankings: &'a mut Rankings,
+    unindexed_keys: UnindexedKeys,
     is_privileged: bool,
     watches: Option<&'a mut Vec<WatchId>>,
     reply_bytes: usize,
@@ -36,6 +41,7 @@ fn get_single_key<'a>(query: &Query<'a>) -> Option<&'a [u8]> {
     match *query {
         Query::Condition(Condition::Threshold { key, .. })
         | Query::Progress { key, .. }
+        | Query::Standings { key, .. }
         | Query::Filled { key }
         | Query::Final { key, .. }
         | Query::Rank { key, .. }
@@ -77,8 +83,14 @@ impl Store {
     ) -> usize {
         let mut rankings = std::mem::take(&mut self.rankings);
         rankings.begin_request();
-        let mut evaluation =
-            Evaluation { store: self, rankings: &mut rankings, is_privileged, watches, reply_bytes: 0 };
+        let mut evaluation = Evaluation {
+            store: self,
+            rankings: &mut rankings,
+            unindexed_keys: UnindexedKeys::new(),
+            is_privileged,
+            watches,
+            reply_bytes: 0,
+        };
         let mut remaining_queries = queries.iter();
         results.reserve(queries.get_count() as usize);
         for _ in (0..queries.get_count()).step_by(GROUP_LENGTH) {
@@ -106,6 +118,7 @@ impl Store {
             }
         }
         let list_size = evaluation.reply_bytes / ELEMENT_BYTES;
+        self.unindexed_keys.extend(evaluation.unindexed_keys);
         self.rankings = rankings;
         list_size
     }
@@ -123,6 +136,7 @@ impl Evaluation<'_> {
             }
             Query::Condition(ref condition) => self.evaluate_condition(condition)?.convert_to_answer(),
             Query::Progress { key, path } => self.evaluate_progress(require_target(key)?, path),
+            Query::Standings { key, query } => self.evaluate_standings(key, require_target(key)?, query),
             Query::Filled { key } => self.evaluate_filled(key, require_target(key)?),
             Query::Final { key, path, cursor, count } => {
                 self.evaluate_final(key, require_target(key)?, path, cursor, count)

@@ -35,6 +35,8 @@ pub enum Request {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         path: Vec<String>,
     },
+    /// Answered as `query` says.
+    Standings { key: String, query: StandingsQuery },
     /// Answered by `Filled`.
     Filled { key: String },
     /// Answered by `Final`, `Pending` or `Conflict`. The recorder concatenates the pages of a large value.
@@ -58,6 +60,17 @@ pub enum Request {
     /// continues from the cursor of its previous page. Once each shard has returned an empty page to a final read, the
     /// scan must have delivered every fired event that nobody acknowledged.
     Feed { trigger: String, group: String, shard_index: u32, shard_count: u32, scan_id: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StandingsQuery {
+    /// Answered by `Scores`.
+    Top(u32),
+    /// Answered by `Reached`. The recorder concatenates the pages of a long list.
+    Reached(i64),
+    /// Answered by `Progress`.
+    Above(i64),
 }
 
 /// A threshold, or a monotone combination of thresholds.
@@ -91,6 +104,9 @@ pub enum Answer {
     /// The error `NEVER`.
     Never,
     Progress(i64),
+    Scores(Vec<i64>),
+    /// Each member with a lower bound of its score.
+    Reached(Vec<(String, i64)>),
     Filled(Vec<u32>),
     Final(FinalValue),
     /// The error `CONFLICT`.

@@ -6,6 +6,7 @@ use hashbrown::{HashMap, HashSet};
 
 use super::bound::{Bound, Contribution, dominates};
 use super::final_value::{find_position, is_bottom};
+use super::standings::has_ranked_scores;
 use crate::claim::{Claim, KeyClaim, Position, get_progress_cap};
 use crate::history::{FinalValue, Operation, Threshold};
 use crate::schema::{Keyspace, Type};
@@ -17,6 +18,8 @@ pub(crate) struct KeyBound<'a> {
     root: Bound<'a>,
     /// The values of each filled slot. The set is empty if only `FILLED` revealed the slot.
     slots: BTreeMap<u32, BTreeSet<&'a str>>,
+    /// The highest score that `TOP` or `ABOVE` revealed at each rank.
+    ranked_scores: Vec<i64>,
     has_seal: bool,
     /// The acknowledged feed events, as trigger and group.
     feed_acks: HashSet<(&'a str, &'a str)>,
@@ -36,6 +39,7 @@ impl<'a> KeyBound<'a> {
             keyspace,
             root: Bound::default(),
             slots: BTreeMap::new(),
+            ranked_scores: Vec::new(),
             has_seal: false,
             feed_acks: HashSet::new(),
             is_final: false,
@@ -128,6 +132,9 @@ impl<'a> KeyBound<'a> {
                         .observe_number(score_type, score, arrival_us);
                 }
             }
+            Claim::Standings(standings) => {
+                standings.join_into(self.keyspace, &mut self.root, &mut self.ranked_scores, arrival_us);
+            }
             Claim::LateUpdate => self.is_final = true,
             Claim::Never(_) => {}
             Claim::Undecided(_) | Claim::NotFinal | Claim::Unacknowledged { .. } | Claim::Operand { .. } => {}
@@ -151,6 +158,7 @@ impl<'a> KeyBound<'a> {
                 (0..).zip(values).all(|(index, value)| has_value(index, value))
             }
             Claim::Final(value) => self.inspect_path(source.path, |bound| bound.permits_value(value_type, value)),
+            Claim::Standings(standings) => standings.is_permitted_by(self.keyspace, &self.root),
             Claim::Conflict => self.has_disputed_slot(),
             Claim::Conflicts(slots) => {
                 slots.iter().all(|(index, values)| values.iter().all(|value| has_value(*index, value)))
@@ -186,8 +194,12 @@ impl<'a> KeyBound<'a> {
             Claim::Final(FinalValue::List(values)) if matches!(value_type, Type::Slots(_)) => {
                 !self.is_conflict_outcome && (0..).zip(values.chunks(1)).all(|(index, value)| has_only(index, value))
             }
-            Claim::Final(value) => self.inspect_path(source.path, |bound| bound.is_included_in(value_type, value)),
+            Claim::Final(value) => {
+                self.inspect_path(path, |bound| bound.is_included_in(value_type, value))
+                    && (!path.is_empty() || has_ranked_scores(value, &self.ranked_scores))
+            }
             Claim::Sealed | Claim::Conflicts([]) => !self.is_conflict_outcome && !self.has_disputed_slot(),
+            Claim::Standings(standings) => standings.reflects_bound(self.keyspace, &self.root, &self.ranked_scores),
             Claim::Conflict => !self.is_sealed_outcome,
             Claim::Conflicts(slots) => {
                 let is_accounted_for = |(&index, values): (&u32, &BTreeSet<_>)| match slots

@@ -27,6 +27,8 @@ sealable = true
 [keyspaces.board]
 type = "map(max)"
 sealable = true
+progress_cap = 100
+progress_top = 2
 
 [keyspaces.arenas]
 type = "map(counter)"

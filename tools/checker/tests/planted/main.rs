@@ -7,4 +7,5 @@ mod feeds;
 mod files;
 mod outcomes;
 mod sessions;
+mod standings;
 mod thresholds;

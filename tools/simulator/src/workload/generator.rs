@@ -1,9 +1,9 @@
 //! Draws updates that collide on few keys, and queries whose answers depend on those updates.
 
-use latchdb_checker::history::{Condition, Dot, Operation, Request, Threshold};
+use latchdb_checker::history::{Condition, Dot, Operation, Request, StandingsQuery, Threshold};
 
 use super::dots::draw_dot;
-use super::keyspaces::{ANY_MEMBER, Keyspace, Leaf};
+use super::keyspaces::{ANY_MEMBER, Keyspace, Leaf, STANDINGS_CAP, STANDINGS_TOP};
 use crate::random::Random;
 
 const MEMBERS: [&str; 4] = ["ada", "bo", "cy", "di"];
@@ -148,6 +148,15 @@ impl Generator {
                 Some(condition) => Request::Condition(condition),
                 None => item.derive_query(),
             },
+            (choice @ 6..=8, &Operation::Max(value)) if item.keyspace.has_standings => {
+                let score = value.min(STANDINGS_CAP);
+                let queries = [
+                    StandingsQuery::Top(STANDINGS_TOP),
+                    StandingsQuery::Reached(score),
+                    StandingsQuery::Above(score / 2),
+                ];
+                Request::Standings { key, query: queries[choice as usize % queries.len()] }
+            }
             _ => item.derive_query(),
         })
     }

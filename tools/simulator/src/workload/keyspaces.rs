@@ -15,6 +15,10 @@ pub enum Leaf {
 /// In a path of `Keyspace::leaves`, stands for any member of a map.
 pub const ANY_MEMBER: &str = "*";
 
+/// The scores of a long schedule exceed it.
+pub const STANDINGS_CAP: i64 = 200;
+pub const STANDINGS_TOP: u32 = 2;
+
 /// The consumer group of every trigger.
 pub const FEED_GROUP: &str = "payer";
 /// The group that an operator adds to the triggers of a keyspace.
@@ -30,6 +34,8 @@ pub struct Keyspace {
     pub has_home_region: bool,
     /// Whether the definition has a `progress_cap` that no value reaches, so that `PROGRESS` reads exact values.
     pub has_progress_cap: bool,
+    /// Whether the definition has `STANDINGS_CAP` and `STANDINGS_TOP`.
+    pub has_standings: bool,
     /// Names and conditions.
     pub triggers: &'static [(&'static str, &'static str)],
 }
@@ -46,6 +52,7 @@ const fn define_keyspace(
         is_sealable: false,
         has_home_region: false,
         has_progress_cap: false,
+        has_standings: false,
         triggers: &[],
     }
 }
@@ -108,7 +115,14 @@ pub const KEYSPACES: &[(&Keyspace, u32)] = &[
         },
         2,
     ),
-    (&Keyspace { is_sealable: true, ..define_keyspace("board", "map(max)", &[(&[ANY_MEMBER], Leaf::Max)]) }, 1),
+    (
+        &Keyspace {
+            is_sealable: true,
+            has_standings: true,
+            ..define_keyspace("board", "map(max)", &[(&[ANY_MEMBER], Leaf::Max)])
+        },
+        1,
+    ),
     (&Keyspace { is_sealable: true, ..define_keyspace("podium", "top(2)", &[(&[], Leaf::Top)]) }, 1),
     (
         &Keyspace {
@@ -152,6 +166,9 @@ impl Keyspace {
         }
         if self.has_progress_cap {
             text += "progress_cap = 1000000000\n";
+        }
+        if self.has_standings {
+            text += &format!("progress_cap = {STANDINGS_CAP}\nprogress_top = {STANDINGS_TOP}\n");
         }
         for (name, condition) in self.triggers {
             text += &format!("triggers.{name} = {{ {condition}, groups = [\"{FEED_GROUP}\"] }}\n");

@@ -3,7 +3,7 @@
 use latchdb_checker::history;
 use latchdb_command::{
     Answer, CommandError, Condition, Dot, FinalValue, Operation, PackedQueries, PackedUpdates, Path, Query,
-    QueryPacker, Threshold, Update, UpdatePacker, WriterId,
+    QueryPacker, StandingsQuery, Threshold, Update, UpdatePacker, WriterId,
 };
 
 use super::generator::UpdateItem;
@@ -74,6 +74,9 @@ fn convert_request<'a>(request: &'a history::Request, cursor: &'a [u8], buffers:
         history::Request::Progress { key, path } => {
             Query::Progress { key: key.as_bytes(), path: pack_path(path, buffers) }
         }
+        history::Request::Standings { key, query } => {
+            Query::Standings { key: key.as_bytes(), query: convert_standings_query(*query) }
+        }
         history::Request::Filled { key } => Query::Filled { key: key.as_bytes() },
         history::Request::Final { key, path } => {
             Query::Final { key: key.as_bytes(), path: pack_path(path, buffers), cursor: None, count: None }
@@ -85,6 +88,14 @@ fn convert_request<'a>(request: &'a history::Request, cursor: &'a [u8], buffers:
         &history::Request::Feed { ref trigger, ref group, shard_index, shard_count, .. } => {
             Query::Feed { trigger, group, shard_index, shard_count, cursor, count: FEED_PAGE_EVENT_COUNT }
         }
+    }
+}
+
+fn convert_standings_query(query: history::StandingsQuery) -> StandingsQuery<'static> {
+    match query {
+        history::StandingsQuery::Top(count) => StandingsQuery::Top { count },
+        history::StandingsQuery::Reached(score) => StandingsQuery::Reached { score, cursor: None, count: None },
+        history::StandingsQuery::Above(score) => StandingsQuery::Above { score },
     }
 }
 
@@ -119,6 +130,10 @@ pub fn convert_answer(result: &Result<Answer, CommandError>) -> history::Answer 
         Ok(Answer::Pending) => history::Answer::Pending,
         Ok(Answer::Yes) => history::Answer::Yes,
         Ok(Answer::Progress(value)) => history::Answer::Progress(*value),
+        Ok(Answer::Scores(scores)) => history::Answer::Scores(scores.clone()),
+        Ok(Answer::Reached { members, .. }) => {
+            history::Answer::Reached(members.iter().map(|(member, score)| (decode_text(member), *score)).collect())
+        }
         Ok(Answer::Filled(indexes)) => history::Answer::Filled(indexes.clone()),
         Ok(Answer::Final(value)) => history::Answer::Final(convert_final_value(value)),
         Ok(Answer::FinalPage { .. }) => unreachable!("every generated value fits one page"),

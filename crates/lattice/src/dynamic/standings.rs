@@ -1,0 +1,151 @@
+//! Monotone queries on the scores of a map of `max`, `counter` or `tally`, in time independent of its size.
+
+use std::borrow::Cow;
+use std::ops::ControlFlow;
+
+use crate::Value;
+use crate::score_index::ScoreIndex;
+
+/// A map up to this size keeps no index: each query builds one.
+const UNINDEXED_MEMBER_COUNT: usize = 64;
+/// The number of members that one call of [`Value::backfill_standings`] indexes.
+const STEP_MEMBER_COUNT: usize = 128;
+
+/// The scores of a map, each clamped to a cap. Every answer only grows with the map.
+#[derive(Debug)]
+pub struct Standings<'a> {
+    index: Cow<'a, ScoreIndex>,
+    cap: i64,
+}
+
+impl Value {
+    /// Returns the standings of a map, or of bottom, with its `top_count` highest scores. A large map gives `None` until
+    /// [`update_standings`](Value::update_standings) or [`backfill_standings`](Value::backfill_standings) has indexed it.
+    /// From then on, every change updates the index. All calls for one value must use the same `top_count`.
+    pub fn get_standings(&self, top_count: u32, cap: i64) -> Option<Standings<'_>> {
+        let mut index = match self {
+            Value::Map(map) if map.len() > UNINDEXED_MEMBER_COUNT => {
+                return map.get_score_index().map(|index| Standings { index: Cow::Borrowed(index), cap });
+            }
+            _ => ScoreIndex::new(top_count as usize),
+        };
+        if let Value::Map(map) = self {
+            map.copy_scores(&mut index, map.len());
+        }
+        Some(Standings { index: Cow::Owned(index), cap })
+    }
+
+    /// Indexes a map that a change has made large, in time proportional to that change. Before the change, it had
+    /// `old_member_count` members.
+    #[inline]
+    pub fn update_standings(&mut self, top_count: u32, old_member_count: usize) {
+        if let Value::Map(map) = self
+            && (old_member_count..map.len()).contains(&UNINDEXED_MEMBER_COUNT)
+        {
+            map.index_scores(top_count as usize, map.len());
+        }
+    }
+
+    /// Indexes a bounded number of members. Returns whether more remain.
+    pub fn backfill_standings(&mut self, top_count: u32) -> bool {
+        let Value::Map(map) = self else { return false };
+        map.index_scores(top_count as usize, STEP_MEMBER_COUNT);
+        map.get_score_index().is_none()
+    }
+}
+
+impl Standings<'_> {
+    /// Yields up to `top_count` scores, from the highest.
+    pub fn iter_top_scores(&self) -> impl Iterator<Item = i64> {
+        self.index.get_top_scores().iter().map(|&score| score.min(self.cap))
+    }
+
+    /// Returns the number of members with more than `score`, or `top_count` if that is less.
+    pub fn count_members_above(&self, score: i64) -> usize {
+        self.index.get_top_scores().partition_point(|&other| other.min(self.cap) > score)
+    }
+
+    /// Visits the members from `start` on that have at least `minimum_score`, in byte order, each with its score.
+    pub fn visit_members(
+        &self,
+        minimum_score: i64,
+        start: &[u8],
+        mut visit_member: impl FnMut(&[u8], i64) -> ControlFlow<()>,
+    ) {
+        if minimum_score <= self.cap {
+            self.index.visit_members(minimum_score, start, |member, score| visit_member(member, score.min(self.cap)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Counter, LatticeType, Reader, Releaser, Update};
+
+    const CAP: i64 = 90;
+
+    fn assert_standings(standings: &Standings<'_>, model: &BTreeMap<Vec<u8>, i64>, top_count: u32) {
+        let mut scores = Vec::from_iter(model.values().map(|&score| score.min(CAP)));
+        scores.sort_unstable_by(|left, right| right.cmp(left));
+        scores.truncate(top_count as usize);
+        assert_eq!(Vec::from_iter(standings.iter_top_scores()), scores);
+        for (bound, start) in [(i64::MIN, ""), (0, "5"), (70, "123"), (CAP - 1, ""), (CAP, "77"), (CAP + 1, "")] {
+            assert_eq!(standings.count_members_above(bound), scores.iter().filter(|&&score| score > bound).count());
+            let mut members = Vec::new();
+            standings.visit_members(bound, start.as_bytes(), |member, score| {
+                members.push((member.to_vec(), score));
+                ControlFlow::Continue(())
+            });
+            let clamped = model.range(Vec::from(start)..).map(|(member, &score)| (member.clone(), score.min(CAP)));
+            assert_eq!(members, Vec::from_iter(clamped.filter(|&(_, score)| score >= bound)));
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+
+        #[test]
+        fn matches_model_through_updates_joins_backfill_and_clones(
+            updates in prop::collection::vec((0..1500u32, -20..100i64), 0..2500),
+            top_count in 1..200u32,
+            is_backfilled: bool,
+        ) {
+            let lattice_type: LatticeType = "map(max)".parse().unwrap();
+            let (mut value, mut model, mut clones) = (Value::default(), BTreeMap::new(), Vec::new());
+            for (index, (number, score)) in updates.into_iter().enumerate() {
+                let (member, old_member_count) = (number.to_string().into_bytes(), value.count_members());
+                if index % 3 == 0 {
+                    let (mut delta, mut encoding) = (Value::default(), Vec::new());
+                    delta.apply_update(&lattice_type, [&member[..]], &Update::Max(score)).unwrap();
+                    delta.encode(&mut encoding);
+                    value.join_encoded(&lattice_type, &mut Reader::new(&encoding), Counter::ALL_COLUMNS).unwrap();
+                } else {
+                    value.apply_update(&lattice_type, [&member[..]], &Update::Max(score)).unwrap();
+                }
+                model.entry(member).and_modify(|old: &mut i64| *old = score.max(*old)).or_insert(score);
+                if !is_backfilled {
+                    value.update_standings(top_count, old_member_count);
+                } else if index > 600 && index % 100 == 0 {
+                    value.backfill_standings(top_count);
+                }
+                if index % 500 == 40 {
+                    clones.push((value.clone(), model.clone()));
+                }
+            }
+            for (mut clone, expected) in clones.into_iter().chain([(value, model)]) {
+                while is_backfilled && clone.get_standings(top_count, CAP).is_none() {
+                    clone.backfill_standings(top_count);
+                }
+                assert_standings(&clone.get_standings(top_count, CAP).unwrap(), &expected, top_count);
+                let mut releaser = Releaser::default();
+                releaser.push(clone);
+                while releaser.poll() {}
+            }
+        }
+    }
+}

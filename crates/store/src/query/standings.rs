@@ -1,0 +1,130 @@
+//! `PROGRESS .. TOP`, `REACHED` and `ABOVE`: the standings of a map that may still change.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use latchdb_command::limits::DEFAULT_PAGE_COUNT;
+use latchdb_command::{Answer, CommandError, ErrorCode, StandingsQuery, quote_bytes};
+use latchdb_lattice::Standings;
+
+use super::{ELEMENT_BYTES, Evaluation, MAX_PAGE_BYTES, get_watch};
+use crate::Store;
+use crate::keyspace::{Target, get_cell_index};
+use crate::store::build_key_error;
+
+/// The keyspace index and the name of each key that was queried without an index, because it was large before its
+/// keyspace had a `progress_top`.
+pub type UnindexedKeys = BTreeSet<(u32, Vec<u8>)>;
+
+/// The cursor of the first page, and the next cursor of the last one.
+const END_CURSOR: &str = "0";
+
+/// A cursor is a page's first member, so it is valid at every replica and however the map grows. Like a cursor of
+/// `FINAL`, it is a decimal number: 1, and then three digits for each byte.
+fn format_cursor(member: &[u8]) -> String {
+    std::iter::once("1".to_owned()).chain(member.iter().map(|byte| format!("{byte:03}"))).collect()
+}
+
+fn parse_cursor(cursor: &str) -> Result<Vec<u8>, CommandError> {
+    let parse_byte = |digits| str::from_utf8(digits).ok()?.parse::<u8>().ok();
+    let member = Vec::from_iter(cursor.as_bytes().get(1..).unwrap_or_default().chunks(3).map_while(parse_byte));
+    if cursor == END_CURSOR || cursor == format_cursor(&member) {
+        return Ok(member);
+    }
+    let cursor = quote_bytes(cursor.as_bytes());
+    Err(CommandError::new_malformed(format!("cursor {cursor} is not \"0\" or a next_cursor of REACHED")))
+}
+
+impl Evaluation<'_> {
+    pub(super) fn evaluate_standings(
+        &mut self,
+        key: &[u8],
+        target: Target<'_>,
+        query: StandingsQuery<'_>,
+    ) -> Result<Answer, CommandError> {
+        let keyspaces = &self.store.keyspaces;
+        let keyspace = &keyspaces[target.keyspace_index as usize];
+        let Some((top_count, cap)) = keyspace.definition.progress_top.zip(keyspace.definition.progress_cap) else {
+            let problem = "is in a keyspace without progress_top, which TOP, REACHED and ABOVE require: set it, with \
+                           progress_cap, on a map of max, counter or tally";
+            return Err(keyspaces.reject_unknown_name(build_key_error(ErrorCode::WrongType, key, problem)));
+        };
+        let cell = keyspace.read_key(&target);
+        let mut require_standings = || {
+            cell.value.get_standings(top_count, cap as i64).ok_or_else(|| {
+                self.unindexed_keys.insert((target.keyspace_index, target.key.name.to_vec()));
+                self.add_watch(get_watch(target));
+                build_key_error(ErrorCode::Lagging, key, "has standings that this replica is still indexing")
+            })
+        };
+        match query {
+            StandingsQuery::Top { count } if count > top_count => Err(CommandError::new_malformed(format!(
+                "count {count} is out of range: expected 1 to the keyspace's progress_top, {top_count}"
+            ))),
+            StandingsQuery::Top { count } => {
+                let standings = require_standings()?;
+                self.check_reply_size()?;
+                let scores = Vec::from_iter(standings.iter_top_scores().take(count as usize));
+                self.reply_bytes += size_of_val(scores.as_slice());
+                Ok(Answer::Scores(scores))
+            }
+            StandingsQuery::Above { score } => {
+                Ok(Answer::Progress(require_standings()?.count_members_above(score) as i64))
+            }
+            StandingsQuery::Reached { score, .. } if score > cap as i64 => Err(CommandError::new_malformed(format!(
+                "score {score} is out of range: expected at most the keyspace's progress_cap, {cap}"
+            ))),
+            StandingsQuery::Reached { score, cursor, count } => {
+                let standings = require_standings()?;
+                self.build_reached_page(&standings, score, cursor, count.unwrap_or(DEFAULT_PAGE_COUNT) as usize)
+            }
+        }
+    }
+
+    fn build_reached_page(
+        &mut self,
+        standings: &Standings<'_>,
+        minimum_score: i64,
+        cursor: Option<&str>,
+        count: usize,
+    ) -> Result<Answer, CommandError> {
+        self.check_reply_size()?;
+        let start = parse_cursor(cursor.unwrap_or(END_CURSOR))?;
+        let (mut members, mut page_bytes) = (Vec::new(), 0);
+        let mut next_cursor = cursor.map(|_| Box::from(END_CURSOR));
+        standings.visit_members(minimum_score, &start, |member, score| {
+            if members.len() == count || page_bytes >= MAX_PAGE_BYTES {
+                next_cursor = Some(format_cursor(member).into());
+                return ControlFlow::Break(());
+            }
+            page_bytes += member.len() + ELEMENT_BYTES;
+            members.push((member.to_vec(), score));
+            ControlFlow::Continue(())
+        });
+        self.reply_bytes += page_bytes + next_cursor.as_deref().map_or(0, str::len);
+        Ok(Answer::Reached { members, next_cursor })
+    }
+}
+
+impl Store {
+    /// Indexes some members of a key that a query waits for. Returns whether there was such a key.
+    pub(crate) fn backfill_standings(&mut self) -> bool {
+        let Some((keyspace_index, name)) = self.unindexed_keys.first() else { return false };
+        let target = self.keyspaces.locate_name(*keyspace_index, name);
+        let keyspace = &mut self.keyspaces[*keyspace_index as usize];
+        if let Some(cell_index) = keyspace.find_entry(&target).map(|(_, entry)| get_cell_index(entry))
+            && let Some(top_count) = keyspace.definition.progress_top
+        {
+            let value = &mut keyspace.cells[cell_index].value;
+            let old_heap_bytes = value.get_heap_size();
+            let has_more = value.backfill_standings(top_count);
+            keyspace.heap_bytes = keyspace.heap_bytes + value.get_heap_size() - old_heap_bytes;
+            if has_more {
+                return true;
+            }
+        }
+        self.observers.watches.trigger_watch(get_watch(target));
+        self.unindexed_keys.pop_first();
+        true
+    }
+}
