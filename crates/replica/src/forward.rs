@@ -30,6 +30,8 @@ struct SentPart {
     part: Part,
     target: ReplicaId,
     incarnation: Option<u64>,
+    /// The number of removed members when the part was sent.
+    removed_count: usize,
 }
 
 pub(crate) struct Forwarder {
@@ -113,7 +115,8 @@ impl Forwarder {
                 updates,
             },
         );
-        self.sent.insert(self.last_id, SentPart { part, target, incarnation });
+        let removed_count = state.get_membership().get_removed_count();
+        self.sent.insert(self.last_id, SentPart { part, target, incarnation, removed_count });
     }
 
     /// Returns whether a forwarded request is new. Of two copies, one could be refused and the other take effect.
@@ -140,14 +143,19 @@ impl Forwarder {
         let table = state.get_table();
         for answered in self.answered.extract_if(.., |answered| table.dominates(&answered.frontier)).collect::<Vec<_>>()
         {
-            open.resolve_part(state, outbox, &answered.sent.part, answered.failures);
+            // One of the two copies that the target has confirmed may be on a disk that was since declared destroyed.
+            if answered.sent.removed_count == state.get_membership().get_removed_count() {
+                open.resolve_part(state, outbox, &answered.sent.part, answered.failures);
+            } else {
+                open.fail_part(state, outbox, &answered.sent.part, &NOT_CONFIRMED);
+            }
         }
     }
 
     pub fn expire_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
         let (now, replicator) = (state.get_time(), state.get_replicator());
         // The sooner a client retries after the failure of an origin, the sooner it reaches another.
-        let has_failed = |&SentPart { ref part, target, incarnation }: &SentPart| {
+        let has_failed = |&SentPart { ref part, target, incarnation, .. }: &SentPart| {
             now >= part.received_at + REQUEST_TIMEOUT
                 || state.is_local(target)
                     && (replicator.is_reachable(target) == Some(false)

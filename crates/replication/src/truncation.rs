@@ -65,10 +65,7 @@ impl Truncator {
         self.round_ends_at = view.now + view.get_round_interval();
         let is_urgent = is_log_filling(view, held);
         if is_urgent
-            || held.has_truncatable_records(
-                &view.table,
-                &view.table.expand_frontier(&view.select_local_streams(checkpoint), held.list_streams()),
-            )
+            || held.has_truncatable_records(&view.table, &view.table.expand_frontier(checkpoint, held.list_streams()))
         {
             outbox.multicast_message(members, Message::QueryCheckpoint { round: self.round, is_urgent });
         }

@@ -1,6 +1,6 @@
 //! What this replica knows about the cluster. The parts of the protocol read it, and only the `Replicator` changes it.
 
-use latchdb_command::{Frontier, RegionId, ReplicaId, Timestamp};
+use latchdb_command::{RegionId, ReplicaId, Timestamp};
 use latchdb_stream::{Holder, Membership, Scope, StreamTable};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -52,11 +52,6 @@ impl ClusterView {
     /// Returns the other members of this replica's region.
     pub fn list_local_peers(&self) -> impl Iterator<Item = ReplicaId> {
         self.membership.get_region_members(self.region).iter().copied().filter(|&peer| peer != self.replica)
-    }
-
-    /// Returns the positions of `frontier` in the streams of this region.
-    pub fn select_local_streams(&self, frontier: &Frontier) -> Frontier {
-        frontier.get_positions().iter().copied().filter(|(stream, _)| self.is_local(stream.get_origin())).collect()
     }
 
     /// Returns the status of `replica` if messages flow both ways.

@@ -9,10 +9,13 @@
 //! 3. Wait until a majority has checkpointed that join, then truncate to the frontier of step 1.
 //!
 //! The majority of whichever truncation passed step 1 last therefore dominates them all.
+//!
+//! A forced close and the copies for a destroyed region leave records of other regions. They take the same steps, over
+//! the checkpoints of the holder's own region.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use latchdb_command::{Frontier, ReplicaId};
+use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 
 use crate::holder::HeldStreams;
 use crate::membership::Membership;
@@ -37,7 +40,7 @@ pub struct CheckpointRound<'a> {
     pub replica: ReplicaId,
     pub membership: &'a Membership,
     pub table: &'a StreamTable,
-    /// The frontiers of synced checkpoints, over the streams of the region.
+    /// The frontiers of synced checkpoints.
     pub reports: &'a BTreeMap<ReplicaId, Frontier>,
     /// Whether to truncate what a quorum has checkpointed, even if another reporter has not.
     pub is_urgent: bool,
@@ -49,6 +52,25 @@ impl CheckpointRound<'_> {
         is_included(self.replica)
             && self.membership.spans_failure_groups(self.replica, &is_included)
             && self.membership.is_majority(self.membership.get_region(self.replica), is_included)
+    }
+
+    /// Survivors in different regions may have different batches of a destroyed region, which only replay can merge. So
+    /// its records stay until `own_checkpoint` has all of its streams, closed.
+    fn may_truncate_region(&self, region: RegionId, own_checkpoint: &Frontier) -> bool {
+        let mut streams = self.table.list_active_streams().filter(|state| state.region == region);
+        !self.membership.get_region_members(region).is_empty()
+            || streams.all(|state| {
+                state.close.is_some() && own_checkpoint.get_sequence(state.descriptor.stream) == state.sequence
+            })
+    }
+
+    /// Returns the join of the reports, over the regions in which `truncated` has streams.
+    fn join_reports(&self, truncated: &Frontier) -> Frontier {
+        let states = truncated.list_streams().filter_map(|stream| self.table.get_stream(stream));
+        let mut regions: RegionSet = states.map(|state| state.region).collect();
+        regions.insert(self.membership.get_region(self.replica));
+        let positions = self.reports.values().flat_map(Frontier::get_positions).copied();
+        positions.filter(|&(stream, _)| regions.contains(self.membership.get_stream_region(stream))).collect()
     }
 
     /// Returns, over the held streams, what every reporter has checkpointed. A replica that is slightly behind can then
@@ -64,7 +86,10 @@ impl CheckpointRound<'_> {
                 (1..included.len()).find(|&size| self.is_quorum(|member| included[..size].contains(&member)));
             included.truncate(quorum_size.unwrap_or(included.len()));
         }
-        let positions = held.list_streams().map(|stream| {
+        let streams = held.list_streams().filter(|&stream| {
+            self.may_truncate_region(self.membership.get_stream_region(stream), &self.reports[&self.replica])
+        });
+        let positions = streams.map(|stream| {
             let position = included.iter().map(|member| expanded[member].get_sequence(stream)).min().unwrap_or(0);
             let is_close_covered = self.table.get_close(stream).is_some_and(|close| close.length < position);
             (stream, if is_close_covered { u64::MAX } else { position })
@@ -107,10 +132,9 @@ impl Truncation {
         if let Some(pending) = &mut self.pending {
             // What only an absent replica has applied may never reach a majority, so step 2 is then repeated.
             pending.required.take_if(|(_, sources)| sources.iter().any(|source| !reports.contains_key(source)));
-            let (required, _) = pending.required.get_or_insert_with(|| {
-                let joined = reports.values().flat_map(Frontier::get_positions).copied().collect();
-                (joined, reports.keys().copied().collect())
-            });
+            let (required, _) = pending
+                .required
+                .get_or_insert_with(|| (round.join_reports(&pending.frontier), reports.keys().copied().collect()));
             if !round.is_quorum(|member| expanded.get(&member).is_some_and(|frontier| frontier.dominates(required))) {
                 return None;
             }

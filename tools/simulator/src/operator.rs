@@ -199,7 +199,10 @@ impl Operator {
     }
 
     pub fn handle_timer(&mut self, cluster: &mut Cluster, task: Task) {
-        if self.is_running {
+        // A removal round repeats its own requests. A retry in a later round would remove a node that the round kept.
+        let is_removal =
+            matches!(task.request, AdminRequest::RemoveReplica { .. } | AdminRequest::DeclareDestroyed { .. });
+        if self.is_running && !is_removal {
             self.send_task(cluster, task);
         }
     }

@@ -92,7 +92,7 @@ impl Replicator {
                     if is_urgent {
                         self.disk.request_checkpoint(view);
                     }
-                    let frontier = view.select_local_streams(self.disk.get_checkpoint());
+                    let frontier = self.disk.get_checkpoint().clone();
                     outbox.send_message(source, Message::ReportCheckpoint { round, frontier });
                 }
             }

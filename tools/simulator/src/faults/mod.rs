@@ -98,6 +98,8 @@ impl FaultInjector {
                 self.run_action(cluster, action)?;
             }
         }
+        // A forced shutdown has scheduled a start, which must not outlive this phase or this cluster.
+        self.actions.clear();
         Vec::from_iter(cluster.list_nodes()).into_iter().for_each(|node| cluster.resume_process(node));
         self.start_stopped_nodes(cluster)
     }

@@ -1,10 +1,12 @@
 //! Removals of replicas that are unreachable, but still run.
 
 use latchdb_command::admin::AdminRequest;
+use latchdb_command::{ErrorCode, ResponseBody};
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes, wipe_disk, write_scores};
+use crate::cluster::list_links;
 use crate::time::SECOND;
 
 const MAJORITY: [usize; 4] = [1, 2, 3, 5];
@@ -138,5 +140,39 @@ fn witness_that_was_cut_off_between_the_checks_of_a_removal_is_not_removed() {
         stop_nodes(script, &[4]);
         script.wait_until(|script| script.run_admin_request(3, second.clone()).is_ok());
         script.wait_for_keys();
+    });
+}
+
+#[test]
+fn learner_does_not_pass_on_a_confirmation_from_before_a_declared_destruction() {
+    run_scripts(&[9], &Settings::default(), |script| {
+        let learner = 8;
+        script.destroy_node(0);
+        script.run_for(5 * SECOND);
+        assert!(!script.get_status(learner).is_origin);
+
+        // The origin's confirmation is delayed until the learner has removed node 0.
+        let stall_end = script.cluster.get_time() + SECOND / 10;
+        script.cluster.network.stall_links(&list_links(&[1, 2, 3, 4, 5, 6, 7], &[learner]), stall_end);
+        let update = script.submit_scores(learner, 1);
+        script.run_for(SECOND / 20);
+        script.cluster.submit_admin_request(learner, AdminRequest::DeclareDestroyed { names: vec!["n0".to_owned()] });
+        let ResponseBody::Updates { failures } = script.wait_for_response(update).body else { panic!() };
+        assert_eq!(failures[0].1.code, ErrorCode::Unknown);
+    });
+}
+
+#[test]
+fn survivors_truncate_the_records_of_a_destroyed_region() {
+    run_scripts(&[3, 3], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
+        script.cluster.suspend_region_checks(1, true);
+        (3..6).for_each(|node| script.destroy_node(node));
+        let declaration = AdminRequest::DeclareDestroyed { names: (3..6).map(|node| format!("n{node}")).collect() };
+        script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+        script.time_seal(0);
+        script.wait_until(|script| {
+            let held = script.cluster.get_replica(0).unwrap().get_replicator().get_held_streams();
+            held.list_streams().all(|stream| stream.get_origin().0 < 3)
+        });
     });
 }
