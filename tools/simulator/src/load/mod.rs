@@ -20,7 +20,15 @@ use crate::scenario::define_members;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::violation::{Violation, ensure};
 
-const SCHEMA: &str = "[keyspaces.best]\ntype = \"max\"\n[keyspaces.rounds]\ntype = \"slots(1)\"\n";
+/// The updates of `best` are in the bulk sections of batches, and the others in the urgent ones.
+const SCHEMA: &str = r#"
+keyspaces.best.type = "max"
+keyspaces.wins.type = "max"
+keyspaces.wins.triggers.first_win = { at_least = 1, groups = ["payer"] }
+keyspaces.rounds.type = "slots(1)"
+"#;
+/// The share of the bytes of the `peak` workload that is urgent.
+const URGENT_PERCENT: u64 = 8;
 /// Those of `latchdb bench --round-trip-ms peak`.
 const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
     [1, 65, 85, 160, 115],
@@ -42,6 +50,7 @@ enum Measurement {
     Acknowledgement { update_count: u64 },
     Threshold,
     Seal,
+    BulkThreshold,
 }
 
 struct LoadRun<'a> {
@@ -65,7 +74,8 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
     let generate_key = |number| {
         let padding =
             (0..(options.update_weight - 1) * UPDATE_BYTES).map(|_| char::from(random.draw_range(48..=122) as u8));
-        format!("best:{number}{}", String::from_iter(padding))
+        let keyspace = if number % 100 < URGENT_PERCENT { "wins" } else { "best" };
+        format!("{keyspace}:{number}{}", String::from_iter(padding))
     };
     let keys = (0..options.key_count).map(generate_key).collect();
     let mut run = LoadRun {
@@ -188,23 +198,27 @@ impl LoadRun<'_> {
         self.pending_fills.insert(id, key);
     }
 
-    /// Raises one key past a threshold and closes another, and waits for both answers in every region.
+    /// Raises two keys past a threshold and closes a third, and waits for the answers in every region.
     fn submit_probe(&mut self, name: &str, second: Option<usize>) {
         let (now, origin) = (self.cluster.get_time(), self.random.choose_item(&self.nodes));
-        let (threshold_key, seal_key) = ([format!("best:{name}")], format!("rounds:{name}"));
-        self.submit_updates(origin, &threshold_key, Operation::Max(1));
+        let (threshold_keys, seal_key) = ([format!("wins:{name}"), format!("best:{name}")], format!("rounds:{name}"));
+        self.submit_updates(origin, &threshold_keys, Operation::Max(1));
         self.submit_fill(origin, seal_key.clone());
-        let (key, path) = (threshold_key[0].as_bytes(), Path::ROOT);
-        let threshold = Query::Condition(Condition::Threshold { key, path, threshold: Threshold::AtLeast(1) });
+        let path = Path::ROOT;
+        let [threshold, bulk_threshold] = threshold_keys.each_ref().map(|key| {
+            Query::Condition(Condition::Threshold { key: key.as_bytes(), path, threshold: Threshold::AtLeast(1) })
+        });
         let seal = Query::Final { key: seal_key.as_bytes(), path, cursor: None, count: None };
         let Some(second) = second else { return };
         for _ in 0..OBSERVER_COUNT_PER_REGION * self.cluster.get_region_count() {
             let observer = self.random.choose_item(&self.nodes);
             let delay =
                 self.cluster.network.get_delay(self.cluster.get_region(origin), self.cluster.get_region(observer));
-            for (query, measurement) in
-                [(&threshold, (Measurement::Threshold, now + delay)), (&seal, (Measurement::Seal, now))]
-            {
+            for (query, measurement) in [
+                (&threshold, (Measurement::Threshold, now + delay)),
+                (&seal, (Measurement::Seal, now)),
+                (&bulk_threshold, (Measurement::BulkThreshold, now + delay)),
+            ] {
                 let mut packer = QueryPacker::default();
                 packer.push(query).expect("the query is valid");
                 let wait_ms = (ANSWER_TIMEOUT / MILLISECOND) as u32;
@@ -230,6 +244,7 @@ impl LoadRun<'_> {
                     }
                     Measurement::Threshold => &mut outcomes.threshold_excesses,
                     Measurement::Seal => &mut outcomes.seal_latencies,
+                    Measurement::BulkThreshold => &mut outcomes.bulk_threshold_excesses,
                 };
                 latencies.push(if is_success(&reply) {
                     self.cluster.get_time().saturating_sub(started_at)

@@ -37,11 +37,13 @@ pub struct Outcomes {
     /// The time to a threshold answer, minus the one-way delay of its update.
     pub threshold_excesses: Vec<Micros>,
     pub seal_latencies: Vec<Micros>,
+    /// Like `threshold_excesses`, in a keyspace without a trigger.
+    pub bulk_threshold_excesses: Vec<Micros>,
 }
 
 impl Outcomes {
-    fn list_latencies(&self) -> [&[Micros]; 3] {
-        [&self.acknowledgement_latencies, &self.threshold_excesses, &self.seal_latencies]
+    fn list_latencies(&self) -> [&[Micros]; 4] {
+        [&self.acknowledgement_latencies, &self.threshold_excesses, &self.seal_latencies, &self.bulk_threshold_excesses]
     }
 }
 
@@ -63,16 +65,22 @@ fn format_quantile(latencies: &[Micros], per_mille: usize) -> String {
 
 impl fmt::Display for LoadReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "second  refused updates  p99 ms: acknowledgement  threshold excess  seal")?;
+        writeln!(
+            formatter,
+            "second  refused updates  p99 ms: acknowledgement  threshold excess  seal  bulk threshold excess"
+        )?;
         for (second, outcomes) in self.outcomes_by_second.iter().enumerate() {
-            let [acknowledgement, threshold, seal] =
+            let [acknowledgement, threshold, seal, bulk] =
                 outcomes.list_latencies().map(|latencies| format_quantile(latencies, 990));
             let refused_count = outcomes.refused_update_count;
-            writeln!(formatter, "{second:>6} {refused_count:>16} {acknowledgement:>24} {threshold:>17} {seal:>5}")?;
+            write!(formatter, "{second:>6} {refused_count:>16} ")?;
+            writeln!(formatter, "{acknowledgement:>24} {threshold:>17} {seal:>5} {bulk:>22}")?;
         }
         let refused_count: u64 = self.outcomes_by_second.iter().map(|outcomes| outcomes.refused_update_count).sum();
         writeln!(formatter, "{refused_count} updates were refused; ms at p50 / p99 / p99.9 / maximum:")?;
-        for (index, name) in ["acknowledgement", "threshold excess", "seal"].into_iter().enumerate() {
+        for (index, name) in
+            ["acknowledgement", "threshold excess", "seal", "bulk threshold excess"].into_iter().enumerate()
+        {
             let latencies = Vec::from_iter(
                 self.outcomes_by_second.iter().flat_map(|outcomes| outcomes.list_latencies()[index]).copied(),
             );
