@@ -32,11 +32,13 @@ mod short_slice;
 mod store;
 mod table;
 mod table_id;
+mod urgency;
 mod watch;
 mod writers;
 
 pub use codec::DecodeError;
 pub use codec::payload::{PayloadBuilder, UpdateBatch};
+pub use codec::sections::Sections;
 pub use export::StoredKey;
 pub use feed::Shard;
 pub use key_move::MoveCursor;

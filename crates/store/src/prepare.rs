@@ -241,7 +241,7 @@ impl Preparation<'_> {
             self.acknowledge_baseline(update, &lattice_update, keyspace, target, false);
         }
         self.store.put_marks(keyspace.index, target.key.name, self.builder);
-        self.builder.put_record(keyspace.index, target.key.name, update.path, &Change::Update(lattice_update), dot);
+        self.builder.put_update(keyspace, target.key.name, update.path, lattice_update, dot);
         if dot.is_some() {
             self.dots.consume_dot();
         }
@@ -333,7 +333,7 @@ impl Preparation<'_> {
         }
         let is_growth_refused = match context.memory_pressure {
             MemoryPressure::Normal => false,
-            MemoryPressure::High => !keyspace.definition.is_sealable && keyspace.triggers.is_empty(),
+            MemoryPressure::High => !keyspace.is_urgent(),
             MemoryPressure::Exhausted => true,
         };
         if is_growth_refused && !context.is_privileged && is_allocating(update, keyspace.get_type(), cell) {

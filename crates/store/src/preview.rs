@@ -6,14 +6,15 @@ use crate::Store;
 use crate::codec::DecodeError;
 use crate::codec::name::NameDecoder;
 use crate::codec::payload::{RecordHead, UpdateBatch};
+use crate::codec::sections::iter_sections;
 
 impl Store {
     /// Copies the keys that `batches` name into `preview`, an empty store with this schema, and applies `batches` there.
     /// The join of both stores is this store after `batches`. Returns the number of keys that `batches` create.
     pub fn preview_batches(&self, batches: &[UpdateBatch<'_>], preview: &mut Store) -> Result<u64, DecodeError> {
         preview.writers = self.writers.create_preview();
-        for batch in batches {
-            self.copy_named_keys(batch, preview).ok_or_else(|| DecodeError::new("batch payload is corrupt"))?;
+        for section in iter_sections(batches) {
+            self.copy_named_keys(&section, preview).ok_or_else(|| DecodeError::new("batch payload is corrupt"))?;
         }
         let copied_key_count = preview.get_key_count();
         preview.join_batches(batches)?;

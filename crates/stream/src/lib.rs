@@ -55,7 +55,7 @@ pub use origin::{BatchContent, OwnStream};
 pub use proposal::{Proposal, ProposalStep, Quorum};
 pub use record::{DiskReport, LoggedEntries, Record};
 pub use stream_map::StreamMap;
-pub use table::{BatchOutcome, BlockingStream, StreamState, StreamTable, are_valid_streams};
+pub use table::{BatchOutcome, BlockingStream, StreamState, StreamTable, are_valid_streams, get_urgent_alias};
 pub use table_scan::TableScan;
 pub use truncation::{CheckpointRound, Truncation, may_report_checkpoint};
 pub use validation::are_in_range;

@@ -147,6 +147,11 @@ fn get_close_alias(stream: StreamId) -> StreamId {
     StreamId(stream.0 ^ (1 << 35))
 }
 
+/// Returns the ID under which a session token covers only the urgent sections of `stream`, and conversely.
+pub fn get_urgent_alias(stream: StreamId) -> StreamId {
+    StreamId(stream.0 ^ (1 << 34))
+}
+
 /// Random bits of the first stream of a region. It is `UNKNOWN_HISTORY` until the `Close` that names it is applied.
 type HistoryId = [u8; 4];
 const UNKNOWN_HISTORY: HistoryId = [0; 4];
@@ -210,17 +215,22 @@ impl StreamTable {
         self.indexes.get(&stream).map(|&index| &self.streams[index])
     }
 
-    /// The alias of a lossy `Close` is at 1 once that `Close` is applied.
+    /// Returns the stream whose ID or urgent alias is `id`.
+    pub fn resolve_stream(&self, id: StreamId) -> Option<&StreamState> {
+        self.get_stream(id).or_else(|| self.get_stream(get_urgent_alias(id)))
+    }
+
+    /// An urgent alias has the sequence of its stream. The alias of a lossy `Close` is at 1 once that is applied.
     pub fn get_sequence(&self, stream: StreamId) -> u64 {
-        match self.get_stream(stream) {
+        match self.resolve_stream(stream) {
             Some(state) => state.sequence,
             None => self.get_close(get_close_alias(stream)).is_some_and(|close| close.loss.is_some()).into(),
         }
     }
 
-    /// Whether a new stream may have the ID `stream`: it is not that of a known stream, or its alias.
+    /// Whether a new stream may have the ID `stream`: it is not that of a known stream, or an alias of one.
     pub fn is_unused_id(&self, stream: StreamId) -> bool {
-        [stream, get_close_alias(stream)].iter().all(|id| !self.indexes.contains_key(id))
+        [stream, get_close_alias(stream)].iter().all(|&id| self.resolve_stream(id).is_none())
     }
 
     pub fn list_lossy_closes(&self) -> impl Iterator<Item = &Close> {
@@ -230,7 +240,10 @@ impl StreamTable {
     /// Whether `sequence`, from a session frontier, is that of a batch which a lossy `Close` has given up.
     pub fn is_lost_position(&self, stream: StreamId, sequence: u64) -> bool {
         !self.lossy_indexes.is_empty()
-            && self.get_close(stream).is_some_and(|close| close.loss.is_some() && sequence > close.length)
+            && self
+                .resolve_stream(stream)
+                .and_then(|state| state.close)
+                .is_some_and(|close| close.loss.is_some() && sequence > close.length)
     }
 
     pub fn get_close(&self, stream: StreamId) -> Option<Close> {

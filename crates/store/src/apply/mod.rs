@@ -16,6 +16,7 @@ pub use self::decode::Scratch;
 use self::decode::{CellRecord, CellRecords};
 use crate::codec::DecodeError;
 use crate::codec::payload::{Change, UpdateBatch};
+use crate::codec::sections::iter_sections;
 use crate::keyspace::{Access, Layout, Target};
 use crate::table::PrefetchQueue;
 use crate::writers::compute_fingerprint;
@@ -42,14 +43,15 @@ fn get_access<'a>(record: &CellRecord<'a>) -> Access<'a> {
 
 impl Store {
     /// Joins `batches` into the state, prefetching across all of them. Updates to retired keyspaces are skipped.
-    /// Increments are not idempotent, so each batch must be applied once.
+    /// Increments are not idempotent, so each batch must be applied once, as a whole or section by section.
     ///
     /// A committed update is joined even if its key is closed here: its origin accepted it before learning of that.
     pub fn join_batches(&mut self, batches: &[UpdateBatch<'_>]) -> Result<(), DecodeError> {
-        if batches.iter().all(|batch| batch.payload.is_empty()) {
+        let sections = Vec::from_iter(iter_sections(batches));
+        if sections.is_empty() {
             return Ok(());
         }
-        self.run_with_scratch(|store, scratch| store.join_in_groups(batches, scratch))
+        self.run_with_scratch(|store, scratch| store.join_in_groups(&sections, scratch))
     }
 
     /// An error discards the buffers, because records may be left in them.

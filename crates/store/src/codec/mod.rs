@@ -3,6 +3,7 @@
 pub mod chunk;
 pub mod name;
 pub mod payload;
+pub mod sections;
 
 /// A payload or chunk that is corrupt, or that does not match the schema. Part of it may have been joined.
 #[derive(Debug, thiserror::Error)]

@@ -1,14 +1,18 @@
-//! The format of a batch payload: a sequence of records, one per update.
+//! The format of each section of a batch payload: a sequence of records, one per update.
 //!
 //! A record is a header byte (kind, path flag and keyspace index), a front-coded name, the path if any, and the fields
 //! of its kind. A record can be skipped without the schema. The log and the transport add the version and a checksum.
+
+use std::collections::BTreeSet;
 
 use latchdb_command::{Dot, Path, RegionId, StreamId, Timestamp, WriterId};
 use latchdb_encoding::{Reader, put_bytes, put_fixed, put_signed, put_varint};
 use latchdb_lattice::Update;
 
 use super::name::{NameDecoder, NameEncoder, NameSpan};
-use crate::writers::UnappliedDots;
+use super::sections::encode_sections;
+use crate::keyspace::Keyspace;
+use crate::writers::{MAX_WRITER_COUNT, UnappliedDots};
 
 /// An increment whose dot directly follows that of the payload's previous increment.
 const INCREMENT: u8 = 0;
@@ -34,6 +38,10 @@ const PATH_FLAG: u8 = 0x10;
 const KEYSPACE_SHIFT: u32 = 5;
 /// In the header, it means that a varint with the remainder of the keyspace index follows.
 const KEYSPACE_ESCAPE: u32 = 7;
+/// No record has this header.
+pub(super) const SECTIONS_HEADER: u8 = REGISTRATION | PATH_FLAG;
+
+const KEYSPACE_CACHE_LENGTH: usize = 32;
 
 /// The payload of a committed batch.
 #[derive(Clone, Copy, Debug)]
@@ -86,12 +94,27 @@ pub enum Change<'a> {
 /// Accumulates the payload of one batch.
 #[derive(Debug, Default)]
 pub struct PayloadBuilder {
-    payload: Vec<u8>,
-    names: NameEncoder,
-    previous_dot: Option<Dot>,
+    urgent: SectionBuilder,
+    bulk: SectionBuilder,
+    /// Possibly with duplicates.
+    bulk_keyspace_indexes: Vec<u32>,
+    /// A direct-mapped cache of `bulk_keyspace_indexes`. Index 0 is the catalog, which is urgent.
+    cached_keyspace_indexes: [u32; KEYSPACE_CACHE_LENGTH],
+    /// The writers that have had an urgent increment. All their later ones are urgent too, because dots that alternate
+    /// between sections would form no runs, and overflow the writer's window. They outlive `finish`.
+    urgent_writers: BTreeSet<WriterId>,
+    /// The writer of the last increment, and whether it is in `urgent_writers`.
+    last_writer: (WriterId, bool),
     /// They outlive `finish`.
     unapplied_dots: UnappliedDots,
     has_sealable_update: bool,
+}
+
+#[derive(Debug, Default)]
+struct SectionBuilder {
+    payload: Vec<u8>,
+    names: NameEncoder,
+    previous_dot: Option<Dot>,
 }
 
 #[inline(always)]
@@ -100,9 +123,9 @@ fn get_successor(dot: Dot) -> Option<Dot> {
 }
 
 impl PayloadBuilder {
-    /// Returns the payload size so far. It is 0 exactly when the batch is empty.
+    /// Returns the size of the records so far. It is 0 exactly when the batch is empty.
     pub fn get_size(&self) -> usize {
-        self.payload.len()
+        self.urgent.payload.len() + self.bulk.payload.len()
     }
 
     pub fn has_sealable_update(&self) -> bool {
@@ -111,10 +134,17 @@ impl PayloadBuilder {
 
     /// Returns the payload and resets the builder.
     pub fn finish(&mut self) -> Vec<u8> {
-        self.names.reset();
-        (self.previous_dot, self.has_sealable_update) = (None, false);
-        let next_payload = Vec::with_capacity(self.payload.len() + self.payload.len() / 4);
-        std::mem::replace(&mut self.payload, next_payload)
+        self.bulk_keyspace_indexes.sort_unstable();
+        self.bulk_keyspace_indexes.dedup();
+        let payload = encode_sections(&self.urgent.payload, &self.bulk.payload, &self.bulk_keyspace_indexes);
+        for section in [&mut self.urgent, &mut self.bulk] {
+            section.payload.clear();
+            section.names.reset();
+            section.previous_dot = None;
+        }
+        self.bulk_keyspace_indexes.clear();
+        (self.cached_keyspace_indexes, self.has_sealable_update) = Default::default();
+        payload
     }
 
     /// An origin uses one builder for all its batches, and reports their positions and outcomes here.
@@ -136,8 +166,7 @@ impl PayloadBuilder {
         self.has_sealable_update = true;
     }
 
-    /// `dot` is that of an increment, and `None` for every other change.
-    #[inline(always)]
+    /// Adds a record to the urgent section. `dot` is that of an increment, and `None` for every other change.
     pub(crate) fn put_record(
         &mut self,
         keyspace_index: u32,
@@ -146,6 +175,50 @@ impl PayloadBuilder {
         change: &Change<'_>,
         dot: Option<Dot>,
     ) {
+        self.urgent.put_record(keyspace_index, name, path, change, dot);
+    }
+
+    /// Like `put_record`, but selects the section.
+    #[inline(always)]
+    pub(crate) fn put_update(
+        &mut self,
+        keyspace: &Keyspace,
+        name: &[u8],
+        path: Path<'_>,
+        update: Update<'_>,
+        dot: Option<Dot>,
+    ) {
+        let is_urgent = match dot {
+            Some(dot) => self.classify_writer(dot.writer_id, keyspace.is_urgent()),
+            None => keyspace.is_urgent(),
+        };
+        let cached_index = &mut self.cached_keyspace_indexes[keyspace.index as usize % KEYSPACE_CACHE_LENGTH];
+        if !is_urgent && std::mem::replace(cached_index, keyspace.index) != keyspace.index {
+            self.bulk_keyspace_indexes.push(keyspace.index);
+        }
+        let section = if is_urgent { &mut self.urgent } else { &mut self.bulk };
+        section.put_record(keyspace.index, name, path, &Change::Update(update), dot);
+    }
+
+    /// Returns whether an increment of `writer_id` belongs in the urgent section.
+    #[inline(always)]
+    fn classify_writer(&mut self, writer_id: WriterId, is_keyspace_urgent: bool) -> bool {
+        if self.last_writer.0 != writer_id || is_keyspace_urgent && !self.last_writer.1 {
+            if is_keyspace_urgent
+                && self.urgent_writers.insert(writer_id)
+                && self.urgent_writers.len() > MAX_WRITER_COUNT
+            {
+                self.urgent_writers = BTreeSet::from([writer_id]);
+            }
+            self.last_writer = (writer_id, is_keyspace_urgent || self.urgent_writers.contains(&writer_id));
+        }
+        self.last_writer.1
+    }
+}
+
+impl SectionBuilder {
+    #[inline(always)]
+    fn put_record(&mut self, keyspace_index: u32, name: &[u8], path: Path<'_>, change: &Change<'_>, dot: Option<Dot>) {
         let output = &mut self.payload;
         let header_offset = output.len();
         let path_flag = if path.is_root() { 0 } else { PATH_FLAG };
@@ -286,7 +359,7 @@ impl RecordHead {
             ADD => Change::Update(Update::Add { member: reader.read_bytes()? }),
             SCORE => Change::Update(Update::Score { member: reader.read_bytes()?, score: reader.read_signed()? }),
             FILL => Change::Update(Update::Fill { index: reader.read_u32()?, value: reader.read_bytes()?, timestamp }),
-            REGISTRATION => Change::Registration(Registration {
+            REGISTRATION if self.format != SECTIONS_HEADER => Change::Registration(Registration {
                 writer_id: WriterId(reader.read_fixed()?),
                 stream: StreamId(reader.read_fixed()?),
                 issued_at: Some(reader.read_varint()?).filter(|&issued_at| issued_at > 0),

@@ -25,7 +25,7 @@ pub use self::window::Run;
 use crate::keyspace::Target;
 
 /// The capacity of a hash table of 4 MiB, less the writers that one turn may add.
-const MAX_WRITER_COUNT: usize = 28_000;
+pub const MAX_WRITER_COUNT: usize = 28_000;
 /// Well above the number of writers that one batch issues, which are forgotten together.
 const MIN_WRITER_COUNT: usize = 1024;
 /// A region's table gets one writer for this much of the memory limit. A writer takes about 400 bytes.

@@ -9,5 +9,6 @@ mod queries;
 mod recovery;
 mod scans;
 mod sealing;
+mod sections;
 mod updates;
 mod writers;

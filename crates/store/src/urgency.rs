@@ -1,0 +1,51 @@
+//! Which keyspaces are urgent, and which ones a request accesses.
+
+use latchdb_command::{Condition, PackedUpdates, Query};
+
+use crate::Store;
+use crate::keyspace::{Keyspace, Keyspaces};
+
+impl Keyspace {
+    /// Whether a seal or an event may wait for an update to this keyspace. The catalog is sealable.
+    #[inline(always)]
+    pub fn is_urgent(&self) -> bool {
+        self.definition.is_sealable || !self.triggers.is_empty()
+    }
+}
+
+impl Store {
+    /// Returns the offsets of those of `updates` whose keyspace is urgent.
+    pub fn list_urgent_offsets(&self, updates: &PackedUpdates) -> Vec<u32> {
+        let is_urgent = |index: u32| self.keyspaces[index as usize].is_urgent();
+        let urgent = updates.iter().zip(0..).filter(|(update, _)| self.is_key_in(update.key, &is_urgent));
+        urgent.map(|(_, offset)| offset).collect()
+    }
+
+    /// Whether `query` reads a keyspace whose index, as a batch has it, satisfies `is_selected`.
+    pub fn has_operand_in(&self, query: &Query<'_>, is_selected: &impl Fn(u32) -> bool) -> bool {
+        match query {
+            Query::Condition(condition) => self.has_threshold_in(condition, is_selected),
+            Query::Progress { key, .. }
+            | Query::Standings { key, .. }
+            | Query::Filled { key }
+            | Query::Final { key, .. }
+            | Query::Rank { key, .. }
+            | Query::Conflicts { key } => self.is_key_in(key, is_selected),
+            Query::Feed { trigger, .. } => (self.schema.find_trigger(trigger))
+                .is_some_and(|trigger| is_selected(Keyspaces::convert_schema_index(trigger.keyspace_index) as u32)),
+        }
+    }
+
+    fn has_threshold_in(&self, condition: &Condition<'_>, is_selected: &impl Fn(u32) -> bool) -> bool {
+        match condition {
+            Condition::Threshold { key, .. } => self.is_key_in(key, is_selected),
+            Condition::AllOf(operands) | Condition::AnyOf(operands) => {
+                operands.iter().any(|operand| self.has_threshold_in(operand, is_selected))
+            }
+        }
+    }
+
+    fn is_key_in(&self, key: &[u8], is_selected: &impl Fn(u32) -> bool) -> bool {
+        self.keyspaces.locate_key(key, true).is_some_and(|target| is_selected(target.keyspace_index))
+    }
+}
