@@ -59,7 +59,11 @@ pub(crate) fn select_mirrors(view: &ClusterView) -> [Holder; 2] {
     };
     let mut mirrors: Vec<Holder> = groups.iter().skip(1).map(select_from_group).collect();
     mirrors.sort_by_key(|&mirror| (!can_mirror(view, mirror), !view.is_running(mirror), is_overdue(mirror)));
-    // While a destroyed failure group has no replacement, a removed member stands in for it.
+    if let [only] = mirrors[..] {
+        // A removed third holder could not vote, so after any restart the `Close` would need every member of the cluster.
+        mirrors.push(Holder { incarnation: 0, ..only });
+    }
+    // In a region of one failure group, removed members stand in for the others.
     let founders = view.membership.get_founders(view.region).iter();
     let removed = founders.filter(|&&founder| !view.membership.is_member(founder));
     mirrors.extend(removed.map(|&replica| Holder { replica, incarnation: 0 }));

@@ -23,6 +23,9 @@ pub struct Descriptor {
     /// Less than the generation of the stream's successor, so that a chain of `Close` records ends in an open stream.
     pub generation: u64,
     /// The origin and its two mirrors, in three failure groups of one region.
+    ///
+    /// In a region of two failure groups, the second mirror repeats the first, with incarnation 0. Such a stream has two
+    /// holders, and every commit and every quorum needs the logs of both.
     pub holders: [Holder; 3],
 }
 
@@ -50,8 +53,11 @@ impl Descriptor {
             })
     }
 
+    /// Returns each holder once.
     pub fn list_replicas(&self) -> Vec<ReplicaId> {
-        self.holders.iter().map(|holder| holder.replica).collect()
+        let mut replicas = self.holders.map(|holder| holder.replica).to_vec();
+        replicas.dedup();
+        replicas
     }
 }
 

@@ -28,11 +28,14 @@ impl Replicator {
     /// Returns a holder whose state makes it unsafe to stop this replica: their stream could not be closed without it.
     pub fn find_restart_blocker(&self) -> Option<ReplicaId> {
         let shared = self.closer.list_open_streams().filter(|open| open.find_holder(self.view.replica).is_some());
-        let mut others = shared.flat_map(|open| open.holders).filter(|holder| holder.replica != self.view.replica);
+        let holders = shared.flat_map(|open| open.holders.map(|holder| (holder, open.list_replicas().len())));
         let has_slow_disk =
             |replica| self.view.get_live_status(replica).is_some_and(|status| status.role.has_slow_disk);
-        others
-            .find(|&holder| !self.view.is_running(holder) || has_slow_disk(holder.replica))
-            .map(|holder| holder.replica)
+        holders
+            .filter(|(holder, _)| holder.replica != self.view.replica)
+            .find(|&(holder, holder_count)| {
+                holder_count < 3 || !self.view.is_running(holder) || has_slow_disk(holder.replica)
+            })
+            .map(|(holder, _)| holder.replica)
     }
 }

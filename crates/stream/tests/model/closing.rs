@@ -38,6 +38,7 @@ enum Mutant {
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Process {
+    descriptor: Descriptor,
     identity: Holder,
     held: HeldStreams,
     /// What a restart loads.
@@ -98,6 +99,8 @@ struct State {
 struct ClosingModel {
     budget: Budget,
     mutant: Option<Mutant>,
+    /// Whether the region has two failure groups, so that the third process takes no part.
+    has_two_holders: bool,
     processes: Interner<Process>,
     /// Each with its sender.
     requests: Interner<(usize, Request)>,
@@ -106,10 +109,6 @@ struct ClosingModel {
     /// Sorted sets of requests.
     networks: Interner<Vec<Id>>,
     transitions: HashMap<(Id, Input), (Id, Output)>,
-}
-
-fn get_descriptor() -> Descriptor {
-    build_descriptor(1, [0, 1, 2])
 }
 
 impl Process {
@@ -123,7 +122,7 @@ impl Process {
 
     fn build_table(&self) -> StreamTable {
         let membership = build_membership(&[3]);
-        let (mut table, mut own) = (StreamTable::new(&membership, 1), OwnStream::new(get_descriptor(), &membership));
+        let (mut table, mut own) = (StreamTable::new(&membership, 1), OwnStream::new(self.descriptor, &membership));
         for _ in 0..self.applied {
             let batch = own.append_batch(&table, BatchContent::default()).clone();
             table.apply_entry(&Entry::Batch(batch), &membership);
@@ -141,6 +140,10 @@ impl Process {
 impl ClosingModel {
     fn new(budget: Budget, mutant: Option<Mutant>) -> ClosingModel {
         ClosingModel { budget, mutant, ..ClosingModel::default() }
+    }
+
+    fn list_running_indexes(&self, state: &State) -> impl Iterator<Item = usize> + Clone + use<> {
+        list_bits(!state.destroyed & if self.has_two_holders { 0b011 } else { 0b111 })
     }
 
     fn handle_input(&mut self, process: &mut Process, input: Input) -> Output {
@@ -165,7 +168,7 @@ impl ClosingModel {
                 process.removed = list_bits(removed).map(to_replica).collect();
                 let quorum = if removed == 0 { Quorum::Holders } else { Quorum::AllMembers };
                 let ballot = Ballot { round: round.into(), proposer: process.identity };
-                process.proposal = Some(Proposal::new(ballot, quorum, get_descriptor()));
+                process.proposal = Some(Proposal::new(ballot, quorum, process.descriptor));
                 return self.send_request(process);
             }
             Input::Request(request) => return self.handle_request(process, self.requests[request].1.clone()),
@@ -196,7 +199,7 @@ impl ClosingModel {
             is_log_working: process.is_log_working,
             is_log_full: false,
             table: &process.build_table(),
-            checkpoint: &Frontier::from(vec![(get_descriptor().stream, process.checkpointed)]),
+            checkpoint: &Frontier::from(vec![(process.descriptor.stream, process.checkpointed)]),
         };
         let (record, reply) = match process.held.handle_request(state, request) {
             Effect::None => (None, None),
@@ -287,14 +290,14 @@ impl ClosingModel {
         // Starting a ballot only adds a request, which can be delayed, so rounds may as well start in order. Each has a
         // fixed proposer, since a proposer reads nothing of its own holder.
         let round = state.used_rounds + 1;
-        let survivors = list_bits(0b111 & !state.destroyed);
+        let survivors = self.list_running_indexes(state);
         if round <= self.budget.ballots && survivors.cycle().nth(round.into()) == Some(index) {
             inputs.push((Input::Propose { round, removed: state.destroyed }, State { used_rounds: round, ..*state }));
         }
         // Only a forced close depends on what is applied.
         if self.budget.removals > 0 {
             let is_frozen =
-                process.held.is_frozen(get_descriptor().stream) && self.mutant != Some(Mutant::ApplyWhileFrozen);
+                process.held.is_frozen(process.descriptor.stream) && self.mutant != Some(Mutant::ApplyWhileFrozen);
             inputs.extend((process.applied < state.committed.into() && !is_frozen).then_some((Input::Apply, *state)));
             inputs.push((Input::Checkpoint, *state));
         }
@@ -307,14 +310,20 @@ impl Model for ClosingModel {
     type Action = Action;
 
     fn build_initial_state(&mut self) -> State {
-        let processes = get_descriptor().holders.map(|identity| {
+        let mut descriptor = build_descriptor(1, [0, 1, 2]);
+        let identities = descriptor.holders;
+        if self.has_two_holders {
+            descriptor.holders[2] = Holder { incarnation: 0, ..descriptor.holders[1] };
+        }
+        let processes = identities.map(|identity| {
             self.processes.intern_value(Process {
+                descriptor,
                 identity,
                 held: HeldStreams::new(true),
                 disk: HeldStreams::new(true),
                 is_disk_losing_writes: false,
                 is_log_working: true,
-                own: (identity.replica.0 == 0).then(|| OwnStream::new(get_descriptor(), &build_membership(&[3]))),
+                own: (identity.replica.0 == 0).then(|| OwnStream::new(descriptor, &build_membership(&[3]))),
                 proposal: None,
                 applied: 0,
                 checkpointed: 0,
@@ -336,7 +345,7 @@ impl Model for ClosingModel {
 
     fn list_successors(&mut self, state: &State) -> Vec<(Action, State)> {
         let mut successors = Vec::with_capacity(64);
-        for destination in list_bits(0b111 & !state.destroyed) {
+        for destination in self.list_running_indexes(state) {
             for (input, mut next) in self.list_local_inputs(state, destination) {
                 self.apply_input(&mut next, destination, input);
                 successors.push((Action::Local(destination, input), next));
@@ -367,7 +376,7 @@ impl Model for ClosingModel {
         let length = state.decided.map(|close| self.closes[close].length);
         let count_copies = |sequence| {
             let has_copy = |process: &&Process| {
-                process.disk.list_batches(get_descriptor().stream, sequence..=sequence).next().is_some()
+                process.disk.list_batches(process.descriptor.stream, sequence..=sequence).next().is_some()
             };
             survivors.clone().filter(has_copy).count()
         };
@@ -404,6 +413,17 @@ fn close_is_safe() {
         Budget { batches: 0, ballots: 2, ..FAILED_LOG },
     ] {
         assert_safe(ClosingModel::new(budget, None));
+    }
+}
+
+#[test]
+fn close_by_two_holders_is_safe() {
+    for budget in [
+        Budget { restarts: 2, ..FAILED_LOG },
+        Budget { ballots: 2, ..OLD_DISK },
+        Budget { batches: 0, ballots: 2, restarts: 2, ..FAILED_LOG },
+    ] {
+        assert_safe(ClosingModel { has_two_holders: true, ..ClosingModel::new(budget, None) });
     }
 }
 
