@@ -21,7 +21,7 @@ const MIN_HEDGE_DELAY: Micros = 2 * MILLISECOND;
 const MAX_HEDGE_DELAY: Micros = 40 * MILLISECOND;
 const RETRANSMIT_TIMEOUT: Micros = 100 * MILLISECOND;
 const ADMISSION_RETRY_INTERVAL: Micros = 50 * MILLISECOND;
-/// For this long after a sealable update, heartbeats run ahead of the next one, which saves its seal a network delay.
+/// For this long after a key has closed, heartbeats run ahead of the next one, which saves its seal a network delay.
 const SPECULATION_PERIOD: Micros = SECOND;
 /// How far a replica's watermark may trail that of a peer before it announces the peer's, which delays its own
 /// sealable updates.
@@ -86,6 +86,8 @@ pub(crate) struct Origin {
     peer_watermarks: [Timestamp; 2],
     /// Whether this replica is behind on applying, so that it announces them without `ANNOUNCEMENT_MARGIN`.
     is_behind: bool,
+    /// The newest timestamp whose finality an answer has waited for.
+    awaited_timestamp: Timestamp,
     appended_at: Micros,
     next_admission_request_at: Micros,
     /// Since when better mirrors than those of the current stream have seemed to be available.
@@ -101,6 +103,7 @@ impl Origin {
             clock,
             peer_watermarks: [0; 2],
             is_behind: false,
+            awaited_timestamp: 0,
             appended_at: 0,
             next_admission_request_at: 0,
             improvable_since: None,
@@ -135,6 +138,10 @@ impl Origin {
 
     pub fn set_behind(&mut self, is_behind: bool) {
         self.is_behind = is_behind;
+    }
+
+    pub fn await_finality(&mut self, timestamp: Timestamp) {
+        self.awaited_timestamp = timestamp.max(self.awaited_timestamp);
     }
 
     /// Stops appending to the current stream. Its `Close` decides the outcome of its uncommitted batches.
@@ -262,10 +269,11 @@ impl Origin {
         let own = self.get_stream()?;
         let append_time = self.get_append_time(view)?;
         let is_behind = |demand: Timestamp| own.can_advance_finality(&view.table, demand);
-        let sealable_timestamp = view.table.get_sealable_timestamp();
+        // A state delta can close a key ahead of the stream table, and no heartbeat would pass that timestamp.
+        let awaited = self.awaited_timestamp.min(view.table.get_max_timestamp());
         let interval = if own.has_pending_control() {
             0
-        } else if is_behind(sealable_timestamp) || self.clock.read(view.now) < sealable_timestamp + SPECULATION_PERIOD {
+        } else if is_behind(awaited) || self.clock.read(view.now) < awaited + SPECULATION_PERIOD {
             view.get_heartbeat_tick().max(MIN_HEARTBEAT_INTERVAL)
         } else if is_behind(view.table.get_update_timestamp()) {
             SLOW_HEARTBEAT_INTERVAL

@@ -80,6 +80,12 @@ impl Store {
         self.finalize_keys(&mut budget);
     }
 
+    /// Returns the newest timestamp that finality has to pass for some answer to be decided, or 0.
+    pub fn get_awaited_timestamp(&self) -> Timestamp {
+        let newest_keys = self.keyspaces.iter_resident().filter_map(|keyspace| keyspace.closed_keys.last());
+        newest_keys.map(|&(close_timestamp, _)| close_timestamp).max().unwrap_or(0)
+    }
+
     /// Does at most about 300 microseconds of deferred work. Returns whether more remains.
     pub fn run_maintenance(&mut self) -> bool {
         let mut budget = STEP_BUDGET;

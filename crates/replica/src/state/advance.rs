@@ -103,6 +103,7 @@ impl ReplicatedState {
     /// Updates everything that is derived from the stream table.
     fn propagate_frontier(&mut self) {
         self.update_accepted_losses();
+        self.replicator.await_finality(self.store.get_awaited_timestamp());
         let (global, regional) = self.get_finality_watermarks();
         self.store.advance_finality(global, &regional);
         let table = self.replicator.get_table();

@@ -1,6 +1,6 @@
 //! Takes and gives up the role of an origin.
 
-use latchdb_command::ReplicaId;
+use latchdb_command::{ReplicaId, Timestamp};
 use latchdb_stream::{Descriptor, Record};
 
 use super::Replicator;
@@ -33,6 +33,11 @@ impl Replicator {
         let first_index = origins.iter().position(|&origin| origin == first).unwrap_or(0);
         origins.rotate_left(first_index);
         origins
+    }
+
+    /// Makes this replica's stream show without delay that it has passed `timestamp`, for which an answer waits.
+    pub fn await_finality(&mut self, timestamp: Timestamp) {
+        self.origin.await_finality(timestamp);
     }
 
     pub fn set_schema_current(&mut self, is_current: bool) {

@@ -7,6 +7,7 @@ mod closing;
 mod corruption;
 mod counters;
 mod lost_logs;
+mod outages;
 mod removal;
 mod repair;
 mod roles;
