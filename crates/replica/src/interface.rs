@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
 use latchdb_command::{CommandError, ReplicaId, Request, Response};
-use latchdb_replication::Lane;
+use latchdb_replication::{Lane, Message};
 
 use crate::disk::{CheckpointCommand, DiskEvent, LogCommand};
 
@@ -31,6 +31,12 @@ pub enum Input {
     Message {
         source: ReplicaId,
         message: Bytes,
+    },
+    /// A message of `byte_count` bytes that `FrameRouter::route_message` has decoded.
+    RoutedMessage {
+        source: ReplicaId,
+        message: Box<Message>,
+        byte_count: usize,
     },
     /// A connection to `peer` was reset or refused. It only speeds up failure detection.
     PeerDisconnected {

@@ -1,7 +1,10 @@
 //! Queues the outputs of a replica, each with the token or the catalog version that its receiver needs.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{CommandError, Frontier, ReplicaId, Response, ResponseBody};
 use latchdb_replication::{self as replication, SyncTicket};
@@ -9,9 +12,10 @@ use latchdb_stream::Record;
 
 use crate::catalog::Catalog;
 use crate::disk::{CheckpointAction, CheckpointCommand, LogAction, LogCommand, LogPayload};
+use crate::frame_router::FrameRouter;
 use crate::interface::{Output, RequestId};
 use crate::state::ReplicatedState;
-use crate::wire::{MessageHeader, PeerMessage};
+use crate::wire::{MessageHeader, PeerMessage, encode_value};
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -22,7 +26,7 @@ pub(crate) struct Outbox {
     has_catalog_suffixes: bool,
     /// The length of the last `Output::Members`.
     announced_member_count: usize,
-    peer_bytes_sent: u64,
+    peer_bytes_sent: Arc<AtomicU64>,
 }
 
 impl Outbox {
@@ -31,7 +35,14 @@ impl Outbox {
     }
 
     pub fn get_peer_bytes_sent(&self) -> u64 {
-        self.peer_bytes_sent
+        self.peer_bytes_sent.load(Ordering::Relaxed)
+    }
+
+    pub fn get_frame_router(&self, state: &ReplicatedState) -> FrameRouter {
+        FrameRouter {
+            router: state.get_replicator().get_router().clone(),
+            peer_bytes_sent: self.peer_bytes_sent.clone(),
+        }
     }
 
     pub fn send_response(&mut self, state: &mut ReplicatedState, id: RequestId, body: ResponseBody) {
@@ -47,9 +58,8 @@ impl Outbox {
     }
 
     pub fn multicast_message(&mut self, state: &ReplicatedState, destinations: Vec<ReplicaId>, message: &PeerMessage) {
-        let history_ids = state.get_table().get_history_ids();
-        let encoded = message.encode(MessageHeader { catalog_version: state.get_catalog().get_version(), history_ids });
-        self.peer_bytes_sent += (encoded.len() * destinations.len()) as u64;
+        let encoded = message.encode(&encode_header(state));
+        self.peer_bytes_sent.fetch_add((encoded.len() * destinations.len()) as u64, Ordering::Relaxed);
         self.outputs.push_back(Output::Send { destinations, lane: message.get_lane(), message: encoded });
     }
 
@@ -78,6 +88,7 @@ impl Outbox {
 
     /// Moves the outputs of the replication protocol to the queue.
     pub fn collect_outputs(&mut self, state: &mut ReplicatedState) {
+        state.get_replicator().get_router().publish_header(&encode_header(state));
         while let Some(output) = state.poll_output() {
             match output {
                 replication::Output::Send { destinations, message } => {
@@ -148,4 +159,9 @@ impl Outbox {
     fn issue_log_command(&mut self, action: LogAction) {
         self.outputs.push_back(Output::Log(LogCommand(action)));
     }
+}
+
+fn encode_header(state: &ReplicatedState) -> Bytes {
+    let history_ids = state.get_table().get_history_ids();
+    encode_value(&MessageHeader { catalog_version: state.get_catalog().get_version(), history_ids })
 }

@@ -19,6 +19,7 @@ use crate::backup::BackupSource;
 use crate::checkpoint::Checkpointer;
 use crate::disk::{CheckpointWorker, DiskEvent, DiskOutcome, LogWorker};
 use crate::forward::NOT_CONFIRMED;
+use crate::frame_router::FrameRouter;
 use crate::genesis::StartError;
 use crate::interface::{Input, Output, RequestId};
 use crate::join_catalog::JoinCatalog;
@@ -227,11 +228,14 @@ impl Replica {
             Input::CancelRequest { id } => self.queries.cancel_request(state, id),
             Input::Admin { id, request } => self.handle_admin_request(id, request),
             Input::Message { source, message } if state.get_membership().is_member(source) => {
-                self.peer_bytes_received += message.len() as u64;
-                self.cross_region_bytes_received += if state.is_local(source) { 0 } else { message.len() as u64 };
+                self.count_received_bytes(source, message.len());
                 self.handle_message(source, message);
             }
-            Input::Message { .. } => {}
+            Input::RoutedMessage { source, message, byte_count } if state.get_membership().is_member(source) => {
+                state.handle_message(source, *message);
+                self.count_received_bytes(source, byte_count);
+            }
+            Input::Message { .. } | Input::RoutedMessage { .. } => {}
             Input::PeerDisconnected { peer } => state.handle_disconnect(peer),
             Input::Disk(event) => self.handle_disk_event(event),
             Input::BeginShutdown => {
@@ -239,6 +243,15 @@ impl Replica {
                 state.begin_shutdown();
             }
         }
+    }
+
+    pub fn get_frame_router(&self) -> FrameRouter {
+        self.outbox.get_frame_router(&self.state)
+    }
+
+    fn count_received_bytes(&mut self, source: ReplicaId, byte_count: usize) {
+        self.peer_bytes_received += byte_count as u64;
+        self.cross_region_bytes_received += if self.state.is_local(source) { 0 } else { byte_count as u64 };
     }
 
     fn handle_admin_request(&mut self, id: RequestId, request: AdminRequest) {

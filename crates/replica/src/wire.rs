@@ -158,24 +158,52 @@ impl PeerMessage {
         }
     }
 
-    pub fn encode(&self, header: MessageHeader<'_>) -> Bytes {
-        encode_value(&(header, self))
+    /// `header` is an encoded `MessageHeader`.
+    pub fn encode(&self, header: &[u8]) -> Bytes {
+        let mut encoded = encode_with_prefix(header, self);
+        if let PeerMessage::Replication(message) = self {
+            message.encode_payloads(&mut encoded);
+        }
+        encoded.into()
     }
 
-    pub fn decode(bytes: &[u8]) -> postcard::Result<(MessageHeader<'_>, PeerMessage)> {
-        postcard::from_bytes(bytes)
+    pub fn decode(encoded: &Bytes) -> postcard::Result<(MessageHeader<'_>, PeerMessage)> {
+        let (header, body) = postcard::take_from_bytes(encoded)?;
+        Ok((header, PeerMessage::decode_body(&encoded.slice_ref(body))?))
+    }
+
+    fn decode_body(body: &Bytes) -> postcard::Result<PeerMessage> {
+        let (mut decoded, payloads) = postcard::take_from_bytes(body)?;
+        if let PeerMessage::Replication(message) = &mut decoded {
+            message.attach_payloads(&body.slice_ref(payloads)).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        }
+        Ok(decoded)
+    }
+
+    /// Decodes what follows a header, if its tag is that of `PeerMessage::Replication`.
+    pub fn decode_replication(body: &Bytes) -> Option<Message> {
+        match body.starts_with(&[0]).then(|| PeerMessage::decode_body(body))? {
+            Ok(PeerMessage::Replication(message)) => Some(message),
+            _ => None,
+        }
     }
 }
 
 /// Formats an encoded peer message for a trace.
 pub fn describe_message(encoded: &[u8]) -> String {
-    match PeerMessage::decode(encoded) {
+    match PeerMessage::decode(&Bytes::copy_from_slice(encoded)) {
         Ok((header, message)) => format!("catalog {} {message:?}", header.catalog_version),
         Err(error) => format!("malformed: {error}"),
     }
 }
 
 pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
+    encode_with_prefix(&[], value).into()
+}
+
+fn encode_with_prefix(prefix: &[u8], value: &impl Serialize) -> Vec<u8> {
     let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(0);
-    postcard::to_extend(value, Vec::with_capacity(size)).expect("every protocol type can be serialized").into()
+    let mut encoded = Vec::with_capacity(prefix.len() + size);
+    encoded.extend_from_slice(prefix);
+    postcard::to_extend(value, encoded).expect("every protocol type can be serialized")
 }

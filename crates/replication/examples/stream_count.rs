@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use latchdb_command::{RegionId, ReplicaId, StreamId};
-use latchdb_replication::{MILLISECOND, Message, Replicator, ReplicatorOptions};
+use latchdb_replication::{Hop, MILLISECOND, Message, Replicator, ReplicatorOptions};
 use latchdb_stream::{Batch, Close, Control, Descriptor, Entry, Holder, Membership};
 
 const REGION_COUNT: u16 = 5;
@@ -37,7 +37,7 @@ fn build_close(descriptor: Descriptor, length: u64) -> Entry {
 fn time_entries(replicator: &mut Replicator, entries: Vec<Entry>) -> f64 {
     let (entry_count, started_at) = (entries.len(), Instant::now());
     for entry in entries {
-        replicator.handle_message(ReplicaId(0), Message::Frame { entries: vec![entry], commit: None });
+        replicator.handle_message(ReplicaId(0), Message::Frame { hop: Hop::Leaf, entries: vec![entry], commit: None });
         replicator.apply_entries(usize::MAX, |_, _| {});
     }
     started_at.elapsed().as_secs_f64() * 1e6 / entry_count as f64

@@ -1,62 +1,34 @@
 //! Sends committed entries to every replica: from an origin to both hubs of its region, from each hub to a relay in every
 //! other region, from these roots to the forwarders, and from those to their columns.
 //!
-//! Only origins and hubs wait for a tick. Nothing depends on agreement about the roles: a replica acts on whatever it
-//! receives, and differing views only cost frames. See `journal/two-hubs.md`.
+//! Only origins and hubs wait for a tick. This module sends an origin's frames, and selects the routes on which `router`
+//! passes frames on. See `journal/two-hubs.md`.
 
 use std::collections::BTreeSet;
 
-use latchdb_command::{RegionId, ReplicaId, StreamId};
-use latchdb_stream::{Entry, Holder, StreamMap};
+use latchdb_command::{ReplicaId, StreamId};
+use latchdb_stream::{Entry, Holder};
 
 use crate::clock::Micros;
 use crate::frame_queue::FrameQueue;
 use crate::grid::HUB_COUNT;
 use crate::health::Health;
-use crate::hub::HubQueues;
-use crate::message::Message;
+use crate::message::{Hop, Message};
 use crate::outbox::Outbox;
+use crate::router::{Routes, SharedRouter};
 use crate::send_window::SendWindow;
 use crate::view::ClusterView;
 
 /// The number of contacts or relays that are probed in another region. Two remain after the loss of a failure group.
 const CANDIDATE_COUNT: usize = 4;
 
-/// The recent sequences of one stream that have been fanned out.
-#[derive(Clone, Default)]
-struct SequenceWindow {
-    highest: u64,
-    /// Bit `n` stands for `highest - n`.
-    bits: u128,
-}
-
-impl SequenceWindow {
-    /// Returns whether `sequence` is new. One that is older than the window is left to repair.
-    fn insert_sequence(&mut self, sequence: u64) -> bool {
-        let to_shift = |distance: u64| u32::try_from(distance).unwrap_or(u32::MAX);
-        self.bits = self.bits.unbounded_shl(to_shift(sequence.saturating_sub(self.highest)));
-        self.highest = self.highest.max(sequence);
-        let new_bit = 1u128.unbounded_shl(to_shift(self.highest - sequence)) & !self.bits;
-        self.bits |= new_bit;
-        new_bit != 0
-    }
-
-    /// Whether `sequence` is not new, and a later one has followed it.
-    fn is_overtaken(&self, sequence: u64) -> bool {
-        sequence < self.highest && !self.clone().insert_sequence(sequence)
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Broadcaster {
     /// Entries that this replica committed or decided.
     own: FrameQueue,
     window: SendWindow,
-    hub: HubQueues,
-    /// Entries that this replica received as a forwarder in this turn, one list for each frame.
-    unforwarded: Vec<Vec<Entry>>,
-    /// What this replica's column has been sent, by any of its members.
-    fanned_out: StreamMap<SequenceWindow>,
+    router: SharedRouter,
+    accepts_other_regions: bool,
     /// The members of this region, in the order in which they become hubs.
     hub_candidates: Vec<ReplicaId>,
     /// The same for the relays of each other region that has members.
@@ -82,6 +54,45 @@ impl Broadcaster {
                 self.relay_candidates.push(grid.rank_roots(view.region).into_iter().take(CANDIDATE_COUNT).collect());
                 self.contacts.extend(grid.rank_contacts(first_contact_index).into_iter().take(CANDIDATE_COUNT));
             }
+        }
+        let (routes, router) = (self.select_routes(view), &mut *self.router.lock_router());
+        (router.replica, router.membership, router.routes) = (view.replica, view.membership.clone(), routes);
+    }
+
+    pub fn get_router(&self) -> &SharedRouter {
+        &self.router
+    }
+
+    pub fn run_timers(&mut self, view: &ClusterView, accepts_other_regions: bool) {
+        self.accepts_other_regions = accepts_other_regions;
+        self.window.expire_entries(view.now.saturating_sub(view.get_failure_timeout()));
+        let (routes, mut router) = (self.select_routes(view), self.router.lock_router());
+        router.routes = routes;
+        self.is_probing_relays |= router.neighbors.iter().any(|&neighbor| !view.is_local(neighbor));
+        self.neighbors.append(&mut router.neighbors);
+    }
+
+    /// Origins that disagree multiply the frames of the whole cluster, so one late probe does not replace a hub.
+    fn select_hubs(&self, view: &ClusterView) -> Vec<ReplicaId> {
+        select_roots(view, &self.hub_candidates, |peer| view.rate_peer(peer))
+    }
+
+    fn select_routes(&self, view: &ClusterView) -> Routes {
+        let (grid, hubs, hub_tick) = (view.get_grid(), self.select_hubs(view), view.get_wide_area_tick());
+        let rate_carrier = |peer| view.rate_carrier(peer);
+        let relay_pairs =
+            Vec::from_iter(self.relay_candidates.iter().map(|candidates| select_roots(view, candidates, rate_carrier)));
+        let select_trees = |source| [0, 1].map(|hub_index| grid.select_forwarders(source, hub_index, rate_carrier));
+        let round_trip = hubs.first().and_then(|&hub| view.detector.get_last_round_trip(hub));
+        Routes {
+            relays: [0, 1].map(|hub_index| relay_pairs.iter().map(|pair| pair[hub_index]).collect()),
+            forwarders: view.membership.list_regions().filter(|_| grid.has_forwarders()).map(select_trees).collect(),
+            column_peers: grid.list_column_peers(view.replica),
+            second_hub: hubs.get(1).copied(),
+            // One late probe must not move the phase far.
+            first_hub_delay: (round_trip.unwrap_or(0) / 2).min(hub_tick / 8),
+            hub_tick,
+            accepts_other_regions: self.accepts_other_regions,
         }
     }
 
@@ -115,77 +126,16 @@ impl Broadcaster {
         self.window.is_full(view.local_stream_count)
     }
 
-    /// Queues `entries` for the next frame of this replica as a hub.
-    pub fn gather_entries(&mut self, hub_index: u8, entries: &[Entry]) {
-        self.is_probing_relays = true;
-        self.hub.push_entries(hub_index.into(), entries);
-    }
-
-    /// Notes that `first_hub` has just sent a frame.
-    pub fn handle_hub_tick(&mut self, view: &ClusterView, first_hub: ReplicaId) {
-        let tick = view.get_wide_area_tick();
-        // One late probe must not move the phase far.
-        let delay = (view.detector.get_last_round_trip(first_hub).unwrap_or(0) / 2).min(tick / 8);
-        self.hub.align_phase(view.now.saturating_sub(delay), tick);
-    }
-
-    /// Sends `entries` down this region's tree for the hub `hub_index` of the region `source`.
-    pub fn relay_entries(
-        &mut self,
-        view: &ClusterView,
-        outbox: &mut Outbox,
-        source: RegionId,
-        hub_index: u8,
-        entries: Vec<Entry>,
-    ) {
-        if !view.get_grid().has_forwarders() {
-            return self.unforwarded.push(entries);
-        }
-        // After a retransmission, a round trip's frames arrive at once, long after the other tree has delivered them.
-        let is_overtaken = |entry: &Entry| {
-            self.fanned_out.get(&entry.get_stream()).is_some_and(|window| window.is_overtaken(entry.get_sequence()))
-        };
-        if entries.iter().all(is_overtaken) {
-            return;
-        }
-        let forwarders = view.get_grid().select_forwarders(source, hub_index.into(), |peer| view.rate_carrier(peer));
-        self.send_to_neighbors(outbox, forwarders, Message::Forward { entries });
-    }
-
-    /// Queues `entries` for this replica's column, until the other messages of this turn have been read.
-    pub fn forward_entries(&mut self, view: &ClusterView, entries: &[Entry]) {
-        self.confirm_entries(view, entries);
-        self.unforwarded.push(entries.to_vec());
-    }
-
-    /// Notes that another member has sent `entries` to this replica's column.
-    pub fn observe_entries(&mut self, view: &ClusterView, entries: &[Entry]) {
-        self.confirm_entries(view, entries);
-        entries.iter().for_each(|entry| _ = self.mark_fanned_out(entry));
-    }
-
-    fn confirm_entries(&mut self, view: &ClusterView, entries: &[Entry]) {
-        let own_entries = entries.iter().filter(|entry| entry.get_stream().get_origin() == view.replica);
-        own_entries.for_each(|entry| self.window.confirm_entry(entry));
-    }
-
-    /// Returns whether `entry` is new to this replica's column.
-    fn mark_fanned_out(&mut self, entry: &Entry) -> bool {
-        self.fanned_out.entry(entry.get_stream()).or_default().insert_sequence(entry.get_sequence())
-    }
-
     pub fn prune_closed_streams(&mut self, view: &ClusterView) {
-        self.fanned_out.retain(|&stream, _| view.table.get_close(stream).is_none());
-    }
-
-    pub fn expire_window(&mut self, view: &ClusterView) {
-        self.window.expire_entries(view.now.saturating_sub(view.get_failure_timeout()));
+        self.router.lock_router().retain_streams(|stream| view.table.get_close(stream).is_none());
     }
 
     pub fn get_deadline(&self, view: &ClusterView) -> Option<Micros> {
-        let own = self.own.get_deadline(view.get_broadcast_tick());
-        let unforwarded = (!self.unforwarded.is_empty()).then_some(0);
-        [own, self.hub.get_deadline(view.get_wide_area_tick()), unforwarded].into_iter().flatten().min()
+        self.own
+            .get_deadline(view.get_broadcast_tick())
+            .into_iter()
+            .chain(self.router.lock_router().get_deadline())
+            .min()
     }
 
     /// Sends this replica's own entries, if they are due. A region of one column gets them directly, and needs its hubs
@@ -198,13 +148,12 @@ impl Broadcaster {
     ) {
         let Some(entries) = self.own.take_due_entries(view.now, view.get_broadcast_tick()) else { return };
         let has_forwarders = view.get_grid().has_forwarders();
-        let mut hubs = Vec::new();
-        if has_forwarders || !self.relay_candidates.is_empty() {
-            // Origins that disagree multiply the frames of the whole cluster, so one late probe does not replace a hub.
-            hubs = select_roots(view, &self.hub_candidates, |peer| view.rate_peer(peer));
-        }
+        let hubs =
+            if has_forwarders || !self.relay_candidates.is_empty() { self.select_hubs(view) } else { Vec::new() };
+        self.neighbors.extend(&hubs);
         for (&hub, hub_index) in hubs.iter().zip(0..) {
-            self.send_to_neighbors(outbox, vec![hub], Message::Gather { entries: entries.clone(), hub_index });
+            outbox
+                .send_message(hub, Message::Frame { hop: Hop::Hub(hub_index), entries: entries.clone(), commit: None });
         }
         if !has_forwarders {
             let peers = view.list_local_peers().filter(|peer| !hubs.contains(peer)).collect();
@@ -212,41 +161,15 @@ impl Broadcaster {
         }
     }
 
-    /// Sends the frames of this replica as a hub, if they are due.
-    pub fn flush_hub_frames(&mut self, view: &ClusterView, outbox: &mut Outbox) {
-        for (index, hub_index) in (0..HUB_COUNT).zip(0..) {
-            let Some(entries) = self.hub.take_due_entries(index, view.now, view.get_wide_area_tick()) else { continue };
-            let select_relay =
-                |candidates: &Vec<ReplicaId>| select_roots(view, candidates, |peer| view.rate_carrier(peer))[index];
-            let relays = self.relay_candidates.iter().map(select_relay).collect();
-            if index == 0 {
-                let hubs = select_roots(view, &self.hub_candidates, |peer| view.rate_peer(peer));
-                self.send_to_neighbors(outbox, hubs.into_iter().skip(1).collect(), Message::HubTick);
-            }
-            self.send_to_neighbors(outbox, relays, Message::Relay { entries: entries.clone(), hub_index });
-            if view.get_grid().has_forwarders() {
-                self.relay_entries(view, outbox, view.region, hub_index, entries);
-            }
+    /// Sends the frames of this replica's other roles that are due, and that no network thread has sent.
+    pub fn flush_routed_frames(&mut self, view: &ClusterView, outbox: &mut Outbox) {
+        let mut router = self.router.lock_router();
+        for (destinations, frame) in router.take_due_frames(view.now) {
+            outbox.multicast_message(destinations, frame);
         }
-    }
-
-    /// Sends this replica's column what it has not been sent yet.
-    ///
-    /// The two hubs use different forwarders, and each is a leaf of the other. While both are prompt, each therefore sends
-    /// half of the entries. When one is late or dead, the other sends all, without having to detect that.
-    pub fn flush_column_frames(&mut self, view: &ClusterView, outbox: &mut Outbox) {
-        for mut entries in std::mem::take(&mut self.unforwarded) {
-            entries.retain(|entry| self.mark_fanned_out(entry));
-            if !entries.is_empty() {
-                let peers = view.get_grid().list_column_peers(view.replica);
-                outbox.multicast_message(peers, Message::Frame { entries, commit: None });
-            }
-        }
-    }
-
-    fn send_to_neighbors(&mut self, outbox: &mut Outbox, neighbors: Vec<ReplicaId>, message: Message) {
-        self.neighbors.extend(&neighbors);
-        outbox.multicast_message(neighbors, message);
+        self.window.confirm_entries(|(stream, sequence)| {
+            sequence <= router.get_fanned_out_sequence(stream) || view.table.get_close(stream).is_some()
+        });
     }
 }
 
@@ -297,7 +220,7 @@ fn send_to_peers(
             |entry: &&Entry| matches!(entry, Entry::Batch(batch) if batch.stream == stream && batch.sequence >= first);
         let commit = entries.iter().rfind(is_mirrored).map(|entry| (stream, entry.get_sequence()));
         let unmirrored = entries.iter().filter(|entry| !is_mirrored(entry)).cloned().collect();
-        outbox.send_message(peers.remove(index), Message::Frame { entries: unmirrored, commit });
+        outbox.send_message(peers.remove(index), Message::Frame { hop: Hop::Direct, entries: unmirrored, commit });
     }
-    outbox.multicast_message(peers, Message::Frame { entries, commit: None });
+    outbox.multicast_message(peers, Message::Frame { hop: Hop::Direct, entries, commit: None });
 }

@@ -1,35 +1,46 @@
-//! The encoding of a list of entries: all headers, then all payloads in one block.
+//! The encoding of a list of entries: serde writes their headers, and their payloads follow the whole message.
 //!
-//! A replica receives tens of thousands of batches a second. Decoded this way, those of one frame share one allocation.
+//! A replica receives tens of thousands of batches a second. Decoded this way, they are slices of the received message,
+//! also in the inbox and in the cache.
 
 use bytes::Bytes;
+use latchdb_encoding::{Reader, put_bytes};
 use latchdb_stream::Entry;
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::Serializer;
 
-pub(crate) fn serialize<S: Serializer>(entries: &[Entry], serializer: S) -> Result<S::Ok, S::Error> {
-    let mut payloads = Vec::with_capacity(entries.iter().map(Entry::get_size).sum());
-    let split_payload = |entry: &Entry| match entry {
-        Entry::Batch(batch) => {
-            payloads.extend_from_slice(&batch.payload);
-            (Entry::Batch(batch.clone_header()), batch.payload.len())
-        }
-        Entry::Close(_) => (entry.clone(), 0),
-    };
-    let headers: Vec<(Entry, usize)> = entries.iter().map(split_payload).collect();
-    (headers, Bytes::from(payloads)).serialize(serializer)
+use crate::message::Message;
+
+pub(crate) fn serialize_headers<S: Serializer>(entries: &[Entry], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(entries.iter().map(|entry| match entry {
+        Entry::Batch(batch) => Entry::Batch(batch.clone_header()),
+        Entry::Close(_) => entry.clone(),
+    }))
 }
 
-pub(crate) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Entry>, D::Error> {
-    let (headers, mut payloads) = <(Vec<(Entry, usize)>, Bytes)>::deserialize(deserializer)?;
-    let attach_payload = |(mut entry, payload_length): (Entry, usize)| {
-        if payload_length > payloads.len() {
-            return Err(D::Error::custom("a payload length exceeds the frame"));
+impl Message {
+    fn list_payloads(&self) -> impl Iterator<Item = &Bytes> {
+        let entries = match self {
+            Message::Frame { entries, .. } | Message::Fetched { entries, .. } => &entries[..],
+            _ => &[],
+        };
+        entries.iter().filter_map(|entry| if let Entry::Batch(batch) = entry { Some(&batch.payload) } else { None })
+    }
+
+    /// Appends the payloads that serde omits.
+    pub fn encode_payloads(&self, output: &mut Vec<u8>) {
+        output.reserve_exact(self.list_payloads().map(|payload| size_of::<u32>() + payload.len()).sum());
+        self.list_payloads().for_each(|payload| put_bytes(output, payload));
+    }
+
+    /// Completes a deserialized message. Returns `None` if `encoded` has too few payloads.
+    pub fn attach_payloads(&mut self, encoded: &Bytes) -> Option<()> {
+        let (Message::Frame { entries, .. } | Message::Fetched { entries, .. }) = self else { return Some(()) };
+        let mut reader = Reader::new(encoded);
+        for entry in entries {
+            if let Entry::Batch(batch) = entry {
+                batch.payload = encoded.slice_ref(reader.read_bytes()?);
+            }
         }
-        if let Entry::Batch(batch) = &mut entry {
-            batch.payload = payloads.split_to(payload_length);
-        }
-        Ok(entry)
-    };
-    headers.into_iter().map(attach_payload).collect()
+        Some(())
+    }
 }

@@ -122,8 +122,8 @@ impl Grid {
     }
 
     /// Returns one member of every column for a hub of `source`: the preferred one, unless another has a lower rating.
-    /// The other hub's forwarder is the last substitute.
-    pub fn select_forwarders<R: Ord>(
+    /// The other hub's forwarder is the last substitute. No rating is lower than the default.
+    pub fn select_forwarders<R: Ord + Default>(
         &self,
         source: RegionId,
         hub_index: usize,
@@ -132,6 +132,9 @@ impl Grid {
         let tree_index = self.get_first_tree_index(source) + hub_index;
         let select_forwarder = |column: &Column| {
             let pair = column.forwarders[usize::from(source.0)];
+            if pair[0] != pair[1] && pair[hub_index].is_some_and(|preferred| rate_peer(preferred) == R::default()) {
+                return pair[hub_index];
+            }
             // The trees of a failed forwarder go to different substitutes.
             let substitutes = &column.members[tree_index % column.free_count.max(1)..column.free_count];
             let candidates = pair[hub_index].iter().chain(substitutes).chain(&column.members).copied();

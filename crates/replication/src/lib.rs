@@ -11,7 +11,7 @@
 //! | `role`, `demotion` | Decides whether this replica owns a stream, or forwards updates to one that does |
 //! | `origin`, `mirrors` | Opens this replica's stream, and sends its batches to the mirrors that it has chosen |
 //! | `closer` | Decides when a stream must end, and proposes its `Close` |
-//! | `broadcast`, `hub`, `send_window` | Sends committed entries to every replica, through two hubs |
+//! | `broadcast`, `router`, `hub`, `send_window` | Sends committed entries to every replica, through two hubs |
 //! | `grid`, `health` | Ranks and rates the replicas that pass them on |
 //! | `inbox` | Orders received entries |
 //! | `gossip`, `repair`, `grace`, `cache` | Finds gaps and fetches the missing entries |
@@ -49,6 +49,7 @@ mod refill;
 mod repair;
 mod replicator;
 mod role;
+mod router;
 mod send_window;
 mod settings;
 mod truncation;
@@ -59,7 +60,8 @@ pub use gossip::PeerProgress;
 pub use health::Health;
 pub use inbox::Pause;
 pub use lag::StateDeltaCost;
-pub use message::{Lane, Message};
+pub use message::{Hop, Lane, Message};
 pub use outbox::{Output, SyncTicket};
 pub use replicator::{Refusal, ReplicationCounters, Replicator, ReplicatorOptions};
+pub use router::SharedRouter;
 pub use settings::ReplicationSettings;

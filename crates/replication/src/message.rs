@@ -22,6 +22,23 @@ pub enum Lane {
     Repair,
 }
 
+/// The role in which a replica receives a frame. A number is the index of a hub.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hop {
+    /// It sends the entries on at its next tick.
+    Hub(u8),
+    /// An empty frame, which tells the second hub that the first one has ticked.
+    HubTick,
+    /// It sends a frame of another region to the forwarders of its own.
+    Relay(u8),
+    /// It sends the frame down its column.
+    Forwarder,
+    /// Its whole column gets the frame.
+    Leaf,
+    /// It only applies the entries.
+    Direct,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gossip {
     pub frontier: Frontier,
@@ -58,30 +75,12 @@ pub enum Message {
     Request(Request),
     Reply(Reply),
 
-    /// Committed entries for a peer in the same region. `commit` stands for batches that the peer mirrors.
+    /// Committed entries. `commit` stands for batches that the receiver mirrors.
     Frame {
-        #[serde(with = "crate::entry_list")]
+        hop: Hop,
+        #[serde(serialize_with = "crate::entry_list::serialize_headers")]
         entries: Vec<Entry>,
         commit: Option<(StreamId, u64)>,
-    },
-    /// Committed entries of this region for one of its hubs, which sends them on at its next tick.
-    Gather {
-        #[serde(with = "crate::entry_list")]
-        entries: Vec<Entry>,
-        hub_index: u8,
-    },
-    /// Tells the second hub that the first one has sent a frame.
-    HubTick,
-    /// A hub's frame for its relay in another region, which sends it to the forwarders there.
-    Relay {
-        #[serde(with = "crate::entry_list")]
-        entries: Vec<Entry>,
-        hub_index: u8,
-    },
-    /// A hub's frame for a forwarder, which sends it down its column.
-    Forward {
-        #[serde(with = "crate::entry_list")]
-        entries: Vec<Entry>,
     },
 
     /// Asks the origin of a counted stream to admit `descriptor`. `watermarks` are the sender's, by scope.
@@ -104,7 +103,7 @@ pub enum Message {
     Fetched {
         stream: StreamId,
         first: u64,
-        #[serde(with = "crate::entry_list")]
+        #[serde(serialize_with = "crate::entry_list::serialize_headers")]
         entries: Vec<Entry>,
         applied: u64,
         descriptor: Option<Descriptor>,
@@ -141,7 +140,8 @@ pub enum Message {
 impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
-            Message::Frame { .. } | Message::Forward { .. } | Message::Gather { .. } => Lane::Broadcast,
+            Message::Frame { hop: Hop::Relay(_), .. } => Lane::Control,
+            Message::Frame { .. } => Lane::Broadcast,
             Message::Fetched { .. } | Message::LogChunk(_) => Lane::Repair,
             _ => Lane::Control,
         }
@@ -150,20 +150,17 @@ impl Message {
     /// Whether the message names only known replicas, and has no number that could overflow.
     pub(crate) fn is_valid(&self, membership: &Membership) -> bool {
         match self {
-            Message::Probe { .. } | Message::HubTick | Message::QueryCheckpoint { .. } | Message::QueryDisk { .. } => {
-                true
-            }
+            Message::Probe { .. } | Message::QueryCheckpoint { .. } | Message::QueryDisk { .. } => true,
             Message::ProbeReply { sent_at, status, .. } => are_in_range([*sent_at, status.active_generation]),
             Message::Request(request) => membership.is_valid_request(request),
             Message::Reply(reply) => membership.is_valid_reply(reply),
-            Message::Frame { entries, commit } => {
+            Message::Frame { hop: Hop::Hub(index) | Hop::Relay(index), .. } if usize::from(*index) >= HUB_COUNT => {
+                false
+            }
+            Message::Frame { entries, commit, .. } => {
                 membership.are_valid_entries(entries)
                     && commit
                         .is_none_or(|(stream, sequence)| membership.is_valid_stream(stream) && are_in_range([sequence]))
-            }
-            Message::Forward { entries } => membership.are_valid_entries(entries),
-            Message::Gather { entries, hub_index } | Message::Relay { entries, hub_index } => {
-                membership.are_valid_entries(entries) && usize::from(*hub_index) < HUB_COUNT
             }
             Message::RequestAdmission { descriptor, .. } => membership.is_valid_descriptor(descriptor),
             Message::Gossip(gossip) => {

@@ -33,12 +33,9 @@ impl SendWindow {
         self.byte_count += byte_count;
     }
 
-    /// Releases `entry`, and the earlier entries, which have arrived or are lost.
-    pub fn confirm_entry(&mut self, entry: &Entry) {
-        let position = (entry.get_stream(), entry.get_sequence());
-        self.release_entries(
-            self.entries.iter().position(|sent| sent.position == position).map_or(0, |index| index + 1),
-        );
+    /// Releases the oldest entries, as long as `has_passed` holds for their stream and sequence.
+    pub fn confirm_entries(&mut self, has_passed: impl Fn((StreamId, u64)) -> bool) {
+        self.release_entries(self.entries.iter().take_while(|sent| has_passed(sent.position)).count());
     }
 
     /// Releases the entries that were sent before `time`. Their receivers fetch them.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
@@ -39,6 +39,12 @@ impl ByteStream for tokio_rustls::client::TlsStream<TcpStream> {
 impl ByteStream for tokio_rustls::server::TlsStream<TcpStream> {
     fn get_socket(&self) -> &TcpStream {
         self.get_ref().0
+    }
+}
+
+impl ByteStream for tokio_rustls::server::TlsStream<BufReader<TcpStream>> {
+    fn get_socket(&self) -> &TcpStream {
+        self.get_ref().0.get_ref()
     }
 }
 

@@ -6,9 +6,10 @@ use latchdb_stream::{Entry, StreamState};
 use super::Replicator;
 use crate::gossip::build_gossip_reply;
 use crate::health::PeerStatus;
-use crate::message::{Gossip, Message};
+use crate::message::{Gossip, Hop, Message};
 use crate::refill::read_chunk;
 use crate::repair::{CHUNK_BYTES, FetchRange, FetchReply};
+use crate::router::SharedRouter;
 
 impl Replicator {
     /// `source` has the same members as this replica, or fewer.
@@ -17,11 +18,15 @@ impl Replicator {
             tracing::warn!(source = source.0, "dropped an invalid peer message");
         } else if self.may_copy_from(source)
             || (self.view.membership.is_member(source)
-                && !matches!(message, Message::Relay { .. } | Message::Fetched { .. }))
+                && !matches!(message, Message::Frame { .. } | Message::Fetched { .. }))
         {
             self.dispatch_message(source, message);
             self.deliver_loopback();
         }
+    }
+
+    pub fn get_router(&self) -> &SharedRouter {
+        self.broadcaster.get_router()
     }
 
     pub(super) fn deliver_loopback(&mut self) {
@@ -46,28 +51,16 @@ impl Replicator {
             }
             Message::Request(request) => self.handle_request(source, request),
             Message::Reply(reply) => self.handle_reply(source, reply),
-            Message::Frame { entries, commit } => {
-                self.broadcaster.observe_entries(view, &entries);
+            Message::Frame { hop, entries, commit } => {
+                if hop != Hop::Direct {
+                    self.get_router().lock_router().route_engine_frame(now, source, hop, &entries);
+                }
                 self.receive_frame(source, entries);
                 if let Some((stream, sequence)) = commit {
                     self.held.raise_committed(stream, sequence);
                     self.inbox.schedule_stream(stream);
                     self.check_gap(source, stream, sequence);
                 }
-            }
-            Message::Gather { entries, hub_index } => {
-                self.broadcaster.gather_entries(hub_index, &entries);
-                self.receive_frame(source, entries);
-            }
-            Message::HubTick => self.broadcaster.handle_hub_tick(view, source),
-            Message::Relay { entries, hub_index } => {
-                let region = view.membership.get_region(source);
-                self.broadcaster.relay_entries(view, outbox, region, hub_index, entries.clone());
-                self.receive_frame(source, entries);
-            }
-            Message::Forward { entries } => {
-                self.broadcaster.forward_entries(view, &entries);
-                self.receive_frame(source, entries);
             }
             Message::RequestAdmission { descriptor, watermarks } => {
                 if self.closer.is_admissible(view, descriptor, watermarks) {

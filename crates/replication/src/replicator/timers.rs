@@ -36,9 +36,7 @@ impl Replicator {
     pub fn flush_frames(&mut self) {
         self.broadcaster.flush_own_frame(&self.view, &mut self.outbox, self.origin.get_primary_mirror());
         self.deliver_loopback();
-        self.broadcaster.flush_hub_frames(&self.view, &mut self.outbox);
-        self.deliver_loopback();
-        self.broadcaster.flush_column_frames(&self.view, &mut self.outbox);
+        self.broadcaster.flush_routed_frames(&self.view, &mut self.outbox);
     }
 
     fn run_periodic_work(&mut self) {
@@ -56,7 +54,7 @@ impl Replicator {
         let relays = self.broadcaster.list_remote_peers(&self.view);
         self.send_probes(&relays);
         self.view.local_stream_count = self.view.table.list_open_streams(self.view.region).count();
-        self.broadcaster.expire_window(&self.view);
+        self.broadcaster.run_timers(&self.view, self.catch_up.has_learned_removals(&self.view));
         self.maintain_streams();
 
         let (view, outbox, random) = (&self.view, &mut self.outbox, &mut self.random);

@@ -27,8 +27,6 @@ const CANCELLATIONS_PER_TURN: usize = 512;
 
 pub(super) struct Driver {
     replica: Replica,
-    /// The origin of the replica's clock.
-    epoch: Instant,
     handle: Arc<EngineHandle>,
     metrics: Arc<Metrics>,
     security: Arc<Security>,
@@ -49,7 +47,7 @@ pub(super) struct Driver {
 
 /// Starts the three threads, which run until the process exits. On return `peers` knows the members.
 ///
-/// The replica must have started at time 0. Its clock runs from this call, so that loading expires no timeout.
+/// The replica must have started at time 0.
 pub(crate) fn start_engine(
     (replica, log_worker, checkpoint_worker): (Replica, LogWorker, CheckpointWorker),
     handle: Arc<EngineHandle>,
@@ -62,7 +60,6 @@ pub(crate) fn start_engine(
         log: disk::start_log_thread(log_worker, handle.clone(), metrics.clone())?,
         checkpoint: disk::start_checkpoint_thread(checkpoint_worker, handle.clone())?,
         replica,
-        epoch: Instant::now(),
         handle: handle.clone(),
         metrics,
         security,
@@ -77,6 +74,7 @@ pub(crate) fn start_engine(
         wake_time: 0,
     };
     driver.dispatch_outputs();
+    handle.router.get_or_init(|| driver.replica.get_frame_router());
     assert!(handle.driver.set(Mutex::new(driver)).is_ok(), "the engine is started once");
     spawn_thread("engine", move || run_engine_turns(&handle))
 }
@@ -89,7 +87,7 @@ fn run_engine_turns(handle: &EngineHandle) {
         let turn_end = driver.run_turn(events.drain(..));
         driver.wake_time = driver.get_next_deadline();
         driver.expected_repair_bytes.store(driver.replica.get_expected_repair_bytes(), Ordering::Relaxed);
-        let timeout = driver.wake_time.saturating_sub(driver.convert_instant(turn_end));
+        let timeout = driver.wake_time.saturating_sub(handle.convert_instant(turn_end));
         drop(driver);
         handle.mailbox.take_all(&mut events, Duration::from_micros(timeout));
     }
@@ -107,7 +105,7 @@ impl Driver {
     /// Returns the end of the turn.
     fn run_turn(&mut self, events: impl ExactSizeIterator<Item = Event>) -> Instant {
         let turn_start = Instant::now();
-        let now = self.convert_instant(turn_start);
+        let now = self.handle.convert_instant(turn_start);
         let has_events = events.len() > 0;
         for event in events {
             self.handle_event(now, event);
@@ -129,10 +127,6 @@ impl Driver {
         turn_end
     }
 
-    fn convert_instant(&self, instant: Instant) -> Micros {
-        (instant - self.epoch).as_micros() as Micros
-    }
-
     fn handle_event(&mut self, now: Micros, event: Event) {
         match event {
             Event::Request { id, input, route } => {
@@ -143,10 +137,8 @@ impl Driver {
                 self.replica.handle_input(now, input);
             }
             Event::Cancel(id) => self.cancellations.push_back(id),
-            Event::Messages { source, messages, permit } => {
-                for message in messages {
-                    self.replica.handle_input(now, Input::Message { source, message });
-                }
+            Event::Messages { inputs, permit } => {
+                inputs.into_iter().for_each(|input| self.replica.handle_input(now, input));
                 drop(permit);
             }
             Event::Input(input) => self.replica.handle_input(now, input),

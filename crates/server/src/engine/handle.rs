@@ -5,10 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Instant;
 
-use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse};
-use latchdb_command::{CommandError, ErrorCode, ReplicaId, Request, Response};
-use latchdb_replica::{Input, RequestId};
+use latchdb_command::{CommandError, ErrorCode, Request, Response};
+use latchdb_replica::{FrameRouter, Input, Micros, RequestId};
 use strum::{EnumCount, IntoStaticStr, VariantArray};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_util::sync::CancellationToken;
@@ -81,8 +80,7 @@ pub(crate) enum Event {
     Cancel(RequestId),
     /// `permit` is the share of its lane's budget. The engine releases it once the replica has the messages.
     Messages {
-        source: ReplicaId,
-        messages: Vec<Bytes>,
+        inputs: Vec<Input>,
         permit: OwnedSemaphorePermit,
     },
     Input(Input),
@@ -102,6 +100,9 @@ pub(crate) struct EngineHandle {
     pub(super) mailbox: Mailbox<Event>,
     /// The engine thread holds this lock except between turns. Responses are sent under it, so they stay in order.
     pub(super) driver: OnceLock<Mutex<Driver>>,
+    pub(super) router: OnceLock<FrameRouter>,
+    /// The origin of the replica's clock.
+    epoch: Instant,
     pub(super) budgets: [ByteBudget; RequestKind::COUNT],
     next_request_id: AtomicU64,
     pub triggers: RwLock<Arc<TriggerIndex>>,
@@ -110,15 +111,33 @@ pub(crate) struct EngineHandle {
 }
 
 impl EngineHandle {
+    /// The replica's clock runs from this call. Call it after loading, so that loading expires no timeout.
     pub fn new() -> EngineHandle {
         EngineHandle {
             mailbox: Mailbox::new(),
             driver: OnceLock::new(),
+            router: OnceLock::new(),
+            epoch: Instant::now(),
             budgets: REQUEST_BUDGET_BYTES.map(ByteBudget::new),
             next_request_id: AtomicU64::new(1),
             triggers: RwLock::default(),
             shutdown_ready: CancellationToken::new(),
         }
+    }
+
+    /// Returns the reading of the replica's clock at `instant`.
+    pub fn convert_instant(&self, instant: Instant) -> Micros {
+        (instant - self.epoch).as_micros() as Micros
+    }
+
+    /// Until the engine has started, it is a router that passes nothing on.
+    pub fn get_frame_router(&self) -> FrameRouter {
+        self.router.get().cloned().unwrap_or_default()
+    }
+
+    /// The engine handles `event` in its next turn, which this call does not cause.
+    pub fn defer_event(&self, event: Event) {
+        self.mailbox.push_without_wakeup(event);
     }
 
     pub fn push_event(&self, event: Event) {

@@ -29,6 +29,11 @@ impl<T> Mailbox<T> {
         }
     }
 
+    /// The consumer gets `item` when it wakes for another reason.
+    pub fn push_without_wakeup(&self, item: T) {
+        self.state.lock().unwrap().items.push(item);
+    }
+
     pub fn is_consumer_asleep(&self) -> bool {
         self.state.lock().unwrap().is_consumer_asleep
     }

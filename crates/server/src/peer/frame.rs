@@ -71,7 +71,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                     return Err(build_error(format!("message length {length} exceeds {MAX_MESSAGE_BYTES} bytes")));
                 }
                 let is_buffered = self.buffer.len() >= HEADER_BYTES + length;
-                if !is_buffered && (length < READ_BUFFER_BYTES / 2 || !messages.is_empty()) {
+                if !is_buffered && !messages.is_empty() {
                     break;
                 }
                 self.buffer.advance(HEADER_BYTES);

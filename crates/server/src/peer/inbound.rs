@@ -12,11 +12,12 @@ use latchdb_replica::Lane;
 use socket2::{SockRef, Socket};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::yield_now;
 use tokio_util::sync::CancellationToken;
 
 use super::frame::FrameReader;
 use super::handshake::{Preamble, accept_handshake};
-use super::{LANES, Transport, get_queue_limit};
+use super::{LANES, PeerSender, Transport, get_queue_limit};
 use crate::engine::Event;
 use crate::socket::{Stream, accept_connection};
 
@@ -109,7 +110,9 @@ impl Acceptor {
         options: &Socket,
         Preamble { source, lane, .. }: Preamble,
     ) -> io::Error {
-        let mut reader = FrameReader::new(stream);
+        let (mut reader, engine) = (FrameReader::new(stream), &self.transport.engine);
+        let router = engine.get_frame_router();
+        let mut sender = PeerSender::new(self.transport.clone(), tokio::runtime::Handle::current());
         loop {
             let messages = match reader.read_messages().await {
                 Ok(messages) => messages,
@@ -120,7 +123,23 @@ impl Acceptor {
             let permit_count = byte_count.min(get_queue_limit(lane)) as u32;
             let permit = self.budgets[lane as usize].clone().acquire_many_owned(permit_count).await;
             let permit = permit.expect("the semaphore is never closed");
-            self.transport.engine.push_event(Event::Messages { source, messages, permit });
+            let (now, mut needs_turn) = (engine.convert_instant(Instant::now()), false);
+            let inputs = Vec::from_iter(messages.into_iter().map(|message| {
+                let (input, is_urgent) = router.route_message(now, source, message);
+                needs_turn |= is_urgent;
+                input
+            }));
+            if router.has_due_frames(now) {
+                // The other readable connections go first. After a pause they show that this frame is a duplicate.
+                yield_now().await;
+                router
+                    .send_due_frames(now, |destinations, lane, frame| sender.queue_message(destinations, lane, frame));
+                sender.wake_writers();
+                // The writers run before the engine wakes, which could take this thread's core.
+                yield_now().await;
+            }
+            let event = Event::Messages { inputs, permit };
+            if needs_turn { engine.push_event(event) } else { engine.defer_event(event) }
         }
     }
 

@@ -11,7 +11,7 @@ mod sender;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, ReplicaId};
@@ -47,6 +47,8 @@ pub(crate) struct Transport {
     local_id: ReplicaId,
     /// Indexed by `ReplicaId`, with `None` for a removed member.
     members: watch::Sender<Vec<Option<MemberDefinition>>>,
+    /// Indexed by `ReplicaId` and lane. A writer starts with its first message.
+    links: Mutex<Vec<[Option<sender::Writer>; 3]>>,
     engine: Arc<EngineHandle>,
     security: Arc<Security>,
     metrics: Arc<Metrics>,
@@ -70,6 +72,7 @@ impl Transport {
             genesis_hash: compute_sha256(&postcard::to_stdvec(genesis).expect("a genesis is serializable")),
             local_id,
             members: watch::Sender::default(),
+            links: Mutex::default(),
             engine,
             security,
             metrics,

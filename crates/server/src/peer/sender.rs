@@ -1,4 +1,4 @@
-//! The engine's end of the outbound queues.
+//! The producers' end of the outbound queues. The engine has one, and so has each connection that passes frames on.
 
 use std::sync::Arc;
 
@@ -16,13 +16,11 @@ use super::outbound::{Link, run_writer};
 pub(crate) struct PeerSender {
     transport: Arc<Transport>,
     runtime: Handle,
-    /// Indexed by `ReplicaId` and lane. A writer starts with its first message.
-    writers: Vec<[Option<Writer>; 3]>,
     /// The links whose queues have become non-empty since `wake_writers`.
     links_to_wake: Vec<Arc<Link>>,
 }
 
-struct Writer {
+pub(super) struct Writer {
     link: Arc<Link>,
     task: AbortHandle,
 }
@@ -35,13 +33,14 @@ impl Drop for Writer {
 
 impl PeerSender {
     pub fn new(transport: Arc<Transport>, runtime: Handle) -> PeerSender {
-        PeerSender { transport, runtime, writers: Vec::new(), links_to_wake: Vec::new() }
+        PeerSender { transport, runtime, links_to_wake: Vec::new() }
     }
 
     /// Closes the connections to and from removed members, and those to a member's previous address.
     pub fn set_members(&mut self, members: Vec<Option<MemberDefinition>>) {
-        self.writers.resize_with(members.len(), Default::default);
-        for (writers, member) in self.writers.iter_mut().zip(&members) {
+        let mut links = self.transport.links.lock().unwrap();
+        links.resize_with(members.len(), Default::default);
+        for (writers, member) in links.iter_mut().zip(&members) {
             for writer in writers {
                 writer.take_if(|writer| Some(&writer.link.member) != member.as_ref());
             }
@@ -57,8 +56,9 @@ impl PeerSender {
             self.transport.metrics.dropped_peer_messages[lane as usize].inc_by(destinations.len() as u64);
             return;
         };
+        let mut links = self.transport.links.lock().unwrap();
         for &destination in destinations {
-            let Some(writers) = self.writers.get_mut(usize::from(destination.0)) else { continue };
+            let Some(writers) = links.get_mut(usize::from(destination.0)) else { continue };
             let writer = match &mut writers[lane as usize] {
                 Some(writer) => writer,
                 slot @ None => {

@@ -52,8 +52,11 @@ impl Endpoint {
         let mut received = Vec::new();
         while received.len() < message_count {
             for event in self.wait_for_events().await {
-                let Event::Messages { source: DIALER, messages, .. } = event else { panic!("expected messages") };
-                received.extend(messages);
+                let Event::Messages { inputs, .. } = event else { panic!("expected messages") };
+                for input in inputs {
+                    let Input::Message { source: DIALER, message } = input else { panic!("expected a message") };
+                    received.push(message);
+                }
             }
         }
         received

@@ -11,12 +11,15 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
+use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::expiry::Expiry;
 use crate::{ClientTlsConfig, PeerTlsConfig, ServerError, files};
 
+/// The largest IP packet. Without a buffer, rustls makes a system call for every 4 KiB.
+const PEER_READ_BUFFER_BYTES: usize = 64 << 10;
 /// The default of 64 KiB would split a large message into many system calls, each with a partly filled packet.
 const PEER_WRITE_BUFFER_BYTES: usize = 1 << 20;
 
@@ -87,8 +90,11 @@ impl PeerTls {
     }
 
     /// The caller must check the name in the certificate.
-    pub async fn accept_peer(&self, socket: TcpStream) -> io::Result<(server::TlsStream<TcpStream>, PeerCertificate)> {
-        let stream = self.acceptor.accept(socket).await?;
+    pub async fn accept_peer(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<(server::TlsStream<BufReader<TcpStream>>, PeerCertificate)> {
+        let stream = self.acceptor.accept(BufReader::with_capacity(PEER_READ_BUFFER_BYTES, socket)).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first()).cloned();
         Ok((stream, PeerCertificate(certificate.ok_or_else(|| io::Error::other("the peer sent no certificate"))?)))
     }

@@ -49,7 +49,17 @@ impl Cluster {
             return inputs.push(input);
         }
         process.busy_turn_count = 0;
-        process.replica.handle_input(process.clock.get_reading(now), input);
+        let (reading, router) = (process.clock.get_reading(now), process.replica.get_frame_router());
+        let (input, needs_turn) = match input {
+            Input::Message { source, message } => router.route_message(reading, source, message),
+            input => (input, true),
+        };
+        process.replica.handle_input(reading, input);
+        router
+            .send_due_frames(reading, |destinations, lane, frame| self.send_message(node, destinations, lane, &frame));
+        if !needs_turn {
+            return;
+        }
         let delay = if self.max_turn_delay == 0 { 0 } else { self.random.draw_range(0..=self.max_turn_delay) };
         self.schedule_turn(node, delay);
     }

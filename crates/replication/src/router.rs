@@ -1,0 +1,227 @@
+//! Passes frames on as a hub, a relay or a forwarder.
+//!
+//! The router reads nothing of the replica but its `Routes`, so the thread that receives a frame can run it while the
+//! engine joins. Nothing depends on agreement about the roles: a replica acts on whatever it receives.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use latchdb_command::{RegionId, ReplicaId, StreamId};
+use latchdb_stream::{Entry, Membership, StreamMap};
+
+use crate::clock::Micros;
+use crate::grid::HUB_COUNT;
+use crate::hub::HubQueues;
+use crate::message::{Hop, Message};
+
+/// A message and its destinations.
+pub type Multicast = (Vec<ReplicaId>, Message);
+
+/// Where this replica sends frames in each role.
+#[derive(Default)]
+pub(crate) struct Routes {
+    /// By hub index.
+    pub relays: [Vec<ReplicaId>; HUB_COUNT],
+    /// By source region and hub index. It is empty in a region of one column.
+    pub forwarders: Vec<[Vec<ReplicaId>; HUB_COUNT]>,
+    pub column_peers: Vec<ReplicaId>,
+    pub second_hub: Option<ReplicaId>,
+    /// The one-way delay from the first hub.
+    pub first_hub_delay: Micros,
+    pub hub_tick: Micros,
+    pub accepts_other_regions: bool,
+}
+
+/// The recent sequences of one stream that have been fanned out.
+#[derive(Clone, Default)]
+struct SequenceWindow {
+    highest: u64,
+    /// Bit `n` stands for `highest - n`.
+    bits: u128,
+}
+
+impl SequenceWindow {
+    /// Returns whether `sequence` is new. One that is older than the window is left to repair.
+    fn insert_sequence(&mut self, sequence: u64) -> bool {
+        let to_shift = |distance: u64| u32::try_from(distance).unwrap_or(u32::MAX);
+        self.bits = self.bits.unbounded_shl(to_shift(sequence.saturating_sub(self.highest)));
+        self.highest = self.highest.max(sequence);
+        let new_bit = 1u128.unbounded_shl(to_shift(self.highest - sequence)) & !self.bits;
+        self.bits |= new_bit;
+        new_bit != 0
+    }
+
+    /// Whether `sequence` is not new, and a later one has followed it.
+    fn is_overtaken(&self, sequence: u64) -> bool {
+        sequence < self.highest && !self.clone().insert_sequence(sequence)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Router {
+    pub replica: ReplicaId,
+    pub membership: Membership,
+    pub routes: Routes,
+    /// The peers that have been sent a frame to pass on since the engine last took them.
+    pub neighbors: BTreeSet<ReplicaId>,
+    hub: HubQueues,
+    /// Entries that this replica has received as a forwarder since the last `take_due_frames`, one list for each frame.
+    unforwarded: Vec<Vec<Entry>>,
+    /// What this replica's column has been sent, by any of its members.
+    fanned_out: StreamMap<SequenceWindow>,
+    outgoing: Vec<Multicast>,
+    /// A message header that is valid for every queued entry. Without one, only the engine uses the router.
+    header: Option<Bytes>,
+}
+
+impl Router {
+    /// Queues a frame that the engine has accepted, perhaps under a newer catalog than `header` names.
+    pub fn route_engine_frame(&mut self, now: Micros, source: ReplicaId, hop: Hop, entries: &[Entry]) {
+        self.header = None;
+        self.route_frame(now, source, hop, entries);
+    }
+
+    fn route_frame(&mut self, now: Micros, source: ReplicaId, hop: Hop, entries: &[Entry]) {
+        match hop {
+            Hop::Hub(hub_index) => self.hub.push_entries(hub_index.into(), entries),
+            Hop::HubTick => self.hub.align_phase(now.saturating_sub(self.routes.first_hub_delay), self.routes.hub_tick),
+            Hop::Relay(hub_index) => {
+                self.relay_entries(self.membership.get_region(source), hub_index.into(), entries.to_vec());
+            }
+            Hop::Forwarder => self.unforwarded.push(entries.to_vec()),
+            Hop::Leaf => entries.iter().for_each(|entry| _ = self.mark_fanned_out(entry)),
+            Hop::Direct => {}
+        }
+    }
+
+    /// Sends `entries` down this region's tree for the hub `hub_index` of the region `source`.
+    fn relay_entries(&mut self, source: RegionId, hub_index: usize, entries: Vec<Entry>) {
+        let Some(trees) = self.routes.forwarders.get(usize::from(source.0)) else {
+            return self.unforwarded.push(entries);
+        };
+        // After a retransmission, a round trip's frames arrive at once, long after the other tree has delivered them.
+        let is_overtaken = |entry: &Entry| {
+            self.fanned_out.get(&entry.get_stream()).is_some_and(|window| window.is_overtaken(entry.get_sequence()))
+        };
+        if entries.iter().all(is_overtaken) {
+            return;
+        }
+        let mut forwarders = trees[hub_index].clone();
+        if forwarders.extract_if(.., |forwarder| *forwarder == self.replica).count() > 0 {
+            self.unforwarded.push(entries.clone());
+        }
+        self.send_to_neighbors(forwarders, Hop::Forwarder, entries);
+    }
+
+    /// Returns whether `entry` is new to this replica's column.
+    fn mark_fanned_out(&mut self, entry: &Entry) -> bool {
+        self.fanned_out.entry(entry.get_stream()).or_default().insert_sequence(entry.get_sequence())
+    }
+
+    /// Returns the highest sequence of `stream` that this replica's column has been sent.
+    pub fn get_fanned_out_sequence(&self, stream: StreamId) -> u64 {
+        self.fanned_out.get(&stream).map_or(0, |window| window.highest)
+    }
+
+    pub fn retain_streams(&mut self, is_open: impl Fn(StreamId) -> bool) {
+        self.fanned_out.retain(|&stream, _| is_open(stream));
+    }
+
+    pub fn get_deadline(&self) -> Option<Micros> {
+        let is_idle = self.unforwarded.is_empty() && self.outgoing.is_empty();
+        if is_idle { self.hub.get_deadline(self.routes.hub_tick) } else { Some(0) }
+    }
+
+    pub fn take_due_frames(&mut self, now: Micros) -> Vec<Multicast> {
+        self.flush_hub_frames(now);
+        self.flush_column_frames();
+        std::mem::take(&mut self.outgoing)
+    }
+
+    fn flush_hub_frames(&mut self, now: Micros) {
+        for (index, hub_index) in (0..HUB_COUNT).zip(0..) {
+            let Some(entries) = self.hub.take_due_entries(index, now, self.routes.hub_tick) else { continue };
+            match self.routes.second_hub.filter(|_| index == 0) {
+                Some(hub) if hub == self.replica => self.hub.align_phase(now, self.routes.hub_tick),
+                hub => self.send_to_neighbors(Vec::from_iter(hub), Hop::HubTick, Vec::new()),
+            }
+            self.send_to_neighbors(self.routes.relays[index].clone(), Hop::Relay(hub_index), entries.clone());
+            if !self.routes.forwarders.is_empty() {
+                self.relay_entries(self.membership.get_region(self.replica), index, entries);
+            }
+        }
+    }
+
+    /// Sends this replica's column what it has not been sent yet.
+    ///
+    /// The two hubs use different forwarders, and each is a leaf of the other. While both are prompt, each therefore sends
+    /// half of the entries. When one is late or dead, the other sends all, without having to detect that.
+    fn flush_column_frames(&mut self) {
+        for mut entries in std::mem::take(&mut self.unforwarded) {
+            entries.retain(|entry| self.mark_fanned_out(entry));
+            if !entries.is_empty() && !self.routes.column_peers.is_empty() {
+                let frame = Message::Frame { hop: Hop::Leaf, entries, commit: None };
+                self.outgoing.push((self.routes.column_peers.clone(), frame));
+            }
+        }
+    }
+
+    fn send_to_neighbors(&mut self, neighbors: Vec<ReplicaId>, hop: Hop, entries: Vec<Entry>) {
+        if !neighbors.is_empty() {
+            self.neighbors.extend(&neighbors);
+            self.outgoing.push((neighbors, Message::Frame { hop, entries, commit: None }));
+        }
+    }
+}
+
+/// The router of a `Replicator`, for the threads that receive its messages.
+#[derive(Clone, Default)]
+pub struct SharedRouter(Arc<Mutex<Router>>);
+
+impl SharedRouter {
+    pub(crate) fn lock_router(&self) -> MutexGuard<'_, Router> {
+        self.0.lock().unwrap()
+    }
+
+    /// Sets the encoded header of this replica's messages. The engine calls it after it has handled inputs.
+    pub fn publish_header(&self, header: &[u8]) {
+        let mut router = self.lock_router();
+        if router.header.as_deref() != Some(header) {
+            router.header = Some(Bytes::copy_from_slice(header));
+        }
+    }
+
+    /// Returns the rest of `encoded` if it starts with the published header.
+    pub fn strip_header(&self, encoded: &Bytes) -> Option<Bytes> {
+        let router = self.lock_router();
+        Some(encoded.slice_ref(encoded.strip_prefix(router.header.as_deref()?)?))
+    }
+
+    /// Queues `message` if it is a frame that the engine would accept, and then changes its hop to `Hop::Direct`.
+    /// Returns whether the engine must handle `message` before its next deadline.
+    pub fn route_message(&self, now: Micros, source: ReplicaId, message: &mut Message) -> bool {
+        let router = &mut *self.lock_router();
+        let Router { replica, membership, routes, .. } = &*router;
+        let is_accepted = membership.is_member(source)
+            && (routes.accepts_other_regions || membership.get_region(source) == membership.get_region(*replica))
+            && matches!(message, Message::Frame { .. })
+            && message.is_valid(membership);
+        let (true, Message::Frame { hop, entries, .. }) = (is_accepted, message) else { return true };
+        let (hop, previous_deadline) = (std::mem::replace(hop, Hop::Direct), router.get_deadline());
+        router.route_frame(now, source, hop, entries);
+        // No other member of a large region has these entries before this hub's tick.
+        let can_wait = matches!(hop, Hop::Hub(_)) && !router.routes.forwarders.is_empty();
+        !can_wait || router.get_deadline() != previous_deadline
+    }
+
+    /// Returns the frames that are due, if any are, and their header.
+    pub fn take_due_frames(&self, now: Micros) -> Option<(Bytes, Vec<Multicast>)> {
+        let mut router = self.lock_router();
+        Some((router.header.clone()?, router.take_due_frames(now)))
+    }
+
+    pub fn has_due_frames(&self, now: Micros) -> bool {
+        self.lock_router().get_deadline().is_some_and(|deadline| deadline <= now)
+    }
+}
