@@ -51,6 +51,12 @@ def _convert_result(result: dict[str, Any]) -> object:
             return {"error": result["status"].upper()}
         case "progress":
             return {"progress": int(result["lower_bound"])}
+        case "top":
+            return {"top": list(map(int, result["scores"]))}
+        case "reached":
+            page = [[_parse_bytes(entry["member"]), int(entry["lower_bound"])] for entry in result["members"]]
+            is_paged = "next_cursor" in result
+            return {"page": page, "next_cursor": int(result["next_cursor"])} if is_paged else {"reached": page}
         case "filled":
             return {"filled": result["indexes"]}
         case "final" if "next_cursor" in result:

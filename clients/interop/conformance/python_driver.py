@@ -23,6 +23,9 @@ _METHODS = {
     "atmost": "check_at_most",
     "contains": "check_contains",
     "progress": "get_progress",
+    "top": "get_top_scores",
+    "reached": "get_reached_members",
+    "above": "count_members_above",
     "filled": "get_filled_slots",
     "final": "get_final",
     "rank": "get_rank",
@@ -65,6 +68,12 @@ def _convert_answer(command: str, answer: object) -> object:
             return {"final": _convert_value(answer.value)}
         case latchdb.Page():
             return {"page": _convert_value(answer.value), "next_cursor": answer.next_cursor or 0}
+        case latchdb.ReachedPage():
+            return {"page": _convert_value({**answer.members}), "next_cursor": int(answer.next_cursor or 0)}
+        case dict():
+            return {command: _convert_value(answer)}
+        case int() if command == "above":
+            return {"progress": answer}
         case latchdb.Rank():
             return {"rank": [answer.rank, answer.score]}
         case latchdb.FeedPage():
@@ -121,7 +130,7 @@ class _PythonDriver(Driver):
             return self._call_method("submit_query", query=latchdb.Feed(**fields, cursor=cursor), **wait)
         if command in ("allof", "anyof"):
             return self._call_method("submit_query", query=_build_condition(command, fields), **wait)
-        return self._call_method("get_final_page" if "cursor" in fields else _METHODS[command], **fields, **wait)
+        return self._call_method(f"get_{command}_page" if "cursor" in fields else _METHODS[command], **fields, **wait)
 
     def _call_method(self, name: str, **arguments: Any) -> object:  # noqa: ANN401
         result = getattr(self._client, name)(**arguments)

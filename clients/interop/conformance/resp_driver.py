@@ -24,7 +24,11 @@ class _ReplyError(Exception):
 
 
 def _list_arguments(step: Step) -> list[object]:
+    if step["command"] == "top":
+        return ["PROGRESS", step["key"], "TOP", step["count"]]
     arguments = [step["command"].upper(), *(step[name] for name in _POSITIONAL_FIELDS if name in step)]
+    if step["command"] in ("reached", "above"):
+        arguments = ["PROGRESS", step["key"], step["command"].upper(), step["score"]]
     if "conditions" in step:
         arguments.append(len(step["conditions"]))
         arguments += [argument for condition in step["conditions"] for argument in _list_arguments(condition)]
@@ -43,9 +47,11 @@ def _convert_reply(step: Step, reply: Any) -> object:  # noqa: ANN401 (its shape
         return {0 if command == "sadd" else "OK": "ok"}[reply]
     if command == "feed":
         return {"cursor": reply[0], "events": reply[1]}
-    if command == "final" and "cursor" in step:
+    if command == "above":
+        return {"progress": reply}
+    if command in ("final", "reached") and "cursor" in step:
         return {"page": reply[1], "next_cursor": int(reply[0])}
-    if command in ("progress", "filled", "final", "rank", "conflicts"):
+    if command in ("progress", "top", "reached", "filled", "final", "rank", "conflicts"):
         return {command: reply}
     return {1: "yes"}[reply]
 

@@ -220,3 +220,9 @@ def test_sessions_share_one_writer(cluster: LocalCluster, create_client: ClientF
     for _ in range(5):
         client.create_session().increment_counter(f"hits:{name}")
     assert get_writer_count() == writer_count
+
+
+def test_reached_members_span_pages(client: latchdb.Client) -> None:
+    client.submit_updates(latchdb.Max("standings:a", score, at=f"{score:04}") for score in range(2500))
+    expected = [(b"%04d" % score, min(score, 2000)) for score in range(100, 2500)]
+    assert list(client.get_reached_members("standings:a", 100).items()) == expected

@@ -105,6 +105,10 @@ fn format_value(value: &FinalValue) -> Value {
     }
 }
 
+fn format_members(members: &[(Vec<u8>, i64)]) -> Value {
+    members.iter().map(|(member, score)| json!([format_bytes(member), score])).collect()
+}
+
 fn format_finality<T>(answer: Finality<T>, format_final: impl FnOnce(T) -> Value) -> Value {
     match answer {
         Finality::Pending => json!("not_yet_known"),
@@ -154,6 +158,15 @@ async fn run_query(client: &Client, step: &Step) -> Result<Value, CommandError> 
     let (target, key, wait) = (step.build_target(), &step.key.0, Duration::from_millis(step.wait_ms));
     Ok(match (step.command.as_str(), step.cursor.as_u64()) {
         ("filled", _) => json!({"filled": client.get_filled_slots(key).await?}),
+        ("top", _) => json!({"top": client.get_top_scores(key, step.count.expect("a count")).await?}),
+        ("above", _) => json!({"progress": client.count_members_above(key, step.score).await?}),
+        ("reached", None) => json!({"reached": format_members(&client.get_reached_members(key, step.score).await?)}),
+        ("reached", Some(cursor)) => {
+            let page =
+                client.get_reached_page(key, step.score, Some(&cursor.to_string()), step.count.unwrap_or(1000)).await?;
+            let next_cursor = page.next_cursor.map_or(0, |cursor| cursor.parse::<u64>().expect("a short member"));
+            json!({"page": format_members(&page.members), "next_cursor": next_cursor})
+        }
         ("final", None) => format_finality(client.get_final(target, wait).await?, |outcome| {
             format_outcome(outcome, |value| json!({"final": value}))
         }),

@@ -19,10 +19,10 @@ pub use feed::{FeedConsumer, FeedOptions};
 pub use latchdb_command::admin::{AdminRequest, AdminResponse};
 pub use latchdb_command::{
     Answer, CommandError, Condition, Dot, ErrorCode, FeedEvent, FinalValue, Operation, PackedQueries, PackedUpdates,
-    Path, Query, QueryPacker, Threshold, Update, WriterId,
+    Path, Query, QueryPacker, StandingsQuery, Threshold, Update, WriterId,
 };
 pub use options::{ClientOptions, TlsOptions};
-pub use query::{DisputedSlot, FinalPage, Finality, Outcome, Progress, Rank, Verdict};
+pub use query::{DisputedSlot, FinalPage, Finality, Outcome, Progress, Rank, ReachedPage, Verdict};
 pub use target::Target;
 pub use transport::{ConnectError, Statistics};
 pub use update::{BatchOutcome, UpdateBatch, UpdateFailure, UpdateOutcome};

@@ -176,3 +176,37 @@ fn inactive_group_prevents_the_plan_of_a_move_but_not_its_replay() {
     assert!(plan_move(&schema).unwrap_err().to_string().contains("is not active yet"));
     schema.apply_change(&change).unwrap();
 }
+
+#[test]
+fn adds_progress_settings_once_and_only_where_no_path_has_a_top() {
+    let format_table = |settings: &str| format!("keyspaces.board = {{ type = {settings} }}");
+    let extend_keyspace = |current: &str, requested: &str| {
+        let mut schema = Schema::parse(&format_table(current), &[]).unwrap();
+        for change in schema.plan_changes(&format_table(requested), &[], None).map_err(|error| error.to_string())? {
+            schema.apply_change(&change).unwrap();
+        }
+        Ok::<_, String>(schema)
+    };
+    let standings = "'map(max)', progress_cap = 9, progress_top = 3";
+    for current in ["'map(max)'", "'map(max)', progress_cap = 9", standings] {
+        let schema = extend_keyspace(current, standings).unwrap();
+        let keyspace = &schema.get_keyspaces()[0];
+        assert_eq!((keyspace.progress_cap, keyspace.progress_top), (Some(9), Some(3)));
+        assert_eq!(Schema::parse_formatted(&schema.format_toml()).unwrap(), schema);
+    }
+    for (current, requested, expected) in [
+        (standings, "'map(max)', progress_cap = 8, progress_top = 3", "progress_cap = 9, which cannot change"),
+        (standings, "'map(max)', progress_cap = 9, progress_top = 4", "progress_top = 3, which cannot change"),
+        (standings, "'map(max)', progress_cap = 9", "cannot change to no progress_top"),
+        ("'map(max)'", "'map(counter)', progress_cap = 9", "cannot change to type"),
+        ("'map(tally(20))'", "'map(tally(20))', progress_cap = 9", "already uses a tally's cap"),
+        ("'map(max)'", "'map(max)', progress_top = 3", "requires progress_cap"),
+        ("'map(max)'", "'map(max)', progress_cap = 9, progress_top = 0", "expected 1 to 10000"),
+        ("'map(max)'", "'map(max)', progress_cap = 9, progress_top = 10001", "expected 1 to 10000"),
+        ("'map(min)'", "'map(min)', progress_cap = 9, progress_top = 3", "expected a map of max, counter or tally"),
+        ("'max'", "'max', progress_cap = 9, progress_top = 3", "expected a map of max, counter or tally"),
+    ] {
+        let error = extend_keyspace(current, requested).unwrap_err();
+        assert!(error.contains(expected), "{requested}: {error}");
+    }
+}

@@ -18,6 +18,7 @@ from .answers import (
     NotYetKnown,
     Page,
     Rank,
+    ReachedPage,
     Sealed,
     Verdict,
     Yes,
@@ -47,6 +48,7 @@ from .errors import (
 )
 from .options import ClientOptions
 from .queries import (
+    Above,
     AllOf,
     AnyOf,
     AtLeast,
@@ -61,6 +63,8 @@ from .queries import (
     FinalRank,
     Progress,
     Query,
+    Reached,
+    Top,
 )
 from .updates import Add, Dot, FeedAck, Fill, Increment, Max, Min, Retry, Score, Seal, Tally, Update, Writer
 
@@ -69,6 +73,7 @@ __all__ = [
     "NEVER",
     "NOT_YET_KNOWN",
     "YES",
+    "Above",
     "Add",
     "AllOf",
     "AnyOf",
@@ -117,6 +122,8 @@ __all__ = [
     "ProtocolError",
     "Query",
     "Rank",
+    "Reached",
+    "ReachedPage",
     "RefusedError",
     "RetiredError",
     "Retry",
@@ -125,6 +132,7 @@ __all__ = [
     "Sealed",
     "SealedError",
     "Tally",
+    "Top",
     "UnknownOutcomeError",
     "Update",
     "Verdict",

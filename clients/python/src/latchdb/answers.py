@@ -89,6 +89,14 @@ class Page(_ValueAnswer):
 
 
 @dataclass(frozen=True)
+class ReachedPage:
+    """Members in byte order, each with a lower bound of its score. `next_cursor` is `None` on the last page."""
+
+    members: dict[bytes, int]
+    next_cursor: str | None
+
+
+@dataclass(frozen=True)
 class Rank:
     """A member's position in a final leaderboard. The best `rank` is 1."""
 

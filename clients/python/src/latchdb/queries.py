@@ -12,6 +12,7 @@ from ._core.encoding import (
     MAX_FEED_CURSOR_BYTES,
     MAX_NAME_BYTES,
     MAX_PAGE_COUNT,
+    MAX_REACHED_CURSOR_BYTES,
     MAX_UINT32,
     MAX_UINT64,
     Path,
@@ -32,6 +33,7 @@ from .answers import (
     NotYetKnown,
     Page,
     Rank,
+    ReachedPage,
     Sealed,
     Verdict,
     Yes,
@@ -41,6 +43,7 @@ from .errors import CommandError, ConflictError, NeverError, ProtocolError
 _Answer_co = TypeVar("_Answer_co", covariant=True)
 
 _AT_LEAST, _AT_MOST, _CONTAINS, _ALL_OF, _ANY_OF, _PROGRESS, _FILLED, _FINAL, _RANK, _CONFLICTS, _FEED = range(11)
+_TOP, _REACHED, _ABOVE = range(11, 14)
 _CURSOR_FLAG = 0x20
 _COUNT_FLAG = 0x40
 
@@ -167,6 +170,48 @@ class Progress(Query[int | Never | NotYetKnown]):
 
     def pack_item(self) -> bytes:
         return pack_target(_PROGRESS, self.key, self.at)
+
+
+@dataclass(frozen=True)
+class Top(Query[list[int]]):
+    """The `count` highest known scores of a map whose keyspace has `progress_top`, descending."""
+
+    _answer_types = (list,)
+    key: Text
+    count: int
+
+    def pack_item(self) -> bytes:
+        return pack_target(_TOP, self.key) + pack_unsigned("count", self.count, 1, MAX_PAGE_COUNT)
+
+
+@dataclass(frozen=True)
+class Reached(Query[ReachedPage]):
+    """At most `count` members of a map that are known to have reached `score`. The first page is at `cursor` "0"."""
+
+    _answer_types = (ReachedPage,)
+    key: Text
+    score: int
+    cursor: str = "0"
+    count: int | None = None
+
+    def pack_item(self) -> bytes:
+        fields = pack_signed("score", self.score) + pack_text("cursor", self.cursor, MAX_REACHED_CURSOR_BYTES)
+        if self.count is None:
+            return pack_target(_REACHED | _CURSOR_FLAG, self.key) + fields
+        count = pack_unsigned("count", self.count, 1, MAX_PAGE_COUNT)
+        return pack_target(_REACHED | _CURSOR_FLAG | _COUNT_FLAG, self.key) + fields + count
+
+
+@dataclass(frozen=True)
+class Above(Query[int]):
+    """The number of members of a map that are known to have more than `score`, up to `progress_top`."""
+
+    _answer_types = (int,)
+    key: Text
+    score: int
+
+    def pack_item(self) -> bytes:
+        return pack_target(_ABOVE, self.key) + pack_signed("score", self.score)
 
 
 @dataclass(frozen=True)

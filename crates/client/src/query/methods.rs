@@ -158,6 +158,6 @@ impl Client {
 }
 
 /// Passes on an error, or reports an answer of a kind that the query cannot have.
-fn reject_answer<T>(result: Result<Answer, CommandError>) -> Result<T, CommandError> {
+pub(super) fn reject_answer<T>(result: Result<Answer, CommandError>) -> Result<T, CommandError> {
     Err(result.err().unwrap_or_else(build_unexpected_reply_error))
 }

@@ -2,7 +2,9 @@
 
 mod answers;
 mod methods;
+mod standings;
 mod submission;
 
 pub use answers::{DisputedSlot, FinalPage, Finality, Outcome, Progress, Rank, Verdict};
+pub use standings::ReachedPage;
 pub(crate) use submission::QueryResults;

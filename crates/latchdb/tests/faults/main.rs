@@ -18,5 +18,6 @@ mod random;
 mod recovery;
 mod removal;
 mod run;
+mod standings;
 mod transfer;
 mod two_copies;

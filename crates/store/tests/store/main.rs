@@ -10,5 +10,6 @@ mod recovery;
 mod scans;
 mod sealing;
 mod sections;
+mod standings;
 mod updates;
 mod writers;

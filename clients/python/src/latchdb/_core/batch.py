@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
-from ..answers import NOT_YET_KNOWN, YES, DisputedSlot, FeedEvent, FeedPage, FinalValue, Page, Rank, Sealed
+from ..answers import NOT_YET_KNOWN, YES, DisputedSlot, FeedEvent, FeedPage, FinalValue, Page, Rank, ReachedPage, Sealed
 from ..errors import ERROR_TYPES, CommandError, ProtocolError
 from ..updates import Dot
 from .encoding import MAX_UINT64, Reader, pack_fixed, pack_varint
@@ -17,6 +17,7 @@ _FORMAT_VERSION = b"\x01"
 _UPDATES, _QUERIES, _ADMIN, _FAILED = range(4)
 _NO_TOKEN, _NEW_SESSION, _UNCHANGED_TOKEN, _DELTA_TOKEN, _FULL_TOKEN = range(5)
 _PENDING, _YES, _ERROR, _PROGRESS, _FILLED, _FINAL, _FINAL_PAGE, _RANK, _CONFLICTS, _FEED = range(10)
+_SCORES, _REACHED = range(12, 14)
 _VALUE_EMPTY, _VALUE_INTEGER, _VALUE_LIST, _VALUE_ENTRIES = range(4)
 _MAX_VALUE_DEPTH = 32
 
@@ -191,6 +192,12 @@ def _read_query_result(reader: Reader) -> object:
         return _read_error(reader)
     if tag == _PROGRESS:
         return reader.read_signed()
+    if tag == _SCORES:
+        return reader.read_list(reader.read_signed)
+    if tag == _REACHED:
+        cursor = reader.read_text()
+        members = dict(reader.read_list(lambda: (reader.read_bytes(), reader.read_signed())))
+        return ReachedPage(members, None if cursor == "0" else cursor)
     if tag == _FILLED:
         return reader.read_list(reader.read_varint)
     if tag == _FINAL:

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
 from .. import queries, updates
-from ..answers import Conflict, DisputedSlot, Never, NotYetKnown, Page, Rank, Sealed, Verdict
+from ..answers import Conflict, DisputedSlot, Never, NotYetKnown, Page, Rank, ReachedPage, Sealed, Verdict
 from ..errors import BatchError
 from ..options import ClientOptions
 from .encoding import Path, Text
@@ -135,6 +135,27 @@ class Commands:
     async def get_progress(self, key: Text, *, at: Path = ()) -> int | Never | NotYetKnown:
         """Returns a lower bound of a value that has a cap, for display. Only a `max` can have no value."""
         return await self.submit_query(queries.Progress(key, at=at))
+
+    async def get_top_scores(self, key: Text, count: int) -> list[int]:
+        """Returns the `count` highest known scores of a map whose keyspace has `progress_top`, for display."""
+        return await self.submit_query(queries.Top(key, count))
+
+    async def count_members_above(self, key: Text, score: int) -> int:
+        """Returns the number of members known to have more than `score`, up to `progress_top`. There may be more."""
+        return await self.submit_query(queries.Above(key, score))
+
+    async def get_reached_members(self, key: Text, score: int) -> dict[bytes, int]:
+        """Returns the members that are known to have reached `score`, reading as many pages as they take."""
+        page = await self.get_reached_page(key, score)
+        members = page.members
+        while page.next_cursor is not None:
+            page = await self.get_reached_page(key, score, page.next_cursor)
+            members.update(page.members)
+        return members
+
+    async def get_reached_page(self, key: Text, score: int, cursor: str = "0", count: int | None = None) -> ReachedPage:
+        """Returns at most `count` members that are known to have reached `score`. The first page is at `cursor` "0"."""
+        return await self.submit_query(queries.Reached(key, score, cursor, count))
 
     async def get_filled_slots(self, key: Text) -> list[int]:
         """Returns the indexes of the slots that are known to be filled. Others may be filled too."""
