@@ -142,6 +142,22 @@ impl PackedQueries {
     pub fn iter(&self) -> impl Iterator<Item = Query<'_>> {
         iter_queries(&self.bytes)
     }
+
+    /// Returns the queries after the first `query_count`, in time proportional to `query_count`.
+    pub fn skip_queries(&self, query_count: u32) -> PackedQueries {
+        let (mut reader, mut skipped_element_count) = (Reader::new(&self.bytes), 0);
+        for _ in 0..query_count {
+            add_page_size(
+                &mut skipped_element_count,
+                &read_query(&mut reader).expect("query_count is at most the count"),
+            );
+        }
+        PackedQueries {
+            bytes: self.bytes.slice_ref(reader.get_remainder()),
+            count: self.count - query_count,
+            page_element_count: self.page_element_count - skipped_element_count,
+        }
+    }
 }
 
 #[inline]

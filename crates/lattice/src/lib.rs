@@ -56,7 +56,7 @@ pub use dynamic::digest::Digester;
 pub use dynamic::lattice_type::{Field, LatticeType};
 pub use dynamic::parse::ParseTypeError;
 pub use dynamic::prefetch::AccessPlan;
-pub use dynamic::ranking::{Ranking, RankingBuilder};
+pub use dynamic::ranking::{RankSelection, Ranking, RankingBuilder};
 pub use dynamic::record::Record;
 pub use dynamic::release::Releaser;
 pub use dynamic::standings::Standings;

@@ -19,13 +19,21 @@ enum Storage {
     Shared(Arc<[u8]>),
 }
 
+/// Returns the zero-padded bytes and then the length, which compare without a call to `memcmp`.
+#[inline]
+fn convert_to_words(bytes: &[u8; INLINE_CAPACITY], length: u8) -> (u128, u64) {
+    let (first, last) = bytes.first_chunk().zip(bytes.last_chunk()).expect("INLINE_CAPACITY exceeds 16");
+    (u128::from_be_bytes(*first), u64::from_be_bytes(*last) << 8 | u64::from(length))
+}
+
 impl Member {
-    /// Returns the zero-padded bytes and then the length, which compare like the member without a call to `memcmp`.
+    /// Returns words that compare like the member, except that they are equal for long members with a common prefix.
     #[inline]
-    fn get_inline_words(&self) -> Option<(u128, u64)> {
-        let Storage::Inline { length, bytes } = &self.0 else { return None };
-        let last_word = u64::from_be_bytes(*bytes.last_chunk()?) << 8 | u64::from(*length);
-        Some((u128::from_be_bytes(*bytes.first_chunk()?), last_word))
+    pub(crate) fn get_prefix_words(&self) -> (u128, u64) {
+        match &self.0 {
+            Storage::Inline { length, bytes } => convert_to_words(bytes, *length),
+            Storage::Shared(bytes) => convert_to_words(bytes.first_chunk().expect("a shared member is long"), u8::MAX),
+        }
     }
 
     pub(crate) fn get_heap_size(&self) -> usize {
@@ -75,8 +83,8 @@ impl Deref for Member {
 impl Ord for Member {
     #[inline]
     fn cmp(&self, other: &Member) -> Ordering {
-        match (self.get_inline_words(), other.get_inline_words()) {
-            (Some(left), Some(right)) => left.cmp(&right),
+        match (&self.0, &other.0) {
+            (Storage::Inline { .. }, Storage::Inline { .. }) => self.get_prefix_words().cmp(&other.get_prefix_words()),
             _ => (**self).cmp(other),
         }
     }

@@ -139,7 +139,7 @@ fn ranking_has_small_blocks_when_scores_follow_the_iteration_order() {
         while remaining_count > 0 {
             ranking.release_block();
             let previous_count = std::mem::replace(&mut remaining_count, ranking.iter_from(0).count());
-            assert!((1..=2048).contains(&(previous_count - remaining_count)));
+            assert!((1..=16_384).contains(&(previous_count - remaining_count)));
         }
     }
 }

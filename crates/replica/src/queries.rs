@@ -1,13 +1,21 @@
 //! Takes query requests from arrival to their response: first the session's token must be covered, then, with `WAIT`,
 //! every answer must be decided.
+//!
+//! The work of a turn is bounded, whatever the number and the size of the requests. See `journal/bounded-turns.md`.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+mod lagging;
+mod pass;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use latchdb_command::{Answer, CommandError, ErrorCode, PackedQueries, ResponseBody, SessionToken, StreamId};
+use latchdb_command::{Answer, CommandError, ErrorCode, PackedQueries, ResponseBody, SessionToken};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
-use latchdb_store::WatchId;
+use latchdb_store::{QueryBudget, WatchId};
 
+use self::lagging::{LaggingQueries, LaggingQuery};
+use self::pass::Pass;
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -18,12 +26,13 @@ const LAG_TIMEOUT: Micros = 2 * SECOND;
 const FEED_POLL_INTERVAL: Micros = SECOND;
 /// Paces the repetitions of a query that this replica may be unable to answer.
 const SHORT_WAIT: Micros = 250 * MILLISECOND;
-/// A batch that a session has waited this long for is no longer on its way by broadcast.
-const FETCH_DELAY: Micros = 300 * MILLISECOND;
 /// About half a millisecond of evaluation, for each queue. An element of a list costs about as much as a query.
-const QUERIES_PER_TURN: u32 = 8192;
+const QUERIES_PER_TURN: usize = 8192;
 /// The cost of a request, counted in queries.
-const REQUEST_COST: u32 = 8;
+const REQUEST_COST: usize = 8;
+/// The cost of adding a watch and of removing it later.
+const WATCH_COST: usize = 8;
+const REQUESTS_PER_TURN: usize = QUERIES_PER_TURN / REQUEST_COST;
 
 /// An entry of a queue. Cancellation leaves it there, and the driver may reuse the ID, so it has a serial number too.
 type QueueEntry = (RequestId, u64);
@@ -33,6 +42,7 @@ struct OpenQuery {
     is_evaluated: bool,
     received_at: Micros,
     queries: PackedQueries,
+    pass: Pass,
     /// Until this time, undecided answers are not returned.
     wait_until: Micros,
     /// Until this time, `LAGGING` is not returned.
@@ -40,68 +50,8 @@ struct OpenQuery {
     /// The entry of this request in `deadlines`.
     deadline: Option<Micros>,
     watches: Vec<WatchId>,
-}
-
-/// A request whose token is not covered yet.
-struct LaggingQuery {
-    entry: QueueEntry,
-    token: Option<Arc<SessionToken>>,
-    /// The positions of the token before this index are covered.
-    position_index: usize,
-    fetch_at: Micros,
-    /// A state delta can install a key before the acknowledgement that was committed with it, so events wait for its end.
-    has_feed_events: bool,
-}
-
-impl LaggingQuery {
-    /// Returns the first position of the token that is not covered, once this replica has caught up after its start.
-    fn find_missing_position(&self, state: &ReplicatedState) -> Option<(StreamId, u64)> {
-        let token = self.token.as_ref().filter(|_| state.get_replicator().is_serving())?;
-        token.frontier.get_positions().get(self.position_index).copied()
-    }
-
-    fn fetch_missing_entries(&self, state: &mut ReplicatedState) {
-        if let Some((stream, sequence)) =
-            self.find_missing_position(state).filter(|_| state.get_time() >= self.fetch_at)
-        {
-            state.request_entries(stream, sequence);
-        }
-    }
-
-    /// Returns why the request is refused, unless it may keep waiting until `lag_until`.
-    fn find_refusal(&self, state: &ReplicatedState, lag_until: Micros) -> Option<&'static str> {
-        // Only a forced close can end a stream before a batch that some replica has applied.
-        let is_lost = |(stream, _)| state.get_table().get_close(stream).is_some();
-        if self.find_missing_position(state).is_some_and(is_lost) {
-            Some("the session token covers updates that were lost with destroyed disks: start a new session")
-        } else if state.get_time() < lag_until {
-            None
-        } else if state.get_replicator().is_serving() && !self.has_feed_events {
-            Some(
-                "this replica is behind the session token: retry, or try another replica. If updates were lost with \
-                 destroyed disks, no replica will reach the token: start a new session",
-            )
-        } else {
-            Some("this replica is catching up")
-        }
-    }
-
-    fn is_covered(&mut self, state: &ReplicatedState) -> bool {
-        if !state.get_replicator().is_serving() || (self.has_feed_events && state.is_installing()) {
-            return false;
-        }
-        let Some(token) = self.token.as_ref().filter(|token| token.issuer != state.get_issuer()) else { return true };
-        let table = state.get_table();
-        let remaining = &token.frontier.get_positions()[self.position_index..];
-        self.position_index += remaining
-            .iter()
-            .take_while(|&&(stream, sequence)| {
-                table.get_sequence(stream) >= sequence && !table.is_lost_position(stream, sequence)
-            })
-            .count();
-        self.position_index == token.frontier.get_positions().len()
-            && token.catalog_version <= state.get_catalog().get_version()
-    }
+    /// With each of `watches`, the key of an entry in `watchers`.
+    wait_number: u64,
 }
 
 /// The requests to evaluate. Separate queues keep a hot key, or large pages, from starving new requests.
@@ -111,28 +61,37 @@ struct EvaluationQueues([VecDeque<QueueEntry>; 3]);
 impl EvaluationQueues {
     fn push_request(&mut self, id: RequestId, request: &OpenQuery) {
         let [woken, new, large] = &mut self.0;
+        // A threshold on a short key takes 8 bytes.
+        let size = request.queries.get_page_element_count() as usize + request.queries.as_bytes().len() / 8;
         let queue = match request.is_evaluated {
-            _ if request.queries.get_page_element_count() > QUERIES_PER_TURN => large,
+            _ if size > QUERIES_PER_TURN => large,
             true => woken,
             false => new,
         };
         queue.push_back((id, request.serial_number));
     }
+
+    fn count_woken_requests(&self) -> usize {
+        self.0[0].len()
+    }
 }
 
 /// Returns `None` if the request of `entry` was cancelled.
-fn find_request(open: &mut HashMap<RequestId, OpenQuery>, entry: QueueEntry) -> Option<&mut OpenQuery> {
+fn find_request(open: &mut BTreeMap<RequestId, OpenQuery>, entry: QueueEntry) -> Option<&mut OpenQuery> {
     open.get_mut(&entry.0).filter(|request| request.serial_number == entry.1)
 }
 
 pub(crate) struct QueryPipeline {
-    /// Never iterated, so its order cannot reach an output.
-    open: HashMap<RequestId, OpenQuery>,
-    lagging: Vec<LaggingQuery>,
+    /// A hash table would move every request in the turn in which it grows.
+    open: BTreeMap<RequestId, OpenQuery>,
+    lagging: LaggingQueries,
     checked_version: u64,
     queues: EvaluationQueues,
     last_serial_number: u64,
-    watchers: BTreeSet<(WatchId, RequestId)>,
+    watchers: BTreeMap<(WatchId, u64), RequestId>,
+    last_wait_number: u64,
+    /// The watches that may still have requests to wake, each with the number of the last wait before it was triggered.
+    triggered: VecDeque<(WatchId, u64)>,
     deadlines: BTreeSet<(Micros, RequestId)>,
     max_waiting_requests: usize,
     query_count: u64,
@@ -141,12 +100,14 @@ pub(crate) struct QueryPipeline {
 impl QueryPipeline {
     pub fn new(max_waiting_requests: usize) -> QueryPipeline {
         QueryPipeline {
-            open: HashMap::new(),
-            lagging: Vec::new(),
+            open: BTreeMap::new(),
+            lagging: LaggingQueries::default(),
             checked_version: 0,
             queues: EvaluationQueues::default(),
             last_serial_number: 0,
-            watchers: BTreeSet::new(),
+            watchers: BTreeMap::new(),
+            last_wait_number: 0,
+            triggered: VecDeque::new(),
             deadlines: BTreeSet::new(),
             max_waiting_requests,
             query_count: 0,
@@ -180,13 +141,7 @@ impl QueryPipeline {
         }
         self.last_serial_number += 1;
         let serial_number = self.last_serial_number;
-        let mut request = LaggingQuery {
-            entry: (id, serial_number),
-            token,
-            position_index: 0,
-            fetch_at: state.get_time() + FETCH_DELAY,
-            has_feed_events: false,
-        };
+        let mut request = LaggingQuery::new((id, serial_number), token, false, state.get_time());
         let is_covered = request.is_covered(state);
         if self.open.len() >= self.max_waiting_requests && (wait_ms > 0 || !is_covered) {
             let error = CommandError::new(
@@ -202,15 +157,17 @@ impl QueryPipeline {
             is_evaluated: false,
             received_at: state.get_time(),
             queries,
+            pass: Pass::default(),
             wait_until,
             lag_until,
             deadline: None,
             watches: Vec::new(),
+            wait_number: 0,
         };
         if is_covered {
             self.queues.push_request(id, &open);
         } else {
-            self.lagging.push(request);
+            self.lagging.push_request(request);
         }
         self.open.insert(id, open);
     }
@@ -237,8 +194,8 @@ impl QueryPipeline {
             self.deadlines.remove(&(deadline, id));
         }
         for watch in request.watches.drain(..) {
-            self.watchers.remove(&(watch, id));
-            if self.watchers.range((watch, 0)..=(watch, RequestId::MAX)).next().is_none() {
+            self.watchers.remove(&(watch, request.wait_number));
+            if self.watchers.range((watch, 0)..=(watch, u64::MAX)).next().is_none() {
                 state.remove_watch(watch);
             }
         }
@@ -249,10 +206,19 @@ impl QueryPipeline {
         self.queues.push_request(id, &self.open[&id]);
     }
 
-    /// Releases the lagging requests whose token is now covered, and refuses those that have waited too long.
+    /// Starts a check of every lagging request, whose timeout may have passed. The next turns continue it.
     pub fn check_lagging_requests(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
-        self.checked_version = state.get_table().get_version();
-        self.lagging.retain_mut(|request| {
+        self.lagging.schedule_checks();
+        self.continue_lag_checks(state, outbox);
+    }
+
+    /// Releases some lagging requests whose token is now covered, and refuses some that have waited too long.
+    fn continue_lag_checks(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        let version = state.get_table().get_version();
+        if std::mem::replace(&mut self.checked_version, version) != version {
+            self.lagging.schedule_checks();
+        }
+        self.lagging.check_requests(state.get_time(), |request| {
             let Some(open) = find_request(&mut self.open, request.entry) else { return false };
             let (id, _) = request.entry;
             if request.is_covered(state) {
@@ -268,67 +234,71 @@ impl QueryPipeline {
         });
     }
 
-    pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
-        if self.checked_version != state.get_table().get_version() {
-            self.check_lagging_requests(state, outbox);
-        }
-        for watch in state.take_triggered_watches() {
-            while let Some(&(_, id)) = self.watchers.range((watch, 0)..=(watch, RequestId::MAX)).next() {
+    /// Wakes one request of each triggered watch in rotation, so that a watch with many does not delay the others.
+    fn wake_requests(&mut self, state: &mut ReplicatedState) {
+        self.triggered.extend(state.take_triggered_watches().into_iter().map(|watch| (watch, self.last_wait_number)));
+        for _ in self.queues.count_woken_requests()..REQUESTS_PER_TURN {
+            let Some((watch, last_wait_number)) = self.triggered.pop_front() else { break };
+            if let Some((_, &id)) = self.watchers.range((watch, 0)..=(watch, last_wait_number)).next() {
                 self.wake_request(state, id);
+                self.triggered.push_back((watch, last_wait_number));
             }
         }
-        let expired: Vec<_> = self
-            .deadlines
-            .range(..=(state.get_time(), RequestId::MAX))
-            .take(QUERIES_PER_TURN as usize)
-            .copied()
-            .collect();
-        expired.into_iter().for_each(|(_, id)| self.wake_request(state, id));
+        for _ in 0..REQUESTS_PER_TURN {
+            let Some(&(_, id)) = self.deadlines.first().filter(|(deadline, _)| *deadline <= state.get_time()) else {
+                break;
+            };
+            self.wake_request(state, id);
+        }
+    }
+
+    pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        self.continue_lag_checks(state, outbox);
+        self.wake_requests(state);
         for queue_index in 0..self.queues.0.len() {
             let mut cost = 0;
             while cost < QUERIES_PER_TURN
                 && let Some(entry) = self.queues.0[queue_index].pop_front()
             {
                 cost += REQUEST_COST;
-                self.evaluate_request(state, outbox, entry, &mut cost);
+                // Only the first request of a queue has partial results, which bounds their memory.
+                if self.evaluate_step(state, outbox, entry, &mut cost).is_continue() {
+                    self.queues.0[queue_index].push_front(entry);
+                }
             }
         }
     }
 
-    /// Answers the request or makes it wait, and adds its queries and list elements to `cost`.
-    fn evaluate_request(
+    /// Evaluates the next queries of a request, and adds their cost to `cost`. Breaks if it is answered or has to wait.
+    fn evaluate_step(
         &mut self,
         state: &mut ReplicatedState,
         outbox: &mut Outbox,
         entry: QueueEntry,
-        cost: &mut u32,
-    ) {
-        let Some(request) = find_request(&mut self.open, entry) else { return };
+        cost: &mut usize,
+    ) -> ControlFlow<()> {
+        let Some(request) = find_request(&mut self.open, entry) else { return ControlFlow::Break(()) };
         let (id, _) = entry;
         let is_waiting = state.get_time() < request.wait_until;
-        let (mut results, list_size) =
-            state.evaluate_queries(&request.queries, request.received_at, is_waiting.then_some(&mut request.watches));
-        *cost += request.queries.get_count() + list_size as u32;
+        let queries = request.pass.remaining.as_ref().unwrap_or(&request.queries);
+        let mut budget = QueryBudget { remaining_cost: QUERIES_PER_TURN, reply_bytes: request.pass.reply_bytes };
+        let watches = is_waiting.then_some(&mut request.watches);
+        let mut results = state.evaluate_queries(queries, request.received_at, watches, &mut budget);
+        *cost += QUERIES_PER_TURN - budget.remaining_cost;
         if !std::mem::replace(&mut request.is_evaluated, true) {
             self.query_count += u64::from(request.queries.get_count());
         }
         let has_events = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if !events.is_empty());
         if state.is_installing() && results.iter().any(has_events) {
             request.watches.clear();
-            return self.lagging.push(LaggingQuery {
-                entry,
-                token: None,
-                position_index: 0,
-                fetch_at: state.get_time() + FETCH_DELAY,
-                has_feed_events: true,
-            });
+            request.pass = Pass::default();
+            self.lagging.push_request(LaggingQuery::new(entry, None, true, state.get_time()));
+            return ControlFlow::Break(());
         }
-        // The store answers `LAGGING` for a final value that it is still sorting.
-        let is_lagging = state.get_time() < request.lag_until
-            && results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging));
-        if is_lagging && !is_waiting {
-            state.evaluate_queries(&request.queries, request.received_at, Some(&mut request.watches));
-        }
+        // The store answers `LAGGING` for a value that it is still sorting or indexing.
+        let lagging_index = (results.iter())
+            .position(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging))
+            .filter(|_| state.get_time() < request.lag_until);
         let is_empty_page = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if events.is_empty());
         let has_empty_page = results.iter().any(is_empty_page);
         if has_empty_page && state.get_replicator().is_in_minority() {
@@ -338,28 +308,47 @@ impl QueryPipeline {
             // Client libraries repeat a request that fails as a whole at another replica.
             if results.iter().all(is_empty_page) {
                 self.open.remove(&id);
-                return outbox.send_response(state, id, ResponseBody::Failed(error));
+                outbox.send_response(state, id, ResponseBody::Failed(error));
+                return ControlFlow::Break(());
             }
             results.iter_mut().filter(|result| is_empty_page(result)).for_each(|result| *result = Err(error.clone()));
         }
-        if is_lagging || (is_waiting && results.iter().any(|result| result.as_ref().is_ok_and(Answer::is_undecided))) {
-            // A name that is missing from the schema has no watch, so a lagging request is also polled.
-            let deadline =
-                if is_lagging { request.lag_until.min(state.get_time() + SHORT_WAIT) } else { request.wait_until };
-            let deadline = if has_empty_page { deadline.min(state.get_time() + FEED_POLL_INTERVAL) } else { deadline };
-            request.deadline = Some(deadline);
-            self.deadlines.insert((deadline, id));
-            for &watch in &request.watches {
-                state.add_watch(watch);
-                self.watchers.insert((watch, id));
+        let find_undecided = || results.iter().position(|result| result.as_ref().is_ok_and(Answer::is_undecided));
+        let Some(index) = lagging_index.into_iter().chain(is_waiting.then(find_undecided).flatten()).min() else {
+            request.watches.clear();
+            if let Some(results) = request.pass.add_results(&request.queries, results, budget.reply_bytes) {
+                self.open.remove(&id);
+                outbox.send_response(state, id, ResponseBody::Queries(results));
+                return ControlFlow::Break(());
             }
-        } else {
-            self.open.remove(&id);
-            outbox.send_response(state, id, ResponseBody::Queries(results));
+            return ControlFlow::Continue(());
+        };
+        let remaining = queries.skip_queries(index as u32);
+        if !is_waiting {
+            let mut budget = QueryBudget { remaining_cost: 0, reply_bytes: 0 };
+            state.evaluate_queries(&remaining, request.received_at, Some(&mut request.watches), &mut budget);
         }
+        request.pass = Pass::resume_at(remaining);
+        *cost += request.watches.len() * WATCH_COST;
+        // A name that is missing from the schema has no watch, so a lagging request is also polled.
+        let deadline = match lagging_index {
+            Some(_) => request.lag_until.min(state.get_time() + SHORT_WAIT),
+            None => request.wait_until,
+        };
+        let deadline = if has_empty_page { deadline.min(state.get_time() + FEED_POLL_INTERVAL) } else { deadline };
+        self.last_wait_number += 1;
+        (request.deadline, request.wait_number) = (Some(deadline), self.last_wait_number);
+        self.deadlines.insert((deadline, id));
+        for &watch in &request.watches {
+            state.add_watch(watch);
+            self.watchers.insert((watch, request.wait_number), id);
+        }
+        ControlFlow::Break(())
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
-        if self.queues.0.iter().all(VecDeque::is_empty) { self.deadlines.first().map(|first| first.0) } else { Some(0) }
+        let is_idle =
+            self.queues.0.iter().all(VecDeque::is_empty) && self.triggered.is_empty() && self.lagging.is_checked();
+        if is_idle { self.deadlines.first().map(|first| first.0) } else { Some(0) }
     }
 }

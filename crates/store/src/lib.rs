@@ -45,7 +45,7 @@ pub use key_move::MoveCursor;
 pub use keyspace::CATALOG_KEYSPACE;
 pub use parallel_install::find_chunk_keyspace;
 pub use prepare::{Exception, MemoryPressure, OriginContext};
-pub use query::{KeyReport, KeyState};
+pub use query::{KeyReport, KeyState, QueryBudget};
 pub use scan::{ScanId, SnapshotSection, SnapshotShare, SnapshotStep};
 pub use store::{Epoch, Store, StoreStatistics};
 use store::{GROUP_LENGTH, STEP_BUDGET};

@@ -161,7 +161,7 @@ impl Store {
             SchemaChange::ActivateGroup { trigger, group } => {
                 let &Group { index, trigger_index, .. } =
                     self.schema.find_group(trigger, group).expect("the group was activated");
-                self.observers.watches.trigger_watch(WatchId::for_trigger(trigger_index));
+                self.observers.watches.trigger_feeds(trigger_index);
                 self.remove_inactive_groups(|group| group.group_index == index);
             }
             SchemaChange::BeginRetirement { .. }
@@ -240,7 +240,7 @@ impl Store {
         self.observers.version += 1;
         self.observers.watches.trigger_table(keyspace.get_table_id());
         for trigger in &keyspace.triggers {
-            self.observers.watches.trigger_watch(WatchId::for_trigger(trigger.index));
+            self.observers.watches.trigger_feeds(trigger.index);
         }
         self.rankings.remove_keyspace(keyspace.index);
         self.maintenance.add_retired_keyspace(index);

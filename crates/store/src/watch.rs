@@ -1,14 +1,20 @@
 //! The watches of waiting queries.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
+use crate::feed::{PARTITION_COUNT, Shard};
 use crate::table_id::TableId;
 
 /// Sharding bounds the cost of one rehash when a million queries wait.
 const SHARD_COUNT: usize = 64;
 const TABLE_CLASS_COUNT: usize = 64;
 const HASH_BITS: u32 = 40;
+const FEED_FLAG: u64 = 1 << 63;
+const SHARD_BITS: u32 = PARTITION_COUNT.ilog2() + 1;
 
 /// Identifies a key or a feed that a pending query depends on. Two keys may share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,10 +27,19 @@ impl WatchId {
         WatchId(u64::from(table.get_ordinal()) << HASH_BITS | hash >> (u64::BITS - HASH_BITS))
     }
 
-    /// Returns the watch that all groups of a trigger share. Group tables have no other watches, so it uses their IDs.
-    #[inline(always)]
-    pub(crate) fn for_trigger(trigger_index: u32) -> WatchId {
-        WatchId::new(TableId::Group(trigger_index), 0)
+    /// Returns the watch that all groups of a trigger share for `shard`. These sort by trigger, shard count and shard index.
+    pub(crate) fn for_shard(trigger_index: u32, shard: Shard) -> WatchId {
+        // Larger values select the same partitions as `PARTITION_COUNT` does.
+        let [count, index] = [shard.count, shard.index].map(|value| u64::from(value).min(PARTITION_COUNT as u64));
+        WatchId(FEED_FLAG | (u64::from(trigger_index) << SHARD_BITS | count) << SHARD_BITS | index)
+    }
+
+    fn is_feed(self) -> bool {
+        self.0 & FEED_FLAG != 0
+    }
+
+    fn get_shard_count(self) -> u32 {
+        (self.0 >> SHARD_BITS) as u32 % (1 << SHARD_BITS)
     }
 
     #[inline(always)]
@@ -49,11 +64,17 @@ fn get_table_class(ordinal: u32) -> usize {
     ordinal as usize % TABLE_CLASS_COUNT
 }
 
+fn get_feed_range(trigger_index: u32) -> Range<WatchId> {
+    let get_start = |trigger_index| WatchId::for_shard(trigger_index, Shard { index: 0, count: 0 });
+    get_start(trigger_index)..get_start(trigger_index + 1)
+}
+
 pub struct Watches {
     /// The number of watches by `get_table_class`, which spares most changes the lookup in `shards`.
     watch_counts: [u32; TABLE_CLASS_COUNT],
     /// Empty until the first registration.
     shards: Vec<HashTable<WatchId>>,
+    feed_watches: BTreeSet<WatchId>,
     triggered: Vec<WatchId>,
     /// The tables that have changed without triggering their watches.
     deferred_tables: Vec<TableId>,
@@ -64,6 +85,7 @@ impl Default for Watches {
         Watches {
             watch_counts: [0; TABLE_CLASS_COUNT],
             shards: Vec::new(),
+            feed_watches: BTreeSet::new(),
             triggered: Vec::new(),
             deferred_tables: Vec::new(),
         }
@@ -72,6 +94,10 @@ impl Default for Watches {
 
 impl Watches {
     pub fn add_watch(&mut self, watch: WatchId) {
+        if watch.is_feed() {
+            self.feed_watches.insert(watch);
+            return;
+        }
         self.shards.resize_with(SHARD_COUNT, HashTable::new);
         let shard = &mut self.shards[watch.get_shard_index()];
         if let Entry::Vacant(entry) = shard.entry(watch.compute_hash(), |&other| other == watch, WatchId::compute_hash)
@@ -83,6 +109,9 @@ impl Watches {
 
     /// Returns whether `watch` was registered.
     pub fn remove_watch(&mut self, watch: WatchId) -> bool {
+        if watch.is_feed() {
+            return self.feed_watches.remove(&watch);
+        }
         let Some(shard) = self.shards.get_mut(watch.get_shard_index()) else { return false };
         let Ok(entry) = shard.find_entry(watch.compute_hash(), |&other| other == watch) else { return false };
         entry.remove();
@@ -101,6 +130,22 @@ impl Watches {
         if self.watch_counts[watch.get_table_class()] > 0 && self.remove_watch(watch) {
             self.triggered.push(watch);
         }
+    }
+
+    /// Triggers the watches of the shards that include `partition`: one for each shard count that a consumer uses.
+    pub fn trigger_shards(&mut self, trigger_index: u32, partition: u32) {
+        let mut remaining = get_feed_range(trigger_index);
+        while let Some(count) =
+            self.feed_watches.range(remaining.clone()).next_back().map(|watch| watch.get_shard_count())
+        {
+            let watch = WatchId::for_shard(trigger_index, Shard { index: partition % count, count });
+            self.triggered.extend(self.feed_watches.take(&watch));
+            remaining.end = WatchId::for_shard(trigger_index, Shard { index: 0, count });
+        }
+    }
+
+    pub fn trigger_feeds(&mut self, trigger_index: u32) {
+        self.triggered.extend(self.feed_watches.extract_if(get_feed_range(trigger_index), |_| true));
     }
 
     /// Triggers every watch on `table`.

@@ -1,16 +1,20 @@
 //! The members of a value in rank order. A rank is not monotone, so it is only stable for a value that is final.
 //!
 //! The order comes from a sample sort: members are distributed into ranges until each range is small enough to sort in
-//! one step. Those ranges are the blocks of the result.
+//! one step. Those ranges are the blocks of the result, and each is sorted when it is first needed.
+
+use std::ops::Range;
 
 use crate::pieces::Position;
 use crate::{Lattice, LatticeType, Member, Value};
 
-/// The number of members that one poll distributes or sorts.
-const STEP_MEMBER_COUNT: usize = 2048;
-/// Keeps the splitters and the ends of the ranges in the L1 cache.
-const MAX_RANGE_COUNT: usize = 128;
-const SAMPLES_PER_RANGE: usize = 16;
+/// The number of members that one poll distributes.
+const STEP_MEMBER_COUNT: usize = 4096;
+/// A block of this size takes a millisecond or two to sort.
+const MAX_BLOCK_LENGTH: usize = 4 * STEP_MEMBER_COUNT;
+const SAMPLES_PER_RANGE: usize = 4;
+/// The members of the first step are the sample.
+const MAX_RANGE_COUNT: usize = STEP_MEMBER_COUNT / SAMPLES_PER_RANGE;
 
 /// A member after its sort key, so that tuples compare in rank order.
 type Entry = (i64, Member);
@@ -21,8 +25,43 @@ type Entry = (i64, Member);
 #[derive(Clone, Debug, Default)]
 pub struct Ranking {
     is_ascending: bool,
-    /// Sorted and not empty, each after the index of its first entry.
-    blocks: Vec<(usize, Box<[Entry]>)>,
+    blocks: Vec<Block>,
+}
+
+#[derive(Clone, Debug)]
+struct Block {
+    /// The number of entries in earlier blocks.
+    start: usize,
+    /// Not empty, and the first one is the lowest.
+    entries: Box<[Entry]>,
+    is_sorted: bool,
+}
+
+impl Block {
+    fn get_end(&self) -> usize {
+        self.start + self.entries.len()
+    }
+
+    /// Returns the number of entries that it had to sort.
+    fn sort_entries(&mut self) -> usize {
+        if std::mem::replace(&mut self.is_sorted, true) {
+            return 0;
+        }
+        self.entries.sort_unstable();
+        self.entries.len()
+    }
+
+    fn get_sorted_entries(&self) -> &[Entry] {
+        assert!(self.is_sorted, "a block of a ranking was read before Ranking::sort_selection");
+        &self.entries
+    }
+}
+
+/// The part of a [`Ranking`] that a reader needs.
+#[derive(Clone, Debug)]
+pub enum RankSelection<'a> {
+    Indexes(Range<usize>),
+    Member(&'a [u8]),
 }
 
 impl Value {
@@ -38,28 +77,58 @@ impl Value {
 }
 
 impl Ranking {
-    /// Yields the members from index `start` on, each with its score.
+    /// Makes `selection` readable, and returns the number of members that it had to sort. `value` is the one that was ranked.
+    pub fn sort_selection(&mut self, value: &Value, selection: RankSelection<'_>) -> usize {
+        match selection {
+            RankSelection::Indexes(indexes) => {
+                let first_index = self.find_block_index(indexes.start);
+                let blocks = self.blocks[first_index..].iter_mut();
+                blocks.take_while(|block| block.start < indexes.end).map(Block::sort_entries).sum()
+            }
+            RankSelection::Member(member) => {
+                self.locate_member(value, member).map_or(0, |(block_index, _)| self.blocks[block_index].sort_entries())
+            }
+        }
+    }
+
+    /// Yields the members from index `start` on, each with its score. Only sorted members may be taken.
     pub fn iter_from(&self, start: usize) -> impl Iterator<Item = (&[u8], i64)> {
-        let blocks = &self.blocks[self.blocks.partition_point(|(first, block)| first + block.len() <= start)..];
-        let entries = blocks.iter().flat_map(move |(first, block)| &block[start.saturating_sub(*first)..]);
+        let blocks = self.blocks[self.find_block_index(start)..].iter();
+        let entries = blocks.flat_map(move |block| &block.get_sorted_entries()[start.saturating_sub(block.start)..]);
         entries.map(|(sort_key, member)| (&**member, self.convert_sort_key(*sort_key)))
     }
 
-    /// Returns the index and the score of `member`. `value` is the one that was ranked.
+    /// Returns the index and the score of `member`, which must be sorted. `value` is the one that was ranked.
     pub fn find_member(&self, value: &Value, member: &[u8]) -> Option<(usize, i64)> {
+        let (block_index, entry) = self.locate_member(value, member)?;
+        let block = &self.blocks[block_index];
+        Some((block.start + block.get_sorted_entries().binary_search(&entry).ok()?, self.convert_sort_key(entry.0)))
+    }
+
+    fn find_block_index(&self, member_index: usize) -> usize {
+        self.blocks.partition_point(|block| block.get_end() <= member_index)
+    }
+
+    /// Returns the index of the only block that can hold `member`, and its entry.
+    fn locate_member(&self, value: &Value, member: &[u8]) -> Option<(usize, Entry)> {
         let score = match value {
             Value::Top(top) => top.get_entries().iter().find(|entry| *entry.member == *member)?.score,
             Value::Map(map) => map.get(member)?.get_score(),
             _ => 0,
         };
-        let compare_entry = |entry: &Entry| (entry.0, &*entry.1).cmp(&(self.convert_sort_key(score), member));
-        let block_index = self.blocks.partition_point(|(_, block)| compare_entry(&block[0]).is_le()).checked_sub(1)?;
-        let (first, block) = &self.blocks[block_index];
-        Some((first + block.binary_search_by(compare_entry).ok()?, score))
+        let entry = (self.convert_sort_key(score), member.into());
+        Some((self.blocks.partition_point(|block| block.entries[0] <= entry).checked_sub(1)?, entry))
     }
 
     fn get_member_count(&self) -> usize {
-        self.blocks.last().map_or(0, |(first, block)| first + block.len())
+        self.blocks.last().map_or(0, Block::get_end)
+    }
+
+    fn push_block(&mut self, mut entries: Vec<Entry>) {
+        if let Some(lowest_index) = (0..entries.len()).min_by_key(|&index| &entries[index]) {
+            entries.swap(0, lowest_index);
+            self.blocks.push(Block { start: self.get_member_count(), entries: entries.into(), is_sorted: false });
+        }
     }
 
     /// Returns the bytes allocated in addition to the ranked value.
@@ -84,7 +153,15 @@ impl Ranking {
 struct Partition {
     /// The lowest entry of each range but the first.
     splitters: Vec<Entry>,
+    splitter_prefixes: Vec<(u128, u128)>,
     ranges: Vec<Vec<Entry>>,
+}
+
+/// Returns words that compare like `entry`, unless they are equal.
+#[inline]
+fn get_prefix((sort_key, member): &Entry) -> (u128, u128) {
+    let (first, last) = member.get_prefix_words();
+    (u128::from((sort_key ^ i64::MIN) as u64) << 64 | first >> 64, first << 64 | u128::from(last))
 }
 
 impl Partition {
@@ -96,11 +173,18 @@ impl Partition {
         sample.sort_unstable();
         let splitters = Vec::from_iter(sample.into_iter().step_by(SAMPLES_PER_RANGE).skip(1).cloned());
         let ranges = (0..=splitters.len()).map(|_| Vec::with_capacity(entry_count / range_count * 3 / 2)).collect();
-        Partition { splitters, ranges }
+        Partition { splitter_prefixes: splitters.iter().map(get_prefix).collect(), splitters, ranges }
     }
 
     fn insert_entry(&mut self, entry: Entry) {
-        self.ranges[self.splitters.partition_point(|splitter| *splitter <= entry)].push(entry);
+        let (high, low) = get_prefix(&entry);
+        // This search takes no branch that depends on the entry.
+        let mut index =
+            self.splitter_prefixes.partition_point(|other| (other.0 < high) | (other.0 == high) & (other.1 < low));
+        if self.splitter_prefixes.get(index) == Some(&(high, low)) {
+            index += self.splitters[index..].partition_point(|splitter| *splitter <= entry);
+        }
+        self.ranges[index].push(entry);
     }
 }
 
@@ -136,12 +220,11 @@ impl RankingBuilder {
     pub fn poll(&mut self) -> Option<Ranking> {
         self.next_position = self.next_position.and_then(|start| self.read_members(start));
         let entry_count = if self.next_position.is_some() { self.value.count_members() } else { self.input.len() };
-        if self.partition.is_none() && entry_count <= STEP_MEMBER_COUNT {
-            let mut block = std::mem::take(&mut self.input).into_boxed_slice();
-            block.sort_unstable();
-            if !block.is_empty() {
-                self.ranking.blocks.push((self.ranking.get_member_count(), block));
+        if self.partition.is_none() && entry_count <= MAX_BLOCK_LENGTH {
+            if self.next_position.is_some() {
+                return None;
             }
+            self.ranking.push_block(std::mem::take(&mut self.input));
         } else {
             let partition = self.partition.get_or_insert_with(|| Partition::new(&self.input, entry_count));
             let start = self.input.len().saturating_sub(STEP_MEMBER_COUNT);
@@ -156,10 +239,11 @@ impl RankingBuilder {
         None
     }
 
-    /// Does all remaining steps.
+    /// Does all remaining steps, and sorts every member.
     pub fn finish(mut self) -> Ranking {
         loop {
-            if let Some(ranking) = self.poll() {
+            if let Some(mut ranking) = self.poll() {
+                ranking.sort_selection(&self.value, RankSelection::Indexes(0..usize::MAX));
                 return ranking;
             }
         }
@@ -167,6 +251,11 @@ impl RankingBuilder {
 
     /// Adds one step's members from `start` on to `input`, and returns the position of the next one.
     fn read_members(&mut self, start: Position) -> Option<Position> {
+        match &self.value {
+            Value::Map(map) => map.preload_members(start, STEP_MEMBER_COUNT),
+            Value::Set(set) => set.preload_members(start, STEP_MEMBER_COUNT),
+            _ => {}
+        }
         let mut members: Box<dyn Iterator<Item = (Position, &Member, i64)>> = match &self.value {
             Value::Map(map) => {
                 Box::new(map.iter_from(start).map(|(at, member, value)| (at, member, value.get_score())))

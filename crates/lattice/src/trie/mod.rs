@@ -309,6 +309,16 @@ impl<E: Entry> Trie<E> {
         self.iter_from_hash(start.hash).map(move |entry| (locate_entry(entry), entry)).skip(start.index)
     }
 
+    /// Loads `entry_count` entries from `start` on into the cache. Unlike an iteration, it overlaps their cache misses.
+    pub fn preload_entries(&self, start: Position, entry_count: usize) {
+        if self.entry_count > entry_count {
+            let entries = Vec::from_iter(self.iter_from_hash(start.hash).take(entry_count));
+            std::hint::black_box(
+                entries.iter().fold(0, |sum, entry| sum ^ entry.get_hash() ^ entry.get_key().len() as u64),
+            );
+        }
+    }
+
     /// Calls [`PieceWriter::write_list`] for the entries.
     pub fn write_entries<'a>(
         &self,

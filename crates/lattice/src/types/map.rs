@@ -77,6 +77,10 @@ impl<V: Lattice> Map<V> {
         self.contents.entries.iter_from(start).map(|(position, entry)| (position, &entry.member, &entry.value))
     }
 
+    pub(crate) fn preload_members(&self, start: Position, member_count: usize) {
+        self.contents.entries.preload_entries(start, member_count);
+    }
+
     /// Calls `raise_value` with the value of `member`, which is bottom if absent. `raise_value` must not lower the
     /// value, and returns whether it changed it. Returns that result.
     #[inline]

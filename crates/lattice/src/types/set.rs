@@ -61,6 +61,10 @@ impl Set {
         self.0.iter().map(|(member, _)| member)
     }
 
+    pub(crate) fn preload_members(&self, start: Position, member_count: usize) {
+        self.0.preload_members(start, member_count);
+    }
+
     pub(crate) fn iter_from(&self, start: Position) -> impl Iterator<Item = (Position, &Member)> {
         self.0.iter_from(start).map(|(position, member, _)| (position, member))
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use latchdb_command::{Answer, CommandError, Frontier, PackedQueries, PackedUpdates, SessionToken};
 use latchdb_repair::SnapshotPosition;
 use latchdb_replication::Micros;
-use latchdb_store::{Epoch, ScanId, SnapshotStep, Store, WatchId};
+use latchdb_store::{Epoch, QueryBudget, ScanId, SnapshotStep, Store, WatchId};
 use latchdb_stream::TableScan;
 
 use super::ReplicatedState;
@@ -27,21 +27,21 @@ impl ReplicatedState {
         token
     }
 
-    /// Evaluates a client's queries. `watches` receives what the undecided ones wait for. Returns the results, and the
-    /// size of their lists.
+    /// Returns the results of a prefix of a client's queries. `watches` receives what the first undecided one waits for.
     pub fn evaluate_queries(
         &mut self,
         queries: &PackedQueries,
         received_at: Micros,
         watches: Option<&mut Vec<WatchId>>,
-    ) -> (Vec<Result<Answer, CommandError>>, usize) {
-        let mut results = Vec::with_capacity(queries.get_count() as usize);
+        budget: &mut QueryBudget,
+    ) -> Vec<Result<Answer, CommandError>> {
+        let mut results = Vec::new();
         // A learner knows that a name is undefined only once its origin has answered a later probe.
         let is_schema_current = self.store.is_schema_current();
         self.store.set_schema_current(is_schema_current || self.replicator.is_schema_confirmed_since(received_at));
-        let list_size = self.store.evaluate_queries(queries, false, &mut results, watches);
+        self.store.evaluate_query_prefix(queries, false, &mut results, watches, budget);
         self.store.set_schema_current(is_schema_current);
-        (results, list_size)
+        results
     }
 
     pub fn add_watch(&mut self, watch: WatchId) {

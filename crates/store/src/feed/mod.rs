@@ -99,17 +99,17 @@ impl Feeds {
         queue.push_address(events.get_partition(compute_partition(key)).as_ptr_range().end.cast());
     }
 
-    /// Records that the trigger has fired for `key`. Returns whether the event is new.
-    pub fn add_event(&mut self, trigger_index: u32, key: HashedName<'_>, epoch: Epoch) -> bool {
+    /// Records that the trigger has fired for `key`. Returns the partition of the event, if it is new.
+    pub fn add_event(&mut self, trigger_index: u32, key: HashedName<'_>, epoch: Epoch) -> Option<usize> {
         let trigger = &mut self.triggers[trigger_index as usize];
-        let Some((location, was_stored)) = trigger.events.add_event(key, epoch) else { return false };
+        let (location, was_stored) = trigger.events.add_event(key, epoch)?;
         // Only an acknowledgement stores a key that has not fired.
         if was_stored {
             for &group_index in &trigger.group_indexes {
                 self.groups[group_index as usize].acknowledgements.exclude_if_acknowledged(location);
             }
         }
-        true
+        Some(location.partition)
     }
 
     /// Acknowledges `key`, whether or not it has fired here. Returns whether it was unacknowledged.

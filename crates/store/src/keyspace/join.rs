@@ -33,8 +33,8 @@ pub struct Observers {
 
 impl Observers {
     pub fn add_event(&mut self, trigger_index: u32, key: HashedName<'_>) {
-        if self.feeds.add_event(trigger_index, key, self.epoch) {
-            self.watches.trigger_watch(WatchId::for_trigger(trigger_index));
+        if let Some(partition) = self.feeds.add_event(trigger_index, key, self.epoch) {
+            self.watches.trigger_shards(trigger_index, partition as u32);
         }
     }
 

@@ -86,6 +86,7 @@ impl Evaluation<'_> {
             Condition::AllOf(ref operands) => (operands, Verdict::Yes, Verdict::min),
             Condition::AnyOf(ref operands) => (operands, Verdict::Never, Verdict::max),
         };
+        self.lookup_count += operands.len();
         let watch_count = self.watches.as_ref().map_or(0, |watches| watches.len());
         let result = operands
             .iter()

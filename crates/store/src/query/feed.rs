@@ -40,7 +40,7 @@ impl Evaluation<'_> {
             events.push(FeedEvent { key, event_id: format!("{hash:032x}") });
         }
         if events.is_empty() {
-            self.add_watch(WatchId::for_trigger(group.trigger_index));
+            self.add_watch(WatchId::for_shard(group.trigger_index, shard));
         }
         Ok(Answer::Feed { cursor: cursor.format_text(), events })
     }

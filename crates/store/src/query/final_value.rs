@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use latchdb_command::limits::DEFAULT_PAGE_COUNT;
 use latchdb_command::{Answer, CommandError, ErrorCode, FinalValue, Path, quote_bytes};
-use latchdb_lattice::{LatticeType, Ranking, RankingBuilder, Slots, Value};
+use latchdb_lattice::{LatticeType, RankSelection, Ranking, RankingBuilder, Slots, Value};
 
 use super::{ELEMENT_BYTES, Evaluation, MAX_PAGE_BYTES, MAX_REPLY_BYTES, get_watch};
 use crate::cell::Cell;
@@ -112,8 +112,9 @@ impl<'a> Evaluation<'a> {
         target: Target<'_>,
         path: Path<'_>,
         (value, lattice_type): (&Value, &LatticeType),
+        selection: RankSelection<'_>,
     ) -> Result<Arc<Ranking>, CommandError> {
-        self.rankings.request_ranking(target, path, value, lattice_type).ok_or_else(|| {
+        self.rankings.request_ranking(target, path, value, lattice_type, selection).ok_or_else(|| {
             self.add_watch(get_watch(target));
             build_key_error(ErrorCode::Lagging, key, "is final, but this replica is still sorting its members")
         })
@@ -156,7 +157,7 @@ impl<'a> Evaluation<'a> {
         lattice_type.check_ranking().map_err(convert_type_error)?;
         let Some(cell) = self.find_final_cell(key, target)? else { return Ok(Answer::Pending) };
         let value = cell.value.get_path(root_type, path.iter());
-        let ranking = self.require_ranking(key, target, path, (value, lattice_type))?;
+        let ranking = self.require_ranking(key, target, path, (value, lattice_type), RankSelection::Member(member))?;
         let (index, score) = ranking.find_member(value, member).ok_or_else(|| {
             build_key_error(ErrorCode::Never, key, &format!("is final, and has no member {}", quote_bytes(member)))
         })?;
@@ -194,9 +195,12 @@ impl<'a> Evaluation<'a> {
             }
             _ => {
                 self.check_reply_size()?;
-                let ranking = self.require_ranking(key, target, path, (value, lattice_type))?;
+                let count = count.unwrap_or(DEFAULT_PAGE_COUNT as usize);
+                // The entry after the page decides the next cursor.
+                let selection = RankSelection::Indexes(start..start.saturating_add(count + 1));
+                let ranking = self.require_ranking(key, target, path, (value, lattice_type), selection)?;
                 let items = iter_items(value, lattice_type, &ranking, start);
-                self.build_page(key, lattice_type, items, start, count.unwrap_or(DEFAULT_PAGE_COUNT as usize))?
+                self.build_page(key, lattice_type, items, start, count)?
             }
         };
         Ok(if cursor.is_none() && next_cursor == 0 {

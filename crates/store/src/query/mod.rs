@@ -25,6 +25,15 @@ const MAX_PAGE_BYTES: usize = 5 << 20;
 /// What a list element counts for in a size limit, besides its bytes.
 const ELEMENT_BYTES: usize = 32;
 
+/// The limits of a request that is evaluated in steps.
+#[derive(Clone, Copy, Debug)]
+pub struct QueryBudget {
+    /// A query, an operand, a short element of a list, and a sorted member each cost 1.
+    pub remaining_cost: usize,
+    /// The size of the lists in the request's results so far.
+    pub reply_bytes: usize,
+}
+
 /// The state of one `evaluate_queries` call.
 struct Evaluation<'a> {
     store: &'a Store,
@@ -33,6 +42,8 @@ struct Evaluation<'a> {
     is_privileged: bool,
     watches: Option<&'a mut Vec<WatchId>>,
     reply_bytes: usize,
+    /// The queries and operands that have been evaluated.
+    lookup_count: usize,
 }
 
 /// Returns the key of a query that has exactly one.
@@ -68,19 +79,30 @@ fn get_watch(target: Target<'_>) -> WatchId {
 }
 
 impl Store {
-    /// Appends one result per query to `results`. With `watches`, also appends what each undecided query depends on.
+    /// Appends one result per query to `results`. An empty `watches` receives what the first undecided query depends on.
     ///
     /// A query that needs the rank order of a large final value gets the error `LAGGING` while `run_maintenance` sorts
     /// it. Its watch is appended too, and is triggered when the order is ready.
-    ///
-    /// Returns the size of all lists in the results, in units of one short element.
     pub fn evaluate_queries(
         &mut self,
         queries: &PackedQueries,
         is_privileged: bool,
         results: &mut Vec<Result<Answer, CommandError>>,
         watches: Option<&mut Vec<WatchId>>,
-    ) -> usize {
+    ) {
+        let mut budget = QueryBudget { remaining_cost: usize::MAX, reply_bytes: 0 };
+        self.evaluate_query_prefix(queries, is_privileged, results, watches, &mut budget);
+    }
+
+    /// Like `evaluate_queries`, but stops once it has used up the cost in `budget`. It evaluates at least one query.
+    pub fn evaluate_query_prefix(
+        &mut self,
+        queries: &PackedQueries,
+        is_privileged: bool,
+        results: &mut Vec<Result<Answer, CommandError>>,
+        watches: Option<&mut Vec<WatchId>>,
+        budget: &mut QueryBudget,
+    ) {
         let mut rankings = std::mem::take(&mut self.rankings);
         rankings.begin_request();
         let mut evaluation = Evaluation {
@@ -89,11 +111,13 @@ impl Store {
             unindexed_keys: UnindexedKeys::new(),
             is_privileged,
             watches,
-            reply_bytes: 0,
+            reply_bytes: budget.reply_bytes,
+            lookup_count: 0,
         };
+        let cost_limit = evaluation.get_cost().saturating_add(budget.remaining_cost);
         let mut remaining_queries = queries.iter();
-        results.reserve(queries.get_count() as usize);
-        for _ in (0..queries.get_count()).step_by(GROUP_LENGTH) {
+        results.reserve(budget.remaining_cost.min(queries.get_count() as usize));
+        'groups: for _ in (0..queries.get_count()).step_by(GROUP_LENGTH) {
             let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
             let (mut targets, mut accesses) = (ArrayVec::<_, GROUP_LENGTH>::new(), ArrayVec::<_, GROUP_LENGTH>::new());
             for query in remaining_queries.by_ref().take(GROUP_LENGTH) {
@@ -113,14 +137,26 @@ impl Store {
                     Some(is_met) => {
                         results.extend(std::iter::once_with(|| Ok(if is_met { Answer::Yes } else { Answer::Pending })))
                     }
-                    None => results.push(evaluation.evaluate_query(query, target.copied())),
+                    None => {
+                        results.push(evaluation.evaluate_query(query, target.copied()));
+                        if evaluation.get_cost() >= cost_limit {
+                            break 'groups;
+                        }
+                    }
                 }
+                evaluation.watches.take_if(|watches| !watches.is_empty());
+            }
+            evaluation.lookup_count += group.len();
+            if evaluation.get_cost() >= cost_limit {
+                break;
             }
         }
-        let list_size = evaluation.reply_bytes / ELEMENT_BYTES;
+        *budget = QueryBudget {
+            remaining_cost: cost_limit.saturating_sub(evaluation.get_cost()),
+            reply_bytes: evaluation.reply_bytes,
+        };
         self.unindexed_keys.extend(evaluation.unindexed_keys);
         self.rankings = rankings;
-        list_size
     }
 }
 
@@ -148,6 +184,11 @@ impl Evaluation<'_> {
                 self.evaluate_feed(trigger, group, shard, cursor, count)
             }
         }
+    }
+
+    #[inline(always)]
+    fn get_cost(&self) -> usize {
+        self.lookup_count + self.reply_bytes / ELEMENT_BYTES + self.rankings.get_sorted_member_count()
     }
 
     #[inline(always)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use latchdb_command::Path;
-use latchdb_lattice::{LatticeType, Ranking, RankingBuilder, Value};
+use latchdb_lattice::{LatticeType, RankSelection, Ranking, RankingBuilder, Value};
 
 use crate::Store;
 use crate::keyspace::Target;
@@ -14,7 +14,7 @@ use crate::watch::{WatchId, Watches};
 const MAX_RANKINGS: usize = 1024;
 /// A collection up to this size is sorted for each query.
 const UNCACHED_MEMBERS: usize = 16;
-/// The number of members of larger collections that one request may sort without deferring.
+/// A collection up to this size is sorted without deferring.
 const IMMEDIATE_MEMBERS: usize = 4096;
 
 /// The keyspace index, the key's name and the packed path.
@@ -38,13 +38,19 @@ impl Rankings {
         self.sorted_member_count = 0;
     }
 
-    /// Returns the order of the final `value` at `path`, or `None` until `build_next` triggers the key's watch.
+    pub fn get_sorted_member_count(&self) -> usize {
+        self.sorted_member_count
+    }
+
+    /// Returns the order of the final `value` at `path`, in which `selection` is readable, or `None` until `build_next`
+    /// triggers the key's watch.
     pub fn request_ranking(
         &mut self,
         target: Target<'_>,
         path: Path<'_>,
         value: &Value,
         lattice_type: &LatticeType,
+        selection: RankSelection<'_>,
     ) -> Option<Arc<Ranking>> {
         let create_builder = || RankingBuilder::new(value.clone(), lattice_type);
         let member_count = value.count_members();
@@ -54,12 +60,14 @@ impl Rankings {
         let key = (target.keyspace_index, target.key.name.to_vec(), path.as_bytes().to_vec());
         if let Some((ranking, last_use)) = self.finished.get_mut(&key) {
             *last_use = self.request_number;
+            let unshared = Arc::get_mut(ranking).expect("a query releases its ranking");
+            self.sorted_member_count += unshared.sort_selection(value, selection);
             return Some(ranking.clone());
         }
         if self.builders.iter().any(|(other, ..)| *other == key) {
             return None;
         }
-        if self.sorted_member_count + member_count <= IMMEDIATE_MEMBERS {
+        if member_count <= IMMEDIATE_MEMBERS {
             self.sorted_member_count += member_count;
             return Some(self.insert_ranking(key, create_builder().finish()));
         }

@@ -51,7 +51,7 @@ fn earlier_map_is_indexed_in_steps_that_change_no_digest() {
     assert_eq!((result, watches.len()), (Err(ErrorCode::Lagging), 1));
     let (digest, memory_bytes) = (replica.compute_digest(), replica.get_statistics().memory_bytes);
     assert!(replica.run_maintenance());
-    assert_eq!(replica.run_query(&TOP), Err(ErrorCode::Lagging));
+    assert_eq!(replica.watch_query(&TOP).0, Err(ErrorCode::Lagging));
     replica.finish_maintenance();
     assert_eq!(replica.take_triggered_watches(), watches);
     assert_eq!(replica.run_query(&TOP), Ok(Answer::Scores(vec![3999, 3998, 3997])));

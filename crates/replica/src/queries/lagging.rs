@@ -1,0 +1,133 @@
+//! The query requests that wait for this replica to catch up.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use latchdb_command::{SessionToken, StreamId};
+use latchdb_replication::{MILLISECOND, Micros};
+
+use super::{QueueEntry, REQUESTS_PER_TURN};
+use crate::state::ReplicatedState;
+
+/// A batch that a session has waited this long for is no longer on its way by broadcast.
+const FETCH_DELAY: Micros = 300 * MILLISECOND;
+
+/// A request whose token is not covered yet.
+pub(super) struct LaggingQuery {
+    pub entry: QueueEntry,
+    token: Option<Arc<SessionToken>>,
+    /// The positions of the token before this index are covered.
+    position_index: usize,
+    fetch_at: Micros,
+    /// A state delta can install a key before the acknowledgement that was committed with it, so events wait for its end.
+    has_feed_events: bool,
+}
+
+impl LaggingQuery {
+    pub fn new(
+        entry: QueueEntry,
+        token: Option<Arc<SessionToken>>,
+        has_feed_events: bool,
+        now: Micros,
+    ) -> LaggingQuery {
+        LaggingQuery { entry, token, position_index: 0, fetch_at: now + FETCH_DELAY, has_feed_events }
+    }
+
+    /// Returns the first position of the token that is not covered, once this replica has caught up after its start.
+    fn find_missing_position(&self, state: &ReplicatedState) -> Option<(StreamId, u64)> {
+        let token = self.token.as_ref().filter(|_| state.get_replicator().is_serving())?;
+        token.frontier.get_positions().get(self.position_index).copied()
+    }
+
+    pub fn fetch_missing_entries(&self, state: &mut ReplicatedState) {
+        if let Some((stream, sequence)) =
+            self.find_missing_position(state).filter(|_| state.get_time() >= self.fetch_at)
+        {
+            state.request_entries(stream, sequence);
+        }
+    }
+
+    /// Returns why the request is refused, unless it may keep waiting until `lag_until`.
+    pub fn find_refusal(&self, state: &ReplicatedState, lag_until: Micros) -> Option<&'static str> {
+        // Only a forced close can end a stream before a batch that some replica has applied.
+        let is_lost = |(stream, _)| state.get_table().get_close(stream).is_some();
+        if self.find_missing_position(state).is_some_and(is_lost) {
+            Some("the session token covers updates that were lost with destroyed disks: start a new session")
+        } else if state.get_time() < lag_until {
+            None
+        } else if state.get_replicator().is_serving() && !self.has_feed_events {
+            Some(
+                "this replica is behind the session token: retry, or try another replica. If updates were lost with \
+                 destroyed disks, no replica will reach the token: start a new session",
+            )
+        } else {
+            Some("this replica is catching up")
+        }
+    }
+
+    pub fn is_covered(&mut self, state: &ReplicatedState) -> bool {
+        if !state.get_replicator().is_serving() || (self.has_feed_events && state.is_installing()) {
+            return false;
+        }
+        let Some(token) = self.token.as_ref().filter(|token| token.issuer != state.get_issuer()) else { return true };
+        let table = state.get_table();
+        let remaining = &token.frontier.get_positions()[self.position_index..];
+        self.position_index += remaining
+            .iter()
+            .take_while(|&&(stream, sequence)| {
+                table.get_sequence(stream) >= sequence && !table.is_lost_position(stream, sequence)
+            })
+            .count();
+        self.position_index == token.frontier.get_positions().len()
+            && token.catalog_version <= state.get_catalog().get_version()
+    }
+}
+
+/// A queue that is checked in rotation.
+#[derive(Default)]
+struct CheckQueue {
+    requests: VecDeque<LaggingQuery>,
+    /// The number of leading requests that are due for a check.
+    due_count: usize,
+}
+
+impl CheckQueue {
+    fn pop_due_request(&mut self) -> Option<LaggingQuery> {
+        self.due_count = self.due_count.checked_sub(1)?;
+        self.requests.pop_front()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct LaggingQueries {
+    recent: CheckQueue,
+    /// The requests that have waited for `FETCH_DELAY`. Any number can accumulate, so they must not delay the others.
+    overdue: CheckQueue,
+}
+
+impl LaggingQueries {
+    pub fn push_request(&mut self, request: LaggingQuery) {
+        self.recent.requests.push_back(request);
+    }
+
+    pub fn schedule_checks(&mut self) {
+        self.recent.due_count = self.recent.requests.len();
+        self.overdue.due_count = self.overdue.requests.len();
+    }
+
+    pub fn is_checked(&self) -> bool {
+        self.recent.due_count + self.overdue.due_count == 0
+    }
+
+    /// Calls `keeps_lagging` with a bounded number of due requests, and removes those for which it returns `false`.
+    pub fn check_requests(&mut self, now: Micros, mut keeps_lagging: impl FnMut(&mut LaggingQuery) -> bool) {
+        for _ in 0..self.recent.due_count.max(self.overdue.due_count).min(REQUESTS_PER_TURN) {
+            for mut request in [self.overdue.pop_due_request(), self.recent.pop_due_request()].into_iter().flatten() {
+                if keeps_lagging(&mut request) {
+                    let queue = if now < request.fetch_at { &mut self.recent } else { &mut self.overdue };
+                    queue.requests.push_back(request);
+                }
+            }
+        }
+    }
+}
