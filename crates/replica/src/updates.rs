@@ -263,6 +263,11 @@ impl UpdatePipeline {
                         }
                     }
                 }
+                BatchOutcome::Forgotten => {
+                    for part in self.pending.remove(index).parts {
+                        self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS);
+                    }
+                }
                 BatchOutcome::Discarded => {
                     for part in self.pending.remove(index).parts {
                         let remaining = self.open.select_updates(&part, &part.list_offsets().collect::<Vec<_>>());

@@ -56,6 +56,7 @@ impl Truncator {
             table: &view.table,
             reports,
             is_urgent,
+            forgettable_streams: &[],
         };
         if !is_retained && let Some(frontier) = self.truncation.finish_round(&round, held) {
             outbox.push_output(Output::Truncate { frontier });

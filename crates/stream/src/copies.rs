@@ -18,7 +18,7 @@ use crate::entry::{Close, Descriptor};
 use crate::membership::Membership;
 use crate::record::DiskReport;
 use crate::stream_map::StreamMap;
-use crate::table::StreamTable;
+use crate::table::{FORGOTTEN_SEQUENCE, StreamTable};
 
 /// The number of equivalent retired streams whose `Close` one audit can have copied.
 const MAX_SAMPLE_SIZE: usize = 256;
@@ -71,6 +71,9 @@ impl<'a> RegionDisks<'a> {
     /// Only the streams of `region` are considered, which may be another region whose own disks are lost. `frontier` is
     /// applied in the table.
     pub fn find_missing_copies(&self, region: RegionId, frontier: &Frontier) -> Vec<(Option<ReplicaId>, MissingCopy)> {
+        // No log counts for a forgotten stream, so only a checkpoint that covers all of them is a copy.
+        let forgotten = self.table.find_forgotten_stream(region).map(|stream| (stream, FORGOTTEN_SEQUENCE));
+        let frontier = &frontier.get_positions().iter().copied().chain(forgotten).collect();
         let streams = self.select_streams(region, frontier);
         let expand_frontier = |frontier: &Frontier| {
             self.table.expand_frontier(&self.join_frontiers(region, [frontier]), streams.iter().copied())

@@ -71,11 +71,6 @@ impl CountedStreams {
         open.lowest = None;
     }
 
-    /// Makes the stream `index` a root of `scope`. `get_bounds` returns the bounds of a stream's last applied batch.
-    pub fn add_root(&mut self, index: usize, scope: Scope, get_bounds: impl Fn(usize) -> [StreamBounds; 2]) {
-        self.offer_bounds(index, scope, StreamBounds::default(), get_bounds);
-    }
-
     /// Records that the stream `source` named `target` when it had `bounds`.
     pub fn add_edge(
         &mut self,
@@ -105,7 +100,8 @@ impl CountedStreams {
     }
 
     /// Lowers what the stream `index` inherits to at most `offered`, and likewise for the streams after it.
-    fn offer_bounds(
+    /// `get_bounds` returns the bounds of a stream's last applied batch.
+    pub fn offer_bounds(
         &mut self,
         index: usize,
         scope: Scope,

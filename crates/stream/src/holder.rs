@@ -241,7 +241,10 @@ impl HeldStreams {
     pub fn store_batch_copy(&mut self, table: &StreamTable, descriptor: Descriptor, batch: Batch) -> Option<Record> {
         let (stream, committed) = (batch.stream, batch.sequence);
         // A forced close may discard a committed batch that no vote has reported.
-        if self.is_frozen(stream) || self.find_close(table, stream).is_some_and(|close| close.length < committed) {
+        if self.is_frozen(stream)
+            || table.is_forgotten(stream)
+            || self.find_close(table, stream).is_some_and(|close| close.length < committed)
+        {
             return None;
         }
         self.find_unlogged_batch(stream, &(committed..committed + 1))?;
@@ -286,6 +289,8 @@ impl HeldStreams {
     pub fn handle_request(&mut self, state: HolderState<'_>, request: Request) -> Effect {
         match request {
             Request::Append { descriptor, committed, batch } => self.handle_append(state, descriptor, committed, batch),
+            // The votes on a forgotten stream are gone, so a new one could decide a second `Close`.
+            _ if state.table.is_forgotten(request.get_descriptor().stream) => Effect::None,
             Request::Prepare { descriptor, ballot, forced, is_last_vote } => {
                 let (is_forced, unapplied_close) = (forced.is_some(), forced.and_then(|forced| forced.unapplied_close));
                 self.find_decision(state, descriptor.stream, |own| unapplied_close == Some(*own))
@@ -311,10 +316,7 @@ impl HeldStreams {
     ) -> Effect {
         let stream = descriptor.stream;
         // A later incarnation cannot know what an earlier one promised.
-        if !descriptor.holders.contains(&state.identity)
-            || state.table.get_close(stream).is_some()
-            || self.is_fenced(stream)
-        {
+        if !descriptor.holders.contains(&state.identity) || state.table.is_closed(stream) || self.is_fenced(stream) {
             return Effect::Reply(Reply::Fenced { stream, incarnation: state.identity.incarnation });
         }
         if !state.is_log_working || (state.is_log_full && stream.get_origin() != state.identity.replica) {
@@ -426,7 +428,7 @@ impl HeldStreams {
         self.streams.iter().any(|(&stream, held)| {
             let position = checkpoint.get_sequence(stream);
             held.batches.first_key_value().is_some_and(|(&first, _)| first <= position)
-                || table.get_close(stream).is_some_and(|close| close.length < position)
+                || table.includes_close(stream, position)
         })
     }
 }

@@ -11,6 +11,7 @@
 //! | `holder`, `proposal` | A stream has one `Close`, whose length covers every committed batch |
 //! | `table`, `counted`, `watermark` | A key is final only when no counted stream can change it |
 //! | `truncation` | Some checkpoint dominates every truncated batch of a region |
+//! | `table::forgetting` | Forgetting a retired stream changes no watermark, and admits none of its entries again |
 //! | `copies` | What is applied survives the loss of any one failure group |
 //! | `log_id`, `loss` | A `Close` says so if two holders have lost their logs |
 //! | `validation` | Decoded input names only known replicas, and no number in it can overflow |
@@ -26,6 +27,7 @@
 //! 5. Validate updates, check [`OwnStream::is_admitted`] and append, with no change to the table in between.
 //! 6. Report a checkpoint only once it is synced, and only if [`may_report_checkpoint`].
 //! 7. Create incarnations with [`LogId::create_incarnation`], and change the [`LogId`] exactly when records are lost.
+//! 8. Pass to [`StreamTable::forget_streams`] only streams whose `Close` has passed [`Truncation`] in their region.
 
 mod copies;
 mod counted;
@@ -55,7 +57,9 @@ pub use origin::{BatchContent, OwnStream};
 pub use proposal::{Proposal, ProposalStep, Quorum};
 pub use record::{DiskReport, LoggedEntries, Record};
 pub use stream_map::StreamMap;
-pub use table::{BatchOutcome, BlockingStream, StreamState, StreamTable, are_valid_streams, get_urgent_alias};
+pub use table::{
+    BatchOutcome, BlockingStream, StreamIdSet, StreamState, StreamTable, are_valid_streams, get_urgent_alias,
+};
 pub use table_scan::TableScan;
 pub use truncation::{CheckpointRound, Truncation, may_report_checkpoint};
 pub use validation::are_in_range;

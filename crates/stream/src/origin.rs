@@ -149,9 +149,9 @@ impl OwnStream {
     /// Admits the stream `descriptor` of `region` in the next batch, if that makes it counted.
     pub fn admit_stream(&mut self, table: &StreamTable, descriptor: Descriptor, region: RegionId) {
         let scope = if region == self.region { Scope::Regional } else { Scope::Global };
-        let is_needed = match table.get_close(descriptor.stream) {
-            Some(_) => descriptor.is_genesis(),
-            None => !table.is_counted(descriptor.stream, scope),
+        let is_needed = match table.is_closed(descriptor.stream) {
+            true => descriptor.is_genesis(),
+            false => !table.is_counted(descriptor.stream, scope),
         };
         // An admission in a stream that does not count has no effect, so the request would be repeated without end.
         if is_needed && table.is_counted(self.descriptor.stream, scope) && !self.control.admitted.contains(&descriptor)

@@ -37,10 +37,3 @@ impl TableScan {
         Some(indexes.map(|index| &table.get_streams()[index]).collect())
     }
 }
-
-impl StreamTable {
-    /// Whether the `Close` of `stream` is applied.
-    pub fn is_closed(&self, stream: latchdb_command::StreamId) -> bool {
-        self.get_close(stream).is_some()
-    }
-}

@@ -15,7 +15,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
+use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId, StreamId};
 
 use crate::holder::HeldStreams;
 use crate::membership::Membership;
@@ -44,9 +44,15 @@ pub struct CheckpointRound<'a> {
     pub reports: &'a BTreeMap<ReplicaId, Frontier>,
     /// Whether to truncate what a quorum has checkpointed, even if another reporter has not.
     pub is_urgent: bool,
+    /// Retired streams whose `Close` is to pass truncation even if the log has no record of them.
+    pub forgettable_streams: &'a [StreamId],
 }
 
 impl CheckpointRound<'_> {
+    fn list_streams(&self, held: &HeldStreams) -> impl Iterator<Item = StreamId> {
+        held.list_streams().chain(self.forgettable_streams.iter().copied())
+    }
+
     /// A quorum is a majority that includes this replica and spans two failure groups, if the region still has two.
     fn is_quorum(&self, is_included: impl Fn(ReplicaId) -> bool) -> bool {
         is_included(self.replica)
@@ -73,26 +79,25 @@ impl CheckpointRound<'_> {
         positions.filter(|&(stream, _)| regions.contains(self.membership.get_stream_region(stream))).collect()
     }
 
-    /// Returns, over the held streams, what every reporter has checkpointed. A replica that is slightly behind can then
+    /// Returns, over `list_streams`, what every reporter has checkpointed. A replica that is slightly behind can then
     /// still replay batches instead of taking a state delta. In an urgent round, a quorum is enough.
     fn find_checkpointed_frontier(&self, held: &HeldStreams, expanded: &BTreeMap<ReplicaId, Frontier>) -> Frontier {
         let mut included: Vec<ReplicaId> = expanded.keys().copied().collect();
         if self.is_urgent {
             let sum_positions = |member: &ReplicaId| {
-                held.list_streams().map(|stream| expanded[member].get_sequence(stream)).sum::<u64>()
+                self.list_streams(held).map(|stream| u128::from(expanded[member].get_sequence(stream))).sum::<u128>()
             };
-            included.sort_by_key(|member| std::cmp::Reverse(sum_positions(member)));
+            included.sort_by_cached_key(|member| std::cmp::Reverse(sum_positions(member)));
             let quorum_size =
                 (1..included.len()).find(|&size| self.is_quorum(|member| included[..size].contains(&member)));
             included.truncate(quorum_size.unwrap_or(included.len()));
         }
-        let streams = held.list_streams().filter(|&stream| {
+        let streams = self.list_streams(held).filter(|&stream| {
             self.may_truncate_region(self.membership.get_stream_region(stream), &self.reports[&self.replica])
         });
         let positions = streams.map(|stream| {
             let position = included.iter().map(|member| expanded[member].get_sequence(stream)).min().unwrap_or(0);
-            let is_close_covered = self.table.get_close(stream).is_some_and(|close| close.length < position);
-            (stream, if is_close_covered { u64::MAX } else { position })
+            (stream, if self.table.includes_close(stream, position) { u64::MAX } else { position })
         });
         let superseded_removals =
             (Record::REMOVED_STREAM, self.membership.get_removed_count().saturating_sub(1) as u64);
@@ -125,7 +130,7 @@ impl Truncation {
         }
         let required = self.pending.iter().flat_map(|pending| &pending.required).map(|(frontier, _)| frontier);
         let named = reports.values().chain(required).flat_map(Frontier::list_streams);
-        let streams = BTreeSet::from_iter(named.chain(held.list_streams()));
+        let streams = BTreeSet::from_iter(named.chain(round.list_streams(held)));
         let expand_frontier = |frontier| round.table.expand_frontier(frontier, streams.iter().copied());
         let expanded: BTreeMap<ReplicaId, Frontier> =
             reports.iter().map(|(&member, frontier)| (member, expand_frontier(frontier))).collect();
@@ -141,7 +146,10 @@ impl Truncation {
             held.truncate_records(&pending.frontier);
         }
         let next = Some(Pending { frontier: round.find_checkpointed_frontier(held, &expanded), required: None })
-            .filter(|next| held.has_truncatable_records(round.table, &next.frontier));
+            .filter(|next| {
+                held.has_truncatable_records(round.table, &next.frontier)
+                    || round.forgettable_streams.iter().any(|&stream| next.frontier.get_sequence(stream) == u64::MAX)
+            });
         std::mem::replace(&mut self.pending, next).map(|truncated| truncated.frontier)
     }
 }

@@ -5,6 +5,7 @@
 
 mod closing;
 mod explorer;
+mod forgetting;
 mod sealing;
 mod storage;
 

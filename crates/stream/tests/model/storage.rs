@@ -181,6 +181,7 @@ impl StorageModel {
                     membership: &self.membership,
                     table: &table,
                     reports,
+                    forgettable_streams: &[],
                     is_urgent: true,
                 };
                 let _ = replica.truncation.finish_round(&round, &mut replica.held);

@@ -1,0 +1,232 @@
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::entry::Control;
+use latchdb_command::{Frontier, RegionSet};
+
+fn build_membership() -> Membership {
+    let mut membership = Membership::default();
+    for failure_group in ["a", "b", "c"] {
+        membership.add_member(RegionId(0), failure_group);
+    }
+    membership
+}
+
+fn build_three_regions() -> Membership {
+    let mut membership = build_membership();
+    for (region, failure_group) in [1, 2].into_iter().flat_map(|region| ["a", "b", "c"].map(|name| (region, name))) {
+        membership.add_member(RegionId(region), failure_group);
+    }
+    membership
+}
+
+/// Returns a random entry that may follow in `table`. Admissions name any stream, so paths join and form cycles.
+fn draw_entry(table: &StreamTable, random: &mut ChaCha8Rng, timestamp: Timestamp) -> Entry {
+    let open = Vec::from_iter(table.get_streams().iter().filter(|state| state.close.is_none()));
+    let state = open[random.random_range(0..open.len())];
+    let new_stream = StreamId::new(state.descriptor.stream.get_origin(), timestamp);
+    let new = Descriptor { stream: new_stream, generation: timestamp, ..state.descriptor };
+    let known = table.get_streams()[random.random_range(0..table.get_streams().len())].descriptor;
+    let admitted = match random.random_range(0..8) {
+        0 | 1 => {
+            return Entry::Close(Box::new(Close {
+                descriptor: state.descriptor,
+                length: state.sequence,
+                successor: Some(new),
+                loss: None,
+            }));
+        }
+        2 => vec![new],
+        3 => vec![known],
+        _ => Vec::new(),
+    };
+    // Concurrent batches may retire the same stream.
+    let closed = table.get_streams().iter().filter(|other| other.region == state.region && other.close.is_some());
+    let retired = closed.filter(|_| random.random_ratio(1, 6)).map(|other| other.descriptor.stream).collect();
+    Entry::Batch(Batch {
+        stream: state.descriptor.stream,
+        sequence: state.sequence + 1,
+        timestamp,
+        watermark_lags: state.bounds.map(|bounds| random.random_range(0..=timestamp - bounds.watermark)),
+        has_sealable_update: false,
+        control: Some(Control { admitted, retired, ..Control::default() }.into()),
+        payload: Default::default(),
+    })
+}
+
+/// Applies the definition: relaxes every edge until nothing changes.
+fn compute_counted_bounds(table: &StreamTable, scope: Scope) -> BTreeMap<StreamId, StreamBounds> {
+    let root_count = if scope == Scope::Global { table.initial_region_count } else { table.genesis_indexes.len() };
+    let roots = table.genesis_indexes[..root_count].iter().map(|&index| table.streams[index].descriptor.stream);
+    let mut inherited = BTreeMap::from_iter(roots.map(|root| (root, StreamBounds::default())));
+    let get_state = |stream| table.get_stream(stream).unwrap();
+    let mut previous = BTreeMap::new();
+    while previous != inherited {
+        previous = inherited.clone();
+        for (state, known) in previous.iter().map(|(&stream, &known)| (get_state(stream), known)) {
+            for (target, bounds) in state.list_edges() {
+                if scope == Scope::Global || get_state(target).region == state.region {
+                    let offered = known.join(bounds[scope.get_index()]);
+                    inherited.entry(target).and_modify(|lowest| *lowest = lowest.meet(offered)).or_insert(offered);
+                }
+            }
+        }
+    }
+    let open = inherited.into_iter().filter(|&(stream, _)| get_state(stream).close.is_none());
+    open.map(|(stream, bounds)| (stream, bounds.join(get_state(stream).bounds[scope.get_index()]))).collect()
+}
+
+#[test]
+fn counted_streams_match_their_definition_after_every_entry_and_after_adoption() {
+    let membership = build_three_regions();
+    for seed in 0..30 {
+        let (mut table, mut random) = (StreamTable::new(&membership, 2), ChaCha8Rng::seed_from_u64(seed));
+        // The follower skips the entries of its paused regions, and adopts those regions when it resumes them.
+        let (mut follower, mut paused_regions) = (StreamTable::new(&membership, 2), RegionSet::EMPTY);
+        for timestamp in 1..100 {
+            let entry = draw_entry(&table, &mut random, timestamp);
+            table.apply_entry(&entry, &membership);
+            table.refresh_watermarks();
+            if !paused_regions.contains(membership.get_stream_region(entry.get_stream())) {
+                follower.apply_entry(&entry, &membership);
+                follower.refresh_watermarks();
+            }
+            if random.random_ratio(1, 10) {
+                let previous_regions = std::mem::replace(&mut paused_regions, RegionSet(random.random_range(0..8)));
+                follower.adopt_streams(table.get_streams(), previous_regions.difference(paused_regions));
+            }
+            let mut adopter = StreamTable::new(&membership, 2);
+            adopter.adopt_streams(table.get_streams(), RegionSet::ALL);
+            for (table, scope) in
+                [&table, &adopter, &follower].into_iter().flat_map(|table| Scope::BOTH.map(|scope| (table, scope)))
+            {
+                let expected = compute_counted_bounds(table, scope);
+                let counted = table.list_regions().flat_map(|region| table.list_counted_streams(region, scope));
+                assert_eq!(
+                    BTreeMap::from_iter(counted.map(|(state, bounds)| (state.descriptor.stream, bounds))),
+                    expected
+                );
+                let lowest = table.list_regions().map(|region| table.get_lowest_bounds(scope, region));
+                assert_eq!(
+                    lowest.reduce(StreamBounds::meet),
+                    expected.into_values().reduce(StreamBounds::meet),
+                    "seed {seed}"
+                );
+            }
+        }
+    }
+}
+
+/// Applies the definition: follows every retirement within `frontier` until nothing changes.
+fn compute_implied_frontier(table: &StreamTable, frontier: &Frontier) -> Frontier {
+    let retirements = table.get_streams().iter().flat_map(|state| {
+        state.retirements.iter().filter(|retirement| retirement.0 <= frontier.get_sequence(state.descriptor.stream))
+    });
+    let mut implied: Frontier = retirements.map(|&(_, retired)| (retired, table.get_sequence(retired))).collect();
+    implied.join(frontier);
+    if implied == *frontier { implied } else { compute_implied_frontier(table, &implied) }
+}
+
+#[test]
+fn implied_streams_and_origin_timestamps_match_their_definitions() {
+    let membership = build_membership();
+    for seed in 0..30 {
+        let (mut table, mut random) = (StreamTable::new(&membership, 1), ChaCha8Rng::seed_from_u64(seed));
+        let mut frontiers = Vec::new();
+        for timestamp in 1..100 {
+            table.apply_entry(&draw_entry(&table, &mut random, timestamp), &membership);
+            let mut partial = table.get_full_frontier();
+            partial.retain(|_, _| random.random_ratio(1, 4));
+            frontiers.extend([table.get_frontier(), partial]);
+        }
+        let mut adopter = StreamTable::new(&membership, 1);
+        adopter.adopt_streams(table.get_streams(), RegionSet::ALL);
+        for table in [&table, &adopter] {
+            for frontier in &frontiers {
+                let expanded = table.expand_frontier(frontier, table.get_full_frontier().list_streams());
+                assert_eq!(expanded, compute_implied_frontier(table, frontier), "seed {seed}");
+            }
+            let unimplied = table.list_unimplied_streams(&table.get_frontier(), RegionSet::ALL);
+            assert_eq!(unimplied, Vec::from_iter(table.list_active_streams()));
+            assert_eq!(table.get_origin_timestamp(ReplicaId(0)), table.get_max_timestamp());
+            assert_eq!(table.get_origin_timestamp(ReplicaId(1)), 0);
+        }
+    }
+}
+
+fn forget_random_streams(table: &mut StreamTable, random: &mut ChaCha8Rng) {
+    let region = RegionId(random.random_range(0..3));
+    let forgettable = table.list_forgettable_streams(region, 0).into_iter();
+    table.forget_streams(region, &forgettable.filter(|_| random.random_ratio(2, 3)).collect());
+}
+
+#[test]
+fn forgetting_changes_no_watermark_and_implies_no_further_stream() {
+    let (membership, mut forgotten_count, mut unresolved_count) = (build_three_regions(), 0, 0);
+    for seed in 0..300 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        // In each pair, only the second table forgets. The followers adopt a region when they resume it.
+        let [mut leaders, mut followers] = [(); 2].map(|()| [(); 2].map(|()| StreamTable::new(&membership, 2)));
+        let (mut paused_regions, mut frontiers) = (RegionSet::EMPTY, Vec::new());
+        for timestamp in 1..150 {
+            let entry = draw_entry(&leaders[0], &mut random, timestamp);
+            let is_paused = paused_regions.contains(membership.get_stream_region(entry.get_stream()));
+            for table in leaders.iter_mut().chain(followers.iter_mut().filter(|_| !is_paused)) {
+                table.apply_entry(&entry, &membership);
+                table.refresh_watermarks();
+            }
+            if random.random_ratio(1, 20) {
+                let previous_regions = std::mem::replace(&mut paused_regions, RegionSet(random.random_range(0..8)));
+                for (follower, leader) in followers.iter_mut().zip(&leaders) {
+                    assert!(are_valid_streams(leader.get_streams(), &membership));
+                    assert_eq!(follower.find_dominating_regions(leader.get_streams()), RegionSet::ALL);
+                    follower.adopt_streams(leader.get_streams(), previous_regions.difference(paused_regions));
+                }
+                unresolved_count += followers[1].unresolved_admissions.len();
+            }
+            for [reference, table] in [&mut leaders, &mut followers] {
+                forget_random_streams(table, &mut random);
+                let describe_table = |table: &StreamTable| {
+                    let get_bounds = |region| Scope::BOTH.map(|scope| table.get_lowest_bounds(scope, region));
+                    let bounds = Vec::from_iter(table.list_regions().map(get_bounds));
+                    (bounds, table.get_frontier(), table.get_region_bytes().to_vec())
+                };
+                assert_eq!(describe_table(table), describe_table(reference), "seed {seed}");
+            }
+            frontiers.push((leaders[0].get_frontier(), leaders[0].get_full_frontier()));
+        }
+        let [reference, table] = &leaders;
+        let mut forgotten = reference.get_full_frontier();
+        forgotten.retain(|stream, _| table.is_forgotten(stream));
+        forgotten_count += forgotten.get_positions().len();
+        let is_covered = |frontier| table.expand_frontier(frontier, forgotten.list_streams()).dominates(&forgotten);
+        assert!(is_covered(&frontiers.last().unwrap().0), "seed {seed}");
+        for (frontier, applied) in &frontiers {
+            assert!(
+                table.dominates(frontier) && (!is_covered(frontier) || applied.dominates(&forgotten)),
+                "seed {seed}"
+            );
+            let remaining = table.get_full_frontier();
+            let [expected, actual] =
+                [reference, table].map(|own| own.expand_frontier(frontier, remaining.list_streams()));
+            assert!(expected.dominates(&actual), "seed {seed}");
+            assert!(*frontier != table.get_frontier() || actual == remaining, "seed {seed}");
+        }
+    }
+    assert!(forgotten_count > 1000 && unresolved_count > 0, "{forgotten_count}, {unresolved_count}");
+}
+
+#[test]
+fn rejects_a_snapshot_whose_numbers_could_overflow() {
+    let membership = build_membership();
+    let valid = StreamState::new_restored(&membership, RegionId(0), 5);
+    assert!(are_valid_streams(std::slice::from_ref(&valid), &membership));
+    for state in [
+        StreamState { sequence: u64::MAX, ..valid.clone() },
+        StreamState { byte_count: u64::MAX, ..valid.clone() },
+        StreamState::new_restored(&membership, RegionId(0), u64::MAX),
+    ] {
+        assert!(!are_valid_streams(&[state], &membership));
+    }
+}
