@@ -1,39 +1,57 @@
-//! Collects the chunks of one snapshot.
+//! Collects the chunks of all shares of one snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::ReplicaId;
-use latchdb_replication::{MILLISECOND, Micros, SECOND};
+use latchdb_replication::Micros;
+use latchdb_store::SnapshotSection;
 
 use crate::host::Host;
 use crate::installation::InstallQueue;
-use crate::message::{ChunkGroup, DeltaOffer};
+use crate::message::{ChunkGroup, DeltaId, DeltaOffer};
+use crate::timing::{RESPONSE_TIMEOUT, ROUND_TRIP};
 
-const CHUNK_TIMEOUT: Micros = SECOND;
-/// Added for the first chunk from another region, which needs a new connection in each direction.
-const CONNECTION_TIMEOUT: Micros = SECOND;
-/// A slow owner causes no stall, since it keeps delivering. Once one chunk in `HEDGE_DIVISOR` remains, those that take
-/// `HEDGE_DELAY` longer are requested twice.
-const HEDGE_DELAY: Micros = 250 * MILLISECOND;
-const HEDGE_DIVISOR: usize = 12;
+/// A slow owner causes no stall, since it keeps delivering. Once only one owner in this many has chunks outstanding, they
+/// are requested twice, which adds at most that fraction to the download.
+const HEDGE_DIVISOR: usize = 8;
+/// Each stall tries another owner, so this many outlast the loss of a failure group.
 const MAX_STALL_COUNT: usize = 3;
 /// Keeps one connection's share below the transport's queue limit.
 const WINDOW_PER_SUPPLIER: usize = 128;
-/// About 130 MB, which fills a round trip of 260 ms at the rate at which a machine can receive.
-const MAX_WINDOW: usize = 512;
+
+/// The indexes to request, by supplier and share.
+pub(crate) type ChunkRequests = BTreeMap<(ReplicaId, DeltaId), Vec<u32>>;
+
+#[derive(Default)]
+struct ShareProgress {
+    /// The requested indexes that have not arrived, each with the supplier that was asked first.
+    outstanding: BTreeMap<u32, ReplicaId>,
+    next_index: u32,
+    chunk_count: Option<u32>,
+    /// One more than the greatest index that has arrived.
+    produced_count: u32,
+    /// The owners that hold every chunk that this replica has requested from them, and those that were asked to say so.
+    complete_owners: BTreeSet<ReplicaId>,
+    queried_owners: BTreeSet<ReplicaId>,
+    acknowledgement_count: u32,
+    /// The groups that have overtaken acknowledgements.
+    withheld_groups: Vec<ChunkGroup>,
+}
+
+impl ShareProgress {
+    fn is_fully_requested(&self) -> bool {
+        self.chunk_count.is_some_and(|chunk_count| self.next_index >= chunk_count)
+    }
+}
 
 pub(crate) struct Download {
     pub offer: DeltaOffer,
     /// The size of the chunks that have arrived.
     pub byte_count: u64,
-    /// Empty until the download is complete.
     pub install_queue: InstallQueue,
-    /// The owners of stripes in this region, or only the source.
-    suppliers: Vec<ReplicaId>,
-    chunks: BTreeMap<u32, ChunkGroup>,
-    outstanding: BTreeSet<u32>,
-    next_index: u32,
-    chunk_count: Option<u32>,
+    /// The owners of stripes in this region. There are none if the source is in it.
+    owners: Vec<ReplicaId>,
+    shares: BTreeMap<DeltaId, ShareProgress>,
     progressed_at: Micros,
     stall_count: usize,
     /// When the last few chunks are also requested through other owners.
@@ -42,30 +60,32 @@ pub(crate) struct Download {
 
 impl Download {
     pub fn new(host: &impl Host, offer: DeltaOffer) -> Download {
-        let (source, members) = (offer.id.source, host.get_membership().get_region_members(host.get_region()));
-        let mut suppliers = if host.is_local(source) { vec![source] } else { offer.owners.clone() };
-        suppliers.retain(|supplier| members.contains(supplier));
-        if suppliers.is_empty() {
-            suppliers.push(host.get_id());
+        let (is_remote, members) = (!host.is_local(offer.id.source), host.get_local_members());
+        let mut owners = Vec::from_iter(offer.owners.iter().copied().filter(|owner| members.contains(owner)));
+        if owners.is_empty() && is_remote {
+            owners.push(host.get_id());
         }
         Download {
-            offer,
             byte_count: 0,
             install_queue: InstallQueue::default(),
-            suppliers,
-            chunks: BTreeMap::new(),
-            outstanding: BTreeSet::new(),
-            next_index: 0,
-            chunk_count: None,
-            progressed_at: host.get_time() + if host.is_local(source) { 0 } else { CONNECTION_TIMEOUT },
+            owners,
+            shares: offer.list_sources().map(|source| (DeltaId { source, ..offer.id }, Default::default())).collect(),
+            offer,
+            // The first chunk from another region may need a new connection in each direction.
+            progressed_at: host.get_time() + if is_remote { RESPONSE_TIMEOUT } else { 0 },
             stall_count: 0,
             hedge_at: None,
         }
     }
 
+    /// Whether chunks of the share `id` have yet to arrive.
+    pub fn is_waiting_for(&self, id: DeltaId) -> bool {
+        self.shares.get(&id).is_some_and(|share| !share.is_fully_requested() || !share.outstanding.is_empty())
+    }
+
     /// Returns whether the download can wait, since it has not begun and this replica owns no stripe.
     pub fn postpone_start(&mut self, host: &impl Host) -> bool {
-        let can_wait = self.next_index == 0 && !self.suppliers.contains(&host.get_id());
+        let can_wait = self.shares.values().all(|share| share.next_index == 0) && !self.owners.contains(&host.get_id());
         if can_wait {
             self.progressed_at = self.progressed_at.max(host.get_time());
         }
@@ -76,86 +96,114 @@ impl Download {
         self.stall_count > MAX_STALL_COUNT
     }
 
-    /// Returns the number of chunks once all of them have arrived.
-    pub fn get_complete_count(&self) -> Option<u32> {
-        self.chunk_count.filter(|&chunk_count| chunk_count as usize == self.chunks.len())
+    pub fn is_complete(&self) -> bool {
+        self.shares.keys().all(|&id| !self.is_waiting_for(id))
     }
 
-    /// Returns the indexes to request from each supplier. `transfer_count` transfers share the connections.
-    pub fn plan_requests(&mut self, host: &impl Host, transfer_count: usize) -> BTreeMap<ReplicaId, Vec<u32>> {
-        let mut indexes = Vec::new();
-        if host.get_time() >= self.progressed_at + CHUNK_TIMEOUT {
+    /// Whether every missing chunk is at its owner, so that the download would survive another partition.
+    pub fn is_stored_in_region(&self) -> bool {
+        self.shares.values().all(|share| {
+            share.is_fully_requested() && share.outstanding.values().all(|owner| share.complete_owners.contains(owner))
+        })
+    }
+
+    /// `transfer_count` transfers share the connections.
+    pub fn plan_requests(&mut self, host: &impl Host, transfer_count: usize, requests: &mut ChunkRequests) {
+        let is_stalled = host.get_time() >= self.progressed_at + RESPONSE_TIMEOUT;
+        if is_stalled {
             self.progressed_at = host.get_time();
             self.stall_count += 1;
-            indexes.extend(&self.outstanding);
         }
-        let is_hedging = self.poll_hedge(host.get_time()) && indexes.is_empty();
-        indexes.extend(self.outstanding.iter().filter(|_| is_hedging));
-        let window = (WINDOW_PER_SUPPLIER * self.suppliers.len() / transfer_count).min(MAX_WINDOW);
-        // Refilling an eighth of the window at a time keeps the requests few.
-        let (first, end) = (self.next_index, self.chunk_count.unwrap_or(u32::MAX));
-        if first < end && self.outstanding.len() <= window - window / 8 {
-            self.next_index = end.min(first + (window - self.outstanding.len()) as u32);
-            self.outstanding.extend(first..self.next_index);
-            indexes.extend(first..self.next_index);
+        let is_hedging = self.poll_hedge(host.get_time()) && !is_stalled;
+        let supplier_count = if self.owners.is_empty() { self.shares.len() } else { self.owners.len() };
+        let window = (WINDOW_PER_SUPPLIER * supplier_count).div_ceil(transfer_count * self.shares.len());
+        for (&id, share) in &mut self.shares {
+            let mut request_chunk = |index, supplier| requests.entry((supplier, id)).or_default().push(index);
+            for &index in share.outstanding.keys().take_while(|_| is_stalled || is_hedging) {
+                // A chunk goes through another owner, unless the source may just not have produced it yet.
+                let is_produced = index <= share.chunk_count.unwrap_or(share.produced_count);
+                let attempt = if is_produced { self.stall_count + usize::from(is_hedging) } else { 0 };
+                request_chunk(index, select_supplier(host, &self.owners, id, index, attempt));
+            }
+            // Refilling half of the window at a time keeps the requests few.
+            if !share.is_fully_requested() && share.outstanding.len() <= window / 2 {
+                let first = share.next_index;
+                let end = first + (window - share.outstanding.len()) as u32;
+                share.next_index = end.min(share.chunk_count.unwrap_or(end));
+                for index in first..share.next_index {
+                    let supplier = select_supplier(host, &self.owners, id, index, 0);
+                    share.outstanding.insert(index, supplier);
+                    request_chunk(index, supplier);
+                }
+            }
+            if let Some(chunk_count) = share.chunk_count
+                && share.is_fully_requested()
+                && share.queried_owners.len() < self.owners.len()
+            {
+                let unqueried = self.owners.iter().filter(|&&owner| share.queried_owners.insert(owner));
+                unqueried.for_each(|&owner| request_chunk(chunk_count, owner));
+            }
         }
-        let mut indexes_by_supplier: BTreeMap<ReplicaId, Vec<u32>> = BTreeMap::new();
-        if indexes.is_empty() {
-            return indexes_by_supplier;
-        }
-        let mut owners = self.suppliers.clone();
-        owners.retain(|&peer| peer == self.offer.id.source || host.get_replicator().is_reachable(peer) == Some(true));
-        // After a stall, a chunk goes through another owner, unless the source may just not have produced it yet.
-        let produced_count = self.chunk_count.or(self.chunks.last_key_value().map(|(last, _)| last + 1)).unwrap_or(0);
-        for index in indexes {
-            let attempt = if index <= produced_count { self.stall_count + usize::from(is_hedging) } else { 0 };
-            let supplier = self.list_stripe_candidates(index).filter(|peer| owners.contains(peer)).nth(attempt);
-            let fallback = if host.is_local(self.offer.id.source) { self.offer.id.source } else { host.get_id() };
-            indexes_by_supplier.entry(supplier.unwrap_or(fallback)).or_default().push(index);
-        }
-        indexes_by_supplier
     }
 
     /// Returns `true` once.
     fn poll_hedge(&mut self, now: Micros) -> bool {
-        let Some(chunk_count) = self.chunk_count.filter(|_| self.suppliers.len() > 1) else {
-            return false;
-        };
-        if (chunk_count as usize).saturating_sub(self.chunks.len()) > (chunk_count as usize).div_ceil(HEDGE_DIVISOR) {
-            return false;
+        if self.hedge_at.is_none()
+            && self.owners.len() > 1
+            && self.shares.values().all(ShareProgress::is_fully_requested)
+        {
+            let (mut late_owners, limit) = (BTreeSet::new(), self.owners.len().div_ceil(HEDGE_DIVISOR));
+            let mut owners = self.shares.values().flat_map(|share| share.outstanding.values());
+            let are_few = owners.all(|owner| !late_owners.insert(owner) || late_owners.len() <= limit);
+            self.hedge_at = are_few.then_some(now + ROUND_TRIP);
         }
-        let is_due = now >= *self.hedge_at.get_or_insert(now + HEDGE_DELAY);
+        let is_due = self.hedge_at.is_some_and(|hedge_at| now >= hedge_at);
         if is_due {
             self.hedge_at = Some(Micros::MAX);
         }
         is_due
     }
 
-    /// Returns the suppliers in their order for the chunk `index`. Replicas that disagree on whether one of them is
-    /// reachable still agree on all other chunks, and its chunks spread over the rest.
-    fn list_stripe_candidates(&self, index: u32) -> impl Iterator<Item = ReplicaId> {
-        let (count, index) = (self.suppliers.len(), index as usize);
-        let substitute_offsets = (0..count - 1).map(move |step| 1 + (index / count + step) % (count - 1));
-        [0].into_iter().chain(substitute_offsets).map(move |offset| self.suppliers[(index + offset) % count])
-    }
-
-    pub fn handle_data(&mut self, host: &impl Host, index: u32, chunk: ChunkGroup) {
-        // A stripe owner receives chunks that its peers asked for before it does.
-        if self.outstanding.remove(&index) {
-            self.byte_count += chunk.get_size() as u64;
-            self.chunks.insert(index, chunk);
-            self.progressed_at = host.get_time();
-            self.stall_count = 0;
+    /// Returns the size of `group`, or 0 if it is a duplicate.
+    pub fn handle_data(&mut self, now: Micros, id: DeltaId, index: u32, group: ChunkGroup) -> u64 {
+        let Some(share) = self.shares.get_mut(&id) else { return 0 };
+        if share.outstanding.remove(&index).is_none() {
+            return 0;
         }
+        let byte_count = group.get_size() as u64;
+        (self.byte_count, self.progressed_at, self.stall_count) = (self.byte_count + byte_count, now, 0);
+        share.produced_count = share.produced_count.max(index + 1);
+        if group.section == SnapshotSection::Acknowledgements {
+            share.acknowledgement_count += 1;
+            self.install_queue.push_group(group);
+        } else {
+            share.withheld_groups.push(group);
+        }
+        let is_ready = |group: &mut ChunkGroup| share.acknowledgement_count >= group.acknowledgement_count;
+        share.withheld_groups.extract_if(.., is_ready).for_each(|group| self.install_queue.push_group(group));
+        byte_count
     }
 
-    pub fn handle_end(&mut self, chunk_count: u32) {
-        self.chunk_count = Some(chunk_count);
-        self.outstanding.split_off(&chunk_count);
+    /// `supplier` has no chunk from `chunk_count` on. If it is an owner, it holds the earlier ones that it was asked for.
+    pub fn handle_end(&mut self, supplier: ReplicaId, id: DeltaId, chunk_count: u32) {
+        let Some(share) = self.shares.get_mut(&id) else { return };
+        share.chunk_count = Some(chunk_count);
+        let queried = share.outstanding.split_off(&chunk_count).into_values();
+        share.queried_owners.extend(queried.filter(|owner| self.owners.contains(owner)));
+        share.complete_owners.extend(Some(supplier).filter(|&supplier| supplier != id.source));
     }
+}
 
-    /// Moves the chunks to `install_queue`.
-    pub fn finish_download(&mut self) {
-        self.install_queue = InstallQueue::new(std::mem::take(&mut self.chunks).into_values());
+/// Returns the replica to ask for the chunk `index` after `attempt` failures. Replicas that disagree on whether one of
+/// `owners` is reachable still agree on all other chunks, and its chunks spread over the rest.
+fn select_supplier(host: &impl Host, owners: &[ReplicaId], id: DeltaId, index: u32, attempt: usize) -> ReplicaId {
+    if owners.is_empty() {
+        return id.source;
     }
+    // Short shares start at different owners.
+    let (count, position) = (owners.len(), index as usize + usize::from(id.source.0));
+    let substitute_offsets = (0..count - 1).map(|step| 1 + (position / count + step) % (count - 1));
+    let candidates = [0].into_iter().chain(substitute_offsets).map(|offset| owners[(position + offset) % count]);
+    let mut reachable = candidates.filter(|&owner| host.get_replicator().is_reachable(owner) == Some(true));
+    reachable.nth(attempt).unwrap_or(host.get_id())
 }

@@ -10,10 +10,10 @@ use crate::forecast::RepairForecast;
 use crate::history::{EpochHistory, SavedHistory};
 use crate::host::Host;
 use crate::keepalive::KeepaliveSender;
-use crate::message::{DeltaId, DeltaMessage};
+use crate::message::{ChunkContent, DeltaMessage};
 use crate::receiver::{DeltaCounters, DeltaReceiver};
 use crate::source::DeltaSource;
-use crate::stripe::StripeCache;
+use crate::stripe::{Reply, StripeCache};
 
 /// The three roles of a replica in state deltas.
 pub struct DeltaExchange {
@@ -49,12 +49,12 @@ impl DeltaExchange {
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.is_receiving() && !self.source.is_producing()
+        !self.is_receiving() && !self.source.shares.is_scanning()
     }
 
     /// Whether a scan needs most of this replica's time.
     pub fn has_urgent_scan(&self, now: Micros) -> bool {
-        self.source.has_urgent_scan(now)
+        self.source.shares.has_urgent_scan(now)
     }
 
     pub fn get_expected_repair_bytes(&self) -> u64 {
@@ -71,10 +71,14 @@ impl DeltaExchange {
                 self.source.accept_request(host, requester, sender, request)
             }
             DeltaMessage::Offer { addressee, offer, .. }
-                if offer.id.source == sender && host.get_replicator().may_copy_from(sender) =>
+                if (offer.id.source == sender || host.is_local(sender))
+                    && offer
+                        .list_sources()
+                        .all(|source| source != host.get_id() && host.get_replicator().may_copy_from(source)) =>
             {
                 self.receiver.handle_offer(host, addressee, *offer)
             }
+            DeltaMessage::Assign(assignment) => self.source.shares.handle_assignment(host, assignment),
             // The sender may be a delegate, to which this replica has no connection for its requests.
             DeltaMessage::Keepalive { is_bulk: true } => {
                 host.send_message(sender, DeltaMessage::Keepalive { is_bulk: false })
@@ -82,25 +86,33 @@ impl DeltaExchange {
             DeltaMessage::Offer { .. } | DeltaMessage::Keepalive { .. } => {}
             DeltaMessage::Decline { addressee } => self.receiver.handle_decline(host, addressee),
             DeltaMessage::RequestChunks { id, indexes } if id.source == host.get_id() => {
-                self.source.handle_chunk_request(host, sender, id, indexes)
+                self.source.shares.handle_chunk_request(host, sender, id, indexes)
             }
-            DeltaMessage::RequestChunks { id, indexes } => self.request_stripe_chunks(host, sender, id, indexes),
+            DeltaMessage::RequestChunks { id, indexes } => {
+                let replies = self.stripes.request_chunks(host, sender, id, indexes);
+                self.deliver_messages(host, replies);
+            }
+            DeltaMessage::Chunk { id, index, content } if host.is_local(sender) => {
+                self.receiver.handle_chunk(host, sender, id, index, content)
+            }
             DeltaMessage::Chunk { id, index, content } => {
-                if sender == id.source {
-                    self.stripes.handle_chunk(host, id, index, &content);
-                }
-                self.receiver.handle_chunk(host, id, index, content);
+                let replies = self.stripes.handle_chunk(host.get_time(), id, index, content);
+                self.deliver_messages(host, replies);
+            }
+            DeltaMessage::StripeComplete { id, chunk_count } => {
+                self.receiver.handle_chunk(host, sender, id, chunk_count, ChunkContent::End { chunk_count })
             }
         }
     }
 
-    fn request_stripe_chunks(&mut self, host: &mut impl Host, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {
-        for (index, content) in self.stripes.request_chunks(host, requester, id, indexes) {
-            if requester == host.get_id() {
-                self.receiver.handle_chunk(host, id, index, content);
-            } else {
-                host.send_message(requester, DeltaMessage::Chunk { id, index, content });
+    /// Sends each message, and handles it here if this replica is among its destinations.
+    fn deliver_messages(&mut self, host: &mut impl Host, messages: Vec<Reply>) {
+        for (mut destinations, message) in messages {
+            let own_id = host.get_id();
+            if destinations.extract_if(.., |destination| *destination == own_id).count() > 0 {
+                self.handle_message(host, own_id, message.clone());
             }
+            host.multicast_message(destinations, message);
         }
     }
 
@@ -113,15 +125,12 @@ impl DeltaExchange {
     }
 
     pub fn run_turn(&mut self, host: &mut impl Host) {
-        self.source.produce_chunks(host);
-        let is_scanning = self.source.has_urgent_scan(host.get_time());
-        for (supplier, id, indexes) in self.receiver.plan_requests(host, is_scanning) {
-            if supplier == host.get_id() {
-                self.request_stripe_chunks(host, supplier, id, indexes);
-            } else {
-                host.send_message(supplier, DeltaMessage::RequestChunks { id, indexes });
-            }
-        }
+        self.source.run_turn(host);
+        let is_scanning = self.has_urgent_scan(host.get_time());
+        let requests = self.receiver.plan_requests(host, is_scanning).into_iter();
+        let messages =
+            requests.map(|((supplier, id), indexes)| (vec![supplier], DeltaMessage::RequestChunks { id, indexes }));
+        self.deliver_messages(host, messages.collect());
         if !is_scanning && self.receiver.install_chunks(host) {
             // A peer that has installed the same snapshot must not be sent its keys again.
             self.source.history.take_sample(host);
@@ -129,6 +138,6 @@ impl DeltaExchange {
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
-        (self.source.is_producing() || self.receiver.is_installing()).then_some(0)
+        (self.source.shares.is_scanning() || self.receiver.has_installable_chunks()).then_some(0)
     }
 }

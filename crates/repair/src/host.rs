@@ -2,7 +2,7 @@
 
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_replication::{Micros, Pause, Replicator};
-use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotStep, Store};
+use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare, SnapshotStep, Store};
 use latchdb_stream::{Membership, StreamTable};
 
 use crate::message::{DeltaMessage, SnapshotPosition};
@@ -20,14 +20,18 @@ pub trait Host {
     fn set_pause(&mut self, pause: Pause);
     /// Starts an epoch, and returns it with a frontier that covers the whole store at its start.
     fn advance_epoch(&mut self) -> (Epoch, Frontier);
-    /// Starts a scan of the keys that changed in or after the epoch `since`. Panics while `is_installing`.
-    fn begin_snapshot(&mut self, since: Epoch) -> (ScanId, SnapshotPosition);
+    fn can_take_snapshot(&self) -> bool;
+    fn get_snapshot_position(&self) -> SnapshotPosition;
+    /// See `Store::begin_snapshot_sections`. Panics unless `can_take_snapshot`.
+    fn begin_snapshot(&mut self, since: Epoch, share: SnapshotShare) -> Vec<(SnapshotSection, ScanId)>;
     fn poll_snapshot(&mut self, scan: ScanId) -> SnapshotStep;
     fn cancel_scan(&mut self, scan: ScanId);
+    /// Makes session tokens cover `visible`. Call it before installing a chunk that may have those updates.
+    fn cover_positions(&mut self, visible: &Frontier);
     /// Whether `begin_install` was called, and `finish_install` not yet.
     fn is_installing(&self) -> bool;
     fn begin_install(&mut self, position: &SnapshotPosition);
-    /// Joins `chunk`, with the counter columns and dots of the regions `adopted`.
+    /// Joins `chunk`, with the counter columns and dots of the regions `adopted`, which is empty unless `is_installing`.
     fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError>;
     /// See `Store::install_in_parallel`.
     fn install_in_parallel(
@@ -56,6 +60,25 @@ pub trait Host {
 
     fn get_region(&self) -> RegionId {
         self.get_membership().get_region(self.get_id())
+    }
+
+    /// Whether a delta that omits the keys within `base` is complete for this replica.
+    fn has_base(&self, base: &Frontier) -> bool {
+        self.get_table().dominates(base)
+    }
+
+    fn get_local_members(&self) -> &[ReplicaId] {
+        self.get_membership().get_region_members(self.get_region())
+    }
+
+    /// Returns the regions that do not exist yet. Their columns may hold restored data, so a delta adopts them too.
+    fn get_absent_regions(&self) -> RegionSet {
+        RegionSet::ALL.difference(self.get_membership().list_regions().collect())
+    }
+
+    /// Whether clients wait for batches that this replica has received, so that repair should take short turns.
+    fn is_busy(&self) -> bool {
+        self.get_replicator().is_serving() && self.get_replicator().has_applicable_entries()
     }
 
     fn is_local(&self, replica: ReplicaId) -> bool {

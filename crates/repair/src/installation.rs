@@ -1,60 +1,93 @@
-//! Orders the chunks of a downloaded snapshot so that two threads can install them.
+//! Orders the downloaded chunks of a snapshot, and installs them on up to two threads.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
-use latchdb_command::RegionSet;
+use latchdb_command::{Frontier, RegionSet};
+use latchdb_store::SnapshotSection::{self, Acknowledgements, BulkLattices, Counters};
 
 use crate::compression::EncodedChunk;
 use crate::host::Host;
 use crate::message::ChunkGroup;
+use crate::share::CHUNKS_PER_GROUP;
 
-/// About 3 ms, of which the start of the second thread is a small part.
-const INLINE_CHUNKS_PER_TURN: usize = 3;
-/// Chunks of larger values have fewer keys, so this many take as long.
-const OTHER_CHUNKS_PER_TURN: usize = 5;
+/// A section, and the keyspace of a chunk's first record.
+type QueueKey = (SnapshotSection, Option<u32>);
 
-/// The chunks that are not installed yet, by the keyspace of their first record.
+/// The chunks that are not installed yet. No key enters it before the acknowledgements of its share.
 #[derive(Default)]
-pub(crate) struct InstallQueue(BTreeMap<Option<u32>, VecDeque<EncodedChunk>>);
+pub(crate) struct InstallQueue {
+    queues: BTreeMap<QueueKey, VecDeque<EncodedChunk>>,
+    /// What the queued chunks may contain, and session tokens do not cover yet.
+    uncovered: Frontier,
+}
 
 impl InstallQueue {
-    pub fn new(groups: impl Iterator<Item = ChunkGroup>) -> InstallQueue {
-        let mut queue = InstallQueue::default();
-        for (keyspace_index, chunk) in groups.flat_map(|group| group.0) {
-            queue.0.entry(keyspace_index).or_default().push_back(chunk);
+    pub fn push_group(&mut self, group: ChunkGroup) {
+        self.uncovered.join(&group.bounds.visible);
+        for (keyspace_index, chunk) in group.chunks {
+            self.queues.entry((group.section, keyspace_index)).or_default().push_back(chunk);
         }
-        queue
     }
 
-    fn take_chunks(&mut self, keyspace_index: Option<u32>, count: usize) -> Vec<EncodedChunk> {
-        let chunks = self.0.entry(keyspace_index).or_default();
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.queues.values().flatten().map(EncodedChunk::get_size).sum()
+    }
+
+    fn count_chunks(&self, section: SnapshotSection) -> usize {
+        self.queues.iter().filter(|(key, _)| key.0 == section).map(|(_, chunks)| chunks.len()).sum()
+    }
+
+    /// Whether a chunk should be installed before the download is complete. Counters must wait for that, and will occupy
+    /// one thread. As many bulk chunks are left for the other thread, which is busy with the network until then.
+    pub fn has_early_chunk(&self) -> bool {
+        self.queues.first_key_value().is_some_and(|(&(section, _), _)| {
+            section < BulkLattices || self.count_chunks(BulkLattices) > self.count_chunks(Counters)
+        })
+    }
+
+    fn take_chunks(&mut self, key: QueueKey, count: usize) -> Vec<EncodedChunk> {
+        let chunks = self.queues.entry(key).or_default();
         let taken = chunks.drain(..count.min(chunks.len())).collect();
         if chunks.is_empty() {
-            self.0.remove(&keyspace_index);
+            self.queues.remove(&key);
         }
         taken
     }
 
-    /// Installs the chunks of one turn. Returns `false` if there were none.
-    pub fn install_chunks(&mut self, host: &mut impl Host, adopted: RegionSet) -> bool {
-        let is_parallel = |key: &Option<u32>| key.is_some_and(|index| host.get_store().can_install_in_parallel(index));
-        let keys = self.0.keys().copied();
-        // The longest queue would otherwise remain at the end, with no work for the other thread.
-        let longest = keys.clone().filter(is_parallel).max_by_key(|key| self.0[key].len());
-        let Some(first) = keys.min_by_key(|&key| (is_parallel(&key), Some(key) == longest)) else { return false };
-        let outcome = if let Some(Some(second)) = longest.filter(|&key| key != first) {
-            let first_count = if is_parallel(&first) { INLINE_CHUNKS_PER_TURN } else { OTHER_CHUNKS_PER_TURN };
-            let chunks = [self.take_chunks(first, first_count), self.take_chunks(Some(second), INLINE_CHUNKS_PER_TURN)];
-            let decoded = chunks.each_ref().map(|chunks| Vec::from_iter(chunks.iter().map(decode_chunk)));
-            let slices = decoded.each_ref().map(|chunks| Vec::from_iter(chunks.iter().map(Cow::as_ref)));
-            host.install_in_parallel(&slices[0], second, &slices[1], adopted)
-        } else {
-            host.install_chunk(&decode_chunk(&self.take_chunks(first, 1)[0]), adopted)
+    /// Returns the queue for the second thread. The longest one would otherwise remain at the end, with no work for the
+    /// other thread.
+    fn select_parallel_queue(&self, host: &impl Host) -> Option<(SnapshotSection, u32)> {
+        let keys = self.queues.iter().filter_map(|(&(section, index), chunks)| Some((chunks.len(), section, index?)));
+        let parallel = keys.filter(|&(.., index)| host.get_store().can_install_in_parallel(index));
+        let (_, section, keyspace_index) = parallel.max()?;
+        (self.queues.len() > 1 && self.count_chunks(Acknowledgements) == 0).then_some((section, keyspace_index))
+    }
+
+    /// Installs the chunks of one turn, lowest section first. `adopted` is `None` until the download is complete.
+    pub fn install_chunks(&mut self, host: &mut impl Host, adopted: Option<RegionSet>) {
+        if !self.uncovered.is_empty() {
+            host.cover_positions(&std::mem::take(&mut self.uncovered));
+        }
+        let second = adopted.and_then(|_| self.select_parallel_queue(host));
+        let second_key = second.map(|(section, keyspace_index)| (section, Some(keyspace_index)));
+        let Some(&first_key) = self.queues.keys().find(|&&key| Some(key) != second_key) else { return };
+        let count = if host.is_busy() { 1 } else { CHUNKS_PER_GROUP };
+        let chunks =
+            [Some(first_key), second_key].map(|key| key.map_or(Vec::new(), |key| self.take_chunks(key, count)));
+        let decoded = chunks.each_ref().map(|chunks| Vec::from_iter(chunks.iter().map(decode_chunk)));
+        let slices = decoded.each_ref().map(|chunks| Vec::from_iter(chunks.iter().map(Cow::as_ref)));
+        let adopted = adopted.unwrap_or(RegionSet::EMPTY);
+        let outcome = match second {
+            Some((_, keyspace_index)) => host.install_in_parallel(&slices[0], keyspace_index, &slices[1], adopted),
+            None => slices[0].iter().try_for_each(|chunk| host.install_chunk(chunk, adopted)),
         };
-        // Some columns are already raised, so the only way back from a malformed chunk is the checkpoint.
+        // Some columns may be raised already, so the only way back from a malformed chunk is the checkpoint.
         outcome.expect("a state delta chunk is malformed");
-        true
     }
 }
 

@@ -3,14 +3,12 @@
 //! The request, the offer and the first request for chunks would otherwise each open a connection in turn, for two
 //! round trips each. These connections all open at the heal, together with the one whose gossip reports it.
 
-use latchdb_replication::{MILLISECOND, Micros};
+use latchdb_replication::Micros;
 
 use crate::host::Host;
 use crate::message::DeltaMessage;
-use crate::selection::{find_shared_source, predict_source};
-
-/// The transport dials only while a message is queued, and discards the queue after each failed attempt.
-const KEEPALIVE_INTERVAL: Micros = 200 * MILLISECOND;
+use crate::selection::{find_shared_source, predict_sources};
+use crate::timing::ROUND_TRIP;
 
 #[derive(Default)]
 pub(crate) struct KeepaliveSender {
@@ -22,7 +20,8 @@ impl KeepaliveSender {
         if host.get_time() < self.next_send_at {
             return;
         }
-        self.next_send_at = host.get_time() + KEEPALIVE_INTERVAL;
+        // The transport dials only while a message is queued, and discards the queue after each failed attempt.
+        self.next_send_at = host.get_time() + ROUND_TRIP;
         let (membership, own_region) = (host.get_membership(), host.get_region());
         let (mut sources, mut receivers) = (Vec::new(), Vec::new());
         for region in membership.list_regions().filter(|&region| region != own_region) {
@@ -31,7 +30,7 @@ impl KeepaliveSender {
                 continue;
             }
             sources.extend(find_shared_source(membership, region, own_region, 0));
-            if predict_source(host, region) == Some(host.get_id()) {
+            if predict_sources(host, region).contains(&host.get_id()) {
                 receivers.extend(members);
             }
         }

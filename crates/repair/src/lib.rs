@@ -1,8 +1,11 @@
 //! State deltas: catching up at the cost of the keys changed, not the updates missed.
 //!
 //! The receiver pauses the regions in which it is far behind and asks a source for a snapshot of the keys that changed
-//! since its frontier. It downloads every chunk before it installs the first, so a source that dies leaves nothing
-//! half done. It adopts counter columns, dots and stream positions for the regions in which the snapshot dominates.
+//! since its frontier. It adopts counter columns, dots and stream positions for the regions in which the snapshot
+//! dominates, once it has every chunk. Keys without counters can be joined at any time, so it installs those meanwhile.
+//!
+//! For the same reason, the source scans only the counters. Each of its assistants scans a shard of the other keys, from
+//! a state that dominates the source's. What one replica scans is its share.
 //!
 //! Regions that no one source is current in get concurrent transfers.
 //!
@@ -20,8 +23,10 @@ mod keepalive;
 mod message;
 mod receiver;
 mod selection;
+mod share;
 mod source;
 mod stripe;
+mod timing;
 
 pub use exchange::DeltaExchange;
 pub use history::SavedHistory;

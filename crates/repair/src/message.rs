@@ -1,15 +1,13 @@
 //! The messages of a state delta.
 
+use std::sync::Arc;
+
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
-use latchdb_replication::{Micros, SECOND};
+use latchdb_store::SnapshotSection;
 use latchdb_stream::{Membership, StreamState, are_valid_streams};
 use serde::{Deserialize, Serialize};
 
 use crate::compression::EncodedChunk;
-
-/// How long a source and a stripe owner keep chunks that nobody requests. A receiver requests a whole window at once,
-/// and asks again for the chunks of a broken connection only after the others have arrived.
-pub(crate) const IDLE_TIMEOUT: Micros = 10 * SECOND;
 
 /// Where a snapshot stands in every stream. Checkpoints store it too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,7 +23,7 @@ impl SnapshotPosition {
     }
 }
 
-/// Names one snapshot of one source.
+/// Names one replica's share of a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct DeltaId {
     pub(crate) source: ReplicaId,
@@ -43,6 +41,8 @@ pub struct DeltaRequest {
     pub(crate) regions: RegionSet,
     /// The members of the requester's region that should own stripes.
     pub(crate) owners: Vec<ReplicaId>,
+    /// The replicas that may assist the source. There are none after a failed download.
+    pub(crate) assistant_candidates: Vec<ReplicaId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,15 +56,53 @@ pub struct DeltaOffer {
     /// The owners in the first request from each region. A chunk for which two members chose different owners would
     /// cross twice.
     pub(crate) owners: Vec<ReplicaId>,
+    pub(crate) assistants: Vec<ReplicaId>,
+    /// The regions in which every share dominates `position`. No other may be adopted.
+    pub(crate) complete_regions: RegionSet,
 }
 
-/// The unit of a transfer, which an index names. It has several of the store's chunks, each with its first keyspace.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ChunkGroup(pub(crate) Vec<(Option<u32>, EncodedChunk)>);
+impl DeltaOffer {
+    pub(crate) fn list_sources(&self) -> impl Iterator<Item = ReplicaId> {
+        [self.id.source].into_iter().chain(self.assistants.iter().copied())
+    }
+}
+
+/// Asks an assistant for one shard of the keys without counters.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardAssignment {
+    /// The number in the `DeltaId` of every share of the snapshot.
+    pub(crate) number: u64,
+    pub(crate) shard_index: u32,
+    pub(crate) shard_count: u32,
+    /// What the source had applied from the regions that a receiver may adopt.
+    pub(crate) required: Frontier,
+    /// What the receivers are expected to have applied.
+    pub(crate) base: Frontier,
+    /// The replicas of another region that will request the chunks.
+    pub(crate) owners: Vec<ReplicaId>,
+}
+
+/// A share omits keys that have not changed since its source's state was within `base`, and has nothing beyond `visible`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ShareBounds {
+    pub(crate) base: Frontier,
+    pub(crate) visible: Frontier,
+}
+
+/// The unit of a transfer, which an index names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChunkGroup {
+    pub(crate) bounds: Arc<ShareBounds>,
+    pub(crate) section: SnapshotSection,
+    /// The number of groups of acknowledgements in the share, up to this one.
+    pub(crate) acknowledgement_count: u32,
+    /// The store's chunks, each with its first keyspace.
+    pub(crate) chunks: Vec<(Option<u32>, EncodedChunk)>,
+}
 
 impl ChunkGroup {
     pub(crate) fn get_size(&self) -> usize {
-        self.0.iter().map(|(_, chunk)| chunk.get_size()).sum()
+        self.chunks.iter().map(|(_, chunk)| chunk.get_size()).sum()
     }
 }
 
@@ -79,7 +117,7 @@ pub enum ChunkContent {
     Gone,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DeltaMessage {
     Request(DeltaRequest),
     /// Passes the request of a replica in another region to a faster replica of this one.
@@ -98,6 +136,7 @@ pub enum DeltaMessage {
     Decline {
         addressee: ReplicaId,
     },
+    Assign(ShardAssignment),
     /// Sent to the source, or to the owner of a stripe.
     RequestChunks {
         id: DeltaId,
@@ -107,6 +146,11 @@ pub enum DeltaMessage {
         id: DeltaId,
         index: u32,
         content: ChunkContent,
+    },
+    /// An owner's answer to an index past the last chunk, once it holds every chunk that it was asked for. It overtakes them.
+    StripeComplete {
+        id: DeltaId,
+        chunk_count: u32,
     },
     /// Only opens the connection of its lane.
     Keepalive {
@@ -130,9 +174,21 @@ impl DeltaMessage {
             DeltaMessage::Delegate { requester, request } => {
                 membership.is_member(*requester) && membership.is_valid_frontier(&request.frontier)
             }
-            DeltaMessage::Offer { offer, .. } => offer.position.is_valid(membership),
+            DeltaMessage::Offer { offer, .. } => {
+                offer.position.is_valid(membership) && offer.list_sources().all(|source| membership.is_member(source))
+            }
+            DeltaMessage::Assign(assignment) => {
+                assignment.shard_index < assignment.shard_count
+                    && assignment.owners.iter().all(|&owner| membership.is_known(owner))
+            }
+            DeltaMessage::Chunk { content: ChunkContent::Data(group), .. } => {
+                membership.is_valid_frontier(&group.bounds.visible)
+            }
             DeltaMessage::RequestChunks { id, .. } => membership.is_known(id.source),
-            DeltaMessage::Decline { .. } | DeltaMessage::Chunk { .. } | DeltaMessage::Keepalive { .. } => true,
+            DeltaMessage::Decline { .. }
+            | DeltaMessage::Chunk { .. }
+            | DeltaMessage::StripeComplete { .. }
+            | DeltaMessage::Keepalive { .. } => true,
         }
     }
 }

@@ -3,24 +3,16 @@
 //! Each transfer pauses its own regions, so several can download at once. They are installed one after another.
 
 use latchdb_command::{RegionId, RegionSet, ReplicaId};
-use latchdb_replication::{MILLISECOND, Micros, Pause, SECOND, StateDeltaCost};
+use latchdb_replication::{Health, MILLISECOND, Micros, Pause, SECOND, StateDeltaCost};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::download::Download;
+use crate::download::{ChunkRequests, Download};
 use crate::host::Host;
 use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
 use crate::selection::{ATTEMPTS_PER_REGION, select_owners, select_source};
+use crate::timing::{RESPONSE_TIMEOUT, ROUND_TRIP};
 
-const LOCAL_OFFER_TIMEOUT: Micros = 1200 * MILLISECOND;
-/// The request and the offer each open a connection, which takes five round trips in all with TLS.
-const REMOTE_OFFER_TIMEOUT: Micros = 1800 * MILLISECOND;
-/// After a failure the regions are resumed for this long, so that two replicas that each need the other's batches
-/// cannot stay paused together.
-const RETRY_DELAY: Micros = 250 * MILLISECOND;
-/// After a start, lets the peers in the region answer, so that no remote source is chosen. After a delta, lets the
-/// replay of the queued batches show whether another is needed.
-const SETTLE_DELAY: Micros = 300 * MILLISECOND;
 /// How long the size of an installed delta predicts that of the next.
 const PREDICTION_PERIOD: Micros = 60 * SECOND;
 
@@ -39,9 +31,30 @@ struct Transfer {
     /// The paused regions, which belong to no other transfer. Once there is a snapshot, it dominates in each of them.
     regions: RegionSet,
     phase: Phase,
+    /// Whether keys without counters may be installed before the download is complete.
+    may_install: bool,
+    /// The end of the last phase that was logged.
+    logged_at: Micros,
 }
 
 impl Transfer {
+    fn new(now: Micros, regions: RegionSet, phase: Phase) -> Transfer {
+        Transfer { regions, phase, may_install: false, logged_at: now }
+    }
+
+    fn log_phase(&mut self, host: &impl Host, description: &str) {
+        let duration_ms = (host.get_time() - std::mem::replace(&mut self.logged_at, host.get_time())) / MILLISECOND;
+        if let Phase::Downloading(download) | Phase::Downloaded(download) = &self.phase {
+            let (byte_count, queued_bytes) = (download.byte_count, download.install_queue.count_bytes());
+            tracing::info!(duration_ms, byte_count, queued_bytes, "{description}");
+        }
+    }
+
+    fn has_early_chunk(&self) -> bool {
+        self.may_install
+            && matches!(&self.phase, Phase::Downloading(download) if download.install_queue.has_early_chunk())
+    }
+
     fn get_offer(&self) -> Option<&DeltaOffer> {
         match &self.phase {
             Phase::Requested { .. } => None,
@@ -72,17 +85,21 @@ pub(crate) struct DeltaReceiver {
     attempts: [RegionAttempts; RegionId::LIMIT],
     /// When the last delta was installed, and its size.
     last_installation: Option<(Micros, u64)>,
+    /// The next request then excludes assistants, any of which may have been the cause.
+    has_download_failed: bool,
     counters: DeltaCounters,
     random: ChaCha8Rng,
 }
 
 impl DeltaReceiver {
     pub fn new(now: Micros, random: ChaCha8Rng) -> DeltaReceiver {
-        let attempts = RegionAttempts { next_request_at: now + SETTLE_DELAY, failure_count: 0 };
+        // The peers in the region answer first, so that no remote source is chosen.
+        let attempts = RegionAttempts { next_request_at: now + ROUND_TRIP, failure_count: 0 };
         DeltaReceiver {
             transfers: Vec::new(),
             attempts: [attempts; RegionId::LIMIT],
             last_installation: None,
+            has_download_failed: false,
             counters: DeltaCounters::default(),
             random,
         }
@@ -96,8 +113,8 @@ impl DeltaReceiver {
         !self.transfers.is_empty()
     }
 
-    pub fn is_installing(&self) -> bool {
-        self.transfers.iter().any(Transfer::is_downloaded)
+    pub fn has_installable_chunks(&self) -> bool {
+        self.transfers.iter().any(|transfer| transfer.is_downloaded() || transfer.has_early_chunk())
     }
 
     fn collect_regions(&self, is_included: impl Fn(&Transfer) -> bool) -> RegionSet {
@@ -153,7 +170,7 @@ impl DeltaReceiver {
         let regions: Vec<RegionId> = lagging.iter().collect();
         let region = regions[failure_count / ATTEMPTS_PER_REGION % regions.len()];
         match select_source(host, &mut self.random, region, failure_count) {
-            Some(source) => self.send_request(host, source, lagging, region),
+            Some(sources) => self.send_request(host, sources, lagging, region),
             None => self.update_attempts(lagging, now, |_| failure_count + 1),
         }
     }
@@ -165,22 +182,39 @@ impl DeltaReceiver {
         }
     }
 
-    fn send_request(&mut self, host: &mut impl Host, source: ReplicaId, lagging: RegionSet, region: RegionId) {
+    fn send_request(
+        &mut self,
+        host: &mut impl Host,
+        (source, mut assistant_candidates): (ReplicaId, Vec<ReplicaId>),
+        lagging: RegionSet,
+        region: RegionId,
+    ) {
         tracing::info!(source = host.get_member_name(source), regions = lagging.0, "requesting a state delta");
         let frontier = host.get_table().get_full_frontier();
         let owners = select_owners(host, lagging);
-        host.send_message(source, DeltaMessage::Request(DeltaRequest { frontier, region, regions: lagging, owners }));
-        let deadline = host.get_time() + if host.is_local(source) { LOCAL_OFFER_TIMEOUT } else { REMOTE_OFFER_TIMEOUT };
-        let regions = lagging.union(get_absent_regions(host)).difference(self.collect_regions(|_| true));
-        self.transfers.push(Transfer { regions, phase: Phase::Requested { source, region, deadline } });
+        assistant_candidates.retain(|_| !self.has_download_failed);
+        let request = DeltaRequest { frontier, region, regions: lagging, owners, assistant_candidates };
+        host.send_message(source, DeltaMessage::Request(request));
+        // Between regions, the request and the offer may each open a connection.
+        let deadline = host.get_time() + RESPONSE_TIMEOUT * if host.is_local(source) { 1 } else { 2 };
+        let regions = lagging.union(host.get_absent_regions()).difference(self.collect_regions(|_| true));
+        self.transfers.push(Transfer::new(host.get_time(), regions, Phase::Requested { source, region, deadline }));
         self.update_pause(host);
     }
 
     fn abort_transfers(&mut self, host: &mut impl Host, reason: &str, is_failed: impl Fn(&Phase) -> bool) {
         while let Some(index) = self.transfers.iter().position(|transfer| is_failed(&transfer.phase)) {
-            let regions = self.transfers.remove(index).regions;
-            tracing::info!(regions = regions.0, reason, "abandoned a state delta");
-            let retry_at = host.get_time() + self.random.random_range(RETRY_DELAY..=2 * RETRY_DELAY);
+            let Transfer { regions, phase, .. } = self.transfers.remove(index);
+            let had_offer = !matches!(phase, Phase::Requested { .. });
+            self.has_download_failed |= had_offer;
+            tracing::info!(
+                regions = regions.difference(host.get_absent_regions()).0,
+                reason,
+                had_offer,
+                "abandoned a state delta"
+            );
+            // The regions resume meanwhile, so two replicas that need each other's batches cannot stay paused together.
+            let retry_at = host.get_time() + self.random.random_range(ROUND_TRIP..=2 * ROUND_TRIP);
             self.update_attempts(regions, retry_at, |failure_count| failure_count + 1);
             self.update_pause(host);
         }
@@ -198,11 +232,12 @@ impl DeltaReceiver {
     pub fn handle_offer(&mut self, host: &mut impl Host, addressee: ReplicaId, offer: DeltaOffer) {
         let table = host.get_table();
         let is_known = |transfer: &Transfer| transfer.get_offer().is_some_and(|known| known.id == offer.id);
-        if !table.dominates(&offer.base) || self.transfers.iter().any(is_known) {
+        if !host.has_base(&offer.base) || self.transfers.iter().any(is_known) {
             return;
         }
         let downloading = self.collect_regions(|transfer| transfer.get_offer().is_some());
-        let available = table.find_dominating_regions(&offer.position.streams).difference(downloading);
+        let dominating = table.find_dominating_regions(&offer.position.streams);
+        let available = dominating.intersection(offer.complete_regions).difference(downloading);
         let requested = self.collect_regions(|transfer| {
             matches!(transfer.phase, Phase::Requested { source, region, .. } if source == addressee && available.contains(region))
         });
@@ -213,82 +248,117 @@ impl DeltaReceiver {
         }
         // This snapshot replaces the requests that it answers in part. Their other regions are requested again.
         let is_replaced = |transfer: &Transfer| !transfer.regions.intersection(lagging).is_empty();
+        let requested_at =
+            self.transfers.iter().find(|transfer| is_replaced(transfer)).map(|request| request.logged_at);
         self.transfers.retain(|transfer| !is_replaced(transfer) && host.get_replicator().is_serving());
-        let absent = get_absent_regions(host).intersection(available).difference(self.collect_regions(|_| true));
+        let absent = host.get_absent_regions().intersection(available).difference(self.collect_regions(|_| true));
         tracing::info!(
             source = host.get_member_name(offer.id.source),
+            assistant_count = offer.assistants.len(),
             regions = lagging.difference(absent).0,
+            wait_ms = (host.get_time() - requested_at.unwrap_or(host.get_time())) / MILLISECOND,
             "downloading a state delta"
         );
+        if !host.is_local(offer.id.source) {
+            forward_offer(host, addressee, &offer);
+        }
         let phase = Phase::Downloading(Box::new(Download::new(host, offer)));
-        self.transfers.push(Transfer { regions: lagging.union(absent), phase });
+        self.transfers.push(Transfer::new(host.get_time(), lagging.union(absent), phase));
         self.update_pause(host);
     }
 
-    /// Returns the chunks to request from each supplier. `is_scanning` says that another region waits for this replica.
-    pub fn plan_requests(&mut self, host: &impl Host, is_scanning: bool) -> Vec<(ReplicaId, DeltaId, Vec<u32>)> {
-        let (mut requests, transfer_count) = (Vec::new(), self.transfers.len());
+    /// `is_scanning` says that another region waits for this replica.
+    pub fn plan_requests(&mut self, host: &impl Host, is_scanning: bool) -> ChunkRequests {
+        let (mut requests, transfer_count) = (ChunkRequests::new(), self.transfers.len());
         for transfer in &mut self.transfers {
-            let Phase::Downloading(download) = &mut transfer.phase else { continue };
-            if is_scanning && download.postpone_start(host) {
-                continue;
+            if let Phase::Downloading(download) = &mut transfer.phase
+                && !(is_scanning && download.postpone_start(host))
+            {
+                download.plan_requests(host, transfer_count, &mut requests);
             }
-            let id = download.offer.id;
-            requests.extend(
-                download
-                    .plan_requests(host, transfer_count)
-                    .into_iter()
-                    .map(|(supplier, indexes)| (supplier, id, indexes)),
-            );
         }
         requests
     }
 
-    pub fn handle_chunk(&mut self, host: &mut impl Host, id: DeltaId, index: u32, content: ChunkContent) {
-        let is_addressed = |phase: &Phase| matches!(phase, Phase::Downloading(download) if download.offer.id == id);
+    pub fn handle_chunk(
+        &mut self,
+        host: &mut impl Host,
+        supplier: ReplicaId,
+        id: DeltaId,
+        index: u32,
+        content: ChunkContent,
+    ) {
+        let is_addressed = |phase: &Phase| matches!(phase, Phase::Downloading(download) if download.is_waiting_for(id));
         let Some(position) = self.transfers.iter().position(|transfer| is_addressed(&transfer.phase)) else { return };
-        let Phase::Downloading(download) = &mut self.transfers[position].phase else { return };
+        let transfer = &mut self.transfers[position];
+        let Phase::Downloading(download) = &mut transfer.phase else { return };
         match content {
             ChunkContent::Gone => return self.abort_transfers(host, "snapshot released", is_addressed),
-            ChunkContent::End { chunk_count } => download.handle_end(chunk_count),
-            ChunkContent::Data(chunk) => {
-                let previous_bytes = download.byte_count;
-                download.handle_data(host, index, chunk);
-                self.counters.downloaded_bytes += download.byte_count - previous_bytes;
+            ChunkContent::End { chunk_count } => download.handle_end(supplier, id, chunk_count),
+            ChunkContent::Data(group) if !host.has_base(&group.bounds.base) => {
+                return self.abort_transfers(host, "a share omits keys that this replica lacks", is_addressed);
+            }
+            ChunkContent::Data(group) => {
+                self.counters.downloaded_bytes += download.handle_data(host.get_time(), id, index, group)
             }
         }
-        if let Some(chunk_count) = download.get_complete_count()
-            && let Transfer { regions, phase: Phase::Downloading(mut download) } = self.transfers.remove(position)
-        {
-            tracing::info!(chunk_count, "downloaded a state delta");
-            download.finish_download();
-            self.transfers.push(Transfer { regions, phase: Phase::Downloaded(download) });
+        // Tokens must cover what is installed, so a transfer that then fails leaves every session here waiting for the
+        // next one. A replica that does not serve has no sessions, and will reach a local source's frontier before it has.
+        let is_starting = !host.get_replicator().is_serving() && host.is_local(id.source);
+        let (is_complete, may_install) = (download.is_complete(), is_starting || download.is_stored_in_region());
+        if may_install && !std::mem::replace(&mut transfer.may_install, true) {
+            transfer.log_phase(host, "a state delta is in this region");
+        }
+        if is_complete {
+            let mut transfer = self.transfers.remove(position);
+            transfer.log_phase(host, "downloaded a state delta");
+            if let Phase::Downloading(download) = transfer.phase {
+                self.transfers.push(Transfer { phase: Phase::Downloaded(download), ..transfer });
+            }
         }
     }
 
     /// Installs the chunks of one turn. Returns whether a delta is complete.
     pub fn install_chunks(&mut self, host: &mut impl Host) -> bool {
-        let Some(position) = self.transfers.iter().position(Transfer::is_downloaded) else { return false };
+        let downloaded = self.transfers.iter().position(Transfer::is_downloaded);
+        let Some(position) = downloaded.or_else(|| self.transfers.iter().position(Transfer::has_early_chunk)) else {
+            return false;
+        };
         let transfer = &mut self.transfers[position];
-        let Phase::Downloaded(download) = &mut transfer.phase else { return false };
+        let download = match &mut transfer.phase {
+            Phase::Requested { .. } => return false,
+            Phase::Downloading(download) => {
+                download.install_queue.install_chunks(host, None);
+                return false;
+            }
+            Phase::Downloaded(download) => download,
+        };
         if !host.is_installing() {
             host.begin_install(&download.offer.position);
         }
-        if download.install_queue.install_chunks(host, transfer.regions) {
+        if !download.install_queue.is_empty() {
+            download.install_queue.install_chunks(host, Some(transfer.regions));
             return false;
         }
-        tracing::info!("installed a state delta");
         host.finish_install(&download.offer.position, transfer.regions);
         self.counters.installed_count += 1;
         self.last_installation = Some((host.get_time(), download.byte_count));
+        transfer.log_phase(host, "installed a state delta");
         let regions = self.transfers.remove(position).regions;
-        self.update_attempts(regions, host.get_time() + SETTLE_DELAY, |_| 0);
+        // The replay of the queued batches shows whether another delta is needed.
+        self.update_attempts(regions, host.get_time() + ROUND_TRIP, |_| 0);
+        self.has_download_failed = false;
         self.update_pause(host);
         true
     }
 }
 
-/// Returns the regions that do not exist yet. Their columns may hold restored data, so a delta adopts them too.
-fn get_absent_regions(host: &impl Host) -> RegionSet {
-    RegionSet::ALL.difference(host.get_membership().list_regions().collect())
+/// Passes `offer` to the next healthy member. A busy source can take seconds to connect to a whole region, and a member
+/// that gave up meanwhile would cause a second snapshot.
+fn forward_offer(host: &mut impl Host, addressee: ReplicaId, offer: &DeltaOffer) {
+    let is_healthy = |peer: &ReplicaId| host.get_replicator().rate_replica(*peer) == Health::Normal;
+    let peers = host.get_local_members().iter().copied().filter(|&member| member != host.get_id());
+    let next = peers.filter(is_healthy).min_by_key(|peer| peer.0.wrapping_sub(host.get_id().0));
+    let message = DeltaMessage::Offer { addressee, offer: Box::new(offer.clone()), is_bulk: false };
+    host.multicast_message(Vec::from_iter(next), message);
 }

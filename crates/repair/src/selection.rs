@@ -12,16 +12,19 @@ use crate::host::Host;
 const SHARED_SOURCE_COUNT: usize = 2;
 /// In a small region, every connection to the source is needed for its bandwidth.
 const MIN_OWNER_COUNT: usize = 8;
+/// Counters are about a fifth of a large delta, so with this many, all shares have about the same size.
+const MAX_ASSISTANT_COUNT: usize = 4;
 /// The shared sources, and then any peer that is ahead.
 pub(crate) const ATTEMPTS_PER_REGION: usize = SHARED_SOURCE_COUNT + 1;
 
 /// Prefers a peer in this region that is nearly current in `region`, then the sources that the whole region shares.
+/// Returns the source, and the candidates for its assistants.
 pub(crate) fn select_source(
     host: &impl Host,
     random: &mut ChaCha8Rng,
     region: RegionId,
     failure_count: usize,
-) -> Option<ReplicaId> {
+) -> Option<(ReplicaId, Vec<ReplicaId>)> {
     let membership = host.get_membership();
     let own_bytes = host.get_table().get_region_bytes()[usize::from(region.0)];
     let is_usable =
@@ -38,7 +41,7 @@ pub(crate) fn select_source(
         nearly_current.map(|progress| progress.peer).filter(|&peer| host.is_local(peer)).collect();
     let attempt = failure_count % ATTEMPTS_PER_REGION;
     let candidates = if !local.is_empty() && attempt < SHARED_SOURCE_COUNT {
-        if failure_count == 0 { prefer_learners(host, select_fittest(host, local)) } else { local }
+        if failure_count == 0 { select_fittest(host, local) } else { local }
     } else if region != host.get_region()
         && attempt < SHARED_SOURCE_COUNT
         && let Some(shared) = find_shared_source(membership, region, host.get_region(), attempt)
@@ -48,7 +51,15 @@ pub(crate) fn select_source(
     } else {
         ahead.iter().map(|progress| progress.peer).collect()
     };
-    candidates.choose(random).copied()
+    let source = *candidates.choose(random)?;
+    if !host.is_local(source) {
+        return Some((source, list_servers(membership, membership.get_region(source), host.get_region())));
+    }
+    // Members that return together divide the sources among themselves.
+    let is_absent = |member: &&ReplicaId| host.get_replicator().rate_source(**member) >= Health::Congested;
+    let requester_count = host.get_local_members().iter().filter(is_absent).count().max(1);
+    let others = Vec::from_iter(candidates.iter().copied().filter(|&peer| peer != source));
+    Some((source, others.sample(random, (candidates.len() / requester_count).saturating_sub(1)).copied().collect()))
 }
 
 /// Returns the member of `source_region` to which every member of `receiver_region` sends its request number `attempt`.
@@ -63,40 +74,55 @@ pub(crate) fn find_shared_source(
     Some(members[index])
 }
 
-/// A source scans in the time that its joins leave, so a slow machine takes many times longer than a fast one.
+/// Returns the members of `source_region` that are set aside for `receiver_region`. No two regions have the same.
+fn list_servers(membership: &Membership, source_region: RegionId, receiver_region: RegionId) -> Vec<ReplicaId> {
+    let offset = usize::from(receiver_region.0) - usize::from(receiver_region > source_region);
+    let members = membership.get_region_members(source_region).iter().copied();
+    members.skip(offset).step_by((membership.get_region_count() - 1).max(1)).collect()
+}
+
+/// Lower is better. A source scans in the time that its joins leave, so a slow machine takes many times longer than a
+/// fast one. Origins are the busiest replicas, and a scan would delay their updates.
+fn rank_source(host: &impl Host, replica: ReplicaId) -> (Health, bool) {
+    (host.get_replicator().rate_source(replica), host.get_replicator().is_working_origin(replica))
+}
+
 fn select_fittest(host: &impl Host, mut replicas: Vec<ReplicaId>) -> Vec<ReplicaId> {
-    let best = replicas.iter().map(|&replica| host.get_replicator().rate_replica(replica)).min();
-    replicas.retain(|&replica| Some(host.get_replicator().rate_replica(replica)) == best);
+    let best = replicas.iter().map(|&replica| rank_source(host, replica)).min();
+    replicas.retain(|&replica| Some(rank_source(host, replica)) == best);
     replicas
 }
 
-/// Origins are the busiest replicas, and a scan would delay their updates.
-fn prefer_learners(host: &impl Host, replicas: Vec<ReplicaId>) -> Vec<ReplicaId> {
-    let origins = host.get_replicator().list_origins();
-    let learners = Vec::from_iter(replicas.iter().copied().filter(|replica| !origins.contains(replica)));
-    if learners.is_empty() { replicas } else { learners }
-}
-
 /// Returns the replica that should serve `region` in place of `addressee`, which the requesters there have chosen
-/// without knowing its speed. No two regions have the same candidates, and the peers can predict the result.
+/// without knowing its speed. The peers can predict the result.
 pub(crate) fn select_delegate(host: &impl Host, addressee: ReplicaId, region: RegionId) -> ReplicaId {
-    let membership = host.get_membership();
-    let members = membership.get_region_members(host.get_region()).iter().copied();
-    let candidates = members.skip(usize::from(region.0)).step_by(membership.get_region_count());
+    let candidates = list_servers(host.get_membership(), host.get_region(), region);
     select_fittest(host, [addressee].into_iter().chain(candidates).collect())[0]
 }
 
-/// Returns the member of this region that will probably serve `region`.
-pub(crate) fn predict_source(host: &impl Host, region: RegionId) -> Option<ReplicaId> {
-    let addressee = find_shared_source(host.get_membership(), host.get_region(), region, 0)?;
-    Some(select_delegate(host, addressee, region))
+/// Returns the first few of `candidates` that are healthy, and as fit as `source`.
+pub(crate) fn select_assistants(host: &impl Host, source: ReplicaId, candidates: &[ReplicaId]) -> Vec<ReplicaId> {
+    let worst_rank = rank_source(host, source).min((Health::Normal, true));
+    let members = host.get_local_members().iter().copied().filter(|member| candidates.contains(member));
+    members
+        .filter(|&member| member != source && rank_source(host, member) <= worst_rank)
+        .take(MAX_ASSISTANT_COUNT)
+        .collect()
+}
+
+/// Returns the members of this region that will probably serve `region`: the source, and then its assistants.
+pub(crate) fn predict_sources(host: &impl Host, region: RegionId) -> Vec<ReplicaId> {
+    let (membership, own_region) = (host.get_membership(), host.get_region());
+    let Some(addressee) = find_shared_source(membership, own_region, region, 0) else { return Vec::new() };
+    let source = select_delegate(host, addressee, region);
+    [vec![source], select_assistants(host, source, &list_servers(membership, own_region, region))].concat()
 }
 
 /// Returns the owners for a delta of the regions `lagging`. An owner sends as much as it receives, so they omit slow
 /// members, and those that will serve these regions at the same time.
 pub(crate) fn select_owners(host: &impl Host, lagging: RegionSet) -> Vec<ReplicaId> {
-    let members = host.get_membership().get_region_members(host.get_region());
-    let sources = Vec::from_iter(lagging.iter().filter_map(|region| predict_source(host, region)));
+    let members = host.get_local_members();
+    let sources = Vec::from_iter(lagging.iter().filter_map(|region| predict_sources(host, region).first().copied()));
     let get_rank = |member: &ReplicaId| {
         let health = host.get_replicator().rate_replica(*member);
         (health == Health::Unreachable, sources.contains(member), health.max(Health::Normal))

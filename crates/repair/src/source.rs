@@ -1,45 +1,22 @@
-//! Takes snapshots for replicas that are far behind, and serves their chunks.
+//! Answers the requests of replicas that are far behind with offers of snapshots.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
-use latchdb_replication::{MILLISECOND, Micros, SECOND};
-use latchdb_store::{ScanId, SnapshotStep, find_chunk_keyspace};
+use latchdb_replication::Micros;
+use latchdb_store::SnapshotShare;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::compression::ChunkEncoder;
 use crate::history::EpochHistory;
 use crate::host::Host;
-use crate::message::{ChunkContent, ChunkGroup, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest, IDLE_TIMEOUT};
-use crate::selection::select_delegate;
+use crate::message::{DeltaId, DeltaMessage, DeltaOffer, DeltaRequest, ShardAssignment};
+use crate::selection::{select_assistants, select_delegate};
+use crate::share::ShareServer;
+use crate::timing::{EVENT_SPREAD, REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
-/// About 256 KiB. Each message costs every member a wakeup and a partly filled packet.
-const CHUNKS_PER_GROUP: usize = 4;
 /// Bounds the memory for snapshots, each of which is at most the encoded state.
 const MAX_SNAPSHOT_COUNT: usize = 3;
-/// How long a request waits for this replica to dominate the requester, or for a free snapshot.
-const REQUEST_TIMEOUT: Micros = 700 * MILLISECOND;
-/// A requester of an older snapshot would have too much to replay afterwards.
-const LOCAL_SHARING_PERIOD: Micros = 2 * SECOND;
-/// A second snapshot would cross to the requester's region again.
-const REMOTE_SHARING_PERIOD: Micros = 10 * SECOND;
-/// The replicas of a region were cut off at slightly different frontiers, so the base is this much older than the
-/// first requester needs.
-const REMOTE_BASE_MARGIN: Micros = 2 * SECOND;
-/// How long a scan for another region goes before this replica's own joins and installation. The batches that the whole
-/// region receives meanwhile must fit into its inboxes.
-const PRIORITY_PERIOD: Micros = 20 * SECOND;
-const DELEGATION_PERIOD: Micros = 3 * SECOND;
-/// While the source is falling behind on its own joins, its other scans run only this often, and get about a fifth of
-/// its time.
-const BUSY_STEP_INTERVAL: Micros = 3 * MILLISECOND;
-/// About half a millisecond.
-const STEPS_PER_TURN: usize = 4;
-/// About three times as long as the joins of a turn.
-const URGENT_STEPS_PER_TURN: usize = 8;
-/// A snapshot that has been idle this long gives way to a new one.
-const EVICTION_TIMEOUT: Micros = 500 * MILLISECOND;
 
 struct Snapshot {
     offer: DeltaOffer,
@@ -47,72 +24,36 @@ struct Snapshot {
     offered_regions: RegionSet,
     /// The position of every stream, retired ones included.
     applied: Frontier,
-    /// `None` once every chunk is produced.
-    scan: Option<ScanId>,
-    encoder: ChunkEncoder,
-    open_group: ChunkGroup,
-    chunks: Vec<ChunkGroup>,
-    /// Requests for chunks that are not produced yet.
-    waiting: BTreeSet<(u32, ReplicaId)>,
     created_at: Micros,
-    urgent_until: Micros,
-    used_at: Micros,
 }
 
 impl Snapshot {
-    fn is_urgent(&self, now: Micros) -> bool {
-        self.scan.is_some() && now < self.urgent_until
+    /// `required` is the part of the requester's frontier that the snapshot must dominate.
+    fn can_answer(&self, request: &DeltaRequest, required: &Frontier) -> bool {
+        let is_newer = |state: &latchdb_stream::StreamState| {
+            state.region == request.region && state.sequence > request.frontier.get_sequence(state.descriptor.stream)
+        };
+        request.frontier.dominates(&self.offer.base)
+            && self.applied.dominates(required)
+            && self.offer.position.streams.iter().any(is_newer)
+            && self.offer.complete_regions.contains(request.region)
+            && (self.offer.assistants.is_empty() || !request.assistant_candidates.is_empty())
     }
 
     /// The first requester of another region starts the download for all its members.
     fn send_offer(&mut self, host: &mut impl Host, requester: ReplicaId, waiting: &WaitingRequest) {
         let (membership, addressee) = (host.get_membership(), waiting.addressee);
         let (region, mut destinations) = (membership.get_region(requester), vec![requester]);
+        self.offer.regions = waiting.request.regions;
         if !self.offered_regions.contains(region) {
-            self.offered_regions = self.offered_regions.union(RegionSet::from_iter([region]));
-            self.urgent_until = self.created_at + PRIORITY_PERIOD;
+            self.offered_regions.insert(region);
             destinations = membership.get_region_members(region).to_vec();
             self.offer.owners.extend(&waiting.request.owners);
         }
-        self.used_at = host.get_time();
         for is_bulk in [false, true] {
             host.multicast_message(
                 destinations.clone(),
                 DeltaMessage::Offer { addressee, offer: Box::new(self.offer.clone()), is_bulk },
-            );
-        }
-    }
-
-    fn advance_scan(&mut self, host: &mut impl Host) {
-        match self.scan.map(|scan| host.poll_snapshot(scan)) {
-            None | Some(SnapshotStep::InProgress) => {}
-            Some(SnapshotStep::Chunk(chunk)) => {
-                self.open_group.0.push((find_chunk_keyspace(&chunk), self.encoder.encode_chunk(chunk)));
-                if self.open_group.0.len() >= CHUNKS_PER_GROUP {
-                    self.chunks.push(std::mem::take(&mut self.open_group));
-                }
-            }
-            Some(SnapshotStep::Finished) => {
-                self.chunks.extend(Some(std::mem::take(&mut self.open_group)).filter(|group| !group.0.is_empty()));
-                let byte_count: usize = self.chunks.iter().map(ChunkGroup::get_size).sum();
-                tracing::info!(chunk_count = self.chunks.len(), byte_count, "scanned a state delta");
-                self.scan = None;
-            }
-        }
-    }
-
-    fn send_available_chunks(&mut self, host: &mut impl Host) {
-        let chunk_count = self.chunks.len() as u32;
-        let id = self.offer.id;
-        for (index, requester) in self.waiting.extract_if(..(chunk_count, ReplicaId(0)), |_| true) {
-            let content = ChunkContent::Data(self.chunks[index as usize].clone());
-            host.send_message(requester, DeltaMessage::Chunk { id, index, content });
-        }
-        if self.scan.is_none() && !self.waiting.is_empty() {
-            let requesters: BTreeSet<ReplicaId> = std::mem::take(&mut self.waiting).iter().map(|pair| pair.1).collect();
-            host.multicast_message(
-                Vec::from_iter(requesters),
-                DeltaMessage::Chunk { id, index: chunk_count, content: ChunkContent::End { chunk_count } },
             );
         }
     }
@@ -126,25 +67,19 @@ struct WaitingRequest {
 
 pub(crate) struct DeltaSource {
     pub history: EpochHistory,
+    pub shares: ShareServer,
     /// By requester.
     requests: BTreeMap<ReplicaId, WaitingRequest>,
     /// The replica that serves each remote region, and until when. It must not change while the region's requests arrive.
     delegates: BTreeMap<RegionId, (ReplicaId, Micros)>,
     snapshots: Vec<Snapshot>,
-    produced_at: Micros,
     random: ChaCha8Rng,
 }
 
 impl DeltaSource {
     pub fn new(history: EpochHistory, random: ChaCha8Rng) -> DeltaSource {
-        DeltaSource {
-            history,
-            requests: BTreeMap::new(),
-            delegates: BTreeMap::new(),
-            snapshots: Vec::new(),
-            produced_at: 0,
-            random,
-        }
+        let (shares, requests, delegates, snapshots) = Default::default();
+        DeltaSource { history, shares, requests, delegates, snapshots, random }
     }
 
     pub fn handle_request(&mut self, host: &mut impl Host, requester: ReplicaId, request: DeltaRequest) {
@@ -153,7 +88,7 @@ impl DeltaSource {
             let region = host.get_membership().get_region(requester);
             let entry = self.delegates.entry(region);
             let (delegate, _) = *entry
-                .or_insert_with(|| (select_delegate(host, host.get_id(), region), host.get_time() + DELEGATION_PERIOD));
+                .or_insert_with(|| (select_delegate(host, host.get_id(), region), host.get_time() + EVENT_SPREAD));
             if delegate != host.get_id() {
                 return host.send_message(delegate, DeltaMessage::Delegate { requester, request });
             }
@@ -176,10 +111,11 @@ impl DeltaSource {
 
     fn answer_requests(&mut self, host: &mut impl Host) {
         for (requester, waiting) in std::mem::take(&mut self.requests) {
-            let addressee = waiting.addressee;
-            if let Some(snapshot) = self.find_snapshot(host, requester, &waiting.request) {
-                snapshot.send_offer(host, requester, &waiting);
-            } else if host.get_time() >= waiting.received_at + REQUEST_TIMEOUT {
+            let (addressee, is_remote) = (waiting.addressee, !host.is_local(requester));
+            if let Some(index) = self.find_snapshot(host, is_remote, &waiting.request) {
+                self.snapshots[index].send_offer(host, requester, &waiting);
+                self.shares.record_offer(host.get_time(), self.snapshots[index].offer.id, is_remote);
+            } else if host.get_time() + ROUND_TRIP >= waiting.received_at + RESPONSE_TIMEOUT {
                 host.send_message(requester, DeltaMessage::Decline { addressee });
             } else {
                 self.requests.insert(requester, waiting);
@@ -187,110 +123,103 @@ impl DeltaSource {
         }
     }
 
-    /// Returns a snapshot that can answer `request`, and takes one if necessary.
-    fn find_snapshot(
-        &mut self,
-        host: &mut impl Host,
-        requester: ReplicaId,
-        request: &DeltaRequest,
-    ) -> Option<&mut Snapshot> {
-        let table = host.get_table();
-        let mut required = request.frontier.clone();
-        required.retain(|stream, _| host.get_membership().get_stream_region(stream) == request.region);
-        if !table.dominates(&required) {
+    /// Returns the index of a snapshot that can answer `request`, and takes one if necessary.
+    fn find_snapshot(&mut self, host: &mut impl Host, is_remote: bool, request: &DeltaRequest) -> Option<usize> {
+        let mut required = select_regions(host, request.frontier.clone(), RegionSet::from_iter([request.region]));
+        if !host.get_table().dominates(&required) {
             return None;
         }
-        let (sharing_period, base_margin) = if host.is_local(requester) {
-            (LOCAL_SHARING_PERIOD, 0)
-        } else {
-            (REMOTE_SHARING_PERIOD, REMOTE_BASE_MARGIN)
-        };
+        // No snapshot lists a stream that this replica has forgotten.
+        required.retain(|stream, _| host.get_table().get_stream(stream).is_some());
+        // An old snapshot leaves much to replay, but a second one would cross to the requester's region again.
+        let sharing_period = if is_remote { REPAIR_PERIOD } else { EVENT_SPREAD };
         let is_shareable = |snapshot: &Snapshot| {
-            let is_newer = |state: &latchdb_stream::StreamState| {
-                state.region == request.region
-                    && state.sequence > request.frontier.get_sequence(state.descriptor.stream)
-            };
-            host.get_time() < snapshot.created_at + sharing_period
-                && request.frontier.dominates(&snapshot.offer.base)
-                && snapshot.applied.dominates(&required)
-                && snapshot.offer.position.streams.iter().any(is_newer)
+            host.get_time() < snapshot.created_at + sharing_period && snapshot.can_answer(request, &required)
         };
         if let Some(index) = self.snapshots.iter().position(is_shareable) {
-            self.snapshots[index].offer.regions = request.regions;
-            return Some(&mut self.snapshots[index]);
+            return Some(index);
         }
-        if self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
-            self.release_snapshots(host, EVICTION_TIMEOUT);
-        }
-        if host.is_installing() || host.get_replicator().is_backlogged() || self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+        if !host.can_take_snapshot() || host.get_replicator().is_backlogged() || !self.reserve_snapshot(host) {
             return None;
         }
-        let (epoch, base) = self.history.find_base(&request.frontier, base_margin);
-        let id = DeltaId { source: host.get_id(), number: self.random.random() };
-        let (scan, position) = host.begin_snapshot(epoch);
-        let offer = DeltaOffer { id, base, position, regions: request.regions, owners: Vec::new() };
-        tracing::info!(epoch, "taking a snapshot for a state delta");
-        Some(self.snapshots.push_mut(Snapshot {
+        self.take_snapshot(host, is_remote, request);
+        Some(self.snapshots.len() - 1)
+    }
+
+    /// Returns whether another snapshot is permitted, if necessary in place of an idle one.
+    fn reserve_snapshot(&mut self, host: &mut impl Host) -> bool {
+        if self.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+            self.release_snapshots(host, 2 * ROUND_TRIP);
+        }
+        self.snapshots.len() < MAX_SNAPSHOT_COUNT
+    }
+
+    fn take_snapshot(&mut self, host: &mut impl Host, is_remote: bool, request: &DeltaRequest) {
+        // Other members of the requester's region may have been cut off earlier.
+        let (epoch, base) = self.history.find_base(&request.frontier, if is_remote { EVENT_SPREAD } else { 0 });
+        let assistants = select_assistants(host, host.get_id(), &request.assistant_candidates);
+        let (share, complete_regions) = match assistants.is_empty() {
+            true => (SnapshotShare::Everything, RegionSet::ALL),
+            false => (SnapshotShare::Counters, request.regions.union(host.get_absent_regions())),
+        };
+        let offer = DeltaOffer {
+            id: DeltaId { source: host.get_id(), number: self.random.random() },
+            base: base.clone(),
+            position: host.get_snapshot_position(),
+            regions: request.regions,
+            owners: Vec::new(),
+            assistants,
+            complete_regions,
+        };
+        self.shares.begin_scan(host, offer.id, (epoch, base), share);
+        assign_shards(host, &offer, &request.frontier, if is_remote { &request.owners } else { &[] });
+        self.snapshots.push(Snapshot {
             applied: offer.position.streams.iter().map(|state| (state.descriptor.stream, state.sequence)).collect(),
             offer,
             offered_regions: RegionSet::from_iter([host.get_region()]),
-            scan: Some(scan),
-            encoder: ChunkEncoder::default(),
-            open_group: ChunkGroup::default(),
-            chunks: Vec::new(),
-            waiting: BTreeSet::new(),
             created_at: host.get_time(),
-            urgent_until: 0,
-            used_at: host.get_time(),
-        }))
-    }
-
-    pub fn handle_chunk_request(&mut self, host: &mut impl Host, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {
-        let Some(snapshot) = self.snapshots.iter_mut().find(|snapshot| snapshot.offer.id == id) else {
-            let index = indexes.first().copied().unwrap_or(0);
-            return host.send_message(requester, DeltaMessage::Chunk { id, index, content: ChunkContent::Gone });
-        };
-        snapshot.used_at = host.get_time();
-        snapshot.waiting.extend(indexes.into_iter().map(|index| (index, requester)));
-        snapshot.send_available_chunks(host);
-    }
-
-    pub fn is_producing(&self) -> bool {
-        self.snapshots.iter().any(|snapshot| snapshot.scan.is_some())
-    }
-
-    /// Whether a whole region waits for a scan.
-    pub fn has_urgent_scan(&self, now: Micros) -> bool {
-        self.snapshots.iter().any(|snapshot| snapshot.is_urgent(now))
-    }
-
-    pub fn produce_chunks(&mut self, host: &mut impl Host) {
-        let step_count = match host.get_replicator().is_falling_behind() {
-            true if host.get_time() < self.produced_at + BUSY_STEP_INTERVAL => 0,
-            false if host.get_replicator().has_applicable_entries() => 1,
-            _ => STEPS_PER_TURN,
-        };
-        if step_count > 0 {
-            self.produced_at = host.get_time();
-        }
-        for snapshot in self.snapshots.iter_mut().filter(|snapshot| snapshot.scan.is_some()) {
-            let step_count = if snapshot.is_urgent(host.get_time()) { URGENT_STEPS_PER_TURN } else { step_count };
-            (0..step_count).for_each(|_| snapshot.advance_scan(host));
-            snapshot.send_available_chunks(host);
-        }
+        });
     }
 
     fn release_snapshots(&mut self, host: &mut impl Host, idle_timeout: Micros) {
-        let now = host.get_time();
-        let idle = self
-            .snapshots
-            .extract_if(.., |snapshot| snapshot.waiting.is_empty() && now >= snapshot.used_at + idle_timeout);
-        idle.filter_map(|snapshot| snapshot.scan).for_each(|scan| host.cancel_scan(scan));
+        self.shares.release_idle_shares(host, idle_timeout);
+        self.snapshots.retain(|snapshot| self.shares.has_share(snapshot.offer.id));
+    }
+
+    pub fn run_turn(&mut self, host: &mut impl Host) {
+        if self.shares.count_snapshots() < MAX_SNAPSHOT_COUNT + host.get_membership().get_region_count() {
+            self.shares.begin_assigned_scan(host, &self.history);
+        }
+        self.shares.produce_chunks(host);
     }
 
     pub fn run_timers(&mut self, host: &mut impl Host) {
         self.history.run_timers(host);
-        self.release_snapshots(host, IDLE_TIMEOUT);
+        self.release_snapshots(host, REPAIR_PERIOD);
         self.answer_requests(host);
+    }
+}
+
+fn select_regions(host: &impl Host, mut frontier: Frontier, regions: RegionSet) -> Frontier {
+    frontier.retain(|stream, _| regions.contains(host.get_membership().get_stream_region(stream)));
+    frontier
+}
+
+fn assign_shards(host: &mut impl Host, offer: &DeltaOffer, requester_frontier: &Frontier, owners: &[ReplicaId]) {
+    let required = select_regions(host, host.get_table().get_frontier(), offer.complete_regions);
+    // The base of the offer omits retired streams, which an assistant's samples may still list.
+    let mut base = requester_frontier.clone();
+    base.retain(|stream, _| offer.base.get_sequence(stream) == 0);
+    base.join(&offer.base);
+    for (shard_index, &assistant) in (0..).zip(&offer.assistants) {
+        let assignment = ShardAssignment {
+            number: offer.id.number,
+            shard_index,
+            shard_count: offer.assistants.len() as u32,
+            required: required.clone(),
+            base: if offer.base.is_empty() { Frontier::default() } else { base.clone() },
+            owners: owners.to_vec(),
+        };
+        host.send_message(assistant, DeltaMessage::Assign(assignment));
     }
 }

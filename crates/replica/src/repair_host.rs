@@ -3,7 +3,7 @@
 use latchdb_command::{Frontier, RegionSet, ReplicaId};
 use latchdb_repair::{DeltaMessage, Host, SnapshotPosition};
 use latchdb_replication::{Micros, Pause, Replicator};
-use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotStep, Store};
+use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare, SnapshotStep, Store};
 
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -47,8 +47,16 @@ impl Host for RepairHost<'_> {
         self.state.advance_epoch()
     }
 
-    fn begin_snapshot(&mut self, since: Epoch) -> (ScanId, SnapshotPosition) {
-        self.state.begin_snapshot(since)
+    fn can_take_snapshot(&self) -> bool {
+        !self.state.is_installing()
+    }
+
+    fn get_snapshot_position(&self) -> SnapshotPosition {
+        self.state.get_snapshot_position()
+    }
+
+    fn begin_snapshot(&mut self, since: Epoch, share: SnapshotShare) -> Vec<(SnapshotSection, ScanId)> {
+        self.state.begin_snapshot_sections(since, share)
     }
 
     fn poll_snapshot(&mut self, scan: ScanId) -> SnapshotStep {
@@ -57,6 +65,10 @@ impl Host for RepairHost<'_> {
 
     fn cancel_scan(&mut self, scan: ScanId) {
         self.state.cancel_scan(scan);
+    }
+
+    fn cover_positions(&mut self, visible: &Frontier) {
+        self.state.cover_positions(visible);
     }
 
     fn is_installing(&self) -> bool {

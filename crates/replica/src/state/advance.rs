@@ -1,8 +1,8 @@
 //! Moves the stream table, the store and the catalog forward together.
 
-use latchdb_command::RegionSet;
+use latchdb_command::{Frontier, RegionSet};
 use latchdb_repair::SnapshotPosition;
-use latchdb_store::{DecodeError, UpdateBatch};
+use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare, UpdateBatch};
 use latchdb_stream::{BatchOutcome, Entry, Scope};
 
 use super::ReplicatedState;
@@ -37,12 +37,28 @@ impl ReplicatedState {
     /// Starts the installation of the snapshot at `position`.
     pub fn begin_install(&mut self, position: &SnapshotPosition) {
         assert!(!std::mem::replace(&mut self.is_installing, true), "two snapshots are being installed at once");
-        self.unapplied_positions.join(&position.visible);
+        self.cover_positions(&position.visible);
+    }
+
+    /// Makes session tokens cover `visible`, so that keys with its updates may be installed.
+    pub fn cover_positions(&mut self, visible: &Frontier) {
+        self.unapplied_positions.join(visible);
         self.token = None;
+        self.propagate_frontier();
+    }
+
+    /// See `Store::begin_snapshot_sections`.
+    pub fn begin_snapshot_sections(&mut self, since: Epoch, share: SnapshotShare) -> Vec<(SnapshotSection, ScanId)> {
+        assert!(!self.is_installing, "a snapshot started during the installation of a state delta");
+        self.store.begin_snapshot_sections(since, share)
+    }
+
+    pub fn get_snapshot_position(&self) -> SnapshotPosition {
+        SnapshotPosition { streams: self.get_table().get_streams().to_vec(), visible: self.get_session_frontier() }
     }
 
     pub fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
-        assert!(self.is_installing, "a chunk was installed before begin_install, so no token covers it");
+        assert!(self.is_installing || adopted.is_empty(), "counter columns were adopted before begin_install");
         self.store.install_chunk(chunk, adopted)
     }
 

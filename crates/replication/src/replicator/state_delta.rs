@@ -44,6 +44,12 @@ impl Replicator {
         self.view.rate_peer(replica)
     }
 
+    /// Rates `replica`, a member of this region, as the source of a state delta. One that is catching up is congested.
+    pub fn rate_source(&self, replica: ReplicaId) -> Health {
+        let is_current = self.view.get_live_status(replica).is_some_and(|status| status.role.accepts_updates);
+        self.view.rate_peer(replica).max(if is_current { Health::Normal } else { Health::Congested })
+    }
+
     /// Stops applying the streams of `pause.regions`, and resumes all others.
     pub fn set_pause(&mut self, pause: Pause) {
         self.inbox.set_pause(pause, &self.held);

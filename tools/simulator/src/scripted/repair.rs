@@ -97,14 +97,15 @@ fn slow_replica_delegates_a_delta_to_another() {
 }
 
 #[test]
-fn one_source_dials_every_member_of_a_region_only_while_it_is_unreachable() {
-    run_scripts(&[3, 3], &Settings::default(), |script| {
+fn source_and_assistants_dial_every_member_of_a_region_only_while_it_is_unreachable() {
+    run_scripts(&[3, 6], &Settings::default(), |script| {
         script.cluster.keepalive_links.clear();
         script.run_for(3 * SECOND);
         assert!(script.cluster.keepalive_links.is_empty());
-        script.cut(&[0, 1, 2], &[3, 4, 5]);
+        let (first, second) = (Vec::from_iter(0..3), Vec::from_iter(3..9));
+        script.cut(&first, &second);
         script.run_for(4 * SECOND);
-        let expected = [list_links(&[2], &[3, 4, 5]), list_links(&[3], &[0, 1, 2])].concat();
+        let expected = [list_links(&first, &second), list_links(&second[..5], &first)].concat();
         assert_eq!(Vec::from_iter(script.cluster.keepalive_links.clone()), expected);
     });
 }
@@ -114,15 +115,18 @@ fn source_of_one_delta_owns_no_stripe_of_the_opposite_delta() {
     run_scripts(&[3, 9], &build_delta_settings(), |script| {
         let (connected, isolated) = (Vec::from_iter(0..3), Vec::from_iter(3..12));
         script.cut(&connected, &isolated);
-        write_backlog(script, &[0, 3]);
-        // The first region sends its requests to replica 3, which is also the first candidate for chunk 0.
-        let crossed_before = script.get_status(3).counters.cross_region_bytes_received;
+        write_backlog(script, &[3]);
+        // Every owner gets a part of so many chunks.
+        (0..3).for_each(|_| write_backlog(script, &[0; 4]));
+        let is_learner = |node: &usize| !script.cluster.get_replica(*node).unwrap().get_replicator().is_origin();
+        let source = (3..12).find(is_learner).unwrap();
+        let crossed_before = script.get_status(source).counters.cross_region_bytes_received;
         script.heal(&connected, &isolated);
         script.wait_for_keys();
 
-        let counters = script.get_status(3).counters;
+        let counters = script.get_status(source).counters;
         let crossed_bytes = counters.cross_region_bytes_received - crossed_before;
-        assert!(crossed_bytes < counters.state_delta_bytes / 2, "{crossed_bytes} bytes crossed for {counters:?}");
+        assert!(crossed_bytes < counters.state_delta_bytes / 50, "{crossed_bytes} bytes crossed for {counters:?}");
     });
 }
 

@@ -1,0 +1,211 @@
+//! Scans this replica's shares of state deltas, and serves their chunks.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use latchdb_command::{Frontier, ReplicaId};
+use latchdb_replication::{MILLISECOND, Micros};
+use latchdb_store::{Epoch, ScanId, Shard, SnapshotSection, SnapshotShare, SnapshotStep, find_chunk_keyspace};
+
+use crate::compression::ChunkEncoder;
+use crate::history::EpochHistory;
+use crate::host::Host;
+use crate::message::{ChunkContent, ChunkGroup, DeltaId, DeltaMessage, ShardAssignment, ShareBounds};
+use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT};
+
+/// About 256 KiB, and a millisecond or two to scan or install. Each message costs every member a wakeup and a partly
+/// filled packet, and each turn delays requests.
+pub(crate) const CHUNKS_PER_GROUP: usize = 4;
+
+struct RunningScan {
+    bounds: Arc<ShareBounds>,
+    sections: VecDeque<(SnapshotSection, ScanId)>,
+    encoder: ChunkEncoder,
+    open_chunks: Vec<(Option<u32>, crate::compression::EncodedChunk)>,
+    acknowledgement_count: u32,
+    started_at: Micros,
+}
+
+enum Phase {
+    /// This replica does not dominate the source yet, or a request for chunks has overtaken the assignment.
+    Waiting(Option<ShardAssignment>),
+    Scanning(RunningScan),
+    Scanned,
+}
+
+struct Share {
+    phase: Phase,
+    groups: Vec<ChunkGroup>,
+    /// Requests for groups that are not produced yet.
+    waiting: BTreeSet<(u32, ReplicaId)>,
+    created_at: Micros,
+    used_at: Micros,
+    /// Whether a whole region waits for it.
+    is_remote: bool,
+}
+
+impl Share {
+    fn is_urgent(&self, now: Micros) -> bool {
+        self.is_remote && matches!(self.phase, Phase::Scanning(_)) && now < self.created_at + REPAIR_PERIOD
+    }
+
+    fn begin_scan(&mut self, host: &mut impl Host, (epoch, base): (Epoch, Frontier), share: SnapshotShare) {
+        let wait_ms = (host.get_time() - self.created_at) / MILLISECOND;
+        tracing::info!(?share, epoch, wait_ms, "taking a snapshot for a state delta");
+        self.phase = Phase::Scanning(RunningScan {
+            bounds: Arc::new(ShareBounds { base, visible: host.get_snapshot_position().visible }),
+            sections: host.begin_snapshot(epoch, share).into(),
+            encoder: ChunkEncoder::default(),
+            open_chunks: Vec::new(),
+            acknowledgement_count: 0,
+            started_at: host.get_time(),
+        });
+    }
+
+    fn advance_scan(&mut self, host: &mut impl Host) {
+        let Phase::Scanning(scan) = &mut self.phase else { return };
+        let (section, scan_id) = scan.sections[0];
+        let is_group_complete = match host.poll_snapshot(scan_id) {
+            SnapshotStep::InProgress => false,
+            SnapshotStep::Chunk(chunk) => {
+                scan.open_chunks.push((find_chunk_keyspace(&chunk), scan.encoder.encode_chunk(chunk)));
+                scan.open_chunks.len() >= CHUNKS_PER_GROUP
+            }
+            SnapshotStep::Finished => {
+                scan.sections.pop_front();
+                // Even an empty share has a group, whose base the receivers must check.
+                !scan.open_chunks.is_empty() || (scan.sections.is_empty() && self.groups.is_empty())
+            }
+        };
+        if is_group_complete {
+            scan.acknowledgement_count += u32::from(section == SnapshotSection::Acknowledgements);
+            self.groups.push(ChunkGroup {
+                bounds: scan.bounds.clone(),
+                section,
+                acknowledgement_count: scan.acknowledgement_count,
+                chunks: std::mem::take(&mut scan.open_chunks),
+            });
+        }
+        if scan.sections.is_empty() {
+            let byte_count: usize = self.groups.iter().map(ChunkGroup::get_size).sum();
+            let duration_ms = (host.get_time() - scan.started_at) / MILLISECOND;
+            tracing::info!(duration_ms, byte_count, "scanned a state delta");
+            self.phase = Phase::Scanned;
+        }
+    }
+
+    fn send_available_groups(&mut self, host: &mut impl Host, id: DeltaId) {
+        let chunk_count = self.groups.len() as u32;
+        for (index, requester) in self.waiting.extract_if(..(chunk_count, ReplicaId(0)), |_| true) {
+            let content = ChunkContent::Data(self.groups[index as usize].clone());
+            host.send_message(requester, DeltaMessage::Chunk { id, index, content });
+        }
+        if matches!(self.phase, Phase::Scanned) {
+            self.answer_all_requests(host, id, ChunkContent::End { chunk_count });
+        }
+    }
+
+    fn answer_all_requests(&mut self, host: &mut impl Host, id: DeltaId, content: ChunkContent) {
+        let requesters: BTreeSet<ReplicaId> = std::mem::take(&mut self.waiting).iter().map(|pair| pair.1).collect();
+        let index = self.groups.len() as u32;
+        host.multicast_message(Vec::from_iter(requesters), DeltaMessage::Chunk { id, index, content });
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ShareServer {
+    shares: BTreeMap<DeltaId, Share>,
+}
+
+impl ShareServer {
+    pub fn has_share(&self, id: DeltaId) -> bool {
+        self.shares.contains_key(&id)
+    }
+
+    /// Returns the number of shares that hold memory.
+    pub fn count_snapshots(&self) -> usize {
+        self.shares.values().filter(|share| !matches!(share.phase, Phase::Waiting(_))).count()
+    }
+
+    fn use_share(&mut self, now: Micros, id: DeltaId) -> &mut Share {
+        let share = self.shares.entry(id).or_insert_with(|| Share {
+            phase: Phase::Waiting(None),
+            groups: Vec::new(),
+            waiting: BTreeSet::new(),
+            created_at: now,
+            used_at: now,
+            is_remote: false,
+        });
+        share.used_at = now;
+        share
+    }
+
+    /// `base` is the result of `EpochHistory::find_base`.
+    pub fn begin_scan(&mut self, host: &mut impl Host, id: DeltaId, base: (Epoch, Frontier), share: SnapshotShare) {
+        self.use_share(host.get_time(), id).begin_scan(host, base, share);
+    }
+
+    pub fn record_offer(&mut self, now: Micros, id: DeltaId, is_remote: bool) {
+        self.use_share(now, id).is_remote |= is_remote;
+    }
+
+    pub fn handle_assignment(&mut self, host: &mut impl Host, assignment: ShardAssignment) {
+        let share = self.use_share(host.get_time(), DeltaId { source: host.get_id(), number: assignment.number });
+        if matches!(share.phase, Phase::Waiting(None)) {
+            share.is_remote = !assignment.owners.is_empty();
+            host.multicast_message(assignment.owners.clone(), DeltaMessage::Keepalive { is_bulk: true });
+            share.phase = Phase::Waiting(Some(assignment));
+        }
+    }
+
+    /// Starts the scan of one assigned shard, if this replica has applied everything that its source had.
+    pub fn begin_assigned_scan(&mut self, host: &mut impl Host, history: &EpochHistory) {
+        for share in self.shares.values_mut() {
+            if let Phase::Waiting(Some(assignment)) = &share.phase
+                && host.get_table().dominates(&assignment.required)
+                && host.can_take_snapshot()
+            {
+                let shard = Shard { index: assignment.shard_index, count: assignment.shard_count };
+                return share.begin_scan(host, history.find_base(&assignment.base, 0), SnapshotShare::Lattices(shard));
+            }
+        }
+    }
+
+    pub fn handle_chunk_request(&mut self, host: &mut impl Host, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {
+        let share = self.use_share(host.get_time(), id);
+        share.waiting.extend(indexes.into_iter().map(|index| (index, requester)));
+        share.send_available_groups(host, id);
+    }
+
+    pub fn is_scanning(&self) -> bool {
+        self.shares.values().any(|share| matches!(share.phase, Phase::Scanning(_)))
+    }
+
+    /// Whether a whole region waits for a scan, which then goes before this replica's own joins and installation.
+    pub fn has_urgent_scan(&self, now: Micros) -> bool {
+        self.shares.values().any(|share| share.is_urgent(now))
+    }
+
+    pub fn produce_chunks(&mut self, host: &mut impl Host) {
+        for (&id, share) in self.shares.iter_mut().filter(|(_, share)| matches!(share.phase, Phase::Scanning(_))) {
+            let step_count = if share.is_urgent(host.get_time()) || !host.is_busy() { CHUNKS_PER_GROUP } else { 1 };
+            (0..step_count).for_each(|_| share.advance_scan(host));
+            share.send_available_groups(host, id);
+        }
+    }
+
+    /// Also releases the shares whose scan could not start in time.
+    pub fn release_idle_shares(&mut self, host: &mut impl Host, idle_timeout: Micros) {
+        let now = host.get_time();
+        let expired = self.shares.extract_if(.., |_, share| match share.phase {
+            Phase::Waiting(_) => now >= share.created_at + RESPONSE_TIMEOUT,
+            _ => share.waiting.is_empty() && now >= share.used_at + idle_timeout,
+        });
+        for (id, mut share) in expired {
+            share.answer_all_requests(host, id, ChunkContent::Gone);
+            if let Phase::Scanning(scan) = share.phase {
+                scan.sections.into_iter().for_each(|(_, scan_id)| host.cancel_scan(scan_id));
+            }
+        }
+    }
+}
