@@ -12,7 +12,7 @@ mod unapplied;
 mod validation;
 mod window;
 
-use latchdb_command::{Dot, Path, RegionId, RegionSet, WriterId};
+use latchdb_command::{Dot, Path, RegionId, RegionSet, StreamId, WriterId};
 use latchdb_encoding::Reader;
 use latchdb_lattice::{DotSet, Lattice};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -23,6 +23,7 @@ pub use self::validation::{DotValidator, StreamSuccession, WriterOwner};
 use self::window::DotState;
 pub use self::window::Run;
 use crate::keyspace::Target;
+use crate::store::Store;
 
 /// The capacity of a hash table of 4 MiB, less the writers that one turn may add.
 pub const MAX_WRITER_COUNT: usize = 28_000;
@@ -168,5 +169,17 @@ impl Writers {
     pub fn get_memory_bytes(&self) -> usize {
         self.tables.iter().chain(&*self.staged_tables).map(WriterTable::get_memory_bytes).sum::<usize>()
             + self.legacy_dots.iter().map(DotSet::get_heap_size).sum::<usize>()
+    }
+}
+
+impl Store {
+    /// Call before closed streams of `region` are forgotten, so that no writer names one of them.
+    pub fn advance_writer_owners(&mut self, region: RegionId, find_open_stream: impl Fn(StreamId) -> Option<StreamId>) {
+        self.writers.tables[usize::from(region.0)].advance_owners(find_open_stream);
+    }
+
+    /// Replaces the number of writers of each region that `limit_writer_memory` has set.
+    pub fn set_max_writer_count(&mut self, max_writer_count: usize) {
+        self.writers.max_writer_count = max_writer_count.clamp(1, MAX_WRITER_COUNT);
     }
 }

@@ -3,6 +3,7 @@
 //! Invariant: if a writer has a `stream`, its window accounts for every dot of it that this replica has applied.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 
 use hashbrown::HashTable;
 use latchdb_command::{StreamId, Timestamp, WriterId};
@@ -148,6 +149,15 @@ impl WriterTable {
     #[cold]
     fn modify_windows(&mut self, modify: fn(&mut DotWindow)) {
         self.writers.iter_mut().for_each(|writer| modify_window(&mut writer.window, &mut self.window_size, modify));
+    }
+
+    /// Replaces each stream with its open successor, if `find_open_stream` has one.
+    pub fn advance_owners(&mut self, find_open_stream: impl Fn(StreamId) -> Option<StreamId>) {
+        self.genesis_successor.set(None);
+        let mut owners = BTreeMap::new();
+        for stream in self.writers.iter_mut().filter_map(|writer| writer.stream.get_mut().as_mut()) {
+            *stream = owners.entry(*stream).or_insert_with(|| find_open_stream(*stream)).unwrap_or(*stream);
+        }
     }
 
     /// Gives every writer to `genesis_stream` of a restored cluster. With `is_moved`, that is in another region.
