@@ -3,6 +3,8 @@
 mod common;
 
 use std::fs;
+use std::io::Write;
+use std::process::{Command, Stdio};
 
 use common::{BINARY, RespConnection, WAIT_MS, assert_contains, run_against_cluster, run_latchdb};
 use latchdb_cluster::{ClusterOptions, TestCluster, WAIT_TIMEOUT, wait_until};
@@ -172,6 +174,96 @@ async fn reads_csv_as_spreadsheets_save_it() {
         RespConnection::open(&cluster, "eu-1").await.read_feed("prize", "payer", WAIT_MS).await[0].0,
         "wins:ada"
     );
+}
+
+const MATCHES: &str = "\
+,Cup,Match,Winner,\"Score; sets\",Aces,State
+0,oslo,1,ada,6-4,3,open
+1,oslo,2,ada,6-0,5,open
+1,oslo,2,ada,6-0,5,open
+2,bergen,1,zoë,7-5,2,open
+";
+const WIN_OPTIONS: &str = "--keyspace wins --map key=winner --template event_id={cup}/{MATCH} --template value=1 \
+    --ignore state --ignore-others --deliver-events";
+
+#[tokio::test]
+async fn maps_the_columns_of_another_system() {
+    let cluster = start_cluster().await;
+    let output = import_file(&cluster, &format!("matches.csv {WIN_OPTIONS}"), MATCHES.repeat(2)).unwrap();
+    assert_contains(&output, "5 rows repeat the key and event ID");
+    let arguments = "matches.jsonl --template key=seasons:1 --template path={player} --template path=best --map \
+        value=aces --ignore odds";
+    import_file(&cluster, arguments, r#"{"Player":"ada","aces":5,"odds":[1.5]}"#).unwrap();
+    let expected = r#"{"key":"seasons:1","path":["ada","best"],"value":"5","state":"open"}
+{"key":"wins:ada","value":"2","state":"open"}
+{"key":"wins:zoë","value":"1","state":"open"}
+"#;
+    assert_eq!(export_sorted_rows(&cluster), expected);
+}
+
+#[tokio::test]
+async fn writes_nothing_under_a_mapping_that_does_not_fit() {
+    let cluster = start_cluster().await;
+    let leader_options = "--template key=leaders:1 --map member=winner --map value=aces --ignore state --ignore-others";
+    for (options, row, expected) in [
+        (WIN_OPTIONS, "3,,1,bob,6-0,1,open", "line 6: cup is missing, and the template of event_id needs it"),
+        (WIN_OPTIONS, "3,oslo,3,Smith, Bob,6-0,1,open", "line 6: cell 8 is \"open\""),
+        (WIN_OPTIONS, "3,oslo ,3,bob,6-0,1,open", "line 6: cup \"oslo \" starts or ends with white space"),
+        (WIN_OPTIONS, "winner,cup,match,loser", "line 6 is a second header"),
+        (leader_options, ",,,Total,,15,", "line 6: winner \"Total\" looks like a row of totals"),
+        ("--map key=loser", "", "has no column \"loser\", only [\"\", \"cup\""),
+        ("--map key=winner", "", "has the column \"cup\", which gives no field"),
+        ("--map winner=key", "", "the field is \"winner\""),
+        ("--map key=winner --template key={cup}", "", "give the field key twice"),
+        ("--template event_id=match", "", "only one row of each tally would count"),
+    ] {
+        let error = import_file(&cluster, &format!("matches.csv {options}"), format!("{MATCHES}{row}")).unwrap_err();
+        assert_contains(&error, expected);
+    }
+    for (row, expected) in [
+        (r#"{"key":"wins:ada","value":"1","state":"open"}"#, "an export lacks event IDs"),
+        (r#"{"key":"wins:ada","value":1,"value":2}"#, "line 1 has the column \"value\" twice"),
+        (r#"{"key":"wins:zoë" "value":1}"#, "line 1: expected `,` or `}` at column 19"),
+    ] {
+        let error = import_file(&cluster, "rows.jsonl --ignore state --event-id a --deliver-events", row).unwrap_err();
+        assert_contains(&error, expected);
+    }
+    assert_eq!(cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap().key_count, 0);
+}
+
+#[tokio::test]
+async fn reads_both_formats_from_a_pipe() {
+    let cluster = start_cluster().await;
+    let address = cluster.find_replica("eu-1").unwrap().resp_address.to_string();
+    for (path, content) in [("-", "key;member\nfriends:a;b\n"), ("/dev/stdin", r#"{"key":"friends:a","member":"c"}"#)] {
+        let arguments = ["import", path, "--address", &address];
+        let mut child = Command::new(BINARY).args(arguments).stdin(Stdio::piped()).spawn().unwrap();
+        child.stdin.take().unwrap().write_all(content.as_bytes()).unwrap();
+        assert!(child.wait().unwrap().success());
+    }
+    assert_eq!(export_sorted_rows(&cluster).lines().count(), 2);
+}
+
+#[tokio::test]
+async fn repeats_an_import_after_its_keys_are_sealed() {
+    let schema = r#"
+        [keyspaces]
+        wins = { type = "tally", sealable = true }
+        leaders = { type = "top(1)", sealable = true }
+        rounds = { type = "slots(1)" }
+    "#;
+    let cluster = TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], schema)).await;
+    let content = "key,member,index,value,event_id\nwins:a,,,1,m1\nleaders:1,a,,5,\nleaders:1,b,,9,\n\
+        rounds:1,,0,a,\nrounds:2,,0,a,\nrounds:2,,0,b,\nrounds:2,,0,c,\n";
+    import_file(&cluster, "rows.csv", content).unwrap();
+    let connection = RespConnection::open(&cluster, "eu-1").await;
+    for key in ["wins:a", "leaders:1"] {
+        connection.retry_update(&format!("SEAL {key}")).await;
+    }
+    wait_until_final(&cluster).await;
+    assert_eq!(import_file(&cluster, "rows.csv", content).unwrap(), "Imported 7 rows.\n");
+    let error = import_file(&cluster, "rows.csv", format!("{content}wins:a,,,1,m2\n")).unwrap_err();
+    assert_contains(&error, "1 of 8 rows were rejected");
 }
 
 #[tokio::test]

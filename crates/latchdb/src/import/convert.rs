@@ -10,10 +10,10 @@ use latchdb_command::limits::validate_update;
 use latchdb_command::{Operation, Path, Update, get_keyspace, quote_bytes};
 use latchdb_lattice::LatticeType;
 use latchdb_schema::{Keyspace, Schema, Trigger, TriggerCondition};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::Interpretation;
-use super::reader::Row;
+use super::mapping::Row;
 use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL, INCOMPLETE_STATE};
 
 /// Converts the rows of one pass over a file.
@@ -22,6 +22,9 @@ pub struct Converter<'a> {
     options: &'a Interpretation,
     /// The hashes of the tallies that may have only one row.
     single_row_tallies: HashSet<u128>,
+    event_hashes: HashSet<u64>,
+    /// It shows a template whose event IDs are not unique.
+    pub repeated_event_count: u64,
 }
 
 /// The fields of a row that depend on its type. Each is taken by the type that needs it, and none may remain.
@@ -67,7 +70,13 @@ fn parse_number<T: FromStr>(name: &str, text: Option<String>, expected: &str) ->
 
 impl<'a> Converter<'a> {
     pub fn new(schema: &'a Schema, options: &'a Interpretation) -> Converter<'a> {
-        Converter { schema, options, single_row_tallies: HashSet::new() }
+        Converter {
+            schema,
+            options,
+            single_row_tallies: HashSet::new(),
+            event_hashes: HashSet::new(),
+            repeated_event_count: 0,
+        }
     }
 
     /// Calls `visit` with the one update of `row`, unless the row stands for a key that was sealed without a value.
@@ -174,8 +183,8 @@ impl<'a> Converter<'a> {
 
     fn select_event_id(&mut self, fields: &mut Fields, key: &[u8], path: Path<'_>) -> anyhow::Result<Vec<u8>> {
         let has_own_id = fields.row.event_id.is_some();
+        let hash = xxh3_128(&[&key.len().to_le_bytes(), key, path.as_bytes()].concat());
         if !has_own_id || self.options.acknowledge_events {
-            let hash = xxh3_128(&[&key.len().to_le_bytes(), key, path.as_bytes()].concat());
             ensure!(
                 self.single_row_tallies.insert(hash),
                 "key {} has an earlier row: with --event-id or --acknowledge-events, give each tally's total in one row",
@@ -183,7 +192,12 @@ impl<'a> Converter<'a> {
             );
         }
         match &self.options.event_id {
-            _ if has_own_id => fields.take_text("event_id", |row| &mut row.event_id),
+            _ if has_own_id => {
+                let event_id = fields.take_text("event_id", |row| &mut row.event_id)?;
+                let is_new = self.event_hashes.insert(xxh3_64_with_seed(&event_id, hash as u64));
+                self.repeated_event_count += u64::from(!is_new);
+                Ok(event_id)
+            }
             Some(event_id) => Ok(event_id.clone().into_bytes()),
             None => bail!("a tally needs an event_id: add that column, or pass --event-id"),
         }

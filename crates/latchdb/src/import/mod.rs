@@ -2,8 +2,12 @@
 
 mod convert;
 mod csv_records;
+mod csv_rows;
 mod disputes;
-mod reader;
+mod input;
+mod json_rows;
+mod mapping;
+mod template;
 mod upload;
 
 use std::path::PathBuf;
@@ -17,7 +21,8 @@ use latchdb_schema::Schema;
 
 use self::convert::Converter;
 use self::disputes::DisputedSlots;
-use self::reader::visit_rows;
+use self::input::Input;
+use self::mapping::Mapping;
 use self::upload::Upload;
 use crate::connection::{Connection, ConnectionArguments, build_response_error};
 use crate::row::Format;
@@ -26,9 +31,9 @@ use crate::row::Format;
 pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionArguments,
-    /// A CSV file with a header, or a JSON Lines file.
+    /// A CSV file with a header, or a JSON Lines file. It can be a pipe, or - for standard input.
     input_file: PathBuf,
-    /// The default follows the file's extension.
+    /// The default follows a file's extension. A pipe is JSON Lines if it starts with {, and otherwise CSV.
     #[arg(long)]
     format: Option<Format>,
     #[command(flatten)]
@@ -36,6 +41,8 @@ pub struct Arguments {
     /// Validate the file, and write nothing.
     #[arg(long)]
     dry_run: bool,
+    #[command(flatten)]
+    mapping: Mapping,
 }
 
 #[derive(clap::Args)]
@@ -55,26 +62,31 @@ struct Interpretation {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { input_file, interpretation, .. } = &arguments;
-    let format = Format::choose_for_file(arguments.format, input_file)?;
+    let Arguments { input_file, interpretation, mapping, .. } = &arguments;
+    mapping.validate_options()?;
+    let mut input = Input::open(input_file, arguments.format)?;
     let connection = arguments.connection.open_connection()?;
     let schema = fetch_schema(&connection)?;
 
     let (mut converter, mut disputes) = (Converter::new(&schema, interpretation), DisputedSlots::default());
     let (mut read_count, mut row_count) = (0, 0);
-    visit_rows(input_file, format, |line_number, row| {
-        read_count += 1;
-        let record_update = |update: &Update<'_>| {
-            row_count += 1;
-            disputes.record_update(update);
-            Ok(())
-        };
-        converter.convert_row(row, record_update).with_context(|| format!("line {line_number}"))
-    })
-    .with_context(|| format!("nothing was imported from {input_file:?}"))?;
+    input
+        .visit_rows(mapping, |line_number, row| {
+            read_count += 1;
+            let record_update = |update: &Update<'_>| {
+                row_count += 1;
+                disputes.record_update(update);
+                Ok(())
+            };
+            converter.convert_row(row, record_update).with_context(|| format!("line {line_number}"))
+        })
+        .with_context(|| format!("nothing was imported from {input_file:?}"))?;
     ensure!(read_count > 0, "{input_file:?} has no rows");
     if read_count > row_count {
         println!("Skipped {} rows of keys without a value.", read_count - row_count);
+    }
+    if let repeated_count @ 1.. = converter.repeated_event_count {
+        println!("{repeated_count} rows repeat the key and event ID of an earlier row, and count once with it.");
     }
     if arguments.dry_run {
         println!("{row_count} rows are valid. Nothing was written.");
@@ -85,16 +97,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let progress = ProgressBar::new(row_count).with_style(style);
     let mut upload = Upload::new(&connection, interpretation.acknowledge_events, progress);
     converter = Converter::new(&schema, interpretation);
-    let rejected_count = visit_rows(input_file, format, |line_number, row| {
-        let send_update = |update: &Update<'_>| match disputes.postpone_update(line_number, update)? {
-            true => Ok(()),
-            false => upload.push_row(line_number, update),
-        };
-        converter.convert_row(row, send_update).with_context(|| format!("stopped at line {line_number}"))
-    })
-    .and_then(|()| disputes.into_batches().try_for_each(|rows| upload.push_inseparable_rows(rows)))
-    .and_then(|()| upload.finish())
-    .context("the import is incomplete, and is safe to repeat")?;
+    let rejected_count = input
+        .visit_rows(mapping, |line_number, row| {
+            let send_update = |update: &Update<'_>| match disputes.postpone_update(line_number, update)? {
+                true => Ok(()),
+                false => upload.push_row(line_number, update),
+            };
+            converter.convert_row(row, send_update).with_context(|| format!("stopped at line {line_number}"))
+        })
+        .and_then(|()| disputes.into_batches().try_for_each(|rows| upload.push_inseparable_rows(rows)))
+        .and_then(|()| upload.finish())
+        .context("the import is incomplete, and is safe to repeat")?;
     ensure!(rejected_count == 0, "{rejected_count} of {row_count} rows were rejected; the others are imported");
     println!("Imported {row_count} rows.");
     Ok(ExitCode::SUCCESS)

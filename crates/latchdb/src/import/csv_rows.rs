@@ -1,0 +1,120 @@
+//! Reads the rows of a CSV file, and stops at what a spreadsheet adds to its data.
+
+use std::io::{BufRead, Read};
+
+use anyhow::{Context, anyhow, bail, ensure};
+
+use super::csv_records::{Record, RecordReader};
+use super::input::MAX_LINE_BYTES;
+use super::mapping::{CellUsage, Cells, FIELD_NAMES, Layout, Mapping, Row};
+use super::template::normalize_column_name;
+use crate::row::{has_outer_white_space, unescape_formula};
+
+/// The last word of the label that spreadsheets put on a row of sums, as in "Grand Total", in common locales.
+const TOTAL_LABELS: [&str; 14] = [
+    "total",
+    "totals",
+    "subtotal",
+    "sum",
+    "totale",
+    "totaal",
+    "summe",
+    "gesamt",
+    "ergebnis",
+    "gesamtergebnis",
+    "итого",
+    "合计",
+    "合計",
+    "합계",
+];
+
+pub fn visit_csv_rows(
+    mut text: impl BufRead,
+    mapping: &Mapping,
+    mut visit: impl FnMut(u64, Row) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut prefix = Vec::new();
+    text.by_ref().take(MAX_LINE_BYTES).read_to_end(&mut prefix)?;
+    let mut reader = RecordReader::new(prefix.as_slice().chain(text), find_delimiter(&prefix), MAX_LINE_BYTES);
+    let mut read_nonblank_record = || loop {
+        match reader.read_record() {
+            Ok(Some(record)) if record.cells.iter().all(|cell| cell.trim().is_empty()) => {}
+            result => return result,
+        }
+    };
+    let Some(Record { line_number, cells }) = read_nonblank_record()? else { return Ok(()) };
+    let layout = mapping.resolve_layout(list_column_names(&cells).collect()).map_err(|error| {
+        anyhow!("the header in line {line_number} {error}. If it is a title, remove every line above the header")
+    })?;
+    while let Some(Record { line_number, cells }) = read_nonblank_record()? {
+        // Concatenated files repeat their header.
+        if !list_column_names(&cells).eq(layout.columns.iter().map(String::as_str)) {
+            ensure!(
+                !is_header(&cells, &layout),
+                "line {line_number} is a second header with other columns: import each file by itself"
+            );
+            let row = check_unnamed_cells(&cells, &layout, mapping).and_then(|()| layout.build_row(&cells));
+            visit(line_number, row.with_context(|| format!("line {line_number}"))?)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the delimiter that the first line has most often outside quotes. A comma is likeliest within a name.
+fn find_delimiter(text: &[u8]) -> u8 {
+    let unquoted_bytes = text.trim_ascii_start().split(|&byte| byte == b'"').step_by(2).flatten();
+    let header = Vec::from_iter(unquoted_bytes.copied().take_while(|byte| !b"\r\n".contains(byte)));
+    let count_delimiter = |delimiter: &u8| header.iter().filter(|byte| *byte == delimiter).count();
+    b",;\t".iter().copied().filter(|delimiter| header.contains(delimiter)).max_by_key(count_delimiter).unwrap_or(b',')
+}
+
+/// A byte order mark remains in the header of every concatenated file but the first.
+fn list_column_names(cells: &[String]) -> impl Iterator<Item = String> {
+    cells.iter().map(|cell| normalize_column_name(cell.trim_start_matches('\u{feff}').trim().trim_matches('"')))
+}
+
+fn is_header(cells: &[String], layout: &Layout) -> bool {
+    let names = Vec::from_iter(list_column_names(cells).filter(|name| !name.is_empty()));
+    let has_only_fields = names.iter().all(|name| FIELD_NAMES.contains(&name.as_str()));
+    let mut used_columns = layout.iter_used_columns().peekable();
+    (has_only_fields && names.iter().any(|name| name == "key"))
+        || (used_columns.peek().is_some() && used_columns.all(|name| names.contains(name)))
+}
+
+/// A cell beyond the header usually means that a delimiter inside a value has shifted the others.
+fn check_unnamed_cells(cells: &[String], layout: &Layout, mapping: &Mapping) -> anyhow::Result<()> {
+    let is_unnamed =
+        |index| layout.columns.get(index).is_none_or(|name: &String| name.is_empty() && !mapping.ignore_others);
+    match cells.iter().enumerate().find(|(index, cell)| !cell.is_empty() && is_unnamed(*index)) {
+        Some((index, cell)) => bail!("cell {} is {cell:?}, but the header names no column for it", index + 1),
+        None => Ok(()),
+    }
+}
+
+fn is_total_label(cell: &str) -> bool {
+    let label = cell.trim_end_matches([':', ' ']);
+    let last_word = label.rsplit(' ').next().unwrap_or_default();
+    // A key with its keyspace, as an export writes it, is never a label.
+    !label.contains(':') && TOTAL_LABELS.contains(&last_word.to_lowercase().as_str())
+}
+
+/// An empty cell is an absent value.
+impl Cells for Vec<String> {
+    fn get_text(&self, index: usize, usage: CellUsage) -> anyhow::Result<Option<String>> {
+        let Some(cell) = self.get(index).filter(|cell| !cell.is_empty()) else { return Ok(None) };
+        ensure!(
+            usage != CellUsage::Subject || !is_total_label(cell),
+            "{cell:?} looks like a row of totals: remove the row, or use JSON Lines if it is a name"
+        );
+        ensure!(
+            usage == CellUsage::Content || !has_outer_white_space(cell),
+            "{cell:?} starts or ends with white space: remove it, or use JSON Lines to keep it"
+        );
+        Ok(Some(unescape_formula(cell).to_owned()))
+    }
+
+    fn get_path(&self, index: usize) -> anyhow::Result<Vec<String>> {
+        let Some(cell) = self.get_text(index, CellUsage::Content)? else { return Ok(Vec::new()) };
+        serde_json::from_str(&cell).map_err(|_| anyhow!("is {cell:?}: expected a JSON array of strings"))
+    }
+}

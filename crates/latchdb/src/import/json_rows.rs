@@ -1,0 +1,90 @@
+//! Reads the rows of a JSON Lines file. The names in each object are its columns.
+
+use std::fmt;
+use std::io::{BufRead, Read};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use serde_json::Value;
+
+use super::input::MAX_LINE_BYTES;
+use super::mapping::{CellUsage, Cells, Layout, Mapping, Row};
+use super::template::normalize_column_name;
+
+/// Unlike a map, it keeps a name that occurs twice, so that the layout can reject it.
+#[derive(Default)]
+struct Object {
+    names: Vec<String>,
+    values: Vec<Value>,
+}
+
+impl<'de> Visitor<'de> for Object {
+    type Value = Object;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Object, A::Error> {
+        while let Some((name, value)) = map.next_entry::<String, Value>()? {
+            self.names.push(normalize_column_name(&name));
+            self.values.push(value);
+        }
+        Ok(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Object {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Object, D::Error> {
+        deserializer.deserialize_map(Object::default())
+    }
+}
+
+impl Cells for Vec<Value> {
+    fn get_text(&self, index: usize, _: CellUsage) -> anyhow::Result<Option<String>> {
+        match &self[index] {
+            Value::Null => Ok(None),
+            Value::String(text) => Ok(Some(text.clone())),
+            Value::Number(number) if !number.is_f64() => Ok(Some(number.to_string())),
+            other => bail!("{other} is not a string or a 64-bit integer"),
+        }
+    }
+
+    fn get_path(&self, index: usize) -> anyhow::Result<Vec<String>> {
+        Vec::deserialize(&self[index]).map_err(|_| anyhow!("is {}: expected an array of strings", self[index]))
+    }
+}
+
+pub fn visit_json_rows(
+    mut text: impl BufRead,
+    mapping: &Mapping,
+    mut visit: impl FnMut(u64, Row) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (mut line, mut previous_layout) = (Vec::new(), None::<Layout>);
+    for line_number in 1.. {
+        line.clear();
+        match text.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? as u64 {
+            0 => break,
+            MAX_LINE_BYTES => bail!("line {line_number} exceeds the limit of {MAX_LINE_BYTES} bytes"),
+            _ if line.trim_ascii().is_empty() => continue,
+            _ => ensure!(line.trim_ascii().starts_with(b"{"), "line {line_number}: expected one JSON object per line"),
+        }
+        let Object { names, values } = parse_object(&line).with_context(|| format!("line {line_number}"))?;
+        let layout = match previous_layout.take().filter(|layout| layout.columns == names) {
+            Some(layout) => layout,
+            None => mapping.resolve_layout(names).map_err(|error| anyhow!("line {line_number} {error}"))?,
+        };
+        visit(line_number, layout.build_row(&values).with_context(|| format!("line {line_number}"))?)?;
+        previous_layout = Some(layout);
+    }
+    Ok(())
+}
+
+/// An error's column counts characters, as an editor does, and not bytes.
+fn parse_object(line: &[u8]) -> anyhow::Result<Object> {
+    serde_json::from_slice(line.trim_ascii_end()).map_err(|error| {
+        let (message, column) = (error.to_string(), String::from_utf8_lossy(&line[..error.column()]).chars().count());
+        anyhow!("{} at column {column}", message.rsplit_once(" at line ").map_or(&*message, |parts| parts.0))
+    })
+}

@@ -1,0 +1,214 @@
+//! Says which columns of a file give each field of a row.
+
+use anyhow::{Context, anyhow, bail, ensure};
+
+use super::template::{Part, Template, iter_columns, normalize_column_name, parse_template};
+use crate::row::INCOMPLETE_STATE;
+
+/// A column with one of these names gives that field, unless an option says otherwise.
+pub const FIELD_NAMES: [&str; 8] = ["key", "path", "member", "index", "value", "event_id", "encoding", "state"];
+/// The last two fields only describe an export.
+const MAPPABLE_FIELD_NAMES: &[&str] = FIELD_NAMES.split_at(6).0;
+const EXPORT_STATES: [&str; 4] = ["open", "final", "conflict", INCOMPLETE_STATE];
+
+type Assignment<C> = (&'static str, Template<C>);
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Row {
+    pub key: Option<String>,
+    pub path: Vec<String>,
+    pub member: Option<String>,
+    pub index: Option<String>,
+    pub value: Option<String>,
+    pub event_id: Option<String>,
+    pub encoding: Option<String>,
+    /// Marks a row of an export.
+    pub state: Option<String>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Columns")]
+pub struct Mapping {
+    /// Take key, member, index, value or event_id from this column. Each use with path adds a segment.
+    #[arg(long = "map", value_name = "FIELD=COLUMN", value_parser = parse_column_assignment)]
+    columns: Vec<Assignment<String>>,
+    /// Build a field from text and columns, as in 'key=rounds:{season}/{round}' or value=1.
+    #[arg(long = "template", value_name = "FIELD=TEMPLATE", value_parser = parse_template_assignment)]
+    templates: Vec<Assignment<String>>,
+    /// Skip this column.
+    #[arg(long = "ignore", value_name = "COLUMN")]
+    ignored_columns: Vec<String>,
+    /// Skip every column that no option uses, and whose name is not that of a field.
+    #[arg(long)]
+    pub ignore_others: bool,
+}
+
+fn split_assignment(text: &str) -> anyhow::Result<(&'static str, &str)> {
+    let (name, source) = text.split_once('=').context("expected a field, \"=\" and its source")?;
+    let field = MAPPABLE_FIELD_NAMES.iter().find(|field| **field == name);
+    Ok((field.ok_or_else(|| anyhow!("the field is {name:?}: expected one of {MAPPABLE_FIELD_NAMES:?}"))?, source))
+}
+
+fn parse_column_assignment(text: &str) -> anyhow::Result<Assignment<String>> {
+    split_assignment(text).map(|(field, column)| (field, vec![Part::Column(normalize_column_name(column))]))
+}
+
+fn parse_template_assignment(text: &str) -> anyhow::Result<Assignment<String>> {
+    let (field, template) = split_assignment(text)?;
+    let template = parse_template(template)?;
+    ensure!(
+        field != "event_id" || iter_columns(&template).next().is_some(),
+        "the template has no {{column}}, so only one row of each tally would count: use --event-id for totals"
+    );
+    Ok((field, template))
+}
+
+/// What a cell is used for, which decides how suspicious a format is of it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CellUsage {
+    /// It says whom the row is about.
+    Subject,
+    Identifier,
+    Content,
+}
+
+/// The cells of one row, by column index.
+pub trait Cells {
+    /// Returns `None` for an absent value.
+    fn get_text(&self, index: usize, usage: CellUsage) -> anyhow::Result<Option<String>>;
+    fn get_path(&self, index: usize) -> anyhow::Result<Vec<String>>;
+}
+
+/// A `Mapping` for one list of columns.
+pub struct Layout {
+    pub columns: Vec<String>,
+    assignments: Vec<Assignment<usize>>,
+    /// The column that holds a whole path as a JSON array.
+    path_index: Option<usize>,
+    /// The column `state` of a file that may be an export, if an option has taken or skipped it.
+    hidden_state_index: Option<usize>,
+    has_constant_key: bool,
+}
+
+impl Mapping {
+    /// `columns` must be normalized. An empty name belongs to no field.
+    pub fn resolve_layout(&self, columns: Vec<String>) -> anyhow::Result<Layout> {
+        let find_column = |name: &str| match Vec::from_iter((0..columns.len()).filter(|&i| columns[i] == name))[..] {
+            [index] => Ok(index),
+            [] => Err(anyhow!("has no column {name:?}, only {columns:?}")),
+            _ => Err(anyhow!("has the column {name:?} twice")),
+        };
+        let resolve_part = |part: &Part<String>| match part {
+            Part::Text(text) => Ok(Part::Text(text.clone())),
+            Part::Column(name) => find_column(name).map(Part::Column),
+        };
+        let mut assignments = Vec::new();
+        for (field, template) in self.iter_assignments() {
+            assignments.push((*field, template.iter().map(resolve_part).collect::<Result<Vec<_>, _>>()?));
+        }
+        let (mut path_index, mut hidden_state_index) = (None, None);
+        for (index, name) in columns.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
+            if self.mentions_column(name) {
+                if name == "state" && columns.iter().any(|name| name == "key") {
+                    hidden_state_index = Some(index);
+                }
+                continue;
+            }
+            match FIELD_NAMES.into_iter().find(|field| field == name && self.count_assignments(field) == 0) {
+                Some("path") => path_index = Some(find_column(name)?),
+                Some(field) => assignments.push((field, vec![Part::Column(find_column(name)?)])),
+                None if self.ignore_others => {}
+                None => bail!(
+                    "has the column {name:?}, which gives no field: name it as one of {FIELD_NAMES:?}, use it in \
+                     --map or --template, or skip it with --ignore or --ignore-others"
+                ),
+            }
+        }
+        let key = assignments.iter().find(|assignment| assignment.0 == "key");
+        let key = key.context("has no column \"key\": pass --map key=COLUMN or --template key=TEMPLATE")?;
+        let has_constant_key = iter_columns(&key.1).next().is_none();
+        Ok(Layout { columns, assignments, path_index, hidden_state_index, has_constant_key })
+    }
+
+    pub fn validate_options(&self) -> anyhow::Result<()> {
+        for field in MAPPABLE_FIELD_NAMES.iter().filter(|field| **field != "path") {
+            ensure!(self.count_assignments(field) <= 1, "--map and --template give the field {field} twice");
+        }
+        let has_path = |assignments: &[Assignment<String>]| assignments.iter().any(|assignment| assignment.0 == "path");
+        ensure!(
+            !has_path(&self.columns) || !has_path(&self.templates),
+            "--map and --template both give path segments: use one of them for all segments, in order"
+        );
+        Ok(())
+    }
+
+    fn iter_assignments(&self) -> impl Iterator<Item = &Assignment<String>> {
+        self.columns.iter().chain(&self.templates)
+    }
+
+    fn count_assignments(&self, field: &str) -> usize {
+        self.iter_assignments().filter(|assignment| assignment.0 == field).count()
+    }
+
+    fn mentions_column(&self, name: &String) -> bool {
+        self.ignored_columns.iter().any(|ignored| normalize_column_name(ignored) == *name)
+            || self.iter_assignments().any(|assignment| iter_columns(&assignment.1).any(|used| used == name))
+    }
+}
+
+impl Layout {
+    pub fn iter_used_columns(&self) -> impl Iterator<Item = &String> {
+        self.assignments.iter().flat_map(|assignment| iter_columns(&assignment.1)).map(|&index| &self.columns[index])
+    }
+
+    pub fn build_row(&self, cells: &impl Cells) -> anyhow::Result<Row> {
+        let mut row = Row::default();
+        if let Some(index) = self.path_index {
+            row.path = cells.get_path(index).map_err(|error| anyhow!("path {error}"))?;
+        }
+        // The rules for exports prevent double counting, so no option turns them off.
+        if let Some(index) = self.hidden_state_index {
+            let state = cells.get_text(index, CellUsage::Content).unwrap_or_default();
+            row.state = state.filter(|state| EXPORT_STATES.contains(&state.as_str()));
+        }
+        for (field, template) in &self.assignments {
+            let text = self.render_template(field, template, cells)?;
+            match *field {
+                "key" => row.key = text,
+                "path" => row.path.push(text.context("a path segment is missing")?),
+                "member" => row.member = text,
+                "index" => row.index = text,
+                "value" => row.value = text,
+                "event_id" => row.event_id = text,
+                "encoding" => row.encoding = text,
+                _ => row.state = text,
+            }
+        }
+        Ok(row)
+    }
+
+    /// Returns `None` if `template` is one column, whose value is absent.
+    fn render_template(
+        &self,
+        field: &str,
+        template: &Template<usize>,
+        cells: &impl Cells,
+    ) -> anyhow::Result<Option<String>> {
+        let usage = match field {
+            "key" => CellUsage::Subject,
+            "member" | "path" if self.has_constant_key => CellUsage::Subject,
+            "member" | "path" | "event_id" => CellUsage::Identifier,
+            _ => CellUsage::Content,
+        };
+        let get_text = |index| cells.get_text(index, usage).map_err(|error| anyhow!("{} {error}", self.columns[index]));
+        if let [Part::Column(index)] = template[..] {
+            return get_text(index);
+        }
+        let render_part = |part: &Part<usize>| match *part {
+            Part::Text(ref text) => Ok(text.clone()),
+            Part::Column(index) => get_text(index)?
+                .with_context(|| format!("{} is missing, and the template of {field} needs it", self.columns[index])),
+        };
+        template.iter().map(render_part).collect::<Result<_, _>>().map(Some)
+    }
+}
