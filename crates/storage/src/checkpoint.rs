@@ -55,6 +55,15 @@ impl CheckpointWriter {
         Ok(CheckpointWriter { file_system, file, name, partial_name, salt, length: 0, buffer, has_failed: false })
     }
 
+    pub(crate) fn get_salt(&self) -> u64 {
+        self.salt
+    }
+
+    /// Returns the offset of the next chunk.
+    pub(crate) fn get_next_offset(&self) -> u64 {
+        self.length + self.buffer.len() as u64
+    }
+
     /// Compresses, checksums and writes one chunk.
     pub fn write_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
         self.check_not_failed()?;
@@ -94,14 +103,14 @@ impl CheckpointWriter {
 
     fn encode_chunk(&mut self, compressed: &[u8], uncompressed_length: u32) {
         let lengths = [(compressed.len() as u32).to_le_bytes(), uncompressed_length.to_le_bytes()];
-        let offset = self.length + self.buffer.len() as u64;
+        let offset = self.get_next_offset();
         self.buffer.extend(compute_checksum(self.salt, offset, &[lengths.as_flattened(), compressed]).to_le_bytes());
         self.buffer.extend_from_slice(lengths.as_flattened());
         self.buffer.extend_from_slice(compressed);
     }
 }
 
-/// Shrinks a replaced checkpoint in steps. Releasing a gigabyte at once stalls log syncs for tens of milliseconds.
+/// Shrinks a replaced file in steps. Releasing a gigabyte at once stalls log syncs for tens of milliseconds.
 fn release_blocks(file: &dyn File) -> io::Result<()> {
     for step_index in (1..file.get_size()?.div_ceil(RELEASE_STEP_BYTES)).rev() {
         file.truncate_unlinked(step_index * RELEASE_STEP_BYTES)?;
@@ -163,7 +172,26 @@ impl CheckpointReader {
 
     /// Returns the chunks in the order of writing, and `None` only after a valid end marker.
     pub fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, CheckpointError> {
-        let offset = self.offset;
+        let mut offset = self.offset;
+        self.read_chunk_at(&mut offset).inspect(|_| self.offset = offset)
+    }
+
+    pub(crate) fn get_salt(&self) -> u64 {
+        self.salt
+    }
+
+    pub(crate) fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    /// The file must have no name any more.
+    pub(crate) fn release_blocks(self) -> io::Result<()> {
+        release_blocks(&*self.file)
+    }
+
+    /// Reads the chunk at `*cursor`, and advances `cursor` past it.
+    pub(crate) fn read_chunk_at(&self, cursor: &mut u64) -> Result<Option<Vec<u8>>, CheckpointError> {
+        let offset = *cursor;
         let header = self.read_range(offset, CHUNK_HEADER_BYTES)?;
         let compressed = self.read_range(offset + CHUNK_HEADER_BYTES as u64, read_u32(&header, 4) as usize)?;
         if compute_checksum(self.salt, offset, &[&header[4..], &compressed]) != read_u32(&header, 0) {
@@ -180,12 +208,12 @@ impl CheckpointReader {
         if lz4_flex::block::decompress_into(&compressed, &mut chunk).ok() != Some(length) {
             return Err(self.describe_corruption(offset, "invalid compressed data"));
         }
-        self.offset += (CHUNK_HEADER_BYTES + compressed.len()) as u64;
+        *cursor += (CHUNK_HEADER_BYTES + compressed.len()) as u64;
         Ok(Some(chunk))
     }
 
     fn read_range(&self, offset: u64, length: usize) -> Result<Vec<u8>, CheckpointError> {
-        if offset + length as u64 > self.size {
+        if offset.saturating_add(length as u64) > self.size {
             return Err(self.describe_corruption(offset, &format!("{length} bytes extend past the end of the file")));
         }
         let mut bytes = vec![0; length];

@@ -26,7 +26,8 @@ struct Shared {
     files: Mutex<BTreeMap<String, TrackedFile>>,
     /// Orders the writes of the manifest.
     manifest_lock: Mutex<()>,
-    lost_file_name: OnceLock<String>,
+    /// Describes the first loss of a file.
+    loss: OnceLock<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,14 +92,24 @@ impl DataDirectory {
             }
         }
         damage.extend(expected_sizes.keys().map(|name| format!("{name} is missing")));
-        let (manifest_lock, lost_file_name) = Default::default();
-        let shared = Shared { file_system, label, files: Mutex::new(files), manifest_lock, lost_file_name };
+        let (manifest_lock, loss) = Default::default();
+        let shared = Shared { file_system, label, files: Mutex::new(files), manifest_lock, loss };
         shared.update_manifest()?;
         Ok((DataDirectory(Arc::new(shared)), damage))
     }
 
-    /// Fails if, and only if, another program has deleted, renamed, truncated or replaced a file. The process must then
-    /// stop, because its memory no longer describes its disk.
+    /// Removes the file `name`, and makes `verify_files` fail. The next start finds the file missing.
+    pub fn discard_damaged_file(&self, name: &str) -> io::Result<()> {
+        self.remove_file(name)?;
+        self.sync_directory()?;
+        self.0
+            .loss
+            .get_or_init(|| format!("file {name:?} was damaged: start the replica again to repair it from its peers"));
+        Ok(())
+    }
+
+    /// Fails if, and only if, a file was discarded, or another program has deleted, renamed, truncated or replaced one.
+    /// The process must then stop, because its memory no longer describes its disk.
     pub fn verify_files(&self) -> io::Result<()> {
         let files = self.0.files.lock().unwrap().clone();
         for (name, tracked) in files {
@@ -111,11 +122,7 @@ impl DataDirectory {
 
 impl Shared {
     fn check_no_loss(&self) -> io::Result<()> {
-        self.lost_file_name.get().map_or(Ok(()), |name| {
-            Err(io::Error::other(format!(
-                "file {name:?} was deleted, renamed or replaced while the replica was running"
-            )))
-        })
+        self.loss.get().map_or(Ok(()), |description| Err(io::Error::other(description.clone())))
     }
 
     fn get_salt(&self, name: &str) -> Option<u64> {
@@ -125,7 +132,9 @@ impl Shared {
     /// This process stops tracking a file before it removes it, so the absence of a tracked file is a loss.
     fn record_presence(&self, name: &str, salt: u64, is_present: bool) -> io::Result<()> {
         if !is_present && self.get_salt(name) == Some(salt) {
-            self.lost_file_name.get_or_init(|| name.to_owned());
+            self.loss.get_or_init(|| {
+                format!("file {name:?} was deleted, renamed or replaced while the replica was running")
+            });
         }
         self.check_no_loss()
     }
@@ -206,6 +215,10 @@ impl FileSystem for DataDirectory {
             }
         }
         if has_new_name { self.0.update_manifest() } else { Ok(()) }
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        self.0.file_system.get_available_bytes()
     }
 
     fn generate_salt(&self) -> u64 {

@@ -110,6 +110,12 @@ impl FileSystem for DiskFileSystem {
         self.directory.sync_all().map_err(|error| add_context(error, "sync", &self.path))
     }
 
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let status =
+            rustix::fs::fstatvfs(&self.directory).map_err(|error| add_context(error.into(), "stat", &self.path))?;
+        Ok(status.f_bavail.saturating_mul(status.f_frsize))
+    }
+
     fn generate_salt(&self) -> u64 {
         rand::random()
     }

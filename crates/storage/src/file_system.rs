@@ -24,6 +24,9 @@ pub trait FileSystem: Send + Sync {
 
     fn sync_directory(&self) -> io::Result<()>;
 
+    /// Returns how many more bytes this process may write to the disk.
+    fn get_available_bytes(&self) -> io::Result<u64>;
+
     /// Returns a random number that seeds the checksums of one file.
     fn generate_salt(&self) -> u64;
 
@@ -31,7 +34,7 @@ pub trait FileSystem: Send + Sync {
     fn is_deterministic(&self) -> bool;
 }
 
-pub trait File: Send {
+pub trait File: Send + Sync {
     fn get_size(&self) -> io::Result<u64>;
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;

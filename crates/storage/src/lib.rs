@@ -1,4 +1,4 @@
-//! The write-ahead log and checkpoint files.
+//! The write-ahead log, the checkpoint and the cold files.
 //!
 //! All I/O goes through [`FileSystem`], so the same code runs on a disk ([`DiskFileSystem`]) and under simulated faults
 //! ([`MemoryFileSystem`]). A replica uses either through a [`DataDirectory`].
@@ -6,6 +6,7 @@
 
 mod backup;
 mod checkpoint;
+mod cold;
 mod data_directory;
 mod disk;
 mod file_system;
@@ -21,6 +22,10 @@ mod small_file;
 
 pub use backup::{create_backup_file, open_backup_file};
 pub use checkpoint::{CheckpointError, CheckpointReader, CheckpointWriter, MAX_CHUNK_BYTES, discard_checkpoint};
+pub use cold::{
+    COLD_FILE_PREFIX, ColdBlock, ColdError, ColdFile, ColdFileId, ColdLookup, ColdMerger, ColdRecord, ColdWriter,
+    remove_other_cold_files,
+};
 pub use data_directory::DataDirectory;
 pub use disk::DiskFileSystem;
 pub use file_system::{File, FileSystem};

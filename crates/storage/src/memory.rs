@@ -90,6 +90,7 @@ struct State {
     random: ChaCha8Rng,
     is_sync_failing: bool,
     is_full: bool,
+    available_bytes: u64,
     remaining_operation_count: Option<u64>,
 }
 
@@ -149,6 +150,7 @@ impl MemoryFileSystem {
             random: ChaCha8Rng::seed_from_u64(seed),
             is_sync_failing: false,
             is_full: false,
+            available_bytes: u64::MAX,
             remaining_operation_count: None,
         })
     }
@@ -200,6 +202,11 @@ impl MemoryFileSystem {
     /// While set, creating or extending a file fails.
     pub fn set_full(&self, is_full: bool) {
         lock_state(&self.state).is_full = is_full;
+    }
+
+    /// Sets the result of `get_available_bytes`. It limits no write.
+    pub fn set_available_bytes(&self, available_bytes: u64) {
+        lock_state(&self.state).available_bytes = available_bytes;
     }
 
     /// Makes every read of the byte at `offset` of the existing file `name` fail, as a bad sector does.
@@ -297,6 +304,11 @@ impl FileSystem for MemoryFileSystem {
         }
         state.free_unlinked_inodes();
         Ok(())
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let state = lock_state(&self.state);
+        Ok(if state.is_full { 0 } else { state.available_bytes })
     }
 
     fn generate_salt(&self) -> u64 {

@@ -1,0 +1,58 @@
+//! Cold files: immutable tables of records in the order of their name hashes.
+//!
+//! A cold file has the layout of a checkpoint. Its first chunks are blocks of records, and the others hold its index,
+//! which stays in memory. A block that cannot be read or fails its checksum is an error, and never an absent record.
+
+mod filter;
+mod index;
+mod merger;
+mod reader;
+mod record;
+mod writer;
+
+use std::io;
+
+pub use merger::ColdMerger;
+pub use reader::{ColdFile, ColdLookup};
+pub use record::{ColdBlock, ColdRecord};
+use serde::{Deserialize, Serialize};
+pub use writer::ColdWriter;
+
+use crate::FileSystem;
+use crate::header::Magic;
+
+const MAGIC: &Magic = b"LTCHCOLD";
+pub const COLD_FILE_PREFIX: &str = "cold-";
+
+/// What a checkpoint records of a cold file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColdFileId {
+    pub number: u64,
+    /// Distinguishes the file from any other that has had its number.
+    pub salt: u64,
+    pub index_offset: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ColdError {
+    #[error("{file_name} is damaged: {reason}")]
+    Damaged { file_name: String, reason: String },
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+fn build_damage_error(number: u64, reason: impl ToString) -> ColdError {
+    ColdError::Damaged { file_name: format_file_name(number), reason: reason.to_string() }
+}
+
+fn format_file_name(number: u64) -> String {
+    format!("{COLD_FILE_PREFIX}{number:016x}")
+}
+
+/// Removes every complete or partial cold file whose number is not in `kept_numbers`.
+pub fn remove_other_cold_files(file_system: &dyn FileSystem, kept_numbers: &[u64]) -> io::Result<()> {
+    let kept_names = std::collections::BTreeSet::from_iter(kept_numbers.iter().copied().map(format_file_name));
+    let mut names = file_system.list_files()?;
+    names.retain(|name| name.starts_with(COLD_FILE_PREFIX) && !kept_names.contains(name));
+    names.iter().try_for_each(|name| file_system.remove_file(name))
+}

@@ -1,0 +1,91 @@
+//! Cold files under merges, bit flips and crashes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use latchdb_storage::{
+    ColdError, ColdFile, ColdLookup, ColdMerger, ColdRecord, ColdWriter, FileSystem, MemoryFileSystem,
+    remove_other_cold_files,
+};
+
+/// Pairs of keys collide.
+fn hash_key(key: u64) -> u64 {
+    let product = (key / 2).wrapping_mul(0xd6e8_feb8_6659_fd93);
+    (product ^ product >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93)
+}
+
+/// The stamp of each record is `number`.
+fn write_file(disk: &Arc<MemoryFileSystem>, number: u64, keys: Range<u64>) -> Result<Arc<ColdFile>, ColdError> {
+    let mut keys = Vec::from_iter(keys.map(|key| (hash_key(key), key.to_be_bytes())));
+    keys.sort_unstable();
+    let mut writer = ColdWriter::create(disk.clone(), number, keys.len() as u64)?;
+    for (hash, name) in &keys {
+        writer.write_record(ColdRecord { hash: *hash, name, stamp: number, body: &name.repeat(100) })?;
+    }
+    writer.finish().map(Arc::new)
+}
+
+fn find_stamp(files: &[Arc<ColdFile>], key: u64) -> Result<Option<u64>, ColdError> {
+    let mut lookup = ColdLookup::new(files);
+    let found = lookup.find_record(hash_key(key), &key.to_be_bytes())?.map(|(record, _)| record);
+    Ok(found.inspect(|record| assert_eq!(record.body, record.name.repeat(100))).map(|record| record.stamp))
+}
+
+#[test]
+fn newest_record_wins_before_and_after_a_merge() {
+    let disk = Arc::new(MemoryFileSystem::new(0));
+    let files = vec![write_file(&disk, 1, 0..600).unwrap(), write_file(&disk, 2, 401..1000).unwrap()];
+    let mut merger = ColdMerger::create(disk.clone(), 3, files.clone()).unwrap();
+    while !merger.copy_records(10_000).unwrap() {}
+    let id = merger.finish().unwrap().get_id();
+    remove_other_cold_files(&*disk, &[3]).unwrap();
+    assert_eq!(disk.list_files().unwrap(), ["cold-0000000000000003"]);
+    let merged = [Arc::new(ColdFile::open(&*disk, id).unwrap())];
+    for key in 0..1200 {
+        let expected = (key < 1000).then_some(if key > 400 { 2 } else { 1 });
+        assert_eq!([find_stamp(&files, key).unwrap(), find_stamp(&merged, key).unwrap()], [expected; 2]);
+    }
+}
+
+#[test]
+fn filter_rejects_nearly_every_absent_key() {
+    let file = write_file(&Arc::new(MemoryFileSystem::new(0)), 1, 0..5000).unwrap();
+    assert!((5000..105_000).filter(|&key| file.may_contain(hash_key(key))).count() < 200);
+}
+
+#[test]
+fn no_bit_flip_makes_a_record_absent() {
+    let disk = Arc::new(MemoryFileSystem::new(0));
+    let original = write_file(&disk, 1, 0..24).unwrap();
+    let (name, mut error_count) = (&disk.list_files().unwrap()[0], 0);
+    for offset in 0..original.get_size() as usize {
+        disk.flip_bit(name, offset, offset as u32 % 8);
+        let stamps = ColdFile::open(&*disk, original.get_id())
+            .map(|file| [Arc::new(file)])
+            .and_then(|files| (0..24).map(|key| find_stamp(&files, key)).collect::<Result<Vec<_>, _>>());
+        match stamps {
+            Ok(stamps) => assert_eq!(stamps, [Some(1); 24]),
+            Err(error) => error_count += u64::from(matches!(error, ColdError::Damaged { .. })),
+        }
+        disk.flip_bit(name, offset, offset as u32 % 8);
+    }
+    assert_eq!(error_count, original.get_size() - 48, "only the header is stored twice");
+}
+
+#[test]
+fn rejects_another_file_with_the_same_number() {
+    let disk = Arc::new(MemoryFileSystem::new(0));
+    let id = write_file(&disk, 1, 0..4).unwrap().get_id();
+    write_file(&disk, 1, 0..4).unwrap();
+    assert!(matches!(ColdFile::open(&*disk, id), Err(ColdError::Damaged { .. })));
+}
+
+#[test]
+fn finished_file_survives_a_power_loss() {
+    for seed in 0..20 {
+        let disk = Arc::new(MemoryFileSystem::new(seed));
+        let id = write_file(&disk, 1, 0..40).unwrap().get_id();
+        disk.lose_power();
+        assert_eq!(find_stamp(&[Arc::new(ColdFile::open(&*disk, id).unwrap())], 7).unwrap(), Some(1));
+    }
+}
