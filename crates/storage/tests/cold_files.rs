@@ -27,7 +27,7 @@ fn write_file(disk: &Arc<MemoryFileSystem>, number: u64, keys: Range<u64>) -> Re
 
 fn find_stamp(files: &[Arc<ColdFile>], key: u64) -> Result<Option<u64>, ColdError> {
     let mut lookup = ColdLookup::new(files);
-    let found = lookup.find_record(hash_key(key), &key.to_be_bytes())?.map(|(record, _)| record);
+    let found = lookup.find_record(hash_key(key), &key.to_be_bytes())?;
     Ok(found.inspect(|record| assert_eq!(record.body, record.name.repeat(100))).map(|record| record.stamp))
 }
 

@@ -65,6 +65,20 @@ impl Cell {
         }
     }
 
+    pub fn has_conflict(&self) -> bool {
+        matches!(&self.value, Value::Slots(slots) if slots.has_conflict())
+    }
+
+    /// Joins another part of the same key, in time proportional to the smaller part.
+    pub fn join_cell(&mut self, mut other: Cell, lattice_type: &LatticeType) {
+        if other.value.get_heap_size() > self.value.get_heap_size() {
+            std::mem::swap(self, &mut other);
+        }
+        self.close_at(other.close_timestamp);
+        self.value.join_with(&other.value, lattice_type);
+        self.close_if_full(lattice_type);
+    }
+
     /// Starts the encoding of a cell, which continues with its value or with one piece of it.
     ///
     /// Every piece repeats the close timestamp, so that a frozen tally never arrives at a key that is still open.
@@ -73,12 +87,18 @@ impl Cell {
         put_varint(output, close_timestamp.unwrap_or(OPEN).wrapping_add(1));
     }
 
+    /// Reads what `put_header` wrote, as an argument for `close_at`.
+    #[inline(always)]
+    pub fn read_header(reader: &mut Reader<'_>) -> Option<Timestamp> {
+        Some(reader.read_varint()?.wrapping_sub(1))
+    }
+
     /// Joins the encoded cell `payload`, but of each counter only the columns in `column_mask`. Returns whether `self`
     /// changed, or `None` if `payload` is corrupt or not valid for `definition`. Part of it may then have been joined.
     #[inline(always)]
     pub fn join_payload(&mut self, payload: &[u8], definition: &Definition, column_mask: u32) -> Option<bool> {
         let mut reader = Reader::new(payload);
-        let close_timestamp = reader.read_varint()?.wrapping_sub(1);
+        let close_timestamp = Cell::read_header(&mut reader)?;
         if close_timestamp != OPEN && !definition.is_sealable {
             return None;
         }

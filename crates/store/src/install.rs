@@ -143,7 +143,10 @@ impl Store {
             }
         }
         for (group_index, key, stamp) in acknowledgements {
-            run_with_stamp(&mut self.observers, stamp, |observers| observers.acknowledge_event(group_index, key));
+            let keyspace = &mut self.keyspaces[self.observers.feeds.get_feed(group_index).keyspace_index];
+            run_with_stamp(&mut self.observers, stamp, |observers| {
+                keyspace.acknowledge_event(group_index, key, observers)
+            });
         }
         Ok(())
     }

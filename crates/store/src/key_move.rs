@@ -1,16 +1,19 @@
 //! Reads the keys and the acknowledgements of a keyspace as updates to the destination of its move.
 //!
-//! The source no longer changes, and the updates are joins, so any replica can repeat any part of the copy.
+//! The source no longer changes, and the updates are joins, so any replica can repeat any part of the copy. The cold
+//! files are read last, so that they have whatever was evicted during the walk of the tables.
 
 use std::ops::ControlFlow;
+use std::task::Poll;
 
 use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::{CommandError, Operation, PackedUpdates, Path, Timestamp, Update, UpdatePacker};
-use latchdb_lattice::Splitter;
+use latchdb_lattice::{LatticeType, MAX_TOTAL, Splitter};
 use latchdb_schema::Keyspace as Definition;
 
 use crate::cell::Cell;
-use crate::keyspace::{Keyspace, Keyspaces};
+use crate::cold::{ColdScan, Jobs, Record, Series};
+use crate::keyspace::{Keyspace, Keyspaces, Requirement};
 use crate::table::{Entry, EntryId, KeyTable};
 use crate::{Epoch, Store};
 
@@ -27,9 +30,19 @@ pub struct MoveCursor {
     entry_id: EntryId,
     /// The key in the destination, the close timestamp and the remaining pieces of a value.
     value: Option<(Vec<u8>, Option<Timestamp>, Splitter)>,
+    /// `entry_id` is valid only while the source has this `table_generation`.
+    table_generation: u32,
+    cold_keys: Option<ColdScan<(Record, Cell)>>,
 }
 
 impl MoveCursor {
+    fn poll_cold_key(&mut self, keyspace: &Keyspace, jobs: &Jobs) -> Poll<Option<(Record, Cell)>> {
+        let decode_cells = |series: &Series, records: Vec<Record>| {
+            records.into_iter().map(|record| series.decode_cell(&record).map(|cell| (record, cell))).collect()
+        };
+        self.cold_keys.get_or_insert_with(|| ColdScan::new([Series::new(keyspace)], 0, decode_cells)).poll_item(jobs)
+    }
+
     fn read_entry<'a>(&mut self, table: &'a KeyTable) -> Option<Entry<'a>> {
         let mut found = None;
         if table.visit_entries(&mut self.entry_id, 1..Epoch::MAX, &mut 1, |_, entry| {
@@ -63,8 +76,10 @@ impl Store {
         self.get_keyspace(definition).is_moving
     }
 
+    /// Returns about the memory that a copy of the keyspace needs. It can evict its values if the original does.
     pub fn get_keyspace_memory_bytes(&self, definition: &Definition) -> u64 {
-        self.get_keyspace(definition).get_memory_bytes() as u64
+        let keyspace = self.get_keyspace(definition);
+        (keyspace.get_memory_bytes() - if keyspace.cold.has_files() { keyspace.heap_bytes } else { 0 }) as u64
     }
 
     /// Does one step of the search for a key of `source` whose value `destination` would change, or that is too long there.
@@ -78,21 +93,47 @@ impl Store {
         let (source_type, destination_type) = (&source.lattice_type, &destination.lattice_type);
         let is_every_key_convertible = source_type == destination_type && destination.name.len() <= source.name.len();
         let max_name_bytes = MAX_KEY_BYTES - destination.name.len() - ":".len();
-        for _ in 0..STEP_ENTRY_COUNT {
-            if cursor.table_index > 0 || is_every_key_convertible {
-                return ControlFlow::Break(None);
+        let is_convertible = |name: &[u8], cell: &Cell| {
+            name.len() <= max_name_bytes && cell.value.is_convertible(source_type, destination_type)
+        };
+        // A stub that may be inconvertible is loaded, unless its record alone shows that.
+        let requirement = match *destination_type {
+            LatticeType::Tally { cap } => {
+                Requirement::Bound(keyspace.get_tally_cap().min(cap.unwrap_or(MAX_TOTAL) as i64))
             }
-            if let Some(entry) = cursor.read_entry(&keyspace.table)
-                && (entry.name.len() > max_name_bytes
-                    || !keyspace.read_entry(entry).value.is_convertible(source_type, destination_type))
-            {
-                return ControlFlow::Break(Some(keyspace.format_key(entry.name)));
+            _ => Requirement::Events,
+        };
+        if is_every_key_convertible {
+            return ControlFlow::Break(None);
+        }
+        if std::mem::replace(&mut cursor.table_generation, keyspace.cold.table_generation) != cursor.table_generation {
+            cursor.entry_id = 0;
+        }
+        for _ in 0..STEP_ENTRY_COUNT {
+            let entry_id = cursor.entry_id;
+            if cursor.table_index > 0 {
+                match cursor.poll_cold_key(keyspace, &self.cold.jobs) {
+                    Poll::Pending => break,
+                    Poll::Ready(Some((record, cell))) if is_convertible(&record.name, &cell) => {}
+                    Poll::Ready(found) => {
+                        return ControlFlow::Break(found.map(|(record, _)| keyspace.format_key(&record.name)));
+                    }
+                }
+            } else if let Some(entry) = cursor.read_entry(&keyspace.table) {
+                if keyspace.request_if_cold(&self.keyspaces.locate_name(keyspace.index, entry.name), requirement) {
+                    (cursor.table_index, cursor.entry_id) = (0, entry_id);
+                    break;
+                }
+                if !is_convertible(entry.name, &keyspace.read_entry(entry)) {
+                    return ControlFlow::Break(Some(keyspace.format_key(entry.name)));
+                }
             }
         }
         ControlFlow::Continue(())
     }
 
-    /// Returns the next privileged updates that copy `source` to `destination`, or `None` after the last.
+    /// Returns the next privileged updates that copy `source` to `destination`, or `None` after the last. They are
+    /// empty while the disk is being read.
     pub fn read_moved_keys(
         &self,
         source: &Definition,
@@ -132,7 +173,17 @@ impl Store {
                     packer.push(&Update { key, path: Path::ROOT, operation })?;
                 }
             } else {
-                return Ok((packer.get_count() > 0).then(|| packer.finish()));
+                let (record, cell) = match cursor.poll_cold_key(keyspace, &self.cold.jobs) {
+                    Poll::Pending => break,
+                    Poll::Ready(None) => return Ok((packer.get_count() > 0).then(|| packer.finish())),
+                    Poll::Ready(Some(key)) => key,
+                };
+                let key = destination.format_key(&record.name);
+                for (trigger, group) in groups.iter().filter(|(_, group)| record.group_indexes.contains(&group.index)) {
+                    let operation = Operation::FeedAck { trigger: &trigger.name, group: &group.name };
+                    packer.push(&Update { key: &key, path: Path::ROOT, operation })?;
+                }
+                cursor.value = Some((key, cell.get_close_timestamp(), Splitter::new(cell.value)));
             }
             entry_count += 1;
         }

@@ -1,4 +1,4 @@
-//! The in-memory state of a replica: keys, queries, feeds and snapshots.
+//! The state of a replica: keys, queries, feeds and snapshots.
 //!
 //! The store is deterministic and single-threaded. It has no I/O, clock or randomness, and no call does unbounded work.
 //! The one exception is invisible: once a table is large, a background thread faults in its next memory pages.
@@ -8,12 +8,14 @@
 //! - [`Store::advance_finality`] makes closed keys final, and [`Store::evaluate_queries`] answers from the result.
 //! - [`Store::begin_snapshot`] and [`Store::install_chunk`] carry state to checkpoints and to lagging replicas.
 //! - [`Store::run_maintenance`] does the deferred work, and must be called until it returns `false`.
+//! - [`Store::take_cold_jobs`] returns the disk work that moves cold data out of memory and back.
 //!
 //! See `journal/key-table.md` and `journal/delta-encoding.md` for the alternatives that were measured.
 
 mod apply;
 mod cell;
 mod codec;
+mod cold;
 mod export;
 mod feed;
 mod hold;
@@ -39,6 +41,7 @@ mod writers;
 pub use codec::DecodeError;
 pub use codec::payload::{PayloadBuilder, UpdateBatch};
 pub use codec::sections::Sections;
+pub use cold::{ColdDamage, ColdJob, ColdLane, ColdManifest, ColdStatistics};
 pub use export::StoredKey;
 pub use feed::Shard;
 pub use key_move::MoveCursor;

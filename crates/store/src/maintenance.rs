@@ -30,7 +30,7 @@ struct Backfill {
     cursor: EntryId,
 }
 
-/// The memory of a retired keyspace.
+/// The memory of a retired keyspace, or a table that was rebuilt.
 struct Garbage {
     table: KeyTable,
     cells: Slab<Cell>,
@@ -89,8 +89,8 @@ impl Store {
     /// Does at most about 300 microseconds of deferred work. Returns whether more remains.
     pub fn run_maintenance(&mut self) -> bool {
         let mut budget = STEP_BUDGET;
-        self.finalize_keys(&mut budget);
         let tasks = [
+            Store::advance_cold_tier,
             Store::build_ranking,
             Store::index_standings,
             Store::backfill_feed,
@@ -99,10 +99,11 @@ impl Store {
         ];
         // Each task does one step in turn, and returns its cost or `None` if it has no work.
         while budget > 0 {
+            self.finalize_keys(&mut budget);
             let costs = tasks.iter().filter_map(|run_task| run_task(self));
             match costs.reduce(|total, cost| total + cost) {
                 Some(cost) => budget = budget.saturating_sub(cost),
-                None => return false,
+                None => return budget == 0,
             }
         }
         true
@@ -139,7 +140,9 @@ impl Store {
         let Freeze { keyspace_index, cell_index } = self.maintenance.freezes.pop_front()?;
         let keyspace = &mut self.keyspaces[keyspace_index];
         let mut cost = FINALIZE_COST;
-        if !keyspace.is_retired()
+        // The key may have been evicted, and its cell reused.
+        if keyspace.cells.get(cell_index).is_some_and(|cell| cell.is_final(keyspace.watermark))
+            && keyspace.cold.get_residency(cell_index).is_complete()
             && let LatticeType::Slots { slot_count } = keyspace.definition.lattice_type
             && let Value::Slots(slots) = &mut keyspace.cells[cell_index].value
         {
@@ -157,7 +160,11 @@ impl Store {
         let keyspace = &self.keyspaces[Keyspaces::convert_schema_index(trigger.keyspace_index)];
         let mut budget = LARGE_STEP_COST;
         let is_finished = keyspace.is_retired()
-            || keyspace.table.visit_entries(cursor, 0..Epoch::MAX, &mut budget, |_, entry| {
+            || keyspace.table.visit_entries(cursor, 0..Epoch::MAX, &mut budget, |id, entry| {
+                if !keyspace.get_residency(entry).is_complete() {
+                    keyspace.notify_observers(&self.keyspaces.hash_name(entry.name), id, &mut self.observers);
+                    return EVENT_COST;
+                }
                 if !keyspace.has_fired(trigger, &keyspace.read_entry(entry)) {
                     return BACKFILL_COST;
                 }
@@ -166,6 +173,26 @@ impl Store {
             });
         self.maintenance.backfills.pop_front_if(|_| is_finished);
         Some(LARGE_STEP_COST - budget + 1)
+    }
+
+    /// Frees the tables of a keyspace that eviction has nearly emptied, unless a cursor refers to their entries.
+    pub(crate) fn rebuild_sparse_tables(&mut self, keyspace_index: usize) {
+        let (hash_seed, keyspace) = (self.keyspaces.get_hash_seed(), &mut self.keyspaces[keyspace_index]);
+        if self.observers.scans.is_walking()
+            || !self.maintenance.backfills.is_empty()
+            || keyspace.definition.moved_to.is_some()
+        {
+            return;
+        }
+        let key_table = keyspace.rebuild_sparse_table(hash_seed);
+        let event_tables = keyspace
+            .triggers
+            .iter()
+            .filter_map(|trigger| self.observers.feeds.rebuild_sparse_table(trigger.index, hash_seed));
+        for table in event_tables.chain(key_table) {
+            keyspace.cold.table_generation += 1;
+            self.maintenance.garbage.push(Garbage { table, cells: Slab::default(), events: Vec::new() });
+        }
     }
 
     fn release_garbage(&mut self) -> Option<usize> {
@@ -190,7 +217,8 @@ impl Store {
             if self.observers.scans.is_keyspace_needed(&self.keyspaces[keyspace_index]) {
                 return true;
             }
-            let Keyspace { table, cells, triggers, .. } = self.keyspaces.evict_keyspace(keyspace_index);
+            let Keyspace { table, cells, triggers, cold, .. } = self.keyspaces.evict_keyspace(keyspace_index);
+            self.cold.discard_files(cold.files);
             let events = triggers.iter().map(|trigger| self.observers.feeds.take_events(trigger.index)).collect();
             self.maintenance.garbage.push(Garbage { table, cells, events });
             false

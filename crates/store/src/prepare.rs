@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::cell::Cell;
 use crate::codec::payload::{Change, PayloadBuilder};
 use crate::feed::EventState;
-use crate::keyspace::{Access, Keyspace, Layout, Target, get_inline_number};
+use crate::keyspace::{Access, Keyspace, Layout, Requirement, Target, get_inline_number};
 use crate::request_order::RequestOrder;
 use crate::store::{build_key_error, convert_type_error};
 use crate::writers::{DotValidator, StreamSuccession, WriterOwner, compute_fingerprint};
@@ -49,7 +49,8 @@ pub struct OriginContext<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Exception {
     Rejected(CommandError),
-    /// The key is closed but not final, or the stream is not admitted. The caller submits the update again later.
+    /// The key is closed but not final, or is being loaded, or the stream is not admitted. The caller submits the
+    /// update again later.
     Deferred,
     /// The outcome depends on earlier updates of the request. The caller submits it again once those have theirs.
     Blocked,
@@ -157,12 +158,47 @@ impl Preparation<'_> {
         let is_sealable = keyspace.definition.is_sealable;
         let result = match is_sealable && self.order.is_blocked(target, &update.operation) {
             true => Err(Exception::Blocked),
+            false if keyspace.cold.has_files() && !keyspace.is_moving => {
+                self.prepare_unless_cold(update, keyspace, target)
+            }
             false => self.prepare_update(update, target),
         };
         if is_sealable {
             self.order.record_result(keyspace, target, &update.operation, &result);
         }
         result
+    }
+
+    /// Defers an update until its key is loaded. The stub of an open tally accepts an event that its record may have,
+    /// since joining that again changes nothing, but it refuses none.
+    #[inline(never)]
+    fn prepare_unless_cold(
+        &mut self,
+        update: &Update<'_>,
+        keyspace: &Keyspace,
+        target: &Target<'_>,
+    ) -> Result<(), Exception> {
+        let requirement = match update.operation {
+            Operation::Tally { .. } if !self.store.is_marking_keys(keyspace) => Requirement::OpenTally,
+            Operation::FeedAck { trigger, group } if self.has_event(trigger, group, target) => Requirement::Events,
+            _ => Requirement::Value,
+        };
+        if keyspace.request_if_cold(target, requirement) {
+            return Err(Exception::Deferred);
+        }
+        match self.prepare_update(update, target) {
+            Err(Exception::Rejected(_) | Exception::Deferred)
+                if keyspace.request_if_cold(target, Requirement::Value) =>
+            {
+                Err(Exception::Deferred)
+            }
+            result => result,
+        }
+    }
+
+    fn has_event(&self, trigger: &str, group: &str, target: &Target<'_>) -> bool {
+        let group = self.store.schema.find_group(trigger, group);
+        group.is_some_and(|group| self.store.observers.feeds.has_event(group.trigger_index, target.key))
     }
 
     /// Returns `Ok` if the update is contained in the state or was added to the batch.
@@ -337,7 +373,9 @@ impl Preparation<'_> {
             MemoryPressure::Exhausted => true,
         };
         if is_growth_refused && !context.is_privileged && is_allocating(update, keyspace.get_type(), cell) {
-            return Err(reject_update(ErrorCode::Overloaded, update.key, "cannot grow: the memory limit is reached"));
+            let cause = self.store.get_eviction_error().map(|error| format!(", and nothing can move to disk: {error}"));
+            let problem = format!("cannot grow: the memory limit is reached{}", cause.unwrap_or_default());
+            return Err(reject_update(ErrorCode::Overloaded, update.key, &problem));
         }
         if keyspace.definition.is_sealable {
             self.builder.mark_sealable();

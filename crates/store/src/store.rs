@@ -5,6 +5,7 @@ use latchdb_lattice::{Lattice, Set, TypeError};
 use latchdb_schema::{Group, Schema, SchemaChange, SchemaError};
 
 use crate::apply::Scratch;
+use crate::cold::ColdTier;
 use crate::feed::InactiveGroup;
 use crate::hold::FinalityHold;
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Observers};
@@ -43,6 +44,7 @@ pub struct Store {
     pub(crate) rankings: Rankings,
     pub(crate) unindexed_keys: UnindexedKeys,
     pub(crate) maintenance: Maintenance,
+    pub(crate) cold: ColdTier,
     /// `None` until the first use, and during each use.
     pub(crate) scratch: Option<Box<Scratch>>,
     pub(crate) event_seed: u64,
@@ -81,6 +83,7 @@ impl Store {
             rankings: Rankings::default(),
             unindexed_keys: UnindexedKeys::new(),
             maintenance: Maintenance::default(),
+            cold: ColdTier::default(),
             scratch: None,
             event_seed,
             applied_update_count: 0,
@@ -315,15 +318,17 @@ impl Store {
             + self.observers.scans.get_memory_bytes()
             + self.rankings.get_memory_bytes();
         StoreStatistics {
-            key_count: self.get_key_count(),
+            key_count: self
+                .get_key_count()
+                .saturating_add_signed(live_keyspaces().map(Keyspace::count_evicted_keys).sum()),
             memory_bytes: memory_bytes as u64,
-            closed_key_count: live_keyspaces().map(|keyspace| keyspace.closed_keys.len() as u64).sum(),
+            closed_key_count: live_keyspaces().map(Keyspace::count_closed_keys).sum(),
             writer_count: self.writers.get_writer_count() as u64,
             applied_update_count: self.applied_update_count,
         }
     }
 
-    /// Returns the number of keys outside the catalog and retired keyspaces.
+    /// Returns the number of keys in memory, outside the catalog and retired keyspaces.
     pub fn get_key_count(&self) -> u64 {
         let keyspaces =
             self.keyspaces.iter_resident().filter(|keyspace| !keyspace.is_retired() && keyspace.index != CATALOG_INDEX);

@@ -96,15 +96,15 @@ impl<'a> ColdLookup<'a> {
         ColdLookup { files, blocks: files.iter().map(|_| Default::default()).collect() }
     }
 
-    /// Returns the newest record of `name`, with its file.
-    pub fn find_record(&mut self, hash: u64, name: &[u8]) -> Result<Option<(ColdRecord<'_>, &'a ColdFile)>, ColdError> {
+    /// Returns the newest record of `name`.
+    pub fn find_record(&mut self, hash: u64, name: &[u8]) -> Result<Option<ColdRecord<'_>>, ColdError> {
         for (file, (cached_index, block)) in self.files.iter().zip(&mut self.blocks).rev() {
             let Some(block_index) = file.index.find_block(hash) else { continue };
             if *cached_index != Some(block_index) {
                 (*block, *cached_index) = (file.read_block(block_index)?, Some(block_index));
             }
             if let Some(record) = block.iter_records().find(|record| record.get_key() == (hash, name)) {
-                return Ok(Some((record, file)));
+                return Ok(Some(record));
             }
         }
         Ok(None)

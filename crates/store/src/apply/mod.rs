@@ -189,7 +189,7 @@ impl Store {
                 Change::Seal { timestamp } => keyspace.join_seal(target, timestamp, observers),
                 Change::FeedAck { group_index } => (observers.feeds.find_feed(group_index))
                     .is_some_and(|feed| feed.keyspace_index == target.keyspace_index as usize)
-                    .then(|| observers.acknowledge_event(group_index, target.key)),
+                    .then(|| keyspace.acknowledge_event(group_index, target.key, observers)),
                 Change::Join { payload } => keyspace.join_encoded_cell(target, payload, observers),
                 Change::Mark { .. } | Change::Registration(_) => continue,
             };

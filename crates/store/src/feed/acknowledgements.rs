@@ -11,7 +11,7 @@ const WORD_BITS: usize = u64::BITS as usize;
 struct Partition {
     /// The epoch of each key's acknowledgement, by `Location::key_index`.
     epochs: Vec<Epoch>,
-    /// The acknowledged events, by `Location::event_index`, and their number.
+    /// The acknowledged events, by `Events::find_event_index`, and their number.
     bitmap: Vec<u64>,
     event_count: usize,
 }
@@ -55,7 +55,7 @@ impl Acknowledgements {
     }
 
     /// Returns whether the key at `location` was unacknowledged.
-    pub fn add_acknowledgement(&mut self, location: Location, epoch: Epoch) -> bool {
+    pub fn add_acknowledgement(&mut self, location: Location, event_index: Option<usize>, epoch: Epoch) -> bool {
         if self.find_epoch(location).is_some() {
             return false;
         }
@@ -63,18 +63,44 @@ impl Acknowledgements {
         let epochs = &mut self.partitions[location.partition].epochs;
         *extend_to_index(epochs, location.key_index, &mut self.element_bytes) = epoch;
         self.last_epoch = self.last_epoch.max(Some(epoch));
-        self.exclude_if_acknowledged(location);
+        self.exclude_if_acknowledged(location, event_index);
         true
     }
 
     /// Excludes a key that has both fired and been acknowledged from the pending events. Call it once after each.
-    pub fn exclude_if_acknowledged(&mut self, location: Location) {
-        if let Some(index) = location.event_index.filter(|_| self.find_epoch(location).is_some()) {
+    pub fn exclude_if_acknowledged(&mut self, location: Location, event_index: Option<usize>) {
+        if let Some(index) = event_index.filter(|_| self.find_epoch(location).is_some()) {
             let partition = &mut self.partitions[location.partition];
             let word = extend_to_index(&mut partition.bitmap, index / WORD_BITS, &mut self.element_bytes);
             *word |= 1 << (index % WORD_BITS);
             partition.event_count += 1;
             self.event_count += 1;
+        }
+    }
+
+    /// Follows `Events::remove_key`, which has moved the later events of the partition down by one.
+    pub fn remove_key(&mut self, location: Location, event_index: Option<usize>) {
+        let Some(partition) = self.partitions.get_mut(location.partition) else { return };
+        partition.epochs.get_mut(location.key_index).into_iter().for_each(|epoch| *epoch = UNACKNOWLEDGED);
+        if let Some(index) = event_index
+            && let Some([first, later @ ..]) = partition.bitmap.get_mut(index / WORD_BITS..)
+        {
+            let shift_word =
+                |carry: u64, word: &mut u64| std::mem::replace(word, *word >> 1 | carry) << (WORD_BITS - 1);
+            let (carry, removed_bit) = (later.iter_mut().rev().fold(0, shift_word), 1 << (index % WORD_BITS));
+            partition.event_count -= usize::from(*first & removed_bit != 0);
+            self.event_count -= u64::from(*first & removed_bit != 0);
+            *first = *first & (removed_bit - 1) | *first >> 1 & !(removed_bit - 1) | carry;
+        }
+    }
+
+    /// Follows `Events::rebuild_table`, which returned `old_indexes`.
+    pub fn renumber_keys(&mut self, old_indexes: &[Vec<usize>]) {
+        self.element_bytes = 0;
+        for (Partition { epochs, bitmap, .. }, old_indexes) in self.partitions.iter_mut().zip(old_indexes) {
+            *epochs = old_indexes.iter().map(|&index| epochs.get(index).copied().unwrap_or(UNACKNOWLEDGED)).collect();
+            *bitmap = bitmap.iter().copied().take(epochs.len().div_ceil(WORD_BITS)).collect();
+            self.element_bytes += size_of_val(epochs.as_slice()) + size_of_val(bitmap.as_slice());
         }
     }
 

@@ -15,6 +15,7 @@ use super::Shard;
 use crate::Store;
 use crate::codec::name::NameDecoder;
 use crate::codec::payload::{Change, PayloadBuilder, RecordHead, UpdateBatch};
+use crate::keyspace::Keyspace;
 
 /// The payload of a mark in a snapshot. An acknowledgement is in the same table, with an empty payload.
 pub const MARK_PAYLOAD: &[u8] = &[1];
@@ -29,7 +30,7 @@ pub struct InactiveGroup {
     pub keyspace_index: u32,
     pub marked_keys: Set,
     /// No pending event up to this sequence number is old.
-    pub checked_sequence: u32,
+    pub checked_sequence: u64,
 }
 
 impl Store {
@@ -38,6 +39,10 @@ impl Store {
         let cell = keyspace.read_key(&self.keyspaces.locate_name(keyspace.index, name));
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
         keyspace.has_fired(trigger, &cell) && !group.marked_keys.contains(name)
+    }
+
+    pub(crate) fn is_marking_keys(&self, keyspace: &Keyspace) -> bool {
+        self.inactive_groups.iter().any(|group| group.keyspace_index == keyspace.index)
     }
 
     /// Adds the records that must be in the same batch as any change to the value of the key `name`. A replica that
@@ -121,6 +126,7 @@ impl Store {
             if events.next().is_some()
                 || self.maintenance.is_backfilling(group.trigger_index)
                 || keyspace.find_unprocessed_key().is_some()
+                || keyspace.has_unevaluated_keys()
             {
                 return None;
             }

@@ -15,12 +15,12 @@ const REDELIVERY_TIMEOUT_MS: u64 = 10_000;
 #[derive(Default)]
 struct Position {
     /// The events up to this sequence number had been delivered at `returned_at_ms`.
-    sequence: u32,
+    sequence: u64,
     returned_at_ms: u64,
     /// The events after `redelivery_start` and up to `redelivery_end` are the next to be delivered again. They had been
     /// delivered at `delivered_at_ms`.
-    redelivery_start: u32,
-    redelivery_end: u32,
+    redelivery_start: u64,
+    redelivery_end: u64,
     delivered_at_ms: u64,
 }
 
@@ -40,11 +40,9 @@ impl<'a> Cursor<'a> {
         })?;
         let mut cursor = Cursor { feed, shard, position: Position::default() };
         if let [fingerprint, sequence, returned_at_ms, redelivery_start, redelivery_end, delivered_at_ms] = fields[..]
-            && [redelivery_start, redelivery_end, sequence, feed.events.get_last_sequence().into()].is_sorted()
-            && cursor.compute_fingerprint(sequence as u32) == fingerprint
+            && [redelivery_start, redelivery_end, sequence, feed.events.get_last_sequence()].is_sorted()
+            && cursor.compute_fingerprint(sequence) == Some(fingerprint)
         {
-            let [sequence, redelivery_start, redelivery_end] =
-                [sequence, redelivery_start, redelivery_end].map(|field| field as u32);
             cursor.position = Position { sequence, returned_at_ms, redelivery_start, redelivery_end, delivered_at_ms };
         }
         Ok(cursor)
@@ -52,16 +50,16 @@ impl<'a> Cursor<'a> {
 
     pub fn format_text(&self) -> Vec<u8> {
         let Position { sequence, returned_at_ms, redelivery_start, redelivery_end, delivered_at_ms } = self.position;
-        let (fingerprint, range) =
-            (self.compute_fingerprint(sequence), format!("{redelivery_start:x}-{redelivery_end:x}"));
+        let fingerprint = self.compute_fingerprint(sequence).expect("a cursor moves to a pending event or to the last");
+        let range = format!("{redelivery_start:x}-{redelivery_end:x}");
         format!("{fingerprint:x}-{sequence:x}-{returned_at_ms:x}-{range}-{delivered_at_ms:x}").into_bytes()
     }
 
-    fn compute_fingerprint(&self, sequence: u32) -> u64 {
+    fn compute_fingerprint(&self, sequence: u64) -> Option<u64> {
         let [group_index, shard_index, shard_count] =
             [self.feed.group_index, self.shard.index, self.shard.count].map(u64::from);
-        let fields = [self.feed.events.get_hash_sum(sequence), group_index, shard_index, shard_count];
-        xxh3_64(fields.map(u64::to_le_bytes).as_flattened())
+        let fields = [self.feed.events.find_hash_sum(sequence)?, group_index, shard_index, shard_count];
+        Some(xxh3_64(fields.map(u64::to_le_bytes).as_flattened()))
     }
 
     /// Returns the names of up to `limit` events, and moves past them. New events come first, so that those which a

@@ -1,51 +1,74 @@
 //! The keys that have fired one trigger here, or that one of its groups has acknowledged.
 
+use super::hash_sums::HashSums;
 use crate::Epoch;
-use crate::table::{EntryId, HashedName, KeyTable, Slab};
+use crate::table::{EntryId, HashedName, KeyTable};
 
 /// Keys are hashed to partitions, and partitions are assigned to shards. Shards beyond this count are empty.
 pub const PARTITION_COUNT: usize = 1024;
-const LOCATION_BYTES: usize = 8;
+/// Leaves 48 bits for the sequence number.
+const LOCATION_BYTES: usize = 10;
 
 /// The indexes by which groups refer to a key. It is the value of the key's table entry.
 #[derive(Clone, Copy)]
 pub struct Location {
     pub partition: usize,
-    /// The index among the keys of the partition, in order of insertion.
+    /// The index among the keys of the partition. That of a removed key is reused.
     pub key_index: usize,
-    /// The index among the events of the partition, once the key has fired.
-    pub event_index: Option<usize>,
+    /// The sequence number of the event, once the key has fired.
+    pub sequence: Option<u64>,
 }
 
 impl Location {
     pub fn decode(value: &[u8]) -> Location {
-        let word = u64::from_le_bytes(*value.first_chunk().expect("a location has 8 bytes"));
-        let (low, high) = (word as u32 as usize, (word >> 32) as usize);
+        let mut bytes = [0; size_of::<u128>()];
+        bytes[..LOCATION_BYTES].copy_from_slice(&value[..LOCATION_BYTES]);
+        let word = u128::from_le_bytes(bytes);
+        let (low, high) = (word as u32 as usize, (word >> 32) as u64);
         Location {
             partition: low % PARTITION_COUNT,
             key_index: low / PARTITION_COUNT,
-            event_index: high.checked_sub(1),
+            sequence: (high > 0).then_some(high),
         }
     }
 
     fn encode(self, value: &mut [u8]) {
-        let low = self.key_index * PARTITION_COUNT + self.partition;
-        let high = self.event_index.map_or(0, |index| index + 1);
-        value[..LOCATION_BYTES].copy_from_slice(&((high as u64) << 32 | low as u64).to_le_bytes());
+        let word =
+            u128::from(self.sequence.unwrap_or(0)) << 32 | (self.key_index * PARTITION_COUNT + self.partition) as u128;
+        value[..LOCATION_BYTES].copy_from_slice(&word.to_le_bytes()[..LOCATION_BYTES]);
     }
 }
 
 #[derive(Clone, Copy)]
 pub struct Event {
     /// Starts at 1, and counts the events of all partitions.
-    pub sequence: u32,
+    pub sequence: u64,
     pub id: EntryId,
 }
 
 #[derive(Default)]
 struct Partition {
-    key_count: usize,
+    key_index_count: usize,
+    free_key_indexes: Vec<u32>,
     events: Vec<Event>,
+}
+
+impl Partition {
+    fn allocate_key_index(&mut self) -> usize {
+        self.key_index_count += usize::from(self.free_key_indexes.is_empty());
+        self.free_key_indexes.pop().map_or(self.key_index_count - 1, |index| index as usize)
+    }
+
+    fn find_event_index(&self, location: Location) -> Option<usize> {
+        let sequence = location.sequence?;
+        // The newest event is the usual one, and a search would miss the cache.
+        let is_last = self.events.last()?.sequence == sequence;
+        Some(if is_last {
+            self.events.len() - 1
+        } else {
+            self.events.partition_point(|event| event.sequence < sequence)
+        })
+    }
 }
 
 #[derive(Default)]
@@ -54,8 +77,8 @@ pub struct Events {
     table: KeyTable,
     /// Empty until the first key is inserted.
     partitions: Vec<Partition>,
-    /// Element `i` is the sum of the name hashes of the events with sequence numbers up to `i + 1`.
-    hash_sums: Slab<u64>,
+    hash_sums: HashSums,
+    event_count: u64,
 }
 
 pub(super) fn compute_partition(key: HashedName<'_>) -> usize {
@@ -81,8 +104,8 @@ impl Events {
             self.partitions.resize_with(PARTITION_COUNT, Partition::default);
         }
         let partition = compute_partition(key);
-        let location = Location { partition, key_index: self.partitions[partition].key_count, event_index: None };
-        self.partitions[partition].key_count += 1;
+        let location =
+            Location { partition, key_index: self.partitions[partition].allocate_key_index(), sequence: None };
         let (id, value) = self.table.insert_entry(key, LOCATION_BYTES, epoch);
         location.encode(value);
         (id, location)
@@ -92,13 +115,12 @@ impl Events {
     pub(super) fn add_event(&mut self, key: HashedName<'_>, epoch: Epoch) -> Option<(Location, bool)> {
         let stored = self.table.find_entry(key).map(|(id, entry)| (id, Location::decode(entry.value)));
         let (id, mut location) = stored.unwrap_or_else(|| self.insert_key(key, epoch));
-        if location.event_index.is_some() {
+        if location.sequence.is_some() {
             return None;
         }
-        let hash_sum = self.get_hash_sum(self.get_last_sequence()).wrapping_add(key.hash);
-        let events = &mut self.partitions[location.partition].events;
-        location.event_index = Some(events.len());
-        events.push(Event { sequence: self.hash_sums.push(hash_sum) + 1, id });
+        let sequence = *location.sequence.insert(self.hash_sums.add_event(key.hash));
+        self.partitions[location.partition].events.push(Event { sequence, id });
+        self.event_count += 1;
         location.encode(self.raise_stamp(id, epoch));
         Some((location, stored.is_some()))
     }
@@ -116,20 +138,61 @@ impl Events {
         }
     }
 
-    pub fn get_last_sequence(&self) -> u32 {
-        self.hash_sums.get_length() as u32
+    /// Returns the index of the key's event in `get_partition`, if it has fired.
+    pub(super) fn find_event_index(&self, location: Location) -> Option<usize> {
+        self.partitions[location.partition].find_event_index(location)
     }
 
-    /// Returns a hash of the set of events up to `sequence`.
-    pub(super) fn get_hash_sum(&self, sequence: u32) -> u64 {
-        sequence.checked_sub(1).map_or(0, |index| self.hash_sums[index])
+    /// Returns the location and the event index that `key` had, if it was present.
+    pub(super) fn remove_key(&mut self, key: HashedName<'_>) -> Option<(Location, Option<usize>)> {
+        let (id, location) = self.table.find_entry(key).map(|(id, entry)| (id, Location::decode(entry.value)))?;
+        self.table.remove_entry(key, id);
+        let partition = &mut self.partitions[location.partition];
+        partition.free_key_indexes.push(location.key_index as u32);
+        let event_index = partition.find_event_index(location);
+        if let Some(index) = event_index {
+            self.hash_sums.remove_event(partition.events.remove(index).sequence);
+            self.event_count -= 1;
+        }
+        Some((location, event_index))
+    }
+
+    /// Frees the memory of removed keys. Returns the old table, and for each partition the old index of each key.
+    pub(super) fn rebuild_table(&mut self, hash_seed: u64) -> (KeyTable, Vec<Vec<usize>>) {
+        let mut old_indexes = vec![Vec::new(); self.partitions.len()];
+        let old_table = self.table.rebuild(hash_seed, |_, id, value| {
+            let location = Location::decode(value);
+            let (partition, old_indexes) =
+                (&mut self.partitions[location.partition], &mut old_indexes[location.partition]);
+            partition.find_event_index(location).into_iter().for_each(|index| partition.events[index].id = id);
+            Location { key_index: old_indexes.len(), ..location }.encode(value);
+            old_indexes.push(location.key_index);
+        });
+        for (partition, old_indexes) in self.partitions.iter_mut().zip(&old_indexes) {
+            (partition.key_index_count, partition.free_key_indexes) = (old_indexes.len(), Vec::new());
+            partition.events.shrink_to_fit();
+        }
+        (old_table, old_indexes)
+    }
+
+    pub(super) fn get_event_count(&self) -> u64 {
+        self.event_count
+    }
+
+    pub fn get_last_sequence(&self) -> u64 {
+        self.hash_sums.get_last_sequence()
+    }
+
+    /// Returns a hash of the set of events up to `sequence`, unless that event and its neighbors are removed.
+    pub(super) fn find_hash_sum(&self, sequence: u64) -> Option<u64> {
+        self.hash_sums.find_sum(sequence)
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {
         self.table.get_memory_bytes()
             + self.hash_sums.get_memory_bytes()
             + size_of_val(self.partitions.as_slice())
-            + self.hash_sums.get_length() * size_of::<Event>()
+            + self.event_count as usize * size_of::<Event>()
     }
 
     /// Frees a bounded part of the events, and returns whether there was one. They may only be dropped afterwards.

@@ -7,6 +7,7 @@ mod acknowledgements;
 mod activation;
 mod cursor;
 mod events;
+mod hash_sums;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -20,7 +21,7 @@ pub use events::{Events, PARTITION_COUNT};
 use events::{Location, compute_partition};
 
 use crate::Epoch;
-use crate::table::{EntryId, HashedName, PrefetchQueue};
+use crate::table::{EntryId, HashedName, KeyTable, PrefetchQueue};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EventState {
@@ -105,8 +106,9 @@ impl Feeds {
         let (location, was_stored) = trigger.events.add_event(key, epoch)?;
         // Only an acknowledgement stores a key that has not fired.
         if was_stored {
+            let event_index = trigger.events.find_event_index(location);
             for &group_index in &trigger.group_indexes {
-                self.groups[group_index as usize].acknowledgements.exclude_if_acknowledged(location);
+                self.groups[group_index as usize].acknowledgements.exclude_if_acknowledged(location, event_index);
             }
         }
         Some(location.partition)
@@ -115,8 +117,46 @@ impl Feeds {
     /// Acknowledges `key`, whether or not it has fired here. Returns whether it was unacknowledged.
     pub fn acknowledge_event(&mut self, group_index: u32, key: HashedName<'_>, epoch: Epoch) -> bool {
         let group = &mut self.groups[group_index as usize];
-        let location = self.triggers[group.trigger_index as usize].events.stamp_key(key, epoch);
-        group.acknowledgements.add_acknowledgement(location, epoch)
+        let events = &mut self.triggers[group.trigger_index as usize].events;
+        let location = events.stamp_key(key, epoch);
+        group.acknowledgements.add_acknowledgement(location, events.find_event_index(location), epoch)
+    }
+
+    /// Returns whether `key` has fired the trigger here.
+    pub fn has_event(&self, trigger_index: u32, key: HashedName<'_>) -> bool {
+        self.triggers[trigger_index as usize]
+            .events
+            .find_location(key)
+            .is_some_and(|location| location.sequence.is_some())
+    }
+
+    /// Yields each group of the trigger that has acknowledged `key`, with the epoch of that acknowledgement.
+    pub fn iter_acknowledgements(&self, trigger_index: u32, key: HashedName<'_>) -> impl Iterator<Item = (u32, Epoch)> {
+        let trigger = &self.triggers[trigger_index as usize];
+        trigger.events.find_location(key).into_iter().flat_map(move |location| {
+            let find_epoch = move |index: u32| self.groups[index as usize].acknowledgements.find_epoch(location);
+            trigger.group_indexes.iter().filter_map(move |&index| Some((index, find_epoch(index)?)))
+        })
+    }
+
+    /// Removes the event and the acknowledgements of `key`. No scan may be running over them.
+    pub fn remove_key(&mut self, trigger_index: u32, key: HashedName<'_>) {
+        let trigger = &mut self.triggers[trigger_index as usize];
+        let Some((location, event_index)) = trigger.events.remove_key(key) else { return };
+        for &group_index in &trigger.group_indexes {
+            self.groups[group_index as usize].acknowledgements.remove_key(location, event_index);
+        }
+    }
+
+    /// Rebuilds the table of the trigger if it is sparse, and returns the old one. No scan may be running over it.
+    pub fn rebuild_sparse_table(&mut self, trigger_index: u32, hash_seed: u64) -> Option<KeyTable> {
+        let trigger = Some(&mut self.triggers[trigger_index as usize])
+            .filter(|trigger| trigger.events.get_table().is_sparse())?;
+        let (old_table, old_indexes) = trigger.events.rebuild_table(hash_seed);
+        for &group_index in &trigger.group_indexes {
+            self.groups[group_index as usize].acknowledgements.renumber_keys(&old_indexes);
+        }
+        Some(old_table)
     }
 
     pub fn get_memory_bytes(&self, trigger_index: u32) -> usize {
@@ -139,17 +179,17 @@ impl<'a> Feed<'a> {
     pub fn get_event_state(self, key: HashedName<'_>) -> EventState {
         match self.events.find_location(key) {
             Some(location) if self.acknowledgements.find_epoch(location).is_some() => EventState::Acknowledged,
-            Some(Location { event_index: Some(_), .. }) => EventState::Pending,
+            Some(Location { sequence: Some(_), .. }) => EventState::Pending,
             _ => EventState::Absent,
         }
     }
 
     pub fn get_pending_count(self) -> u64 {
-        u64::from(self.events.get_last_sequence()) - self.acknowledgements.get_event_count()
+        self.events.get_event_count() - self.acknowledgements.get_event_count()
     }
 
     /// Returns the sequence numbers and names of the pending events of `shard` after `sequence`, in order.
-    pub fn list_events(self, shard: Shard, sequence: u32) -> impl Iterator<Item = (u32, &'a [u8])> {
+    pub fn list_events(self, shard: Shard, sequence: u64) -> impl Iterator<Item = (u64, &'a [u8])> {
         let find_head = move |partition: usize, first_index: usize| {
             let event_index = self.acknowledgements.find_pending_index(partition, first_index);
             let event = self.events.get_partition(partition).get(event_index)?;

@@ -107,6 +107,10 @@ impl Keyspaces {
         self.resident_indexes.iter().map(|&index| &self.keyspaces[index])
     }
 
+    pub fn iter_with_cold_files(&self) -> impl Iterator<Item = &Keyspace> {
+        self.iter_resident().filter(|keyspace| keyspace.cold.has_files() && !keyspace.is_retired())
+    }
+
     pub fn modify_resident(&mut self, mut modify_keyspace: impl FnMut(&mut Keyspace)) {
         self.resident_indexes.iter().for_each(|&index| modify_keyspace(&mut self.keyspaces[index]));
     }

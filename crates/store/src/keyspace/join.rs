@@ -8,11 +8,11 @@ use latchdb_encoding::Reader;
 use latchdb_lattice::{Counter, LatticeType, Update, inline_counter};
 use latchdb_schema::Keyspace as Definition;
 
-use super::{Keyspace, Layout, Target, get_cell_index, get_inline_number};
+use super::{Keyspace, Layout, Residency, Target, get_cell_index, get_inline_number};
 use crate::Epoch;
 use crate::cell::Cell;
 use crate::feed::Feeds;
-use crate::scan::Scans;
+use crate::scan::{FIRST_EPOCH, Scans};
 use crate::short_slice::copy_short_slice;
 use crate::table::{Entry, EntryId, HashedName, PrefetchQueue};
 use crate::watch::{WatchId, Watches};
@@ -36,10 +36,6 @@ impl Observers {
         if let Some(partition) = self.feeds.add_event(trigger_index, key, self.epoch) {
             self.watches.trigger_shards(trigger_index, partition as u32);
         }
-    }
-
-    pub fn acknowledge_event(&mut self, group_index: u32, key: HashedName<'_>) {
-        self.version += u64::from(self.feeds.acknowledge_event(group_index, key, self.epoch));
     }
 }
 
@@ -210,6 +206,12 @@ impl Keyspace {
             }
             Layout::Cell => {
                 for (target, payload) in targets.iter().zip(payloads) {
+                    if observers.epoch < FIRST_EPOCH
+                        && self.cold.has_files()
+                        && self.install_stub(target, payload, observers)
+                    {
+                        continue;
+                    }
                     self.modify_cell(target, observers, |cell, definition| {
                         let outcome = cell.join_payload(payload, definition, adopted.0);
                         is_valid &= outcome.is_some();
@@ -223,7 +225,7 @@ impl Keyspace {
 
     /// Gives `entry` to the scans that need it, and returns whether there were any. The caller must then stamp it.
     #[inline(always)]
-    fn preserve_entry(&self, id: EntryId, entry: Entry<'_>, observers: &mut Observers) -> bool {
+    pub(super) fn preserve_entry(&self, id: EntryId, entry: Entry<'_>, observers: &mut Observers) -> bool {
         let is_needed = observers.scans.is_entry_needed(self.index, id, entry.epoch);
         if is_needed {
             observers.scans.preserve_entry(self, id, entry);
@@ -297,7 +299,7 @@ impl Keyspace {
         &mut self,
         target: &Target<'_>,
         observers: &mut Observers,
-        raise_cell: impl FnOnce(&mut Cell, &Definition) -> bool,
+        mut raise_cell: impl FnMut(&mut Cell, &Definition) -> bool,
     ) {
         let (found_id, cell_index) = match self.find_entry(target) {
             Some((id, entry)) => {
@@ -308,14 +310,18 @@ impl Keyspace {
                 }
                 (Some(id), cell_index)
             }
-            None => (None, self.cells.push(Cell::default())),
+            None if self.cold.may_contain(target.key) => {
+                let (id, cell_index) = self.insert_unknown_entry(target.key, observers);
+                (Some(id), cell_index)
+            }
+            None => (None, self.allocate_cell()),
         };
         let cell = &mut self.cells[cell_index];
         let (old_heap_bytes, old_close_timestamp) = (cell.value.get_heap_size(), cell.get_close_timestamp());
         let standings = self.definition.progress_top.map(|top_count| (top_count, cell.value.count_members()));
         if !raise_cell(cell, &self.definition) || cell.is_bottom() {
             if found_id.is_none() {
-                self.cells.pop();
+                self.cold.free_cell_indexes.push(cell_index);
             }
             return;
         }
@@ -330,20 +336,14 @@ impl Keyspace {
                 self.table.stamp_entry(id, observers.epoch);
                 id
             }
-            None => {
-                let (id, value) = self.table.insert_entry(target.key, size_of::<u32>(), observers.epoch);
-                value[..4].copy_from_slice(&cell_index.to_le_bytes());
-                id
-            }
+            None => self.insert_cell_entry(target.key, cell_index, observers),
         };
         if close_timestamp != old_close_timestamp {
-            if let Some(timestamp) = old_close_timestamp {
-                self.closed_keys.remove(&(timestamp, id));
-            }
-            self.closed_keys.extend(close_timestamp.map(|timestamp| (timestamp, id)));
+            self.update_closed_keys(id, old_close_timestamp, close_timestamp);
         }
+        self.track_cold_change(target.key, cell_index, raise_cell);
         observers.version += 1;
-        self.notify_with_cell(&target.key, &self.cells[cell_index], observers);
+        self.notify_with_cell(&target.key, &self.cells[cell_index], self.cold.get_residency(cell_index), observers);
     }
 
     #[inline(always)]
@@ -364,15 +364,24 @@ impl Keyspace {
     #[inline(never)]
     pub fn notify_observers(&self, key: &HashedName<'_>, id: EntryId, observers: &mut Observers) {
         // Only triggers read the value.
-        let cell = if self.triggers.is_empty() { Cow::default() } else { self.read_entry(self.table.get_entry(id)) };
-        self.notify_with_cell(key, &cell, observers);
+        let entry = (!self.triggers.is_empty()).then(|| self.table.get_entry(id));
+        let cell = entry.map_or(Cow::default(), |entry| self.read_entry(entry));
+        self.notify_with_cell(
+            key,
+            &cell,
+            entry.map_or(Residency::Unstored, |entry| self.get_residency(entry)),
+            observers,
+        );
     }
 
     #[inline(always)]
-    fn notify_with_cell(&self, key: &HashedName<'_>, cell: &Cell, observers: &mut Observers) {
+    fn notify_with_cell(&self, key: &HashedName<'_>, cell: &Cell, residency: Residency, observers: &mut Observers) {
         observers.watches.trigger_watch(WatchId::new(self.get_table_id(), key.hash));
+        if let Residency::Stub(summary) = residency {
+            self.fire_stub_events(key, cell, summary, observers);
+        }
         for trigger in &self.triggers {
-            if self.has_fired(trigger, cell) {
+            if residency.is_complete() && self.has_fired(trigger, cell) {
                 observers.add_event(trigger.index, *key);
             }
         }

@@ -3,6 +3,8 @@
 mod directory;
 mod join;
 mod lookup;
+mod residency;
+mod transfer;
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -13,16 +15,20 @@ use latchdb_command::{CommandError, ErrorCode, RegionId, Timestamp};
 use latchdb_lattice::{LatticeType, Max, Min, Value, inline_counter};
 use latchdb_schema::{Keyspace as Definition, Trigger, TriggerCondition};
 pub use lookup::Access;
+use residency::ColdKeys;
+pub use residency::{Requirement, Residency, Summary};
 
 use crate::Epoch;
 use crate::cell::Cell;
+use crate::feed::Feeds;
 pub use crate::table::Target;
-use crate::table::{Entry, EntryId, KeyTable, Slab};
+use crate::table::{Entry, EntryId, HashedName, KeyTable, Slab};
 use crate::table_id::TableId;
 
 static ABSENT_CELL: Cell = Cell::new(Value::Bottom);
 
-/// What the value bytes of a table entry hold. An entry exists exactly when its key is closed or above bottom.
+/// What the value bytes of a table entry hold. Without cold data, an entry exists exactly when its key is closed or
+/// above bottom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Layout {
     /// One varint per region, as in [`inline_counter`].
@@ -63,6 +69,7 @@ pub struct Keyspace {
     pub heap_bytes: usize,
     /// The closed keys whose finality has not been processed, by close timestamp.
     pub closed_keys: BTreeSet<(Timestamp, EntryId)>,
+    pub cold: ColdKeys,
 }
 
 #[inline(always)]
@@ -73,6 +80,21 @@ pub fn get_cell_index(entry: Entry<'_>) -> u32 {
 #[inline(always)]
 pub fn get_inline_number(value: &[u8]) -> i64 {
     i64::from_le_bytes(*value.first_chunk().expect("a number has 8 bytes"))
+}
+
+/// Returns whether `cell` fires `trigger`, on the assumption that it is final.
+#[inline(always)]
+pub fn is_firing_when_final(lattice_type: &LatticeType, trigger: &Trigger, cell: &Cell) -> bool {
+    let Some(threshold) = trigger.condition.as_threshold() else {
+        return cell.has_conflict() == (trigger.condition == TriggerCondition::Conflict);
+    };
+    let mut path = trigger.iter_path().peekable();
+    if path.peek().is_none() {
+        return cell.value.meets_threshold(lattice_type, &threshold);
+    }
+    lattice_type.resolve_path(path).is_ok_and(|target_type| {
+        cell.value.get_path(lattice_type, trigger.iter_path()).meets_threshold(target_type, &threshold)
+    })
 }
 
 impl Keyspace {
@@ -97,6 +119,7 @@ impl Keyspace {
             cells: Slab::default(),
             heap_bytes: 0,
             closed_keys: BTreeSet::new(),
+            cold: ColdKeys::default(),
         }
     }
 
@@ -163,18 +186,21 @@ impl Keyspace {
 
     #[inline(always)]
     pub fn has_fired(&self, trigger: &Trigger, cell: &Cell) -> bool {
-        let Some(threshold) = trigger.condition.as_threshold() else {
-            return cell.is_final(self.watermark)
-                && matches!(&cell.value, Value::Slots(slots) if slots.has_conflict())
-                    == (trigger.condition == TriggerCondition::Conflict);
-        };
-        let mut path = trigger.iter_path().peekable();
-        if path.peek().is_none() {
-            return cell.value.meets_threshold(self.get_type(), &threshold);
+        (trigger.condition.as_threshold().is_some() || cell.is_final(self.watermark))
+            && is_firing_when_final(self.get_type(), trigger, cell)
+    }
+
+    /// Yields each group that has acknowledged `key`, with the epoch of that acknowledgement.
+    pub fn iter_acknowledgements(&self, key: HashedName<'_>, feeds: &Feeds) -> impl Iterator<Item = (u32, Epoch)> {
+        self.triggers.iter().flat_map(move |trigger| feeds.iter_acknowledgements(trigger.index, key))
+    }
+
+    #[inline(always)]
+    fn update_closed_keys(&mut self, id: EntryId, old_timestamp: Option<Timestamp>, timestamp: Option<Timestamp>) {
+        if let Some(old_timestamp) = old_timestamp {
+            self.closed_keys.remove(&(old_timestamp, id));
         }
-        self.get_type().resolve_path(path).is_ok_and(|target_type| {
-            cell.value.get_path(self.get_type(), trigger.iter_path()).meets_threshold(target_type, &threshold)
-        })
+        self.closed_keys.extend(timestamp.map(|timestamp| (timestamp, id)));
     }
 
     /// Returns a closed key that is final, but whose finality has not been processed.
@@ -183,6 +209,6 @@ impl Keyspace {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.table.get_memory_bytes() + self.cells.get_memory_bytes() + self.heap_bytes
+        self.table.get_memory_bytes() + self.cells.get_memory_bytes() + self.heap_bytes + self.cold.get_memory_bytes()
     }
 }

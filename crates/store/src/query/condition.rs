@@ -63,7 +63,7 @@ impl Evaluation<'_> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         let path_type = keyspace.get_type().resolve_path(path.iter()).map_err(convert_type_error)?;
         path_type.check_threshold(&threshold).map_err(convert_type_error)?;
-        let cell = keyspace.read_key(&target);
+        let cell = keyspace.read_summary(&target);
         Ok(if cell.value.get_path(keyspace.get_type(), path.iter()).meets_threshold(path_type, &threshold) {
             Verdict::Yes
         } else if cell.is_final(keyspace.watermark) {
@@ -100,7 +100,7 @@ impl Evaluation<'_> {
     pub(super) fn evaluate_progress(&mut self, target: Target<'_>, path: Path<'_>) -> Result<Answer, CommandError> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         let path_type = keyspace.get_type().resolve_path(path.iter()).map_err(convert_type_error)?;
-        let cell = keyspace.read_key(&target);
+        let cell = keyspace.read_summary(&target);
         let value = cell.value.get_path(keyspace.get_type(), path.iter());
         let progress = value.get_progress(path_type, keyspace.definition.progress_cap);
         // A newer schema may have added a `progress_cap`.

@@ -76,6 +76,7 @@ impl Store {
         let is_complete = |trigger: &Trigger| {
             self.schema.iter_groups(trigger).all(|group| group.is_active)
                 && !self.maintenance.is_backfilling(trigger.index)
+                && !keyspace.has_unevaluated_keys()
                 && (trigger.condition.as_threshold().is_some() || keyspace.closed_keys.is_empty())
         };
         keyspace.triggers.iter().all(is_complete).then(|| self.list_keyspace_backlogs(schema_index))

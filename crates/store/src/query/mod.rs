@@ -1,5 +1,6 @@
 //! Queries. Every answer is either undecided or can never be taken back.
 
+mod cold;
 mod condition;
 mod feed;
 mod final_value;
@@ -164,6 +165,9 @@ impl Evaluation<'_> {
     /// `target` is the located key of a query that has exactly one, if that key is valid.
     #[inline(always)]
     fn evaluate_query(&mut self, query: &Query<'_>, target: Option<Target<'_>>) -> Result<Answer, CommandError> {
+        if self.store.cold.is_in_use() {
+            self.check_residency(query, target)?;
+        }
         let require_target = |key| target.ok_or_else(|| self.store.keyspaces.reject_key(key, self.is_privileged));
         match *query {
             Query::Condition(Condition::Threshold { key, path, threshold }) => {

@@ -3,8 +3,10 @@
 use latchdb_command::{CommandError, RegionId, Timestamp};
 use latchdb_lattice::{LatticeType, Slots};
 
+use super::cold::build_loading_error;
 use super::final_value::get_slots;
 use crate::Store;
+use crate::keyspace::Requirement;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum KeyState {
@@ -25,6 +27,9 @@ impl Store {
     pub fn describe_key(&self, key: &[u8]) -> Result<KeyReport, CommandError> {
         let target = self.keyspaces.locate_key(key, true).ok_or_else(|| self.keyspaces.reject_key(key, true))?;
         let keyspace = &self.keyspaces[target.keyspace_index as usize];
+        if keyspace.request_if_cold(&target, Requirement::Events) {
+            return Err(build_loading_error(key));
+        }
         let cell = keyspace.read_key(&target);
         let slot_count =
             if let LatticeType::Slots { slot_count } = *keyspace.get_type() { Some(slot_count) } else { None };

@@ -4,14 +4,20 @@
 //! and skips the others. Before a writer changes an entry that a scan would still report, it gives the scan the old
 //! state; the new stamp then makes the walk skip the entry, wherever it is relocated. So each entry is reported once.
 //!
+//! A scan also reads the cold files that existed at its start. No key leaves memory while a scan walks the tables.
+//!
 //! Freezing a final value bypasses this rule. It changes no answer and no digest, so a scan may see either form.
 
+mod cold_digest;
 mod digest;
 mod selection;
 mod snapshot;
 
+use std::task::Poll;
+
 use arrayvec::ArrayVec;
 use digest::DigestSink;
+pub use digest::KeyHasher;
 use selection::Selection;
 pub use selection::{SnapshotSection, SnapshotShare};
 use snapshot::SnapshotSink;
@@ -20,7 +26,7 @@ pub use snapshot::SnapshotStep;
 use crate::cell::Cell;
 use crate::codec::chunk::Stamp;
 use crate::feed::Feeds;
-use crate::keyspace::{Keyspace, Keyspaces, Layout, get_cell_index};
+use crate::keyspace::{Keyspace, Keyspaces, Layout, Residency, get_cell_index};
 use crate::table::{Entry, EntryId, PrefetchQueue};
 use crate::table_id::TableId;
 use crate::{Epoch, GROUP_LENGTH, STEP_BUDGET, Store};
@@ -47,6 +53,8 @@ trait Sink {
     fn set_epoch(&mut self, _: Epoch) {}
     fn put_inline_entry(&mut self, keyspace: &Keyspace, entry: Entry<'_>) -> usize;
     fn put_cell(&mut self, keyspace: &Keyspace, name: &[u8], cell: &Cell) -> usize;
+    /// Replaces `put_cell` for a key that may have a cold record.
+    fn put_cold_cell(&mut self, keyspace: &Keyspace, name: &[u8], cell: &Cell, residency: Residency) -> usize;
     fn put_acknowledgement(&mut self, group_index: u32, name: &[u8]) -> usize;
     /// Processes one part of a large value, or returns `None` if there is none.
     fn process_large_value(&mut self) -> Option<usize>;
@@ -87,6 +95,14 @@ impl Walk {
     }
 }
 
+#[inline(always)]
+fn put_cell_entry(sink: &mut impl Sink, keyspace: &Keyspace, entry: Entry<'_>, cell: &Cell) -> usize {
+    match keyspace.get_residency(entry) {
+        Residency::Unstored => sink.put_cell(keyspace, entry.name, cell),
+        residency => sink.put_cold_cell(keyspace, entry.name, cell, residency),
+    }
+}
+
 /// Gives `sink` the cells of `keyspace` from the cursor of `walk` on, in groups that it prefetches. Returns whether the
 /// end of the table was reached.
 #[inline(never)]
@@ -101,7 +117,7 @@ fn walk_cells(keyspace: &Keyspace, walk: &mut Walk, sink: &mut impl Sink, budget
             }
             let cell = &keyspace.cells[get_cell_index(entry)];
             queue.push_address(std::ptr::from_ref(cell).cast());
-            group.push((id, entry.epoch, entry.name, cell));
+            group.push((id, entry, cell));
             0
         });
         queue.issue_prefetches();
@@ -109,13 +125,13 @@ fn walk_cells(keyspace: &Keyspace, walk: &mut Walk, sink: &mut impl Sink, budget
             plan.advance_level(|range| queue.push_range(range));
         }
         queue.issue_prefetches();
-        for &(id, epoch, name, cell) in &group {
+        for &(id, entry, cell) in &group {
             if *budget == 0 {
                 walk.cursor = id;
                 return false;
             }
-            sink.set_epoch(epoch);
-            *budget = budget.saturating_sub(sink.put_cell(keyspace, name, cell));
+            sink.set_epoch(entry.epoch);
+            *budget = budget.saturating_sub(put_cell_entry(sink, keyspace, entry, cell));
         }
         *budget = budget.saturating_sub(GROUP_LENGTH - group_budget);
         if is_last_group {
@@ -189,7 +205,7 @@ impl<S: Sink> Scan<S> {
         {
             self.sink.set_epoch(entry.epoch);
             match keyspace.layout {
-                Layout::Cell => self.sink.put_cell(keyspace, entry.name, &keyspace.cells[get_cell_index(entry)]),
+                Layout::Cell => put_cell_entry(&mut self.sink, keyspace, entry, &keyspace.cells[get_cell_index(entry)]),
                 _ => self.sink.put_inline_entry(keyspace, entry),
             };
         }
@@ -218,6 +234,11 @@ impl Scans {
     pub fn preserve_entry(&mut self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) {
         self.snapshots.iter_mut().for_each(|scan| scan.preserve_entry(keyspace, id, entry));
         self.digests.iter_mut().for_each(|scan| scan.preserve_entry(keyspace, id, entry));
+    }
+
+    /// Whether some scan has not reached the end of the tables.
+    pub fn is_walking(&self) -> bool {
+        self.iter_walks().any(|walk| walk.ordinal != END_ORDINAL)
     }
 
     pub fn is_keyspace_needed(&self, keyspace: &Keyspace) -> bool {
@@ -252,7 +273,7 @@ impl Store {
         self.add_snapshot(since, None, None)
     }
 
-    /// Starts a snapshot of everything, which records between which of the ascending `epochs` each entry last changed.
+    /// Starts a snapshot of memory, which records between which of the ascending `epochs` each entry last changed.
     /// It may only be installed into an empty store. There, `get_restored_epoch(index)` selects the entries that
     /// `epochs[index]` selects here, and every later change.
     ///
@@ -273,7 +294,8 @@ impl Store {
     }
 
     fn add_snapshot(&mut self, since: Epoch, stamp_epochs: Option<Vec<Epoch>>, selection: Option<Selection>) -> ScanId {
-        let sink = SnapshotSink::new(&self.writers, self.inactive_groups.clone(), stamp_epochs, selection);
+        let mut sink = SnapshotSink::new(&self.writers, self.inactive_groups.clone(), stamp_epochs, selection);
+        sink.add_cold_files(&self.keyspaces, self.convert_to_stamp(since));
         let scan = self.create_scan(since, sink);
         self.observers.scans.snapshots.push_mut(scan).id
     }
@@ -290,10 +312,14 @@ impl Store {
         let is_finished = snapshot.advance(&self.keyspaces, &self.observers.feeds);
         match snapshot.sink.take_chunk(is_finished) {
             Some(chunk) => SnapshotStep::Chunk(chunk),
-            None if is_finished => {
-                self.cancel_scan(scan);
-                SnapshotStep::Finished
-            }
+            None if is_finished => match snapshot.sink.cold_chunks.poll_item(&self.cold.jobs) {
+                Poll::Pending => SnapshotStep::InProgress,
+                Poll::Ready(Some(chunk)) => SnapshotStep::Chunk(chunk),
+                Poll::Ready(None) => {
+                    self.cancel_scan(scan);
+                    SnapshotStep::Finished
+                }
+            },
             None => SnapshotStep::InProgress,
         }
     }
@@ -306,7 +332,7 @@ impl Store {
     /// Starts a point-in-time digest of the keys, values and feed acknowledgements of all user keyspaces. Stores that
     /// have applied the same batches and schema changes have equal digests, whatever the order and the route.
     pub fn begin_digest(&mut self) -> ScanId {
-        let scan = self.create_scan(0, DigestSink::new(&self.schema));
+        let scan = self.create_scan(0, DigestSink::new(&self.schema, &self.keyspaces));
         self.observers.scans.digests.push_mut(scan).id
     }
 
@@ -316,9 +342,25 @@ impl Store {
     /// If `scan` is not a running digest.
     pub fn poll_digest(&mut self, scan: ScanId) -> Option<u128> {
         let digest = find_scan(&mut self.observers.scans.digests, scan);
-        let sum = digest.advance(&self.keyspaces, &self.observers.feeds).then(|| digest.sink.get_sum())?;
+        let is_walk_finished =
+            !digest.sink.cold.is_waiting(false) && digest.advance(&self.keyspaces, &self.observers.feeds);
+        let context = (&self.keyspaces, &self.observers.feeds, &self.cold.jobs);
+        let sum = digest
+            .sink
+            .cold
+            .poll_sum(context, digest.walk.start_epoch, is_walk_finished)?
+            .wrapping_add(digest.sink.get_sum());
         self.cancel_scan(scan);
         Some(sum)
+    }
+
+    /// Whether polling `scan` is futile until a `ColdJob` has been executed.
+    pub fn is_scan_waiting(&self, scan: ScanId) -> bool {
+        let Scans { snapshots, digests, .. } = &self.observers.scans;
+        snapshots.iter().any(|other| other.id == scan && other.sink.cold_chunks.is_waiting())
+            || digests
+                .iter()
+                .any(|other| other.id == scan && other.sink.cold.is_waiting(other.walk.ordinal == END_ORDINAL))
     }
 
     /// Has no effect on a scan that is not running.

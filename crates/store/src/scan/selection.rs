@@ -29,6 +29,7 @@ pub enum SnapshotSection {
 }
 
 /// What one scan reports. It does not change with the schema, so that no key moves between two running scans.
+#[derive(Clone)]
 pub struct Selection {
     /// Ascending.
     keyspace_indexes: Vec<u32>,

@@ -3,13 +3,15 @@
 use latchdb_command::{RegionId, RegionSet, Timestamp};
 use latchdb_encoding::put_signed;
 use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, inline_counter};
+use latchdb_storage::ColdError;
 
 use super::{Selection, Sink, SnapshotSection};
 use crate::Epoch;
 use crate::cell::{Cell, RELEASE_COST};
 use crate::codec::chunk::{ChunkWriter, Stamp};
+use crate::cold::{ColdScan, Record, Series, encode_stub};
 use crate::feed::{InactiveGroup, MARK_PAYLOAD};
-use crate::keyspace::{Keyspace, Layout, get_inline_number};
+use crate::keyspace::{Keyspace, Keyspaces, Layout, Residency, get_inline_number};
 use crate::table::Entry;
 use crate::table_id::TableId;
 use crate::writers::{DotRecordName, Writers};
@@ -44,6 +46,8 @@ pub struct SnapshotSink {
     inactive_groups: Vec<InactiveGroup>,
     payload: Vec<u8>,
     releaser: Releaser,
+    /// They follow the chunks of the tables.
+    pub cold_chunks: ColdScan<Vec<u8>>,
 }
 
 /// Writes the marks of the key `name`. Every record of the key directly follows them, in the same chunk.
@@ -54,6 +58,35 @@ fn put_marks(writer: &mut ChunkWriter, groups: &[InactiveGroup], table: TableId,
             writer.put_prefix_record(TableId::Group(group.group_index), name, MARK_PAYLOAD);
         }
     }
+}
+
+/// Returns the chunks of `records`. The acknowledgements of a key are in the same chunk as each piece of its value.
+fn encode_records(series: &Series, records: &[Record], groups: &[InactiveGroup]) -> Result<Vec<Vec<u8>>, ColdError> {
+    let (mut writer, table) = (ChunkWriter::default(), TableId::Keyspace(series.keyspace_index));
+    for record in records {
+        let mut put_piece = |payload: &[u8]| {
+            record
+                .group_indexes
+                .iter()
+                .for_each(|&index| writer.put_prefix_record(TableId::Group(index), &record.name, &[]));
+            put_marks(&mut writer, groups, table, &record.name);
+            writer.put_record(table, &record.name, payload);
+        };
+        if record.payload.len() <= PIECE_BYTES {
+            put_piece(&record.payload);
+            continue;
+        }
+        let cell = series.decode_cell(record)?;
+        let (close_timestamp, mut pieces) = (cell.get_close_timestamp(), Splitter::new(cell.value));
+        while !pieces.is_finished() {
+            let mut payload = Vec::new();
+            Cell::put_header(close_timestamp, &mut payload);
+            pieces.write_next_piece(&mut payload, PIECE_BYTES);
+            put_piece(&payload);
+        }
+    }
+    writer.complete_chunk();
+    Ok(std::iter::from_fn(|| writer.take_chunk()).collect())
 }
 
 impl SnapshotSink {
@@ -85,7 +118,19 @@ impl SnapshotSink {
             inactive_groups,
             payload: Vec::new(),
             releaser: Releaser::default(),
+            cold_chunks: ColdScan::default(),
         }
+    }
+
+    /// Adds the cold records whose stamp is at least `since`, except to a stamped snapshot, which has a `ColdManifest`.
+    pub fn add_cold_files(&mut self, keyspaces: &Keyspaces, since: u64) {
+        let is_included = |keyspace: &&Keyspace| self.stamp_epochs.is_none() && self.includes_keyspace(keyspace);
+        let series = keyspaces.iter_with_cold_files().filter(is_included).map(Series::new);
+        let (selection, groups) = (self.selection.clone(), self.inactive_groups.clone());
+        self.cold_chunks = ColdScan::new(series, since, move |series, mut records| {
+            records.retain(|record| selection.as_ref().is_none_or(|selection| selection.includes_name(&record.name)));
+            encode_records(series, &records, &groups)
+        });
     }
 
     /// With `is_finished`, also returns the last, incomplete chunk.
@@ -155,6 +200,22 @@ impl Sink for SnapshotSink {
             cell.value.encode(output);
         });
         CELL_COST + (name.len() + payload_size) / 4
+    }
+
+    /// A stamped snapshot has a record even for an empty cell, so that its key is loaded and fires its events.
+    fn put_cold_cell(&mut self, keyspace: &Keyspace, name: &[u8], cell: &Cell, residency: Residency) -> usize {
+        let (table, is_stamped) = (keyspace.get_table_id(), self.stamp_epochs.is_some());
+        let is_empty = match residency {
+            Residency::Stub(summary) => {
+                if is_stamped {
+                    put_marks(&mut self.writer, &self.inactive_groups, table, name);
+                    self.writer.put_record_with(table, name, |output| encode_stub(cell, summary, output));
+                }
+                cell.value.is_bottom()
+            }
+            _ => cell.is_bottom() && !is_stamped,
+        };
+        CELL_COST + if is_empty { 0 } else { self.put_cell(keyspace, name, cell) }
     }
 
     fn put_acknowledgement(&mut self, group_index: u32, name: &[u8]) -> usize {

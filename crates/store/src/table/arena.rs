@@ -117,6 +117,13 @@ impl Arena {
         parse_entry(&self.blocks[block_index].bytes[offset..])
     }
 
+    /// Returns the capacity of the entry's class.
+    pub fn get_capacity(&self, id: EntryId) -> usize {
+        let (block_index, offset) = split_id(id);
+        let header = self.blocks[block_index].bytes[offset..].first_chunk().expect("an entry starts with a header");
+        CLASS_CAPACITIES[usize::from(parse_header(header).1 >> NAME_LENGTH_BITS)].into()
+    }
+
     /// Returns an address in each cache line of an entry whose name has `name_length` bytes and whose value is short.
     #[inline(always)]
     pub fn get_entry_addresses(&self, id: EntryId, name_length: usize) -> [*const u8; 2] {

@@ -1,7 +1,7 @@
 //! A hash index from 32-bit tags to arena entries that grows one small segment at a time (extendible hashing).
 //!
 //! The high bits of a tag select a segment through the directory, and the low bits a bucket in that segment. A full
-//! bucket overflows into the next one. Slots keep the whole tag, so growth never reads the arena. Nothing is deleted.
+//! bucket overflows into the next one. Slots keep the whole tag, so growth never reads the arena.
 
 use std::hint::select_unpredictable;
 use std::num::NonZeroU32;
@@ -190,6 +190,36 @@ impl Index {
         let bucket = self.get_bucket_mut(number);
         let slot = bucket.match_tag(0).trailing_zeros() as usize % BUCKET_SLOTS;
         (bucket.tags[slot], bucket.entries[slot]) = (tag.get(), entry);
+    }
+
+    /// A search ends at the first bucket that is not full, so a slot that has overflowed past the vacancy moves into it.
+    pub fn remove_entry(&mut self, tag: Tag, entry: EntryId) {
+        let (mut number, mut slot, _) = self.find_slot(tag, |other| other == entry).expect("entry is indexed");
+        self.segments[number / SEGMENT_BUCKETS].entry_count -= 1;
+        while let Some((source_number, source_slot)) = self.find_overflowed_slot(number) {
+            let (source, bucket) = (*self.get_bucket(source_number), self.get_bucket_mut(number));
+            (bucket.tags[slot], bucket.entries[slot]) = (source.tags[source_slot], source.entries[source_slot]);
+            (number, slot) = (source_number, source_slot);
+        }
+        let bucket = self.get_bucket_mut(number);
+        bucket.tags.copy_within(slot + 1.., slot);
+        bucket.entries.copy_within(slot + 1.., slot);
+        bucket.tags[BUCKET_SLOTS - 1] = 0;
+    }
+
+    /// Returns the bucket number and the index of a slot whose search passes the bucket `passed_number`.
+    fn find_overflowed_slot(&self, passed_number: usize) -> Option<(usize, usize)> {
+        let mut number = passed_number;
+        while self.get_bucket(number).is_full() {
+            number = self.get_next_bucket(number);
+            let get_distance = |start: usize| number.wrapping_sub(start) & self.bucket_mask;
+            let has_passed =
+                |&tag: &u32| tag != 0 && get_distance(self.get_home_bucket(tag)) >= get_distance(passed_number);
+            if let Some(slot) = self.get_bucket(number).tags.iter().position(has_passed) {
+                return Some((number, slot));
+            }
+        }
+        None
     }
 
     fn get_segment_mut(&mut self, segment_index: usize) -> &mut [Bucket] {

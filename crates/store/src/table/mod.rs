@@ -23,8 +23,12 @@ pub use slab::Slab;
 use crate::Epoch;
 use crate::short_slice::is_same_slice;
 
-/// The position of an entry. Scans visit entries in this order. It changes only when a value outgrows its capacity.
+/// The position of an entry. Scans visit entries in this order. It changes when a value outgrows its capacity, and
+/// in `rebuild`. That of a removed entry is reused.
 pub type EntryId = u32;
+
+/// Rebuilding a table of this many keys takes about 2 milliseconds.
+const MAX_REBUILT_KEY_COUNT: u64 = 32 << 10;
 
 /// A name with its seeded hash.
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,6 +54,8 @@ pub struct KeyTable {
     index: Index,
     arena: Arena,
     key_count: u64,
+    /// The greatest value that `key_count` has had, which determines the size of the table.
+    peak_key_count: u64,
 }
 
 impl KeyTable {
@@ -100,6 +106,7 @@ impl KeyTable {
         let (id, value) = self.arena.allocate_entry(key.name, capacity, epoch);
         self.index.insert_entry(key.get_tag(), id);
         self.key_count += 1;
+        self.peak_key_count = self.peak_key_count.max(self.key_count);
         (id, value)
     }
 
@@ -118,6 +125,33 @@ impl KeyTable {
         self.index.replace_entry(key.get_tag(), id, new_id);
         self.arena.free_entry(id);
         new_id
+    }
+
+    /// Removes the entry `id` of `key`. Later entries of the same size reuse its memory.
+    pub fn remove_entry(&mut self, key: HashedName<'_>, id: EntryId) {
+        self.index.remove_entry(key.get_tag(), id);
+        self.arena.free_entry(id);
+        self.key_count -= 1;
+    }
+
+    /// Whether `rebuild` is quick, and frees most of the table.
+    pub fn is_sparse(&self) -> bool {
+        self.key_count <= MAX_REBUILT_KEY_COUNT && 4 * self.key_count < self.peak_key_count
+    }
+
+    /// Moves the entries to a new table, in their order, and returns the old one. `adapt_value` gets the old ID, the new
+    /// ID and the value of each.
+    pub fn rebuild(&mut self, hash_seed: u64, mut adapt_value: impl FnMut(EntryId, EntryId, &mut [u8])) -> KeyTable {
+        let (old, mut budget) = (std::mem::take(self), usize::MAX);
+        old.visit_entries(&mut 0, 0..Epoch::MAX, &mut budget, |id, Entry { epoch, name, value }| {
+            // Without its padding, the value gets an entry of the same size.
+            let value = &value[..old.arena.get_capacity(id)];
+            let (new_id, new_value) = self.insert_entry(HashedName::new(name, hash_seed), value.len(), epoch);
+            new_value[..value.len()].copy_from_slice(value);
+            adapt_value(id, new_id, new_value);
+            0
+        });
+        old
     }
 
     /// See [`Arena::visit_entries`].

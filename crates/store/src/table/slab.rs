@@ -24,6 +24,11 @@ impl<T> Slab<T> {
         self.chunks.last().map_or(0, |chunk| (self.chunks.len() - 1) * Self::CHUNK_LENGTH + chunk.len())
     }
 
+    #[inline(always)]
+    pub fn get(&self, index: u32) -> Option<&T> {
+        self.chunks.get(index as usize / Self::CHUNK_LENGTH)?.get(index as usize % Self::CHUNK_LENGTH)
+    }
+
     /// Appends `element` and returns its index.
     #[inline]
     pub fn push(&mut self, element: T) -> u32 {

@@ -1,7 +1,10 @@
 //! Random schedules of writes, deliveries, snapshots and finality, checked against the reference model.
 
+use std::sync::Arc;
+
 use latchdb_command::{Operation, RegionId, RegionSet};
-use latchdb_store::{Epoch, Exception, ScanId};
+use latchdb_storage::MemoryFileSystem;
+use latchdb_store::{Epoch, Exception, ScanId, Store};
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
@@ -66,23 +69,37 @@ enum Action {
         lag: u64,
     },
     Check,
+    /// Lets the node evict everything, or stops that.
+    SetEviction(bool),
+    ExecuteColdJob(Index),
+    FinishEviction,
+    /// Compares the digest without finishing any deferred work.
+    CheckDigest,
+    /// Replaces the node's store by one that is loaded from its checkpoint.
+    Restart,
 }
 
 fn generate_action() -> impl Strategy<Value = (usize, Action)> {
     let action = prop_oneof![
-        10 => prop::collection::vec(generate_update(), 1..8).prop_map(Action::Write),
-        6 => any::<Index>().prop_map(Action::Deliver),
-        2 => Just(Action::BeginScans),
-        1 => Just(Action::FinishScans),
-        3 => (0..REGION_COUNT).prop_map(|source| Action::Transfer { source }),
-        1 => (0..10u64).prop_map(|lag| Action::Finalize { lag }),
-        1 => Just(Action::Check),
-    ];
+            10 => prop::collection::vec(generate_update(), 1..8).prop_map(Action::Write),
+            6 => any::<Index>().prop_map(Action::Deliver),
+            2 => Just(Action::BeginScans),
+            1 => Just(Action::FinishScans),
+            3 => (0..REGION_COUNT).prop_map(|source| Action::Transfer { source }),
+            1 => (0..10u64).prop_map(|lag| Action::Finalize { lag }),
+            1 => Just(Action::Check),
+    2 => prop::bool::weighted(0.8).prop_map(Action::SetEviction),
+    6 => any::<Index>().prop_map(Action::ExecuteColdJob),
+    4 => Just(Action::FinishEviction),
+    2 => Just(Action::CheckDigest),
+    1 => Just(Action::Restart),
+        ];
     (0..REGION_COUNT, action)
 }
 
 struct Node {
     replica: Replica,
+    disk: Arc<MemoryFileSystem>,
     is_applied: Vec<bool>,
     watermark: u64,
     last_sequence: u64,
@@ -102,6 +119,7 @@ impl Cluster {
     fn new() -> Cluster {
         let create_node = |region| Node {
             replica: Replica::new(region as u8),
+            disk: Arc::new(MemoryFileSystem::new(0)),
             is_applied: Vec::new(),
             watermark: 0,
             last_sequence: 0,
@@ -205,9 +223,23 @@ impl Cluster {
         let (model, digest) =
             (self.build_model(&node.is_applied, node.watermark), self.replay_digest(&node.is_applied));
         let replica = &mut self.nodes[index].replica;
-        replica.finish_maintenance();
+        replica.finish_eviction();
         model.check_replica(replica, &NAMES);
         assert_eq!(replica.compute_digest(), digest);
+    }
+
+    fn restart_node(&mut self, index: usize) {
+        self.finish_scans(index);
+        let mut epochs = Vec::from_iter(self.nodes.iter().map(|node| node.transfer_epochs[index]));
+        epochs.sort_unstable();
+        for Node { transfer_epochs, .. } in &mut self.nodes {
+            transfer_epochs[index] = Store::get_restored_epoch(epochs.binary_search(&transfer_epochs[index]).unwrap());
+        }
+        let node = &mut self.nodes[index];
+        let checkpoint = node.replica.take_checkpoint(epochs);
+        node.replica = Replica::new(index as u8);
+        node.replica.load_checkpoint(&node.disk, &checkpoint).unwrap();
+        node.replica.advance_finality(node.watermark, &[node.watermark; REGION_COUNT]);
     }
 
     fn run_action(&mut self, index: usize, action: Action) {
@@ -223,13 +255,24 @@ impl Cluster {
             Action::Transfer { source } => self.transfer_state(index, source),
             Action::Finalize { lag } => self.finalize_keys(index, lag),
             Action::Check => self.check_node(index),
+            Action::SetEviction(is_enabled) => {
+                let Node { replica, disk, .. } = &mut self.nodes[index];
+                replica.enable_eviction(disk.clone(), if is_enabled { 0 } else { u64::MAX }, 0);
+            }
+            Action::ExecuteColdJob(choice) => self.nodes[index].replica.execute_one_cold_job(choice),
+            Action::FinishEviction => self.nodes[index].replica.finish_eviction(),
+            Action::CheckDigest => {
+                let expected = self.replay_digest(&self.nodes[index].is_applied);
+                assert_eq!(self.nodes[index].replica.compute_digest(), expected);
+            }
+            Action::Restart => self.restart_node(index),
         }
     }
 }
 
 proptest! {
     #[test]
-    fn every_route_gives_the_state_of_the_applied_batches(actions in prop::collection::vec(generate_action(), 1..120)) {
+    fn every_route_gives_the_state_of_the_applied_batches(actions in prop::collection::vec(generate_action(), 1..400)) {
         let mut cluster = Cluster::new();
         actions.into_iter().for_each(|(index, action)| cluster.run_action(index, action));
         for index in 0..REGION_COUNT {

@@ -8,8 +8,8 @@ use latchdb_command::{
 };
 use latchdb_schema::SchemaChange;
 use latchdb_store::{
-    Epoch, Exception, MemoryPressure, OriginContext, PayloadBuilder, ScanId, SnapshotStep, Store, UpdateBatch, WatchId,
-    WriterOwner,
+    ColdJob, Epoch, Exception, MemoryPressure, OriginContext, PayloadBuilder, ScanId, SnapshotStep, Store, UpdateBatch,
+    WatchId, WriterOwner,
 };
 
 pub const REGION_NAMES: [&str; 3] = ["eu", "us", "ap"];
@@ -110,6 +110,8 @@ pub enum Outcome {
 pub struct Replica {
     store: Store,
     pub context: OriginContext<'static>,
+    /// The jobs that were taken from the store and not executed yet.
+    pub cold_jobs: Vec<ColdJob>,
 }
 
 impl Deref for Replica {
@@ -140,7 +142,7 @@ impl Replica {
             is_baseline: false,
             is_state_durable: true,
         };
-        let mut replica = Replica { store: Store::new(ClusterId(11), 22), context };
+        let mut replica = Replica { store: Store::new(ClusterId(11), 22), context, cold_jobs: Vec::new() };
         REGION_NAMES.iter().for_each(|name| replica.add_region(name));
         replica.extend_schema(SCHEMA, None);
         replica.set_own_region(RegionId(region));
@@ -168,6 +170,9 @@ impl Replica {
         }
         let (mut builder, mut exceptions) = (PayloadBuilder::default(), Vec::new());
         let is_dependent = self.store.prepare_updates(&packer.finish(), &self.context, &mut builder, &mut exceptions);
+        if self.finish_loads() {
+            return self.prepare_batch(updates, timestamp);
+        }
         assert_eq!(is_dependent, builder.get_size() > 0);
         (Batch { region: self.context.region, timestamp, payload: builder.finish() }, exceptions)
     }
@@ -225,6 +230,9 @@ impl Replica {
         let (mut packer, mut results, mut watches) = (QueryPacker::default(), Vec::new(), Vec::new());
         packer.push(query).unwrap();
         self.store.evaluate_queries(&packer.finish(), self.context.is_privileged, &mut results, Some(&mut watches));
+        if self.finish_loads() {
+            return self.watch_query(query);
+        }
         watches.iter().for_each(|&watch| self.add_watch(watch));
         (results.remove(0).map_err(|error| error.code), watches)
     }
@@ -275,7 +283,7 @@ impl Replica {
     pub fn step_snapshot(&mut self, scan: ScanId, chunks: &mut Vec<Vec<u8>>) -> bool {
         match self.poll_snapshot(scan) {
             SnapshotStep::Chunk(chunk) => chunks.push(chunk),
-            SnapshotStep::InProgress => {}
+            SnapshotStep::InProgress => self.execute_cold_jobs(),
             SnapshotStep::Finished => return true,
         }
         false
@@ -300,7 +308,12 @@ impl Replica {
     }
 
     pub fn finish_digest(&mut self, scan: ScanId) -> u128 {
-        std::iter::repeat_with(|| self.poll_digest(scan)).flatten().next().unwrap()
+        loop {
+            match self.poll_digest(scan) {
+                Some(digest) => return digest,
+                None => self.execute_cold_jobs(),
+            }
+        }
     }
 
     pub fn compute_digest(&mut self) -> u128 {

@@ -1,5 +1,7 @@
 //! Tests of the store through its public interface.
 
+mod cold;
+mod cold_harness;
 mod convergence;
 mod corruption;
 mod feeds;

@@ -1,0 +1,310 @@
+//! Frees memory in batches: it selects keys, waits until a file has them, and then releases them.
+//!
+//! A cursor rotates through the keyspaces while the store is over its threshold. A closed key leaves with its entry once
+//! no group needs its events, and until then keeps a stub. An open tally always keeps a stub.
+
+use std::sync::Arc;
+
+use latchdb_command::Timestamp;
+use latchdb_lattice::LatticeType;
+use latchdb_schema::{Trigger, TriggerCondition};
+use latchdb_storage::ColdError;
+
+use super::flush::{Flush, FlushResult, FlushedKey, Victim, are_events_acknowledged};
+use super::{ColdLane, Series, Task};
+use crate::keyspace::{CATALOG_INDEX, Keyspace, Residency, Summary, get_cell_index, is_firing_when_final};
+use crate::scan::KeyHasher;
+use crate::table::{Entry, EntryId};
+use crate::{Epoch, STEP_BUDGET, Store};
+
+/// A batch frees this fraction of the threshold, or has `MAX_BATCH_KEY_COUNT` keys.
+const BATCH_DIVISOR: u64 = 32;
+const MAX_BATCH_KEY_COUNT: usize = 64 << 10;
+/// Unless eviction is urgent, a key stays for between one and two of these periods after its last change or load.
+const IDLE_PERIOD: Timestamp = 1_000_000;
+/// Unless eviction is urgent, a tally with less stays, because each eviction rewrites all its events.
+const MIN_TALLY_BYTES: usize = 64;
+/// About the memory of an entry with its cell.
+const ENTRY_BYTES: usize = 80;
+/// The costs of examining, selecting and releasing a key, in units of `STEP_BUDGET`.
+const EXAMINATION_COST: usize = 3;
+const SELECTION_COST: usize = 150;
+const RELEASE_COST: usize = 250;
+const STEP_COST: usize = STEP_BUDGET / 3;
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Idle,
+    Selecting {
+        victims: Vec<Victim>,
+        freed_bytes: usize,
+    },
+    Writing(Task<FlushResult>),
+    Releasing(Vec<FlushedKey>),
+}
+
+#[derive(Default)]
+pub struct Eviction {
+    phase: Phase,
+    keyspace_index: usize,
+    /// `None` at the end of the keyspace.
+    cursor: Option<EntryId>,
+    /// The number of groups for which `FlushedKey::is_settled` holds.
+    group_count: usize,
+    /// What the current rotation has freed.
+    rotation_bytes: u64,
+    /// After a failure, or a rotation that freed less than a batch, eviction waits for this time or this much memory.
+    resume_at: (Timestamp, u64),
+    /// The epochs that began with the previous and the current idle period, and the end of the latter.
+    period_epochs: [Epoch; 2],
+    period_end: Timestamp,
+    /// Why the last batch could not be written.
+    write_error: Option<std::io::Error>,
+}
+
+fn can_evict_from(keyspace: &Keyspace) -> bool {
+    let is_tally = matches!(keyspace.get_type(), LatticeType::Tally { .. });
+    (keyspace.definition.is_sealable || is_tally) && keyspace.index != CATALOG_INDEX && !keyspace.is_retired()
+}
+
+impl Store {
+    pub fn get_eviction_error(&self) -> Option<&std::io::Error> {
+        self.cold.eviction.write_error.as_ref().filter(|_| self.cold.is_over_threshold())
+    }
+
+    pub(super) fn get_batch_bytes(&self) -> u64 {
+        self.cold.threshold_bytes / BATCH_DIVISOR + 1
+    }
+
+    /// Whether memory is about to be freed.
+    pub(super) fn is_evicting(&self) -> bool {
+        match self.cold.eviction.phase {
+            _ if self.cold.eviction.write_error.is_some() => false,
+            Phase::Idle => self.is_eviction_due(),
+            Phase::Selecting { .. } | Phase::Writing(_) => true,
+            Phase::Releasing(_) => !self.is_release_blocked(),
+        }
+    }
+
+    fn is_eviction_due(&self) -> bool {
+        let (time, memory_bytes) = self.cold.eviction.resume_at;
+        self.cold.is_over_threshold() && (self.wall_clock >= time || self.cold.memory_bytes >= memory_bytes)
+    }
+
+    /// A scan reads the files that existed at its start, so it would miss a key that left memory during its walk.
+    fn is_release_blocked(&self) -> bool {
+        self.observers.scans.is_walking()
+    }
+
+    fn pause_eviction(&mut self) {
+        // A rotation takes about 10 nanoseconds for each key, so this limits futile ones to 1% of the time.
+        let time = self.wall_clock.saturating_add(IDLE_PERIOD + self.get_key_count());
+        self.cold.eviction.resume_at = (time, self.cold.memory_bytes + self.get_batch_bytes());
+    }
+
+    pub(super) fn advance_eviction(&mut self) -> Option<usize> {
+        if self.cold.disk.is_some() && self.wall_clock >= self.cold.eviction.period_end {
+            let (epoch, eviction) = (self.advance_epoch(), &mut self.cold.eviction);
+            eviction.period_epochs = [eviction.period_epochs[1], epoch];
+            eviction.period_end = self.wall_clock.saturating_add(IDLE_PERIOD);
+        }
+        let is_ready = match &self.cold.eviction.phase {
+            Phase::Idle => self.is_eviction_due(),
+            Phase::Selecting { .. } => true,
+            Phase::Writing(task) => task.is_finished(),
+            Phase::Releasing(_) => !self.is_release_blocked(),
+        };
+        self.cold.eviction.phase = match is_ready.then(|| std::mem::take(&mut self.cold.eviction.phase))? {
+            Phase::Idle => self.begin_batch(),
+            Phase::Writing(task) => self.finish_flush(task.take_result()?),
+            _ if self.keyspaces[self.cold.eviction.keyspace_index].is_retired() => {
+                self.cold.eviction.cursor = None;
+                Phase::Idle
+            }
+            Phase::Selecting { victims, freed_bytes } => self.select_victims(victims, freed_bytes),
+            Phase::Releasing(keys) => self.release_keys(keys),
+        };
+        Some(STEP_COST)
+    }
+
+    fn begin_batch(&mut self) -> Phase {
+        if self.cold.eviction.cursor.is_none() {
+            self.rebuild_sparse_tables(self.cold.eviction.keyspace_index);
+            let eviction = &mut self.cold.eviction;
+            let indexes = self
+                .keyspaces
+                .iter_resident()
+                .filter(|keyspace| can_evict_from(keyspace))
+                .map(|keyspace| keyspace.index as usize);
+            let Some(next_index) = indexes.filter(|&index| index > eviction.keyspace_index).min() else {
+                eviction.keyspace_index = CATALOG_INDEX as usize;
+                if std::mem::take(&mut eviction.rotation_bytes) < self.get_batch_bytes() {
+                    self.pause_eviction();
+                }
+                return Phase::Idle;
+            };
+            (eviction.keyspace_index, eviction.cursor) = (next_index, Some(0));
+        }
+        Phase::Selecting { victims: Vec::new(), freed_bytes: 0 }
+    }
+
+    /// Returns a copy of `entry` if it should be evicted, with the memory that this frees.
+    fn examine_entry(&self, keyspace: &Keyspace, entry: Entry<'_>) -> Option<(Victim, usize)> {
+        let (cell, residency) = (&keyspace.cells[get_cell_index(entry)], keyspace.get_residency(entry));
+        let (mut freed_bytes, is_closed) = (cell.value.get_heap_size(), cell.get_close_timestamp().is_some());
+        let is_eligible = match keyspace.get_type() {
+            _ if residency == Residency::Unknown => false,
+            // An increment is not a join, so it needs the whole value.
+            lattice_type if is_closed => cell.is_final(keyspace.watermark) || !lattice_type.has_counter(),
+            // As a stub, a key costs no read in a digest or at a start.
+            LatticeType::Tally { .. } => {
+                residency == Residency::Stored || freed_bytes >= if self.cold.is_urgent() { 1 } else { MIN_TALLY_BYTES }
+            }
+            _ => false,
+        };
+        let (key, feeds) = (is_eligible.then(|| self.keyspaces.hash_name(entry.name))?, &self.observers.feeds);
+        let (mut group_indexes, mut epoch) = (Vec::new(), entry.epoch);
+        if is_closed {
+            for (group_index, acknowledged_epoch) in keyspace.iter_acknowledgements(key, feeds) {
+                group_indexes.push(group_index);
+                epoch = epoch.max(acknowledged_epoch);
+            }
+            group_indexes.sort_unstable();
+            let is_fired = |trigger: &Trigger| match residency {
+                Residency::Stub(_) if trigger.condition.as_threshold().is_some() => feeds.has_event(trigger.index, key),
+                Residency::Stub(summary) => {
+                    summary == Summary::Closed { has_conflict: trigger.condition == TriggerCondition::Conflict }
+                }
+                _ => is_firing_when_final(keyspace.get_type(), trigger, cell),
+            };
+            if are_events_acknowledged(&keyspace.triggers, &group_indexes, is_fired)
+                && !self.is_key_marked(keyspace, entry.name)
+            {
+                freed_bytes += ENTRY_BYTES + entry.name.len();
+            } else if freed_bytes == 0 {
+                return None;
+            }
+        }
+        let (name, stamp) = (entry.name.to_vec(), self.cold.stamps.convert_epoch(epoch));
+        Some((Victim { hash: key.hash, name, stamp, cell: cell.clone(), group_indexes }, freed_bytes))
+    }
+
+    /// A checkpoint has the marks of only those keys that have an entry.
+    fn is_key_marked(&self, keyspace: &Keyspace, name: &[u8]) -> bool {
+        self.inactive_groups
+            .iter()
+            .any(|group| group.keyspace_index == keyspace.index && group.marked_keys.contains(name))
+    }
+
+    fn select_victims(&mut self, mut victims: Vec<Victim>, mut freed_bytes: usize) -> Phase {
+        let Eviction { keyspace_index, cursor, period_epochs: [idle_epoch, _], .. } = self.cold.eviction;
+        let (keyspace, batch_bytes) = (&self.keyspaces[keyspace_index], self.get_batch_bytes() as usize);
+        let epochs = 0..if self.cold.is_urgent() { Epoch::MAX } else { idle_epoch };
+        let (mut cursor, mut budget, mut cell_indexes) = (cursor.unwrap_or(0), STEP_COST, Vec::new());
+        let is_at_end = keyspace.table.visit_entries(&mut cursor, epochs, &mut budget, |_, entry| {
+            let Some((victim, size)) = self.examine_entry(keyspace, entry) else { return EXAMINATION_COST };
+            victims.push(victim);
+            cell_indexes.push(get_cell_index(entry));
+            freed_bytes += size;
+            SELECTION_COST + size / 16
+        });
+        let keyspace = &mut self.keyspaces[keyspace_index];
+        for cell_index in cell_indexes {
+            keyspace.cold.selected.insert(cell_index, Default::default());
+            if keyspace.cold.get_residency(cell_index) == Residency::Unstored {
+                keyspace.cold.set_residency(cell_index, Residency::Stored);
+            }
+        }
+        self.cold.eviction.cursor = (!is_at_end).then_some(cursor);
+        if !is_at_end && freed_bytes < batch_bytes && victims.len() < MAX_BATCH_KEY_COUNT {
+            return Phase::Selecting { victims, freed_bytes };
+        }
+        if victims.is_empty() { Phase::Idle } else { self.begin_flush(victims) }
+    }
+
+    fn begin_flush(&mut self, victims: Vec<Victim>) -> Phase {
+        let keyspace = &self.keyspaces[self.cold.eviction.keyspace_index];
+        self.cold.eviction.group_count = keyspace.count_groups();
+        let flush = Flush {
+            disk: self.cold.disk.clone().expect("only a store with a disk is over its threshold"),
+            file_number: self.cold.files.allocate_number(),
+            series: Series::new(keyspace),
+            triggers: keyspace.triggers.clone(),
+            hasher: KeyHasher::new(&self.schema, keyspace),
+        };
+        Phase::Writing(self.cold.jobs.spawn_job(ColdLane::Background, move || flush.write_file(victims)))
+    }
+
+    fn finish_flush(&mut self, result: Result<FlushResult, ColdError>) -> Phase {
+        let FlushResult { file, keys, new_key_count, digest_increase } = match result {
+            Ok(result) => {
+                self.cold.eviction.write_error = None;
+                result
+            }
+            Err(error) => {
+                self.cold.eviction.write_error = Some(match error {
+                    ColdError::Io(error) => error,
+                    damage => std::io::Error::other(damage),
+                });
+                FlushResult::default()
+            }
+        };
+        if keys.is_empty() {
+            self.pause_eviction();
+        }
+        if let Some(file) = file.map(Arc::new) {
+            self.cold.counters.flushed_bytes += file.get_size();
+            let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];
+            if keyspace.is_retired() {
+                self.cold.files.add_obsolete_files([file]);
+            } else {
+                if !keyspace.cold.has_files() {
+                    keyspace.cold.totals.swept_group_count = self.cold.eviction.group_count;
+                }
+                keyspace.cold.files.push(file);
+                keyspace.cold.overlap_count += new_key_count;
+                keyspace.cold.totals.add_flush(new_key_count, digest_increase);
+                self.plan_merge(self.cold.eviction.keyspace_index);
+            }
+        }
+        Phase::Releasing(keys)
+    }
+
+    fn release_keys(&mut self, mut keys: Vec<FlushedKey>) -> Phase {
+        keys.drain(keys.len().saturating_sub(STEP_COST / RELEASE_COST)..).for_each(|key| self.release_key(key));
+        if !keys.is_empty() {
+            return Phase::Releasing(keys);
+        }
+        self.keyspaces[self.cold.eviction.keyspace_index].cold.selected.clear();
+        self.measure_memory();
+        Phase::Idle
+    }
+
+    /// A key that was loaded or closed since its selection, or a closed one that has changed, is no longer selected.
+    fn release_key(&mut self, FlushedKey { name, summary, group_indexes, is_settled }: FlushedKey) {
+        let (key, keyspace) = (self.keyspaces.hash_name(&name), &self.keyspaces[self.cold.eviction.keyspace_index]);
+        let Some((id, cell_index)) = keyspace.table.find_entry(key).map(|(id, entry)| (id, get_cell_index(entry)))
+        else {
+            return;
+        };
+        let is_stored = |(group_index, _)| group_indexes.binary_search(&group_index).is_ok();
+        let is_removable = is_settled
+            && keyspace.count_groups() == self.cold.eviction.group_count
+            && keyspace.iter_acknowledgements(key, &self.observers.feeds).all(is_stored)
+            && !self.is_key_marked(keyspace, &name);
+        let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];
+        let Some(later_events) = keyspace.cold.selected.remove(&cell_index) else { return };
+        let value = &keyspace.cells[cell_index].value;
+        let evicted = match summary {
+            _ if is_removable => keyspace.evict_key(key, id, &mut self.observers),
+            // A tally at its cap takes no memory, and absorbs further events.
+            Summary::Tally { .. } if value.get_number(keyspace.get_type()) == Some(keyspace.get_tally_cap()) => {
+                keyspace.evict_value(cell_index, value.clone(), summary)
+            }
+            _ => keyspace.evict_value(cell_index, later_events.value, summary),
+        };
+        self.cold.eviction.rotation_bytes += (evicted.get_heap_size() + usize::from(is_removable) * ENTRY_BYTES) as u64;
+        self.maintenance.release_value(evicted);
+    }
+}

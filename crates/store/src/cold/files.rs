@@ -1,0 +1,196 @@
+//! Merges cold files, reads them for damage, and deletes those that nothing refers to.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use latchdb_command::Timestamp;
+use latchdb_storage::{ColdError, ColdFile, ColdMerger};
+
+use super::{ColdDisk, ColdLane, Task};
+use crate::Store;
+
+/// A merge has at least this many files, and this many times the size of its oldest. So the file count, and the number
+/// of times that a record is rewritten, grow with the logarithm of the data.
+const MERGE_FACTOR: usize = 4;
+const MERGE_STEP_BYTES: usize = 4 << 20;
+/// In each interval, this many blocks are verified: about 90 GB a day.
+const SCRUB_INTERVAL: Timestamp = 1_000_000;
+const SCRUB_BLOCK_COUNT: usize = 128;
+
+enum MergeStep {
+    Unfinished(Box<ColdMerger>),
+    Finished(ColdFile),
+}
+
+fn advance_merge(mut merger: Box<ColdMerger>) -> Result<MergeStep, ColdError> {
+    Ok(if merger.copy_records(MERGE_STEP_BYTES)? {
+        MergeStep::Finished(merger.finish()?)
+    } else {
+        MergeStep::Unfinished(merger)
+    })
+}
+
+struct Merge {
+    keyspace_index: usize,
+    /// Adjacent files of that keyspace.
+    inputs: Vec<Arc<ColdFile>>,
+    task: Task<MergeStep>,
+}
+
+impl Merge {
+    fn find_input_range(&self, files: &[Arc<ColdFile>]) -> Option<std::ops::Range<usize>> {
+        let start = files.iter().position(|file| Arc::ptr_eq(file, &self.inputs[0]))?;
+        Some(start..start + self.inputs.len())
+    }
+}
+
+#[derive(Default)]
+struct Scrub {
+    /// The file number and the block index to verify next.
+    position: (u64, usize),
+    next_step_at: Timestamp,
+    /// Returns the free space of the disk.
+    task: Option<Task<u64>>,
+}
+
+#[derive(Default)]
+pub struct FileUpkeep {
+    pub next_number: u64,
+    /// The files that the checkpoint on disk may name.
+    pub checkpointed_numbers: BTreeSet<u64>,
+    obsolete_files: Vec<Arc<ColdFile>>,
+    merges: Vec<Merge>,
+    scrub: Scrub,
+    available_bytes: Option<u64>,
+}
+
+impl FileUpkeep {
+    pub fn allocate_number(&mut self) -> u64 {
+        self.next_number += 1;
+        self.next_number - 1
+    }
+
+    pub fn add_obsolete_files(&mut self, files: impl IntoIterator<Item = Arc<ColdFile>>) {
+        self.obsolete_files.extend(files);
+    }
+}
+
+impl ColdDisk {
+    /// Fails unless a file of `size` bytes leaves the reserve free.
+    pub fn check_space(&self, size: u64) -> io::Result<()> {
+        if self.file_system.get_available_bytes()?.saturating_sub(size) < self.reserve_bytes {
+            let message = format!(
+                "the disk has less than the {} free bytes that the log and the checkpoint need",
+                self.reserve_bytes
+            );
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        Ok(())
+    }
+}
+
+fn sum_sizes(files: &[Arc<ColdFile>]) -> u64 {
+    files.iter().map(|file| file.get_size()).sum()
+}
+
+impl Store {
+    /// Returns the free space of the disk, once the store has tried to evict.
+    pub fn get_available_disk_bytes(&self) -> Option<u64> {
+        self.cold.files.available_bytes
+    }
+
+    /// Whether a new checkpoint would allow a cold file to be deleted.
+    pub fn has_obsolete_cold_files(&self) -> bool {
+        let files = &self.cold.files;
+        files.obsolete_files.iter().any(|file| files.checkpointed_numbers.contains(&file.get_id().number))
+    }
+
+    /// Starts a merge of the newest files of the keyspace, if one is due.
+    pub(super) fn plan_merge(&mut self, keyspace_index: usize) {
+        let all_files = &self.keyspaces[keyspace_index].cold.files;
+        let busy_ranges = self.cold.files.merges.iter().filter_map(|merge| merge.find_input_range(all_files));
+        let files = &all_files[busy_ranges.map(|range| range.end).max().unwrap_or(0)..];
+        let Some(disk) = self.cold.disk.clone() else { return };
+        let running_bytes: u64 = self.cold.files.merges.iter().map(|merge| sum_sizes(&merge.inputs)).sum();
+        // Merges may take half of the space, since their inputs stay until the next checkpoint.
+        let max_bytes = self.cold.files.available_bytes.unwrap_or(0).saturating_sub(disk.reserve_bytes) / 2;
+        let is_due = |inputs: &&[Arc<ColdFile>]| {
+            let sizes = MERGE_FACTOR as u64 * inputs[0].get_size()..=max_bytes.saturating_sub(running_bytes);
+            inputs.len() >= MERGE_FACTOR && sizes.contains(&sum_sizes(inputs))
+        };
+        let Some(inputs) = (0..files.len()).map(|start| &files[start..]).find(is_due) else { return };
+        let (number, job_inputs) = (self.cold.files.allocate_number(), inputs.to_vec());
+        let task = self.cold.jobs.spawn_job(ColdLane::Background, move || {
+            disk.check_space(sum_sizes(&job_inputs))?;
+            advance_merge(Box::new(ColdMerger::create(disk.file_system, number, job_inputs)?))
+        });
+        self.cold.files.merges.push(Merge { keyspace_index, inputs: inputs.to_vec(), task });
+    }
+
+    pub(super) fn maintain_files(&mut self) -> Option<usize> {
+        self.scrub_files();
+        self.delete_obsolete_files();
+        let position = self.cold.files.merges.iter().position(|merge| merge.task.is_finished())?;
+        let mut merge = self.cold.files.merges.remove(position);
+        // The next flush plans a failed merge again.
+        match merge.task.take_result()?.ok()? {
+            MergeStep::Unfinished(merger) => {
+                merge.task = self.cold.jobs.spawn_job(ColdLane::Background, || advance_merge(merger));
+                self.cold.files.merges.push(merge);
+            }
+            MergeStep::Finished(file) => {
+                self.cold.counters.merged_bytes += file.get_size();
+                let (file, files) = (Arc::new(file), &mut self.keyspaces[merge.keyspace_index].cold.files);
+                match merge.find_input_range(files) {
+                    Some(range) => self.cold.files.add_obsolete_files(files.splice(range, [file])),
+                    None => self.cold.files.add_obsolete_files([file]),
+                }
+                self.plan_merge(merge.keyspace_index);
+            }
+        }
+        Some(1)
+    }
+
+    /// The job closes the last handle, which frees the blocks. The next start deletes a file that it fails to delete.
+    fn delete_obsolete_files(&mut self) {
+        let (FileUpkeep { obsolete_files, checkpointed_numbers, .. }, Some(disk)) =
+            (&mut self.cold.files, &self.cold.disk)
+        else {
+            return;
+        };
+        let is_unused = |file: &mut Arc<ColdFile>| {
+            Arc::strong_count(file) == 1 && !checkpointed_numbers.contains(&file.get_id().number)
+        };
+        for file in obsolete_files.extract_if(.., is_unused).filter_map(Arc::into_inner) {
+            let file_system = disk.file_system.clone();
+            self.cold.jobs.spawn_job(ColdLane::Background, move || Ok(file.remove_file(&*file_system)?));
+        }
+    }
+
+    /// Finds damage while other replicas can still repair it, even in blocks that nobody reads.
+    fn scrub_files(&mut self) {
+        let FileUpkeep { scrub, available_bytes, .. } = &mut self.cold.files;
+        if let Some(result) = scrub.task.as_ref().and_then(Task::take_result) {
+            (scrub.task, *available_bytes) = (None, result.ok().or(*available_bytes));
+        }
+        let is_due = scrub.task.is_none() && self.wall_clock >= scrub.next_step_at;
+        let Some(disk) = self.cold.disk.as_ref().filter(|_| is_due).cloned() else { return };
+        let (number, block_index) = scrub.position;
+        let files = self.keyspaces.iter_resident().flat_map(|keyspace| &keyspace.cold.files);
+        let range = files.min_by_key(|file| file.get_id().number.wrapping_sub(number)).map(|file| {
+            let start = if file.get_id().number == number { block_index } else { 0 };
+            let end = file.get_block_count().min(start + SCRUB_BLOCK_COUNT);
+            scrub.position =
+                if end < file.get_block_count() { (file.get_id().number, end) } else { (file.get_id().number + 1, 0) };
+            (file.clone(), start..end)
+        });
+        scrub.next_step_at = self.wall_clock.saturating_add(SCRUB_INTERVAL);
+        scrub.task = Some(self.cold.jobs.spawn_job(ColdLane::Background, move || {
+            if let Some((file, mut block_indexes)) = range {
+                block_indexes.try_for_each(|index| file.read_block(index).map(drop))?;
+            }
+            Ok(disk.file_system.get_available_bytes()?)
+        }));
+    }
+}

@@ -1,0 +1,113 @@
+//! The job that writes selected keys to a new cold file.
+//!
+//! It joins each key with its previous record. That removes the repeated events of a tally, and makes the new record whole.
+
+use latchdb_schema::Trigger;
+use latchdb_storage::{ColdError, ColdFile, ColdLookup, ColdRecord, ColdWriter, MAX_CHUNK_BYTES};
+
+use super::{ColdDisk, Record, Series};
+use crate::cell::Cell;
+use crate::keyspace::{Summary, is_firing_when_final};
+use crate::scan::KeyHasher;
+
+/// What memory has of a selected key.
+pub struct Victim {
+    pub hash: u64,
+    pub name: Vec<u8>,
+    pub stamp: u64,
+    pub cell: Cell,
+    pub group_indexes: Vec<u32>,
+}
+
+/// A key whose newest record contains its `Victim`.
+pub struct FlushedKey {
+    pub name: Vec<u8>,
+    pub summary: Summary,
+    pub group_indexes: Vec<u32>,
+    /// Whether the key is closed, and every event that it has fired or will fire is acknowledged by every group.
+    pub is_settled: bool,
+}
+
+#[derive(Default)]
+pub struct FlushResult {
+    /// `None` if no record has changed.
+    pub file: Option<ColdFile>,
+    pub keys: Vec<FlushedKey>,
+    pub new_key_count: u64,
+    pub digest_increase: u128,
+}
+
+pub struct Flush {
+    pub disk: ColdDisk,
+    pub file_number: u64,
+    pub series: Series,
+    pub triggers: Vec<Trigger>,
+    pub hasher: KeyHasher,
+}
+
+impl Flush {
+    pub fn write_file(self, mut victims: Vec<Victim>) -> Result<FlushResult, ColdError> {
+        let Flush { disk, series, hasher, .. } = &self;
+        victims.sort_unstable_by(|left, right| (left.hash, &left.name).cmp(&(right.hash, &right.name)));
+        let (lattice_type, victim_count) = (&series.definition.lattice_type, victims.len() as u64);
+        let (mut lookup, mut writer, mut result) = (ColdLookup::new(&series.files), None, FlushResult::default());
+        for Victim { hash, name, stamp, mut cell, group_indexes } in victims {
+            let (mut record, mut previous) = (Record { name, stamp, group_indexes, payload: Vec::new() }, None);
+            if let Some((old_record, old_cell)) = series.find_key(&mut lookup, hash, &record.name)? {
+                let old_digest = hasher.hash_record(&old_record, &old_cell);
+                cell.join_cell(old_cell, lattice_type);
+                record.stamp = record.stamp.max(old_record.stamp);
+                record.group_indexes.extend(&old_record.group_indexes);
+                previous = Some((old_record.encode_body(), old_digest));
+            }
+            record.group_indexes.sort_unstable();
+            record.group_indexes.dedup();
+            Cell::put_header(cell.get_close_timestamp(), &mut record.payload);
+            cell.value.encode(&mut record.payload);
+            let body = record.encode_body();
+            if body.len() > MAX_CHUNK_BYTES / 2 {
+                continue;
+            }
+            if previous.as_ref().is_none_or(|(old_body, _)| *old_body != body) {
+                let writer = match &mut writer {
+                    Some(writer) => writer,
+                    None => {
+                        disk.check_space(0)?;
+                        writer.insert(ColdWriter::create(disk.file_system.clone(), self.file_number, victim_count)?)
+                    }
+                };
+                writer.write_record(ColdRecord { hash, name: &record.name, stamp: record.stamp, body: &body })?;
+                result.new_key_count += u64::from(previous.is_none());
+                let increase =
+                    hasher.hash_record(&record, &cell).wrapping_sub(previous.map_or(0, |(_, digest)| digest));
+                result.digest_increase = result.digest_increase.wrapping_add(increase);
+            }
+            result.keys.push(self.summarize_key(record, &cell));
+        }
+        result.file = writer.map(ColdWriter::finish).transpose()?;
+        Ok(result)
+    }
+
+    fn summarize_key(&self, record: Record, cell: &Cell) -> FlushedKey {
+        let (lattice_type, is_closed) = (&self.series.definition.lattice_type, cell.get_close_timestamp().is_some());
+        let summary = match is_closed {
+            true => Summary::Closed { has_conflict: cell.has_conflict() },
+            false => Summary::Tally {
+                total: cell.value.get_number(lattice_type).unwrap_or(0).try_into().unwrap_or(u32::MAX),
+            },
+        };
+        let is_fired = |trigger: &Trigger| is_firing_when_final(lattice_type, trigger, cell);
+        let is_settled = is_closed && are_events_acknowledged(&self.triggers, &record.group_indexes, is_fired);
+        FlushedKey { name: record.name, summary, group_indexes: record.group_indexes, is_settled }
+    }
+}
+
+/// Whether the ascending `group_indexes` include every group of each of `triggers` that `is_fired` selects.
+pub fn are_events_acknowledged(
+    triggers: &[Trigger],
+    group_indexes: &[u32],
+    is_fired: impl Fn(&Trigger) -> bool,
+) -> bool {
+    let mut required = triggers.iter().filter(|trigger| is_fired(trigger)).flat_map(|trigger| &trigger.group_indexes);
+    required.all(|index| group_indexes.binary_search(index).is_ok())
+}

@@ -1,0 +1,83 @@
+//! Disk work that the store hands to other threads. Jobs may run in any order, and at the same time.
+
+use std::cell::RefCell;
+use std::sync::{Arc, Mutex, OnceLock};
+
+use latchdb_storage::ColdError;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColdLane {
+    /// A few reads, which a request may be waiting for.
+    Read,
+    /// Writes and scans.
+    Background,
+}
+
+pub struct ColdJob {
+    pub lane: ColdLane,
+    work: Box<dyn FnOnce() + Send>,
+}
+
+impl ColdJob {
+    pub fn new(lane: ColdLane, work: impl FnOnce() + Send + 'static) -> ColdJob {
+        ColdJob { lane, work: Box::new(work) }
+    }
+
+    /// Blocks on I/O.
+    pub fn execute(self) {
+        (self.work)()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ColdDamage {
+    pub file_name: String,
+    pub description: String,
+}
+
+/// Receives the result of a job.
+pub struct Task<T>(Arc<Mutex<Option<Result<T, ColdError>>>>);
+
+impl<T> Task<T> {
+    pub fn is_finished(&self) -> bool {
+        self.0.lock().unwrap().is_some()
+    }
+
+    pub fn take_result(&self) -> Option<Result<T, ColdError>> {
+        self.0.lock().unwrap().take()
+    }
+}
+
+#[derive(Default)]
+pub struct Jobs {
+    queue: RefCell<Vec<ColdJob>>,
+    damage: Arc<OnceLock<ColdDamage>>,
+}
+
+impl Jobs {
+    pub fn spawn_job<T: Send + 'static>(
+        &self,
+        lane: ColdLane,
+        work: impl FnOnce() -> Result<T, ColdError> + Send + 'static,
+    ) -> Task<T> {
+        let task = Task(Arc::default());
+        let (slot, damage) = (task.0.clone(), self.damage.clone());
+        let job = ColdJob::new(lane, move || {
+            let result = work();
+            if let Err(error @ ColdError::Damaged { file_name, .. }) = &result {
+                damage.get_or_init(|| ColdDamage { file_name: file_name.clone(), description: error.to_string() });
+            }
+            *slot.lock().unwrap() = Some(result);
+        });
+        self.queue.borrow_mut().push(job);
+        task
+    }
+
+    pub fn take_jobs(&self) -> Vec<ColdJob> {
+        self.queue.take()
+    }
+
+    pub fn get_damage(&self) -> Option<&ColdDamage> {
+        self.damage.get()
+    }
+}

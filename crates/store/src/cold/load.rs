@@ -1,0 +1,135 @@
+//! Reads the records of requested keys, and joins them into memory.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use latchdb_storage::ColdLookup;
+
+use super::{ColdLane, Series, Task};
+use crate::Store;
+use crate::cell::Cell;
+
+/// Limits the jobs of each priority. One job reads one key while others are free, so that the reads overlap.
+const MAX_JOB_COUNTS: [usize; 2] = [16, 2];
+const MAX_KEYS_PER_JOB: usize = 128;
+/// The cost of joining one record, in units of `STEP_BUDGET`.
+const JOIN_COST: usize = 200;
+/// The memory of a request with a short name.
+const REQUEST_BYTES: usize = 96;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LoadPriority {
+    /// A client or a trigger waits for the key.
+    Request,
+    Background,
+}
+
+/// The keys of one keyspace that are to be loaded.
+#[derive(Default)]
+pub struct LoadRequests {
+    /// The names that are queued or being read. One whose block is damaged stays here, and is not read again.
+    priorities: BTreeMap<Vec<u8>, LoadPriority>,
+    /// By priority.
+    queues: [VecDeque<Vec<u8>>; 2],
+}
+
+impl LoadRequests {
+    pub fn add_name(&mut self, name: &[u8], priority: LoadPriority) {
+        if self.priorities.get(name).is_none_or(|&old_priority| priority < old_priority) {
+            self.priorities.insert(name.to_vec(), priority);
+            self.queues[priority as usize].push_back(name.to_vec());
+        }
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.priorities.len()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.get_count() * REQUEST_BYTES
+    }
+}
+
+struct Load {
+    keyspace_index: usize,
+    priority: LoadPriority,
+    names: Vec<Vec<u8>>,
+    /// A record is current only while this equals `SeriesTotals::flush_count`.
+    flush_count: u64,
+    task: Task<Vec<LoadedKey>>,
+}
+
+/// The cell and the acknowledging groups of a record, if there is one.
+type LoadedKey = Option<(Cell, Vec<u32>)>;
+
+#[derive(Default)]
+pub struct Loads(Vec<Load>);
+
+impl Loads {
+    pub fn is_busy(&self, priority: LoadPriority) -> bool {
+        self.0.iter().any(|load| load.priority == priority)
+    }
+
+    fn count_free_jobs(&self, priority: LoadPriority) -> usize {
+        MAX_JOB_COUNTS[priority as usize].saturating_sub(self.0.iter().filter(|load| load.priority == priority).count())
+    }
+}
+
+impl Store {
+    pub(super) fn start_loads(&mut self) {
+        let is_memory_short = self.cold.is_urgent() && self.is_evicting();
+        for &priority in &[LoadPriority::Request, LoadPriority::Background][..if is_memory_short { 1 } else { 2 }] {
+            // Each pass gives every keyspace one job, so that none waits for another's queue.
+            let mut has_started_job = true;
+            while std::mem::take(&mut has_started_job)
+                && let job_count @ 1.. = self.cold.loads.count_free_jobs(priority)
+            {
+                for resident_index in 0..self.keyspaces.get_resident_indexes().len() {
+                    let keyspace_index = self.keyspaces.get_resident_indexes()[resident_index];
+                    let queue = &mut self.keyspaces[keyspace_index].cold.requests.get_mut().queues[priority as usize];
+                    if !queue.is_empty() {
+                        let names = queue.drain(..queue.len().div_ceil(job_count).min(MAX_KEYS_PER_JOB)).collect();
+                        self.spawn_load(keyspace_index, priority, names);
+                        has_started_job = true;
+                    }
+                }
+            }
+        }
+    }
+
+    fn spawn_load(&mut self, keyspace_index: usize, priority: LoadPriority, names: Vec<Vec<u8>>) {
+        let keyspace = &self.keyspaces[keyspace_index];
+        let (series, flush_count) = (Series::new(keyspace), keyspace.cold.totals.flush_count);
+        let keys = Vec::from_iter(names.iter().map(|name| (self.keyspaces.hash_name(name).hash, name.clone())));
+        let task = self.cold.jobs.spawn_job(ColdLane::Read, move || {
+            let mut lookup = ColdLookup::new(&series.files);
+            let records = keys.iter().map(|(hash, name)| series.find_key(&mut lookup, *hash, name));
+            records.map(|found| Ok(found?.map(|(record, cell)| (cell, record.group_indexes)))).collect()
+        });
+        self.cold.loads.0.push(Load { keyspace_index, priority, names, flush_count, task });
+    }
+
+    /// Joins the records of one finished job.
+    pub(super) fn finish_loads(&mut self) -> Option<usize> {
+        let position = self.cold.loads.0.iter().position(|load| load.task.is_finished())?;
+        let Load { keyspace_index, priority, names, flush_count, task } = self.cold.loads.0.remove(position);
+        let (keyspace, cost) = (&self.keyspaces[keyspace_index], names.len() * JOIN_COST);
+        match task.take_result()? {
+            _ if keyspace.is_retired() => {}
+            // An eviction may have moved a part of the value from memory to a newer record.
+            Ok(_) if flush_count != keyspace.cold.totals.flush_count => {
+                self.spawn_load(keyspace_index, priority, names)
+            }
+            Ok(records) => {
+                for (name, record) in names.iter().zip(records) {
+                    let (key, keyspace) = (self.keyspaces.hash_name(name), &mut self.keyspaces[keyspace_index]);
+                    keyspace.cold.requests.get_mut().priorities.remove(name);
+                    keyspace.join_record(key, record, &mut self.observers);
+                    self.cold.counters.load_count += 1;
+                }
+            }
+            Err(_) if names.len() == 1 => {}
+            Err(_) => names.into_iter().for_each(|name| self.spawn_load(keyspace_index, priority, vec![name])),
+        }
+        Some(cost)
+    }
+}

@@ -1,0 +1,175 @@
+//! Keeps closed keys, their acknowledged events and the event IDs of tallies on disk, once memory is short.
+//!
+//! **The value of a key is the join of its cell in memory and its newest cold record.** So batches and snapshots are
+//! joined into memory without a read. Whatever judges a value (a query, validation or a trigger) first asks
+//! `Keyspace::request_if_cold`, and waits for the load. Each replica decides alone what it evicts.
+//!
+//! The store does no I/O itself. It queues [`ColdJob`]s, and `run_maintenance` collects their results.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `eviction` | Selects keys, and frees them once they are on disk |
+//! | `flush` | Writes the selected keys to a new file |
+//! | `load` | Brings requested keys back |
+//! | `files` | Merges, verifies and deletes files |
+//! | `manifest` | What a checkpoint records |
+//! | `scan` | The resumable scan of the files |
+//! | `sweep` | Evaluates cold keys for a new consumer group |
+//!
+//! See `journal/cold-data.md` for the alternatives.
+
+mod eviction;
+mod files;
+mod flush;
+mod job;
+mod load;
+mod manifest;
+mod record;
+mod scan;
+mod sweep;
+
+use std::sync::Arc;
+
+use eviction::Eviction;
+use files::FileUpkeep;
+pub use job::{ColdDamage, ColdJob, ColdLane, Jobs, Task};
+use latchdb_storage::{ColdFile, FileSystem};
+use load::Loads;
+pub use load::{LoadPriority, LoadRequests};
+use manifest::StampMap;
+pub use manifest::{ColdManifest, SeriesTotals};
+pub use record::{Record, Series, decode_stub, encode_stub};
+pub use scan::ColdScan;
+use sweep::Sweep;
+
+use crate::Store;
+
+/// Above the threshold by this fraction of it, keys are evicted even if they have just been used.
+const URGENCY_DIVISOR: u64 = 14;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ColdStatistics {
+    /// Keys of which nothing is in memory.
+    pub key_count: u64,
+    pub file_count: u64,
+    pub file_bytes: u64,
+    /// The memory of filters and block indexes.
+    pub index_bytes: u64,
+    pub load_count: u64,
+    /// The size of the files that evictions have written, and of those that merges have written.
+    pub flushed_bytes: u64,
+    pub merged_bytes: u64,
+}
+
+#[derive(Clone)]
+struct ColdDisk {
+    file_system: Arc<dyn FileSystem>,
+    /// No cold file is written into this much of the free space, which the log and the checkpoint need.
+    reserve_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct ColdTier {
+    /// `None` in a store that evicts nothing.
+    disk: Option<ColdDisk>,
+    threshold_bytes: u64,
+    /// The result of the last `measure_memory`.
+    memory_bytes: u64,
+    pub jobs: Jobs,
+    stamps: StampMap,
+    eviction: Eviction,
+    loads: Loads,
+    files: FileUpkeep,
+    sweep: Option<Sweep>,
+    counters: ColdStatistics,
+}
+
+impl ColdTier {
+    fn is_over_threshold(&self) -> bool {
+        self.disk.is_some() && self.memory_bytes >= self.threshold_bytes
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.is_over_threshold() && self.memory_bytes - self.threshold_bytes >= self.threshold_bytes / URGENCY_DIVISOR
+    }
+
+    /// Deletes the files of a retired keyspace once no checkpoint and no scan needs them.
+    pub fn discard_files(&mut self, files: Vec<Arc<ColdFile>>) {
+        self.files.add_obsolete_files(files);
+    }
+
+    /// Returns `false` only if no keyspace has cold files.
+    #[inline(always)]
+    pub fn is_in_use(&self) -> bool {
+        self.files.next_number > 0
+    }
+}
+
+impl Store {
+    /// Makes the store evict to `file_system` while it has `threshold_bytes` or more, and the disk has `reserve_bytes` free.
+    pub fn enable_eviction(&mut self, file_system: Arc<dyn FileSystem>, threshold_bytes: u64, reserve_bytes: u64) {
+        (self.cold.disk, self.cold.threshold_bytes) = (Some(ColdDisk { file_system, reserve_bytes }), threshold_bytes);
+    }
+
+    /// Returns the memory of everything but caches. Eviction follows the last result, so call it regularly.
+    pub fn measure_memory(&mut self) -> u64 {
+        self.cold.memory_bytes = self.get_statistics().memory_bytes - self.get_ranking_bytes();
+        self.cold.memory_bytes
+    }
+
+    /// Whether the caller should install no chunk for now, because memory is short and is being freed.
+    pub fn is_eviction_behind(&self) -> bool {
+        self.cold.is_urgent() && (self.is_evicting() || self.cold.loads.is_busy(LoadPriority::Background))
+    }
+
+    /// Does one step of each kind of work on cold data. Returns the cost, or `None` if all of them wait.
+    pub(crate) fn advance_cold_tier(&mut self) -> Option<usize> {
+        if !self.cold.is_in_use() {
+            return self.advance_eviction();
+        }
+        let tasks = [Store::finish_loads, Store::advance_eviction, Store::advance_sweep, Store::maintain_files];
+        tasks.iter().filter_map(|run_task| run_task(self)).reduce(|total, cost| total + cost)
+    }
+
+    /// Returns the disk work that is due. Call `run_maintenance` after each job has been executed.
+    pub fn take_cold_jobs(&mut self) -> Vec<ColdJob> {
+        if self.cold.is_in_use() {
+            self.start_loads();
+        }
+        self.cold.jobs.take_jobs()
+    }
+
+    /// Does all deferred work and its I/O on the calling thread.
+    pub fn finish_cold_work(&mut self) {
+        self.measure_memory();
+        loop {
+            while self.run_maintenance() {}
+            let jobs = self.take_cold_jobs();
+            if jobs.is_empty() {
+                return;
+            }
+            jobs.into_iter().for_each(ColdJob::execute);
+        }
+    }
+
+    /// Returns the first damage that a job has found. Whatever needs the damaged block waits forever.
+    pub fn get_cold_damage(&self) -> Option<&ColdDamage> {
+        self.cold.jobs.get_damage()
+    }
+
+    /// Returns a number that increases whenever a load has finished.
+    pub fn get_load_count(&self) -> u64 {
+        self.cold.counters.load_count
+    }
+
+    pub fn get_cold_statistics(&self) -> ColdStatistics {
+        let mut statistics = self.cold.counters;
+        for keyspace in self.keyspaces.iter_resident().filter(|keyspace| !keyspace.is_retired()) {
+            statistics.key_count = statistics.key_count.saturating_add_signed(keyspace.count_evicted_keys());
+            statistics.file_count += keyspace.cold.files.len() as u64;
+            statistics.file_bytes += keyspace.cold.files.iter().map(|file| file.get_size()).sum::<u64>();
+            statistics.index_bytes += keyspace.cold.get_index_bytes() as u64;
+        }
+        statistics
+    }
+}

@@ -1,0 +1,96 @@
+//! The contents of a cold record, and the form of a stub in a checkpoint.
+
+use std::sync::Arc;
+
+use latchdb_encoding::{Reader, put_varint};
+use latchdb_lattice::{Counter, Value};
+use latchdb_schema::Keyspace as Definition;
+use latchdb_storage::{ColdError, ColdFile, ColdLookup, ColdRecord};
+
+use crate::cell::Cell;
+use crate::keyspace::{Keyspace, Summary};
+
+/// A whole key. Its body is a list of `group_indexes`, followed by `payload`.
+pub struct Record {
+    pub name: Vec<u8>,
+    pub stamp: u64,
+    /// The groups that have acknowledged a closed key, in ascending order. Those of an open key stay in memory.
+    pub group_indexes: Vec<u32>,
+    /// The cell, encoded as in a snapshot.
+    pub payload: Vec<u8>,
+}
+
+impl Record {
+    pub fn encode_body(&self) -> Vec<u8> {
+        let mut body = Vec::with_capacity(self.payload.len() + 8);
+        put_varint(&mut body, self.group_indexes.len() as u64);
+        self.group_indexes.iter().for_each(|&index| put_varint(&mut body, index.into()));
+        body.extend_from_slice(&self.payload);
+        body
+    }
+}
+
+/// The cold files of a keyspace at one point in time. None of them is deleted while this exists.
+pub struct Series {
+    pub keyspace_index: u32,
+    pub definition: Definition,
+    pub files: Vec<Arc<ColdFile>>,
+}
+
+impl Series {
+    pub fn new(keyspace: &Keyspace) -> Series {
+        let (definition, files) = (keyspace.definition.clone(), keyspace.cold.files.clone());
+        Series { keyspace_index: keyspace.index, definition, files }
+    }
+
+    /// The loss of any file makes the next start discard them all, so the error need not name the right one.
+    fn reject_record(&self) -> ColdError {
+        self.files[0].build_damage_error("a record of its keyspace does not match the schema")
+    }
+
+    pub fn decode_record(&self, ColdRecord { name, stamp, body, .. }: ColdRecord<'_>) -> Result<Record, ColdError> {
+        let mut reader = Reader::new(body);
+        let group_indexes = reader.read_list(Reader::read_u32).ok_or_else(|| self.reject_record())?;
+        Ok(Record { name: name.to_vec(), stamp, group_indexes, payload: reader.get_remainder().to_vec() })
+    }
+
+    pub fn decode_cell(&self, record: &Record) -> Result<Cell, ColdError> {
+        let mut cell = Cell::default();
+        cell.join_payload(&record.payload, &self.definition, Counter::ALL_COLUMNS)
+            .ok_or_else(|| self.reject_record())?;
+        Ok(cell)
+    }
+
+    /// Returns the newest record of `name`, with its cell. `lookup` is over `files`.
+    pub fn find_key(
+        &self,
+        lookup: &mut ColdLookup<'_>,
+        hash: u64,
+        name: &[u8],
+    ) -> Result<Option<(Record, Cell)>, ColdError> {
+        let Some(record) = lookup.find_record(hash, name)? else { return Ok(None) };
+        let record = self.decode_record(record)?;
+        self.decode_cell(&record).map(|cell| Some((record, cell)))
+    }
+}
+
+/// Writes a cell without a value, followed by `summary`.
+pub fn encode_stub(cell: &Cell, summary: Summary, output: &mut Vec<u8>) {
+    Cell::put_header(cell.get_close_timestamp(), output);
+    Value::Bottom.encode(output);
+    match summary {
+        Summary::Tally { total } => put_varint(output, total.into()),
+        Summary::Closed { has_conflict } => put_varint(output, has_conflict.into()),
+    }
+}
+
+/// Returns `None` for the payload of an ordinary cell.
+pub fn decode_stub(payload: &[u8]) -> Option<(Cell, Summary)> {
+    let (mut reader, mut cell) = (Reader::new(payload), Cell::default());
+    let is_closed = cell.close_at(Cell::read_header(&mut reader)?);
+    let number = reader.read_byte().filter(|&value_tag| value_tag == 0).and_then(|_| reader.read_u32())?;
+    Some((
+        cell,
+        if is_closed { Summary::Closed { has_conflict: number != 0 } } else { Summary::Tally { total: number } },
+    ))
+}

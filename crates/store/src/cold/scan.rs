@@ -1,0 +1,103 @@
+//! The resumable scan of cold records, which snapshots, key moves and sweeps share.
+
+use std::collections::VecDeque;
+use std::task::Poll;
+
+use latchdb_storage::{ColdError, ColdLookup};
+
+use super::{ColdLane, Jobs, Record, Series, Task};
+
+/// What one job reads. A scan holds the results of at most two.
+const STEP_BYTES: usize = 1 << 20;
+
+type ConvertRecords<T> = dyn Fn(&Series, Vec<Record>) -> Result<Vec<T>, ColdError> + Send;
+
+struct Cursor<T> {
+    /// The first file of the first series is being read. Finished files are removed.
+    series: VecDeque<Series>,
+    block_index: usize,
+    since: u64,
+    convert_records: Box<ConvertRecords<T>>,
+}
+
+impl<T> Cursor<T> {
+    fn skip_finished_files(&mut self) {
+        while let Some(series) = self.series.front_mut() {
+            match series.files.first() {
+                None => drop(self.series.pop_front()),
+                Some(file) if file.get_newest_stamp() >= self.since && self.block_index < file.get_block_count() => {
+                    return;
+                }
+                Some(_) => drop(series.files.remove(0)),
+            }
+            self.block_index = 0;
+        }
+    }
+
+    fn read_step(&mut self) -> Result<Vec<T>, ColdError> {
+        let series = &self.series[0];
+        let (file, mut newer_records) = (&series.files[0], ColdLookup::new(&series.files[1..]));
+        let (mut records, mut byte_count) = (Vec::new(), 0);
+        while byte_count < STEP_BYTES && self.block_index < file.get_block_count() {
+            let block = file.read_block(self.block_index)?;
+            (self.block_index, byte_count) = (self.block_index + 1, byte_count + block.get_size());
+            for record in block.iter_records().filter(|record| record.stamp >= self.since) {
+                if newer_records.find_record(record.hash, record.name)?.is_none() {
+                    records.push(series.decode_record(record)?);
+                }
+            }
+        }
+        (self.convert_records)(series, records)
+    }
+}
+
+/// Yields the converted newest record of each key, as of its creation.
+#[derive(Default)]
+pub struct ColdScan<T> {
+    /// `None` while a job has it, and after the last block.
+    cursor: Option<Cursor<T>>,
+    /// A job that has found damage never finishes.
+    task: Option<Task<(Cursor<T>, Vec<T>)>>,
+    items: VecDeque<T>,
+}
+
+impl<T: Send + 'static> ColdScan<T> {
+    /// Selects the records whose stamp is at least `since`. `convert_records` runs in the jobs.
+    pub fn new(
+        series: impl IntoIterator<Item = Series>,
+        since: u64,
+        convert_records: impl Fn(&Series, Vec<Record>) -> Result<Vec<T>, ColdError> + Send + 'static,
+    ) -> ColdScan<T> {
+        let cursor = Cursor {
+            series: series.into_iter().collect(),
+            block_index: 0,
+            since,
+            convert_records: Box::new(convert_records),
+        };
+        ColdScan { cursor: Some(cursor), task: None, items: VecDeque::new() }
+    }
+
+    /// Whether `poll_item` returns `Pending` until a job has been executed.
+    pub fn is_waiting(&self) -> bool {
+        self.items.is_empty() && self.task.as_ref().is_some_and(|task| !task.is_finished())
+    }
+
+    pub fn poll_item(&mut self, jobs: &Jobs) -> Poll<Option<T>> {
+        if self.items.is_empty()
+            && let Some(Ok((cursor, items))) = self.task.as_ref().and_then(Task::take_result)
+        {
+            (self.cursor, self.task, self.items) = (Some(cursor), None, items.into());
+        }
+        if let Some(mut cursor) = self.cursor.take() {
+            cursor.skip_finished_files();
+            if !cursor.series.is_empty() {
+                let read_step = move || cursor.read_step().map(|items| (cursor, items));
+                self.task = Some(jobs.spawn_job(ColdLane::Background, read_step));
+            }
+        }
+        match self.items.pop_front() {
+            None if self.task.is_some() => Poll::Pending,
+            item => Poll::Ready(item),
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Which part of each key is in memory. A key's value is the join of its cell and its newest cold record.
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use latchdb_lattice::{LatticeType, MAX_TOTAL, Max, Threshold};
+use latchdb_schema::{Trigger, TriggerCondition};
+use latchdb_storage::ColdFile;
+
+use super::{Keyspace, Observers, Target, get_cell_index};
+use crate::cell::Cell;
+use crate::cold::{LoadPriority, LoadRequests, SeriesTotals};
+use crate::table::{Entry, HashedName, Slab};
+
+/// What a stub knows of its cold record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Summary {
+    /// An open tally, whose cell has the later events. Those may repeat cold ones. `u32::MAX` means that or more.
+    Tally { total: u32 },
+    /// A closed key that has not changed. Its cell has only the close timestamp.
+    Closed { has_conflict: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Residency {
+    /// The key has no cold record.
+    Unstored,
+    /// The cell has the whole value, and the key may have a cold record.
+    Stored,
+    /// The cell has a part of the value. The feeds have all events and acknowledgements of the key.
+    Stub(Summary),
+    /// The cold record may add anything, and its load is requested.
+    Unknown,
+}
+
+impl Residency {
+    #[inline(always)]
+    pub fn is_complete(self) -> bool {
+        matches!(self, Residency::Unstored | Residency::Stored)
+    }
+}
+
+/// What a reader needs to know of a key.
+#[derive(Clone, Copy)]
+pub enum Requirement {
+    Value,
+    /// The value, but only if the key is final.
+    FinalValue,
+    /// Whether the result of `read_summary` has reached this bound.
+    Bound(i64),
+    /// The exact result of `read_summary`.
+    Total,
+    /// Whether the key is an open tally, and otherwise its value.
+    OpenTally,
+    /// Its events and acknowledgements.
+    Events,
+}
+
+/// The cold data of one keyspace.
+#[derive(Default)]
+pub struct ColdKeys {
+    /// Oldest first. The newest record of a key contains the older ones.
+    pub files: Vec<Arc<ColdFile>>,
+    pub totals: SeriesTotals,
+    /// The number of table entries that have a record, or that a filter has matched and no load has checked yet.
+    pub overlap_count: u64,
+    pub requests: RefCell<LoadRequests>,
+    /// The selection of the running eviction, by cell index, each with the events that its tally has gained since.
+    pub selected: BTreeMap<u32, Cell>,
+    /// Increases when the entry IDs of the keyspace or of its feeds change.
+    pub table_generation: u32,
+    /// By cell index. A cell beyond the end is `Unstored`.
+    pub(super) residencies: Slab<Residency>,
+    pub(super) free_cell_indexes: Vec<u32>,
+    /// Names that match a filter and have no record, and their size.
+    pub(super) absent_names: (BTreeSet<Vec<u8>>, usize),
+}
+
+impl ColdKeys {
+    #[inline(always)]
+    pub fn has_files(&self) -> bool {
+        !self.files.is_empty()
+    }
+
+    /// Returns `false` only if `key` has no record.
+    #[inline(always)]
+    pub fn may_contain(&self, key: HashedName<'_>) -> bool {
+        self.files.iter().any(|file| file.may_contain(key.hash)) && !self.absent_names.0.contains(key.name)
+    }
+
+    #[inline(always)]
+    pub fn get_residency(&self, cell_index: u32) -> Residency {
+        self.residencies.get(cell_index).copied().unwrap_or(Residency::Unstored)
+    }
+
+    pub fn set_residency(&mut self, cell_index: u32, residency: Residency) {
+        while self.residencies.get_length() <= cell_index as usize {
+            self.residencies.push(Residency::Unstored);
+        }
+        self.residencies[cell_index] = residency;
+    }
+
+    pub fn get_index_bytes(&self) -> usize {
+        self.files.iter().map(|file| file.get_memory_bytes()).sum()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.get_index_bytes()
+            + self.residencies.get_memory_bytes()
+            + size_of_val(self.free_cell_indexes.as_slice())
+            + self.requests.borrow().get_memory_bytes()
+            + self.absent_names.1
+    }
+}
+
+impl Keyspace {
+    #[inline(always)]
+    pub fn get_residency(&self, entry: Entry<'_>) -> Residency {
+        if self.cold.has_files() { self.cold.get_residency(get_cell_index(entry)) } else { Residency::Unstored }
+    }
+
+    /// Returns the number of keys that have no table entry. It is negative while false matches of filters are unchecked.
+    pub fn count_evicted_keys(&self) -> i64 {
+        self.cold.totals.key_count.wrapping_sub(self.cold.overlap_count) as i64
+    }
+
+    /// Returns about the number of keys that are closed and not final.
+    pub fn count_closed_keys(&self) -> u64 {
+        self.cold.totals.count_closed_keys(self.watermark).saturating_add(self.closed_keys.len() as u64)
+    }
+
+    pub fn count_groups(&self) -> usize {
+        self.triggers.iter().map(|trigger| trigger.group_indexes.len()).sum()
+    }
+
+    pub fn get_tally_cap(&self) -> i64 {
+        if let LatticeType::Tally { cap: Some(cap) } = *self.get_type() { cap as i64 } else { MAX_TOTAL as i64 }
+    }
+
+    /// Returns the possible totals of a tally whose record has `cold_total`.
+    pub fn compute_total_range(&self, cell: &Cell, cold_total: u32) -> RangeInclusive<i64> {
+        let total = cell.value.get_number(self.get_type()).unwrap_or(0);
+        let sum = if cold_total == u32::MAX { i64::MAX } else { total.saturating_add(cold_total.into()) };
+        total.max(cold_total.into())..=sum.min(self.get_tally_cap())
+    }
+
+    /// Returns whether memory lacks what `requirement` needs. A load is then requested, which triggers the key's watch.
+    #[inline(always)]
+    pub fn request_if_cold(&self, target: &Target<'_>, requirement: Requirement) -> bool {
+        let is_cold = self.cold.has_files() && !self.meets_requirement(target, requirement);
+        if is_cold {
+            self.request_load(target.key.name, LoadPriority::Request);
+        }
+        is_cold
+    }
+
+    pub fn request_load(&self, name: &[u8], priority: LoadPriority) {
+        self.cold.requests.borrow_mut().add_name(name, priority);
+    }
+
+    fn meets_requirement(&self, target: &Target<'_>, requirement: Requirement) -> bool {
+        let Some((_, entry)) = self.find_entry(target) else { return !self.cold.may_contain(target.key) };
+        let cell = &self.cells[get_cell_index(entry)];
+        match (self.get_residency(entry), requirement) {
+            (Residency::Stub(_), Requirement::Events) => true,
+            (Residency::Stub(_), Requirement::FinalValue) => !cell.is_final(self.watermark),
+            (Residency::Stub(Summary::Tally { total }), _) => {
+                let (lowest, highest) = self.compute_total_range(cell, total).into_inner();
+                match requirement {
+                    Requirement::Bound(bound) => bound <= lowest || bound > highest,
+                    Requirement::Total => lowest == highest,
+                    Requirement::OpenTally => true,
+                    _ => false,
+                }
+            }
+            (residency, _) => residency.is_complete(),
+        }
+    }
+
+    /// Does what `read_key` does, but presents the stub of a tally as a `Max` of its lowest possible total.
+    #[inline(always)]
+    pub fn read_summary(&self, target: &Target<'_>) -> Cow<'_, Cell> {
+        let cell = self.read_key(target);
+        if self.cold.has_files()
+            && let Some((_, entry)) = self.find_entry(target)
+            && let Residency::Stub(Summary::Tally { total }) = self.get_residency(entry)
+        {
+            return Cow::Owned(Cell::new(Max::new(*self.compute_total_range(&cell, total).start()).into()));
+        }
+        cell
+    }
+
+    /// Returns whether `trigger` has fired for a stub, or `None` if only its value can tell.
+    fn evaluate_stub(&self, trigger: &Trigger, cell: &Cell, summary: Summary) -> Option<bool> {
+        match (summary, trigger.condition.as_threshold()) {
+            (Summary::Closed { has_conflict }, None) => {
+                Some(cell.is_final(self.watermark) && has_conflict == (trigger.condition == TriggerCondition::Conflict))
+            }
+            (Summary::Tally { .. }, None) => Some(self.has_fired(trigger, cell)),
+            (Summary::Tally { total }, Some(Threshold::AtLeast(bound))) => {
+                let (lowest, highest) = self.compute_total_range(cell, total).into_inner();
+                (bound <= lowest || bound > highest).then_some(bound <= lowest)
+            }
+            _ => None,
+        }
+    }
+
+    /// Adds the events that a stub is known to have fired, and requests its load if it may have fired others.
+    #[inline(never)]
+    pub(super) fn fire_stub_events(
+        &self,
+        key: &HashedName<'_>,
+        cell: &Cell,
+        summary: Summary,
+        observers: &mut Observers,
+    ) {
+        let (mut needs_value, priority) = match summary {
+            // At its cap, a tally drops its events.
+            Summary::Tally { total } => {
+                let (lowest, highest) = self.compute_total_range(cell, total).into_inner();
+                (lowest < highest && highest == self.get_tally_cap() && total != u32::MAX, LoadPriority::Request)
+            }
+            Summary::Closed { .. } => (false, LoadPriority::Background),
+        };
+        for trigger in &self.triggers {
+            match self.evaluate_stub(trigger, cell, summary) {
+                Some(true) => observers.add_event(trigger.index, *key),
+                Some(false) => {}
+                None => needs_value |= !observers.feeds.has_event(trigger.index, *key),
+            }
+        }
+        if needs_value {
+            self.request_load(key.name, priority);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Moves keys into and out of memory. No function here changes the value of a key.
+
+use latchdb_lattice::Value;
+use latchdb_schema::Keyspace as Definition;
+
+use super::{Keyspace, Observers, Residency, Summary, Target, get_cell_index};
+use crate::cell::Cell;
+use crate::cold::{LoadPriority, decode_stub};
+use crate::table::{EntryId, HashedName, KeyTable};
+use crate::watch::WatchId;
+
+/// The cache of absent names is emptied at this size. It must hold those of one request.
+const MAX_ABSENT_NAME_BYTES: usize = 1 << 20;
+
+impl Keyspace {
+    #[inline(always)]
+    pub(super) fn allocate_cell(&mut self) -> u32 {
+        self.cold.free_cell_indexes.pop().unwrap_or_else(|| self.cells.push(Cell::default()))
+    }
+
+    #[inline(always)]
+    pub(super) fn insert_cell_entry(&mut self, key: HashedName<'_>, cell_index: u32, observers: &Observers) -> EntryId {
+        let (id, value) = self.table.insert_entry(key, size_of::<u32>(), observers.epoch);
+        value[..4].copy_from_slice(&cell_index.to_le_bytes());
+        id
+    }
+
+    /// Adds an `Unknown` entry for `key`, which is absent from the table and may have a record.
+    fn insert_overlapping_entry(&mut self, key: HashedName<'_>, observers: &Observers) -> (EntryId, u32) {
+        let cell_index = self.allocate_cell();
+        self.cold.set_residency(cell_index, Residency::Unknown);
+        self.cold.overlap_count += 1;
+        (self.insert_cell_entry(key, cell_index, observers), cell_index)
+    }
+
+    /// Adds an entry that receives the changes to `key` until its record is loaded. Returns it with its cell index.
+    #[cold]
+    pub(super) fn insert_unknown_entry(&mut self, key: HashedName<'_>, observers: &Observers) -> (EntryId, u32) {
+        self.request_load(key.name, LoadPriority::Background);
+        self.insert_overlapping_entry(key, observers)
+    }
+
+    /// Joins an acknowledgement by a group of this keyspace.
+    pub fn acknowledge_event(&mut self, group_index: u32, key: HashedName<'_>, observers: &mut Observers) {
+        // In other keyspaces, every key with a record keeps its entry.
+        if self.definition.is_sealable && self.cold.may_contain(key) && self.table.find_entry(key).is_none() {
+            self.insert_unknown_entry(key, observers);
+        }
+        observers.version += u64::from(observers.feeds.acknowledge_event(group_index, key, observers.epoch));
+    }
+
+    /// Call it after each change to a cell. `repeat_change` repeats that change.
+    #[inline(always)]
+    pub(super) fn track_cold_change(
+        &mut self,
+        key: HashedName<'_>,
+        cell_index: u32,
+        repeat_change: impl FnOnce(&mut Cell, &Definition) -> bool,
+    ) {
+        if self.cells[cell_index].get_close_timestamp().is_some() {
+            self.cold.selected.remove(&cell_index);
+            if matches!(self.cold.get_residency(cell_index), Residency::Stub(_)) {
+                self.cold.set_residency(cell_index, Residency::Unknown);
+                self.request_load(key.name, LoadPriority::Background);
+            }
+        } else if let Some(later_events) = self.cold.selected.get_mut(&cell_index) {
+            repeat_change(later_events, &self.definition);
+        }
+    }
+
+    /// Returns whether `payload` is a stub of this replica's checkpoint, and if so installs it.
+    pub(super) fn install_stub(&mut self, target: &Target<'_>, payload: &[u8], observers: &mut Observers) -> bool {
+        let Some((cell, summary)) = decode_stub(payload) else { return false };
+        // An acknowledgement that preceded the stub has requested the key.
+        if self.find_entry(target).is_none() {
+            let (id, _) = self.insert_overlapping_entry(target.key, observers);
+            self.replace_cell(id, cell, Residency::Stub(summary));
+            self.notify_observers(&target.key, id, observers);
+        }
+        true
+    }
+
+    /// Returns the old cell. The finality of the key is processed again.
+    fn replace_cell(&mut self, id: EntryId, cell: Cell, residency: Residency) -> Cell {
+        let (cell_index, close_timestamp) = (get_cell_index(self.table.get_entry(id)), cell.get_close_timestamp());
+        self.cold.set_residency(cell_index, residency);
+        self.cold.selected.remove(&cell_index);
+        self.heap_bytes += cell.value.get_heap_size();
+        let old_cell = std::mem::replace(&mut self.cells[cell_index], cell);
+        self.heap_bytes -= old_cell.value.get_heap_size();
+        self.update_closed_keys(id, old_cell.get_close_timestamp(), close_timestamp);
+        old_cell
+    }
+
+    /// Completes `key` with the cell and the acknowledging groups of its newest record, if it has one.
+    pub fn join_record(&mut self, key: HashedName<'_>, record: Option<(Cell, Vec<u32>)>, observers: &mut Observers) {
+        observers.watches.trigger_watch(WatchId::new(self.get_table_id(), key.hash));
+        let id = match self.table.find_entry(key) {
+            Some((_, entry)) if self.get_residency(entry).is_complete() => return,
+            Some((id, entry)) => {
+                self.preserve_entry(id, entry, observers);
+                self.table.stamp_entry(id, observers.epoch);
+                id
+            }
+            None if record.is_none() => return self.remember_absent_name(key.name),
+            None => self.insert_overlapping_entry(key, observers).0,
+        };
+        let residency = if record.is_some() { Residency::Stored } else { Residency::Unstored };
+        self.cold.overlap_count -= u64::from(record.is_none());
+        let (mut cell, group_indexes) = record.unwrap_or_default();
+        cell.join_cell(self.replace_cell(id, Cell::default(), residency), self.get_type());
+        if cell.is_bottom() {
+            self.remove_entry(key, id);
+            return self.remember_absent_name(key.name);
+        }
+        self.replace_cell(id, cell, residency);
+        for group_index in group_indexes {
+            if observers.feeds.find_feed(group_index).is_some_and(|feed| feed.keyspace_index == self.index as usize) {
+                observers.feeds.acknowledge_event(group_index, key, observers.epoch);
+            }
+        }
+        self.notify_observers(&key, id, observers);
+    }
+
+    fn remember_absent_name(&mut self, name: &[u8]) {
+        if self.cold.absent_names.1 >= MAX_ABSENT_NAME_BYTES {
+            self.cold.absent_names = Default::default();
+        }
+        self.cold.absent_names.0.insert(name.to_vec());
+        self.cold.absent_names.1 += size_of::<Vec<u8>>() + name.len();
+    }
+
+    fn remove_entry(&mut self, key: HashedName<'_>, id: EntryId) -> Value {
+        let cell = self.replace_cell(id, Cell::default(), Residency::Unstored);
+        self.cold.free_cell_indexes.push(get_cell_index(self.table.get_entry(id)));
+        self.table.remove_entry(key, id);
+        cell.value
+    }
+
+    /// Removes a key whose record has its value and its acknowledgements, and returns that value.
+    pub fn evict_key(&mut self, key: HashedName<'_>, id: EntryId, observers: &mut Observers) -> Value {
+        self.triggers.iter().for_each(|trigger| observers.feeds.remove_key(trigger.index, key));
+        self.cold.absent_names.0.remove(key.name);
+        self.cold.overlap_count -= 1;
+        let close_timestamp = self.cells[get_cell_index(self.table.get_entry(id))].get_close_timestamp();
+        self.cold.totals.add_evicted_key(close_timestamp.expect("only a closed key loses its entry"), self.watermark);
+        // The finality of the key is no longer processed, so a query that waits for it has to load the key.
+        observers.watches.trigger_watch(WatchId::new(self.get_table_id(), key.hash));
+        self.remove_entry(key, id)
+    }
+
+    /// Makes a stub of a key whose record has all of its value except `remainder`, and returns the value.
+    pub fn evict_value(&mut self, cell_index: u32, remainder: Value, summary: Summary) -> Value {
+        self.cold.set_residency(cell_index, Residency::Stub(summary));
+        self.heap_bytes += remainder.get_heap_size();
+        let value = std::mem::replace(&mut self.cells[cell_index].value, remainder);
+        self.heap_bytes -= value.get_heap_size();
+        value
+    }
+
+    /// Frees the memory of evicted keys if that is most of the table, and returns the old table. No key may be selected.
+    pub fn rebuild_sparse_table(&mut self, hash_seed: u64) -> Option<KeyTable> {
+        self.table.is_sparse().then_some(())?;
+        let (mut old_cells, old_closed_keys) = (std::mem::take(&mut self.cells), std::mem::take(&mut self.closed_keys));
+        let old_residencies = std::mem::take(&mut self.cold.residencies);
+        self.cold.free_cell_indexes = Vec::new();
+        Some(self.table.rebuild(hash_seed, |old_id, id, value| {
+            let index_bytes = value.first_chunk_mut().expect("a cell index has 4 bytes");
+            let old_index = u32::from_le_bytes(*index_bytes);
+            let cell = std::mem::take(&mut old_cells[old_index]);
+            let timestamp =
+                cell.get_close_timestamp().filter(|&timestamp| old_closed_keys.contains(&(timestamp, old_id)));
+            self.closed_keys.extend(timestamp.map(|timestamp| (timestamp, id)));
+            self.cold.residencies.push(old_residencies.get(old_index).copied().unwrap_or(Residency::Unstored));
+            *index_bytes = self.cells.push(cell).to_le_bytes();
+        }))
+    }
+}

@@ -1,0 +1,59 @@
+//! Holds a query back until memory has what it reads.
+
+use latchdb_command::{CommandError, Condition, ErrorCode, Query, Threshold};
+
+use super::{Evaluation, get_single_key, get_watch};
+use crate::keyspace::{Requirement, Target};
+use crate::store::build_key_error;
+
+pub(super) fn build_loading_error(key: &[u8]) -> CommandError {
+    build_key_error(ErrorCode::Lagging, key, "is on disk, and this replica has not read it yet")
+}
+
+impl Evaluation<'_> {
+    /// Fails if `query` needs a cold record, and then requests and watches every such key. `target` is its single key.
+    pub(super) fn check_residency(
+        &mut self,
+        query: &Query<'_>,
+        target: Option<Target<'_>>,
+    ) -> Result<(), CommandError> {
+        let requirement = match query {
+            Query::Condition(condition) => return self.check_operands(condition, target),
+            Query::Progress { .. } => Requirement::Total,
+            Query::Final { .. } | Query::Rank { .. } | Query::Conflicts { .. } => Requirement::FinalValue,
+            _ => Requirement::Value,
+        };
+        self.check_key(get_single_key(query).unwrap_or_default(), target, requirement)
+    }
+
+    fn check_operands(&mut self, condition: &Condition<'_>, target: Option<Target<'_>>) -> Result<(), CommandError> {
+        match *condition {
+            Condition::Threshold { key, threshold, .. } => {
+                let target = target.or_else(|| self.store.keyspaces.locate_key(key, self.is_privileged));
+                let requirement = if let Threshold::AtLeast(bound) = threshold {
+                    Requirement::Bound(bound)
+                } else {
+                    Requirement::Value
+                };
+                self.check_key(key, target, requirement)
+            }
+            Condition::AllOf(ref operands) | Condition::AnyOf(ref operands) => {
+                operands.iter().map(|operand| self.check_operands(operand, None)).reduce(Result::and).unwrap_or(Ok(()))
+            }
+        }
+    }
+
+    fn check_key(
+        &mut self,
+        key: &[u8],
+        target: Option<Target<'_>>,
+        requirement: Requirement,
+    ) -> Result<(), CommandError> {
+        let is_cold = |target: &Target<'_>| {
+            self.store.keyspaces[target.keyspace_index as usize].request_if_cold(target, requirement)
+        };
+        let Some(target) = target.filter(is_cold) else { return Ok(()) };
+        self.add_watch(get_watch(target));
+        Err(build_loading_error(key))
+    }
+}

@@ -1,0 +1,236 @@
+//! The costs and the failures of cold data. `convergence` checks its answers under random schedules.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use latchdb_command::{Answer, ErrorCode, Operation, Query, QueryPacker, RegionSet, Threshold};
+use latchdb_storage::{FileSystem, MemoryFileSystem};
+use latchdb_store::{Exception, MemoryPressure, Store};
+
+use crate::harness::{
+    Outcome, Replica, TestUpdate, create_fill, create_final_query, create_tally, create_threshold, create_update,
+};
+
+const RESULT: &str = "a result that is long enough to take more memory than the entry of its key";
+const ACKNOWLEDGEMENT: Operation<'static> = Operation::FeedAck { trigger: "round_sealed", group: "brackets" };
+
+fn create_replica(threshold_bytes: u64) -> (Replica, Arc<MemoryFileSystem>) {
+    let (mut replica, disk) = (Replica::new(0), Arc::new(MemoryFileSystem::new(0)));
+    replica.enable_eviction(disk.clone(), threshold_bytes, 1000);
+    (replica, disk)
+}
+
+fn list_updates(rounds: Range<u64>, operation: Operation<'static>) -> Vec<TestUpdate> {
+    rounds.map(|round| create_update(format!("rounds:{round}"), operation)).collect()
+}
+
+/// The close timestamp is `rounds.end`.
+fn close_rounds(replica: &mut Replica, rounds: Range<u64>) {
+    let fills = [0, 1].map(|index| list_updates(rounds.clone(), create_fill(index, RESULT)));
+    fills.concat().chunks(10_000).for_each(|updates| drop(replica.commit_updates(updates, rounds.end)));
+}
+
+fn complete_rounds(replica: &mut Replica, rounds: Range<u64>) {
+    close_rounds(replica, rounds.clone());
+    replica.finalize_keys(rounds.end);
+    replica.commit_updates(&list_updates(rounds.clone(), ACKNOWLEDGEMENT), rounds.end);
+    replica.finish_eviction();
+}
+
+fn list_events(key: &str, events: Range<u64>) -> Vec<TestUpdate> {
+    events.map(|event| create_update(key, create_tally(event.to_string().leak()))).collect()
+}
+
+fn sum_sizes(chunks: &[Vec<u8>]) -> usize {
+    chunks.iter().map(Vec::len).sum()
+}
+
+#[test]
+fn memory_and_file_count_stay_flat_while_rounds_accumulate() {
+    let ((mut replica, disk), mut reference) = (create_replica(1 << 20), Replica::new(0));
+    for start in (0..60_000).step_by(200) {
+        complete_rounds(&mut replica, start..start + 200);
+        complete_rounds(&mut reference, start..start + 200);
+        assert!(replica.measure_memory() < 1200 << 10, "{} bytes after round {start}", replica.measure_memory());
+        assert!(disk.list_files().unwrap().len() < 20);
+    }
+    assert!(reference.measure_memory() > 16 << 20);
+    assert!(replica.get_load_count() < 1000, "new keys were read from disk {} times", replica.get_load_count());
+    assert_eq!((replica.get_statistics().key_count, replica.compute_digest()), (60_000, reference.compute_digest()));
+    assert_eq!(
+        replica.run_query(&create_final_query("rounds:1")),
+        reference.run_query(&create_final_query("rounds:1"))
+    );
+    let late_fill = create_update("rounds:2", create_fill(0, "other"));
+    assert_eq!(replica.validate_update(late_fill), Outcome::Rejected(ErrorCode::Sealed));
+    assert_eq!(replica.validate_update(create_update("rounds:3", create_fill(0, RESULT))), Outcome::Contained);
+    assert_eq!(replica.validate_update(create_update("rounds:4", ACKNOWLEDGEMENT)), Outcome::Contained);
+    assert_eq!(replica.read_feed("round_sealed", "brackets"), [""; 0]);
+}
+
+#[test]
+fn pending_events_survive_the_eviction_of_their_neighbors_and_a_restart() {
+    let (mut replica, disk) = create_replica(0);
+    close_rounds(&mut replica, 0..100_000);
+    replica.finalize_keys(100_000);
+    let (pending, acknowledged): (Vec<_>, _) =
+        list_updates(0..100_000, ACKNOWLEDGEMENT).into_iter().partition(|update| update.key.ends_with(b"77"));
+    acknowledged.chunks(10_000).for_each(|updates| drop(replica.commit_updates(updates, 100_000)));
+    let full_bytes = replica.measure_memory();
+    replica.finish_eviction();
+    assert!(replica.measure_memory() < full_bytes / 20, "the tables keep {} bytes", replica.measure_memory());
+    let mut expected = Vec::from_iter(pending.into_iter().map(|update| String::from_utf8(update.key).unwrap()));
+    expected.sort();
+    assert_eq!(replica.read_feed("round_sealed", "brackets"), expected);
+
+    let (checkpoint, mut restarted) = (replica.take_checkpoint(Vec::new()), Replica::new(0));
+    assert!(sum_sizes(&checkpoint.chunks) < 20_000);
+    restarted.load_checkpoint(&disk, &checkpoint).unwrap();
+    restarted.finalize_keys(100_000);
+    assert_eq!((restarted.read_feed("round_sealed", "brackets"), restarted.get_load_count()), (expected, 0));
+}
+
+#[test]
+fn closed_round_on_disk_joins_a_concurrent_fill_before_it_is_final() {
+    let (mut replica, _) = create_replica(0);
+    close_rounds(&mut replica, 0..3);
+    replica.finish_eviction();
+    replica.apply_batches([&Replica::new(1).commit_update("rounds:1", create_fill(0, "other"), 2)]);
+    replica.finalize_keys(3);
+    assert_eq!(replica.read_feed("round_sealed", "brackets"), ["rounds:0", "rounds:2"]);
+    replica.finish_eviction();
+    assert_eq!(
+        (replica.read_feed("round_disputed", "referee"), replica.get_load_count()),
+        (vec!["rounds:1".into()], 1)
+    );
+}
+
+#[test]
+fn redelivered_event_counts_once_and_new_events_cost_no_read() {
+    let (mut replica, _) = create_replica(0);
+    replica.extend_schema(
+        "[keyspaces.matches]\ntype = 'tally'\ntriggers.many = { at_least = 3000, groups = ['g'] }",
+        None,
+    );
+    for start in [0, 1000] {
+        replica.commit_updates(&list_events("matches:ada", start..start + 1000), 1);
+        replica.finish_eviction();
+    }
+    replica.assert_total("matches:ada", 2000);
+    replica.commit_updates(&list_events("matches:ada", 0..999), 1);
+    assert_eq!((replica.check_at_least("matches:ada", 3000), replica.get_load_count()), (Ok(Answer::Pending), 0));
+    replica.commit_updates(&list_events("matches:ada", 2000..2999), 1);
+    assert_eq!(replica.read_feed("many", "g"), [""; 0]);
+    replica.assert_total("matches:ada", 2999);
+    replica.finish_eviction();
+    replica.commit_updates(&list_events("matches:ada", 2999..3000), 1);
+    assert_eq!(replica.read_feed("many", "g"), ["matches:ada"]);
+}
+
+#[test]
+fn tally_that_changes_during_its_eviction_keeps_only_the_later_events() {
+    let (mut replica, _) = create_replica(0);
+    replica.commit_updates(&list_events("prizes:pool", 0..10_000), 1);
+    replica.advance_cold_clock();
+    replica.commit_updates(&list_events("prizes:pool", 10_000..10_005), 1);
+    let full_bytes = replica.measure_memory();
+    replica.execute_cold_jobs();
+    replica.finish_maintenance();
+    assert!(replica.measure_memory() < full_bytes - 70_000);
+    replica.assert_total("prizes:pool", 10_005);
+}
+
+#[test]
+fn load_that_overlaps_an_eviction_loses_no_event() {
+    let (mut replica, _) = create_replica(0);
+    replica.commit_updates(&list_events("prizes:pool", 0..10), 1);
+    replica.finish_eviction();
+    replica.commit_updates(&list_events("prizes:pool", 10..20), 1);
+    replica.advance_cold_clock();
+    // The load is started with the old files, and finishes after the flush.
+    let mut packer = QueryPacker::default();
+    let threshold = create_threshold("prizes:pool", Threshold::AtLeast(15));
+    packer.push(&Query::Condition(threshold)).unwrap();
+    replica.evaluate_queries(&packer.finish(), false, &mut Vec::new(), None);
+    let loads = replica.take_cold_jobs();
+    replica.finish_eviction();
+    replica.cold_jobs.extend(loads);
+    assert!(replica.finish_loads());
+    replica.assert_total("prizes:pool", 20);
+}
+
+#[test]
+fn state_delta_has_only_the_cold_keys_that_changed_even_after_a_restart() {
+    let (mut replica, disk) = create_replica(0);
+    complete_rounds(&mut replica, 0..1000);
+    let (mut follower, epoch) = (Replica::from_snapshot(1, &replica.take_snapshot(0)), replica.advance_epoch());
+    complete_rounds(&mut replica, 1000..1010);
+    let mut restarted = Replica::new(0);
+    restarted.load_checkpoint(&disk, &replica.take_checkpoint(vec![epoch])).unwrap();
+    let delta = restarted.take_snapshot(Store::get_restored_epoch(0));
+    assert!(sum_sizes(&delta) < 3000);
+    follower.install_snapshot(&delta, RegionSet::ALL);
+    assert_eq!(follower.compute_digest(), replica.compute_digest());
+}
+
+#[test]
+fn new_group_gets_every_cold_event_without_holding_them_all() {
+    let (mut replica, _) = create_replica(0);
+    complete_rounds(&mut replica, 0..10_000);
+    let schema =
+        "[keyspaces.rounds]\ntype = 'slots(2)'\ntriggers.archived = { outcome = 'sealed', groups = ['archive'] }";
+    replica.extend_schema(schema, Some(true));
+    let (index, mut event_count) = (replica.get_schema().find_keyspace(b"rounds").unwrap().index, 0);
+    while replica.find_complete_backlogs(index).is_none() {
+        replica.finish_eviction();
+        let keys = replica.read_feed("archived", "archive");
+        assert!(keys.len() < 3000);
+        event_count += keys.len();
+        let operation = Operation::FeedAck { trigger: "archived", group: "archive" };
+        replica.commit_updates(&Vec::from_iter(keys.iter().map(|key| create_update(key, operation))), 10_000);
+    }
+    assert_eq!((event_count, replica.read_feed("round_sealed", "brackets").len()), (10_000, 0));
+}
+
+#[test]
+fn files_of_a_retired_keyspace_are_deleted_once_no_checkpoint_names_them() {
+    let (mut replica, disk) = create_replica(0);
+    complete_rounds(&mut replica, 0..10);
+    replica.take_checkpoint(Vec::new());
+    replica.retire_keyspace("rounds");
+    replica.finish_eviction();
+    assert!(replica.has_obsolete_cold_files() && !disk.list_files().unwrap().is_empty());
+    replica.take_checkpoint(Vec::new());
+    replica.finish_eviction();
+    assert_eq!(disk.list_files().unwrap(), [""; 0]);
+}
+
+#[test]
+fn damaged_block_is_reported_and_never_reads_as_absent() {
+    let (mut replica, disk) = create_replica(0);
+    complete_rounds(&mut replica, 0..1);
+    assert!(disk.flip_bit(disk.list_files().unwrap().last().unwrap(), 70, 0));
+    replica.finish_eviction();
+    replica.finish_eviction();
+    assert!(replica.get_cold_damage().unwrap().description.contains("checksum mismatch"));
+    assert_eq!(replica.run_query(&create_final_query("rounds:0")), Err(ErrorCode::Lagging));
+    assert_eq!(replica.validate_update(create_update("rounds:0", create_fill(0, "other"))), Outcome::Deferred);
+    let scan = replica.begin_snapshot(0);
+    assert!((0..100).all(|_| !replica.step_snapshot(scan, &mut Vec::new())) && replica.is_scan_waiting(scan));
+}
+
+#[test]
+fn full_disk_stops_eviction_and_is_named_in_the_refusal() {
+    let (mut replica, disk) = create_replica(0);
+    disk.set_available_bytes(999);
+    complete_rounds(&mut replica, 0..10);
+    replica.context.memory_pressure = MemoryPressure::Exhausted;
+    let (_, exceptions) = replica.prepare_batch(&list_updates(10..11, create_fill(0, RESULT)), 11);
+    assert!(
+        matches!(&exceptions[..], [(0, Exception::Rejected(error))] if error.message.contains("the disk has less"))
+    );
+    assert_eq!(replica.get_cold_statistics().file_count, 0);
+    disk.set_available_bytes(u64::MAX);
+    replica.finish_eviction();
+    assert_eq!((replica.get_cold_statistics().key_count, replica.get_eviction_error().is_none()), (10, true));
+}
