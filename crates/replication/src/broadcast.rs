@@ -33,8 +33,8 @@ pub(crate) struct Broadcaster {
     hub_candidates: Vec<ReplicaId>,
     /// The same for the relays of each other region that has members.
     relay_candidates: Vec<Vec<ReplicaId>>,
-    /// The replicas of other regions with which this one exchanges probes and gossip, ordered by region.
-    contacts: Vec<ReplicaId>,
+    /// The replicas of other regions with which this one exchanges probes and gossip, by region and in order of preference.
+    contacts: Vec<Vec<ReplicaId>>,
     /// Whether this replica has been a hub or is among the next, and therefore keeps connections to the relays open.
     is_probing_relays: bool,
     /// The peers that have been sent a frame to pass on since their last probe.
@@ -52,7 +52,11 @@ impl Broadcaster {
         for (region, grid) in view.membership.list_regions().zip(&view.grids) {
             if region != view.region && !view.membership.get_region_members(region).is_empty() {
                 self.relay_candidates.push(grid.rank_roots(view.region).into_iter().take(CANDIDATE_COUNT).collect());
-                self.contacts.extend(grid.rank_contacts(first_contact_index).into_iter().take(CANDIDATE_COUNT));
+                let mut contacts = grid.rank_contacts(first_contact_index);
+                contacts.truncate(CANDIDATE_COUNT);
+                let pair_index = (own_rank - first_contact_index) / HUB_COUNT * HUB_COUNT % contacts.len();
+                contacts.rotate_left(pair_index);
+                self.contacts.push(contacts);
             }
         }
         let (routes, router) = (self.select_routes(view), &mut *self.router.lock_router());
@@ -82,7 +86,9 @@ impl Broadcaster {
         let rate_carrier = |peer| view.rate_carrier(peer);
         let relay_pairs =
             Vec::from_iter(self.relay_candidates.iter().map(|candidates| select_roots(view, candidates, rate_carrier)));
-        let select_trees = |source| [0, 1].map(|hub_index| grid.select_forwarders(source, hub_index, rate_carrier));
+        let is_origin = |peer| view.get_live_status(peer).is_some_and(|status| status.role.is_origin);
+        let rate_forwarder = |peer| (rate_carrier(peer), is_origin(peer));
+        let select_trees = |source| [0, 1].map(|hub_index| grid.select_forwarders(source, hub_index, rate_forwarder));
         let round_trip = hubs.first().and_then(|&hub| view.detector.get_last_round_trip(hub));
         Routes {
             relays: [0, 1].map(|hub_index| relay_pairs.iter().map(|pair| pair[hub_index]).collect()),
@@ -97,12 +103,27 @@ impl Broadcaster {
     }
 
     /// Returns the replicas of other regions that this one probes, ordered by region.
+    ///
+    /// A learner of a large region needs only two healthy contacts in each, so that the loss of one leaves another.
     pub fn list_remote_peers(&self, view: &ClusterView) -> Vec<ReplicaId> {
+        let needs_all = view.status.role.is_origin || !view.get_grid().has_forwarders();
+        let is_healthy = |peer| {
+            view.rate_peer(peer) != Health::Unreachable
+                && view.get_live_status(peer).is_some_and(|status| status.has_two_copies && status.role.accepts_updates)
+        };
+        let contacts = self.contacts.iter().flat_map(|contacts| {
+            let last_index = (0..contacts.len()).filter(|&index| !needs_all && is_healthy(contacts[index])).nth(1);
+            &contacts[..last_index.map_or(contacts.len(), |index| index + 1)]
+        });
         let relays = self.relay_candidates.iter().flatten().filter(|_| self.is_probing_relays);
-        let mut peers = Vec::from_iter(self.contacts.iter().chain(relays).copied());
+        let mut peers = Vec::from_iter(contacts.chain(relays).copied());
         peers.sort_by_key(|&peer| (view.membership.get_region(peer), peer));
         peers.dedup();
         peers
+    }
+
+    pub fn list_contacts(&self) -> impl Iterator<Item = ReplicaId> {
+        self.contacts.iter().flatten().copied()
     }
 
     pub fn list_neighbors(&self) -> impl Iterator<Item = ReplicaId> {
@@ -127,7 +148,7 @@ impl Broadcaster {
     }
 
     pub fn prune_closed_streams(&mut self, view: &ClusterView) {
-        self.router.lock_router().retain_streams(|stream| view.table.get_close(stream).is_none());
+        self.router.lock_router().retain_streams(|stream| !view.table.is_closed(stream));
     }
 
     pub fn get_deadline(&self, view: &ClusterView) -> Option<Micros> {
@@ -168,7 +189,7 @@ impl Broadcaster {
             outbox.multicast_message(destinations, frame);
         }
         self.window.confirm_entries(|(stream, sequence)| {
-            sequence <= router.get_fanned_out_sequence(stream) || view.table.get_close(stream).is_some()
+            sequence <= router.get_fanned_out_sequence(stream) || view.table.is_closed(stream)
         });
     }
 }

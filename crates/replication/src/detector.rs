@@ -1,7 +1,11 @@
-//! Failure detection by probes. A peer is live only if a recent probe made the round trip.
+//! Failure detection by probes. A peer is live only if a recent probe made the round trip: a probe of this replica, or
+//! of the origin that reports the members to it.
+
+use std::cell::Cell;
 
 use latchdb_command::ReplicaId;
 use rand::RngExt;
+use serde::{Deserialize, Serialize};
 
 use crate::clock::{MILLISECOND, Micros};
 use crate::health::PeerStatus;
@@ -19,19 +23,41 @@ pub(crate) struct ProbeTarget {
     pub lease: Micros,
 }
 
+/// What the sender's own probes have shown of one member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberReport {
+    replica: ReplicaId,
+    status: PeerStatus,
+    age: Micros,
+    remaining_lease: Micros,
+}
+
 #[derive(Default)]
 struct Peer {
     status: PeerStatus,
-    /// When the probe that `status` answers was sent.
+    /// When the last probe was sent that the peer has answered.
     confirmed_at: Micros,
+    /// When `status` held, if the last member report has the peer.
+    reported_at: Option<Micros>,
+    /// The latest time that `is_confirmed_since` was asked about. No report replaces a probe until one has passed it.
+    awaited_at: Cell<Micros>,
     round_trip: Micros,
     live_until: Micros,
     probed_at: Micros,
+    /// When the first connection failed after the last reply.
+    disconnected_at: Option<Micros>,
     /// When the oldest probe was sent that is known to have no reply.
     unanswered_since: Option<Micros>,
     next_probe_at: Micros,
     /// The current probe interval plus the failure timeout.
     lease: Micros,
+}
+
+impl Peer {
+    fn request_probe(&mut self, now: Micros) {
+        self.next_probe_at = self.next_probe_at.min(now);
+        self.awaited_at.update(|awaited_at| awaited_at.max(self.confirmed_at));
+    }
 }
 
 #[derive(Default)]
@@ -84,13 +110,60 @@ impl FailureDetector {
         self.get_peer(replica).map_or(0, |peer| peer.status.incarnation)
     }
 
-    /// Whether the status of `replica` is known to be newer than `time`.
+    /// Whether the status of `replica` is known to be newer than `time`. If not, it will be probed.
     pub fn is_confirmed_since(&self, replica: ReplicaId, time: Micros) -> bool {
-        self.get_peer(replica).is_some_and(|peer| peer.confirmed_at > time)
+        self.get_peer(replica).is_some_and(|peer| {
+            peer.awaited_at.update(|awaited_at| awaited_at.max(time));
+            peer.confirmed_at > time
+        })
     }
 
     pub fn is_probed(&self, replica: ReplicaId) -> bool {
         self.get_peer(replica).is_some()
+    }
+
+    /// Makes `replica` an unprobed one, once its lease has ended.
+    pub fn forget_expired_peer(&mut self, replica: ReplicaId, now: Micros) {
+        if let Some(slot) = self.peers.get_mut(usize::from(replica.0)) {
+            slot.take_if(|peer| now >= peer.live_until);
+        }
+    }
+
+    /// Returns those of `members` that answer this replica's own probes.
+    pub fn build_reports(&self, members: impl Iterator<Item = ReplicaId>, now: Micros) -> Vec<MemberReport> {
+        let build_report = |replica| {
+            let peer = self.get_peer(replica).filter(|peer| peer.reported_at.is_none())?;
+            let (age, remaining_lease) = (now.saturating_sub(peer.confirmed_at), peer.live_until.checked_sub(now)?);
+            Some(MemberReport { replica, status: peer.status, age, remaining_lease })
+        };
+        members.filter(|&member| !self.is_silent(member, now)).filter_map(build_report).collect()
+    }
+
+    /// Replaces the earlier reports with those that answer a probe from `sent_at`. A report counts only for a process that
+    /// has answered this replica's last probe of it.
+    pub fn handle_reports(&mut self, reports: &[MemberReport], sent_at: Micros) {
+        self.peers.iter_mut().flatten().for_each(|peer| peer.reported_at = None);
+        for report in reports {
+            if let Some(peer) = self.get_peer_mut(report.replica)
+                && peer.status.incarnation == report.status.incarnation
+                && peer.unanswered_since.or(peer.disconnected_at).is_none()
+            {
+                let reported_at = sent_at.saturating_sub(report.age);
+                if reported_at > peer.confirmed_at {
+                    peer.status = report.status;
+                }
+                peer.reported_at = Some(reported_at.max(peer.confirmed_at));
+                peer.live_until = peer.live_until.max(sent_at.saturating_add(report.remaining_lease));
+            }
+        }
+    }
+
+    /// Returns the time of the reported status of `replica`, if it needs no probe of this replica yet. A probe that may
+    /// need a new connection starts in time to renew the lease.
+    pub fn get_report_time(&self, replica: ReplicaId, now: Micros) -> Option<Micros> {
+        let peer = self.get_peer(replica)?;
+        let is_awaited = peer.unanswered_since.is_some() || peer.confirmed_at <= peer.awaited_at.get();
+        peer.reported_at.filter(|_| !is_awaited && now + RECONNECT_TIMEOUT < peer.live_until)
     }
 
     /// Returns whether a probe of `target.replica` is due, and then records it as sent.
@@ -112,6 +185,7 @@ impl FailureDetector {
             peer.confirmed_at = sent_at;
             peer.round_trip = now.saturating_sub(sent_at);
             peer.live_until = sent_at + peer.lease;
+            (peer.reported_at, peer.disconnected_at) = (None, None);
             peer.unanswered_since = (peer.probed_at > sent_at).then_some(peer.probed_at);
         }
     }
@@ -119,22 +193,23 @@ impl FailureDetector {
     /// A probe from a process that is not known to be live is answered by one in return.
     pub fn handle_probe(&mut self, source: ReplicaId, incarnation: u64, now: Micros) {
         if let Some(peer) = self.get_peer_mut(source).filter(|peer| peer.status.incarnation != incarnation) {
-            peer.next_probe_at = peer.next_probe_at.min(now);
+            peer.request_probe(now);
         }
     }
 
     /// Probes `replica` at the next timer run, unless a probe is on its way.
     pub fn request_probe(&mut self, replica: ReplicaId, now: Micros) {
         if let Some(peer) = self.get_peer_mut(replica).filter(|peer| peer.unanswered_since.is_none()) {
-            peer.next_probe_at = now;
+            peer.request_probe(now);
         }
     }
 
+    /// If the connection of the probe that follows a reset fails too, the process has ended.
     pub fn handle_disconnect(&mut self, replica: ReplicaId, now: Micros) {
-        if let Some(peer) = self.get_peer_mut(replica).filter(|peer| peer.live_until > now + RECONNECT_TIMEOUT) {
-            peer.live_until = now + RECONNECT_TIMEOUT;
-            peer.next_probe_at = now;
-        }
+        let Some(peer) = self.get_peer_mut(replica).filter(|peer| peer.live_until > now) else { return };
+        let is_refused = peer.probed_at > *peer.disconnected_at.get_or_insert(now);
+        peer.live_until = peer.live_until.min(if is_refused { now } else { now + RECONNECT_TIMEOUT });
+        peer.request_probe(now);
     }
 
     /// Discards the status of `replica`, which describes a process that has ended, and probes for the new one.

@@ -79,7 +79,11 @@ impl Gossiper {
         }
         self.next_gossip_at = view.now + view.settings.gossip_interval_ms * MILLISECOND;
         self.gossip_count += 1;
-        let local: Vec<ReplicaId> = view.list_local_peers().filter(|&peer| view.is_live(peer)).collect();
+        // Only probed peers have a connection anyway. Each member also hears from its predecessor, which is seldom an
+        // origin, and therefore a better source of repairs.
+        let mut local = Vec::from_iter(view.list_local_peers().filter(|&peer| view.is_live(peer)));
+        let successor = local.iter().copied().min_by_key(|&peer| (peer < view.replica, peer));
+        local.retain(|&peer| Some(peer) == successor || view.detector.get_report_time(peer, view.now).is_none());
         let relays = if self.gossip_count.is_multiple_of(2) { relays } else { &[] };
         let (live, unreachable): (Vec<ReplicaId>, Vec<_>) = relays.iter().partition(|&&relay| view.is_live(relay));
         let get_region = |&relay: &ReplicaId| view.membership.get_region(relay);

@@ -7,6 +7,7 @@ use latchdb_stream::{Batch, Descriptor, DiskReport, Entry, Membership, MissingCo
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
+use crate::detector::MemberReport;
 use crate::grid::HUB_COUNT;
 use crate::health::PeerStatus;
 
@@ -64,11 +65,14 @@ pub enum Message {
     Probe {
         incarnation: u64,
         sent_at: Micros,
+        /// Asks for `members` and for gossip.
+        requests_report: bool,
     },
     ProbeReply {
         incarnation: u64,
         sent_at: Micros,
         status: PeerStatus,
+        members: Option<Vec<MemberReport>>,
     },
 
     /// Mirroring and closing.

@@ -87,7 +87,8 @@ impl ClusterView {
     }
 
     pub fn update_grids(&mut self) {
-        self.grids = self.membership.list_regions().map(|region| Grid::new(&self.membership, region)).collect();
+        self.grids =
+            self.membership.list_regions().map(|region| Grid::new(&self.membership, region, &self.settings)).collect();
     }
 
     pub fn get_grid(&self) -> &Grid {

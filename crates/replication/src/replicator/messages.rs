@@ -4,7 +4,7 @@ use latchdb_command::{Frontier, ReplicaId, StreamId};
 use latchdb_stream::{Entry, StreamState};
 
 use super::Replicator;
-use crate::gossip::build_gossip_reply;
+use crate::gossip::{build_gossip, build_gossip_reply};
 use crate::health::PeerStatus;
 use crate::message::{Gossip, Hop, Message};
 use crate::refill::read_chunk;
@@ -39,14 +39,20 @@ impl Replicator {
         let (view, outbox) = (&self.view, &mut self.outbox);
         let now = view.now;
         match message {
-            Message::Probe { incarnation, sent_at } => {
+            Message::Probe { incarnation, sent_at, requests_report } => {
                 let status = PeerStatus { active_generation: self.origin.get_active_generation(), ..view.status };
-                outbox.send_message(source, Message::ProbeReply { incarnation, sent_at, status });
+                let members = requests_report.then(|| view.detector.build_reports(view.list_local_peers(), now));
+                outbox.send_message(source, Message::ProbeReply { incarnation, sent_at, status, members });
+                if requests_report {
+                    outbox.send_message(source, Message::Gossip(build_gossip(view)));
+                }
                 self.view.detector.handle_probe(source, incarnation, now);
             }
-            Message::ProbeReply { incarnation, sent_at, status } => {
+            Message::ProbeReply { incarnation, sent_at, status, members } => {
                 if incarnation == view.status.incarnation {
                     self.view.detector.handle_reply(source, sent_at, status, now);
+                    members.inspect(|reports| self.view.detector.handle_reports(reports, sent_at));
+                    self.prober.record_round_trip(&self.view, source);
                 }
             }
             Message::Request(request) => self.handle_request(source, request),

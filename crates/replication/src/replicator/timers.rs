@@ -70,10 +70,9 @@ impl Replicator {
     fn update_load_estimates(&mut self) {
         self.view.status.is_backlogged = self.is_backlogged();
         let view = &self.view;
-        let get_round_trip = |peer| view.detector.get_last_round_trip(peer);
-        let round_trips = view.list_local_peers().filter_map(get_round_trip).collect();
+        let round_trips = self.prober.list_round_trips(view, view.list_local_peers());
         let live_round_trips =
-            view.list_local_peers().filter(|&peer| view.is_live(peer)).filter_map(get_round_trip).collect();
+            self.prober.list_round_trips(view, view.list_local_peers().filter(|&peer| view.is_live(peer)));
         let mut statuses = Vec::from_iter(view.list_local_peers().filter_map(|peer| view.get_live_status(peer)));
         let (now, member_count) = (view.now, view.membership.get_region_members(view.region).len());
         self.health.update_rating(now, &mut self.view.status, live_round_trips, self.catch_up.is_serving());
@@ -93,14 +92,21 @@ impl Replicator {
     fn send_probes(&mut self, relays: &[ReplicaId]) {
         let partners = self.list_probe_partners();
         let neighbors = Vec::from_iter(self.broadcaster.list_neighbors());
+        self.prober.select_anchors(&self.view, self.find_forwarding_target().filter(|_| self.is_serving()));
         let plan = self.prober.plan_probes(&self.view, &partners, &neighbors, relays);
         let (now, detector) = (self.view.now, &mut self.view.detector);
+        let spare_contacts = self.broadcaster.list_contacts().filter(|contact| !relays.contains(contact));
+        spare_contacts.for_each(|contact| detector.forget_expired_peer(contact, now));
         plan.suspects.into_iter().for_each(|suspect| detector.request_probe(suspect, now));
         let due = plan.targets.iter().filter(|target| detector.poll_probe(target, now, &mut self.random));
-        let destinations = Vec::from_iter(due.map(|target| target.replica));
+        let mut destinations = Vec::from_iter(due.map(|target| target.replica));
         self.broadcaster.record_probes(&destinations);
-        let probe = Message::Probe { incarnation: self.view.status.incarnation, sent_at: now };
-        self.outbox.multicast_message(destinations, probe);
+        let incarnation = self.view.status.incarnation;
+        let reporter = self.prober.find_reporter(&self.view);
+        let reporters = Vec::from_iter(destinations.extract_if(.., |peer| Some(*peer) == reporter));
+        for (peers, requests_report) in [(destinations, false), (reporters, true)] {
+            self.outbox.multicast_message(peers, Message::Probe { incarnation, sent_at: now, requests_report });
+        }
     }
 
     /// Opens, closes, admits and retires streams.

@@ -8,6 +8,7 @@ mod corruption;
 mod counters;
 mod lost_logs;
 mod outages;
+mod probes;
 mod removal;
 mod repair;
 mod roles;

@@ -1,0 +1,55 @@
+//! Failure detection by probes and by an origin's reports. Node `index` is in failure group `index % 3`.
+
+use latchdb_replica::{Lane, Settings};
+
+use super::script::{Script, run_scripts};
+use crate::cluster::{NodeIndex, StopKind};
+use crate::time::{MILLISECOND, Micros, SECOND};
+
+const REGION_SIZE: usize = 18;
+/// Neither has a role in a tree.
+const LEARNERS: [NodeIndex; 2] = [6, 8];
+
+/// Returns the nodes to which `node` has sent probes, replies or gossip after `time`.
+fn list_control_peers(script: &mut Script, node: NodeIndex, time: Micros) -> Vec<NodeIndex> {
+    let network = &mut script.cluster.network;
+    (0..REGION_SIZE).filter(|&peer| network.get_departure_time((node, peer), Lane::Control) > time).collect()
+}
+
+fn list_unreachable_members(script: &Script, node: NodeIndex) -> Vec<NodeIndex> {
+    let members = script.get_status(node).members;
+    (0..members.len()).filter(|&index| members[index].is_reachable != Some(true)).collect()
+}
+
+#[test]
+fn learner_probes_no_other_learner_until_its_origin_stops_reporting_that_one() {
+    run_scripts(&[REGION_SIZE], &Settings::default(), |script| {
+        let [observer, lost] = LEARNERS;
+        script.run_for(2 * SECOND);
+        let started_at = script.cluster.get_time();
+        for _ in 0..50 {
+            // An idle replica sends its digest to random peers.
+            script.submit_scores(0, 1);
+            script.run_for(100 * MILLISECOND);
+            assert_eq!(list_unreachable_members(script, observer), [0; 0]);
+        }
+        assert_eq!(list_control_peers(script, observer, started_at), [0, 1, 2, 3, 4, 5, observer + 1]);
+
+        script.cluster.stop_process(lost, StopKind::PowerLoss).unwrap();
+        assert!(script.wait_until(|script| list_unreachable_members(script, observer) == [lost]) < 2 * SECOND);
+        script.cluster.start_process(lost, 0).unwrap();
+        assert!(script.wait_until(|script| list_unreachable_members(script, observer).is_empty()) < SECOND / 2);
+    });
+}
+
+#[test]
+fn reset_keeps_a_peer_reachable_unless_the_next_connection_fails_too() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.cluster.network.cut_links(&[(0, 1)]);
+        for expected in [vec![], vec![1]] {
+            script.cluster.send_reset(1, 0);
+            script.run_for(50 * MILLISECOND);
+            assert_eq!(list_unreachable_members(script, 0), expected);
+        }
+    });
+}
