@@ -1,5 +1,6 @@
 //! Runs every scenario whose name contains the first argument, and fails if any result is unexpected.
 
+mod batch_sections;
 mod counter_dots;
 mod explorer;
 mod first_k;
@@ -21,6 +22,7 @@ fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
         ("rulings", rulings::list_scenarios()),
         ("mirror_commit", mirror_commit::list_scenarios()),
         ("first_k", first_k::list_scenarios()),
+        ("batch_sections", batch_sections::list_scenarios()),
     ];
     let scenarios = models.into_iter().flat_map(|(model_name, scenarios)| {
         scenarios
