@@ -21,6 +21,8 @@ pub trait Host {
     /// Starts an epoch, and returns it with a frontier that covers the whole store at its start.
     fn advance_epoch(&mut self) -> (Epoch, Frontier);
     fn can_take_snapshot(&self) -> bool;
+    /// Joins some queued bulk sections. Returns `false` instead if `regions` have none, which their adoption requires.
+    fn join_queued_bulk(&mut self, regions: RegionSet) -> bool;
     fn get_snapshot_position(&self) -> SnapshotPosition;
     /// See `Store::begin_snapshot_sections`. Panics unless `can_take_snapshot`.
     fn begin_snapshot(&mut self, since: Epoch, share: SnapshotShare) -> Vec<(SnapshotSection, ScanId)>;

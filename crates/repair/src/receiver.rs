@@ -333,6 +333,9 @@ impl DeltaReceiver {
             }
             Phase::Downloaded(download) => download,
         };
+        if host.join_queued_bulk(transfer.regions) {
+            return false;
+        }
         if !host.is_installing() {
             host.begin_install(&download.offer.position);
         }

@@ -165,7 +165,8 @@ impl Checkpointer {
         if self.poll_region_loss(state) || state.get_replicator().is_checkpoint_urgent() {
             self.request_checkpoint(state.get_time());
         }
-        if self.due_at <= Some(state.get_time()) || self.log_growth >= self.checkpoint_log_bytes {
+        let is_due = self.due_at <= Some(state.get_time()) || self.log_growth >= self.checkpoint_log_bytes;
+        if is_due && state.can_take_snapshot() {
             self.begin_checkpoint(state, outbox, deltas);
         }
     }

@@ -145,6 +145,7 @@ impl Forwarder {
         {
             // One of the two copies that the target has confirmed may be on a disk that was since declared destroyed.
             if answered.sent.removed_count == state.get_membership().get_removed_count() {
+                state.claim_frontier(&answered.frontier);
                 open.resolve_part(state, outbox, &answered.sent.part, answered.failures);
             } else {
                 open.fail_part(state, outbox, &answered.sent.part, &NOT_CONFIRMED);

@@ -270,7 +270,7 @@ impl OpenRequests {
             Requester::Peer { source, issuer, id, .. } => {
                 // Updates from another region have their home here, so only batches of this region can contain them.
                 // Finality, and a learner's redundant update, can rest on any region's.
-                let mut frontier = state.get_visible_frontier();
+                let mut frontier = state.get_session_frontier();
                 if !state.is_local(source) && failures.iter().all(|failure| failure.1.code != ErrorCode::Sealed) {
                     frontier.retain(|stream, _| state.is_local(stream.get_origin()));
                 }

@@ -46,7 +46,11 @@ impl Outbox {
     }
 
     pub fn send_response(&mut self, state: &mut ReplicatedState, id: RequestId, body: ResponseBody) {
-        self.outputs.push_back(Output::Response { id, response: Response { body, token: state.get_token() } });
+        self.push_response(id, Response { body, token: state.get_token() });
+    }
+
+    pub fn push_response(&mut self, id: RequestId, response: Response) {
+        self.outputs.push_back(Output::Response { id, response });
     }
 
     pub fn send_admin_response(&mut self, id: RequestId, response: Result<AdminResponse, CommandError>) {

@@ -1,5 +1,5 @@
 //! Takes query requests from arrival to their response: first the session's token must be covered, then, with `WAIT`,
-//! every answer must be decided.
+//! every answer must be decided. An answer that a queued bulk section of the token could change waits for that section.
 //!
 //! The work of a turn is bounded, whatever the number and the size of the requests. See `journal/bounded-turns.md`.
 
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use latchdb_command::{Answer, CommandError, ErrorCode, PackedQueries, ResponseBody, SessionToken};
+use latchdb_command::{Answer, CommandError, ErrorCode, PackedQueries, Response, ResponseBody, SessionToken};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{QueryBudget, WatchId};
 
@@ -43,6 +43,8 @@ struct OpenQuery {
     received_at: Micros,
     queries: PackedQueries,
     pass: Pass,
+    /// See `ReplicatedState::list_unjoined_tokens`.
+    unjoined_tokens: Vec<Arc<SessionToken>>,
     /// Until this time, undecided answers are not returned.
     wait_until: Micros,
     /// Until this time, `LAGGING` is not returned.
@@ -85,6 +87,8 @@ pub(crate) struct QueryPipeline {
     /// A hash table would move every request in the turn in which it grows.
     open: BTreeMap<RequestId, OpenQuery>,
     lagging: LaggingQueries,
+    /// The requests that wait for their `unjoined_tokens`, each with its `wait_number`.
+    withheld: VecDeque<(RequestId, u64)>,
     checked_version: u64,
     queues: EvaluationQueues,
     last_serial_number: u64,
@@ -102,6 +106,7 @@ impl QueryPipeline {
         QueryPipeline {
             open: BTreeMap::new(),
             lagging: LaggingQueries::default(),
+            withheld: VecDeque::new(),
             checked_version: 0,
             queues: EvaluationQueues::default(),
             last_serial_number: 0,
@@ -158,6 +163,7 @@ impl QueryPipeline {
             received_at: state.get_time(),
             queries,
             pass: Pass::default(),
+            unjoined_tokens: if is_covered { state.list_unjoined_tokens(request.token.take()) } else { Vec::new() },
             wait_until,
             lag_until,
             deadline: None,
@@ -222,6 +228,7 @@ impl QueryPipeline {
             let Some(open) = find_request(&mut self.open, request.entry) else { return false };
             let (id, _) = request.entry;
             if request.is_covered(state) {
+                open.unjoined_tokens.extend(state.list_unjoined_tokens(request.token.take()));
                 self.queues.push_request(id, open);
             } else if let Some(reason) = request.find_refusal(state, open.lag_until) {
                 self.open.remove(&id);
@@ -252,8 +259,24 @@ impl QueryPipeline {
         }
     }
 
+    /// Checks a bounded number of requests, in rotation. Their deadlines wake any that remain when the turns stop.
+    fn wake_withheld_requests(&mut self, state: &mut ReplicatedState) {
+        for _ in 0..self.withheld.len().min(REQUESTS_PER_TURN) {
+            let Some((id, wait_number)) = self.withheld.pop_front() else { break };
+            match self.open.get(&id).filter(|request| request.wait_number == wait_number && request.deadline.is_some())
+            {
+                Some(request) if request.unjoined_tokens.iter().all(|token| state.has_joined_token(token)) => {
+                    self.wake_request(state, id)
+                }
+                Some(_) => self.withheld.push_back((id, wait_number)),
+                None => {}
+            }
+        }
+    }
+
     pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.continue_lag_checks(state, outbox);
+        self.wake_withheld_requests(state);
         self.wake_requests(state);
         for queue_index in 0..self.queues.0.len() {
             let mut cost = 0;
@@ -295,10 +318,20 @@ impl QueryPipeline {
             self.lagging.push_request(LaggingQuery::new(entry, None, true, state.get_time()));
             return ControlFlow::Break(());
         }
+        request.unjoined_tokens.retain(|token| !state.has_joined_token(token));
+        let withheld_index =
+            request.unjoined_tokens.first().and_then(|_| state.find_changeable_result(queries, &results));
+        if withheld_index.is_some() && state.get_time() >= request.lag_until {
+            self.open.remove(&id);
+            let message = "this replica is behind the session token: retry, or try another replica";
+            outbox.send_response(state, id, ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, message)));
+            return ControlFlow::Break(());
+        }
         // The store answers `LAGGING` for a value that it is still sorting or indexing.
         let lagging_index = (results.iter())
             .position(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging))
             .filter(|_| state.get_time() < request.lag_until);
+        let lagging_index = lagging_index.into_iter().chain(withheld_index).min();
         let is_empty_page = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if events.is_empty());
         let has_empty_page = results.iter().any(is_empty_page);
         if has_empty_page && state.get_replicator().is_in_minority() {
@@ -317,8 +350,9 @@ impl QueryPipeline {
         let Some(index) = lagging_index.into_iter().chain(is_waiting.then(find_undecided).flatten()).min() else {
             request.watches.clear();
             if let Some(results) = request.pass.add_results(&request.queries, results, budget.reply_bytes) {
+                let token = state.get_token_covering(&request.unjoined_tokens);
                 self.open.remove(&id);
-                outbox.send_response(state, id, ResponseBody::Queries(results));
+                outbox.push_response(id, Response { body: ResponseBody::Queries(results), token });
                 return ControlFlow::Break(());
             }
             return ControlFlow::Continue(());
@@ -339,6 +373,7 @@ impl QueryPipeline {
         self.last_wait_number += 1;
         (request.deadline, request.wait_number) = (Some(deadline), self.last_wait_number);
         self.deadlines.insert((deadline, id));
+        self.withheld.extend(withheld_index.map(|_| (id, request.wait_number)));
         for &watch in &request.watches {
             state.add_watch(watch);
             self.watchers.insert((watch, request.wait_number), id);

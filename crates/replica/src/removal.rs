@@ -13,7 +13,6 @@ use std::collections::BTreeSet;
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{CommandError, ErrorCode, Frontier, ReplicaId};
 use latchdb_replication::Micros;
-use latchdb_stream::BatchOutcome;
 use rand_chacha::ChaCha8Rng;
 
 use crate::disk_losses::{DiskLossTracker, UnverifiedLoss};
@@ -227,8 +226,7 @@ impl PendingRemoval {
                  leaves: let them start, reconnect and catch up, or declare their disks destroyed"
             ));
         }
-        let is_decided =
-            |&(stream, sequence): &_| state.get_table().get_batch_outcome(stream, sequence) != BatchOutcome::Undecided;
+        let is_decided = |&position: &_| state.is_decided(position);
         if !self.logged.get_positions().iter().all(is_decided) {
             return Err("this replica has not yet applied all that its region has logged".to_owned());
         }

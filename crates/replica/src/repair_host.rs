@@ -48,7 +48,11 @@ impl Host for RepairHost<'_> {
     }
 
     fn can_take_snapshot(&self) -> bool {
-        !self.state.is_installing()
+        self.state.can_take_snapshot()
+    }
+
+    fn join_queued_bulk(&mut self, regions: RegionSet) -> bool {
+        self.state.join_queued_bulk(regions)
     }
 
     fn get_snapshot_position(&self) -> SnapshotPosition {

@@ -160,7 +160,7 @@ impl Replica {
         JoinCatalog::encode(&self.state).into()
     }
 
-    /// Whether the store holds nothing beyond the applied frontier, so that its digest is a function of that frontier.
+    /// Whether the store holds exactly the applied frontier, so that its digest is a function of that frontier.
     pub fn is_at_frontier(&self) -> bool {
         self.state.is_at_frontier()
     }
@@ -168,6 +168,11 @@ impl Replica {
     /// Returns about how much memory the repair of the current partition will allocate, or 0 if there is none.
     pub fn get_expected_repair_bytes(&self) -> u64 {
         self.deltas.get_expected_repair_bytes()
+    }
+
+    /// A fault for tests: bulk sections stay queued while `is_paused`, as behind a long backlog.
+    pub fn pause_bulk_joins(&mut self, is_paused: bool) {
+        self.state.pause_bulk_joins(is_paused);
     }
 
     /// Scans the whole state in one call.
@@ -448,6 +453,7 @@ impl Replica {
     }
 
     fn run_timers(&mut self) {
+        self.state.update_deferral();
         self.state.learn_final_changes();
         self.handle_catalog_changes();
         let Replica { state, outbox, alarms, .. } = self;
@@ -501,7 +507,7 @@ impl Replica {
             self.checkpointer.get_deadline(),
             self.backups.get_deadline(),
             self.deltas.get_deadline(),
-            (self.has_store_maintenance || self.auditor.has_work()).then_some(0),
+            (self.state.has_joinable_sections() || self.has_store_maintenance || self.auditor.has_work()).then_some(0),
         ];
         deadlines.into_iter().flatten().fold(self.next_timer_at, Micros::min).max(self.state.get_time())
     }

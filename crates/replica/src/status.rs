@@ -46,7 +46,7 @@ fn list_member_statuses(state: &ReplicatedState) -> Vec<MemberStatus> {
     let table = state.get_table();
     let describe = |replica: ReplicaId| {
         let member = state.get_catalog().get_member(replica);
-        let timestamp = table.get_origin_timestamp(replica);
+        let timestamp = state.get_origin_timestamp(replica);
         MemberStatus {
             name: member.name.clone(),
             region: member.region.clone(),

@@ -136,15 +136,24 @@ impl UpdatePipeline {
                 &CommandError::new(ErrorCode::Overloaded, "the update queue has reached update_queue_bytes"),
             );
         } else if state.get_replicator().is_region_backlogged() {
-            self.open.fail_part(
-                state,
-                outbox,
-                &part,
-                &CommandError::new(ErrorCode::Overloaded, "this replica is behind on applying updates"),
-            );
+            self.shed_part(state, outbox, part);
         } else {
             self.enqueue_part(part);
         }
+    }
+
+    /// Refuses the updates of `part`, except for the urgent ones while only bulk sections are behind.
+    fn shed_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, mut part: Part) {
+        let is_urgent_admitted = !state.get_replicator().is_inbox_backlogged();
+        let offsets =
+            if is_urgent_admitted { state.get_store().list_urgent_offsets(&part.updates) } else { Vec::new() };
+        if !offsets.is_empty() {
+            let urgent = self.open.select_updates(&part, &offsets);
+            self.enqueue_part(urgent);
+            offsets.into_iter().for_each(|offset| part.exclude_update(offset));
+        }
+        let error = CommandError::new(ErrorCode::Overloaded, "this replica is behind on applying updates");
+        self.open.fail_part(state, outbox, &part, &error);
     }
 
     fn enqueue_part(&mut self, part: Part) {

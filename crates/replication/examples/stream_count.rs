@@ -38,7 +38,7 @@ fn time_entries(replicator: &mut Replicator, entries: Vec<Entry>) -> f64 {
     let (entry_count, started_at) = (entries.len(), Instant::now());
     for entry in entries {
         replicator.handle_message(ReplicaId(0), Message::Frame { hop: Hop::Leaf, entries: vec![entry], commit: None });
-        replicator.apply_entries(usize::MAX, |_, _| {});
+        replicator.apply_entries(usize::MAX, |_, _| 0);
     }
     started_at.elapsed().as_secs_f64() * 1e6 / entry_count as f64
 }

@@ -34,6 +34,7 @@ mod frame_queue;
 mod gossip;
 mod grace;
 mod grid;
+mod growth;
 mod health;
 mod hub;
 mod inbox;

@@ -200,6 +200,11 @@ impl Repairer {
         evicted.map(|(&stream, _)| view.membership.get_stream_region(stream)).collect()
     }
 
+    /// Whether the backlog of a stream of another region is being fetched.
+    pub fn is_replaying(&self) -> bool {
+        self.gaps.values().any(|gap| gap.route != Route::Direct && gap.is_fetching())
+    }
+
     /// Whether some entry is overdue.
     pub fn is_fetching(&self) -> bool {
         self.gaps.values().any(Gap::is_fetching)

@@ -27,7 +27,6 @@ struct BatchSections {
     variant: Variant,
     /// Of each stream; at most 3.
     batch_count: u8,
-    has_deltas: bool,
 }
 
 type Positions = [u8; 2];
@@ -200,7 +199,7 @@ impl BatchSections {
                 state.token.add_token(self.build_token(&replica, index));
             }
             Action::InstallDelta { is_adopted } => {
-                (self.has_deltas && (!self.has_queue(&other) || self.variant == SnapshotWithQueue)).then_some(())?;
+                (!self.has_queue(&other) || self.variant == SnapshotWithQueue).then_some(())?;
                 if is_adopted {
                     dominates(other.applied, replica.applied).then_some(())?;
                     (!self.has_queue(&replica) || self.variant == AdoptWithQueue).then_some(())?;
@@ -251,6 +250,15 @@ impl Model for BatchSections {
     }
 
     fn find_violation(&self, state: &State) -> Option<Violation> {
+        // A third replica that has joined exactly such a token would lack a member.
+        let exceeds_token = |replica: &Replica| {
+            let [first, second] = self.build_token(replica, 0).positions;
+            let is_retired = replica.applied[1].max(second) == self.batch_count;
+            (replica.bulk_members & 0xf) >> first != 0 && !is_retired || replica.bulk_members >> 4 >> second != 0
+        };
+        if state.replicas.iter().any(exceeds_token) {
+            return Some("a token does not cover its store");
+        }
         let is_miscounted = |replica: &Replica| replica.counter != replica.joined[0] + replica.joined[1];
         state.violation.or(state.replicas.iter().any(is_miscounted).then_some("an increment does not count once"))
     }
@@ -266,11 +274,10 @@ pub fn list_scenarios() -> Vec<Scenario> {
     let mutants = [IgnoreSessionToken, IgnoreOwnToken, ReplyOmitsSessionToken, JoinedTokenKeepsIssuer].into_iter();
     let mutants = mutants.chain([NoUrgentAlias, RetirementImpliesOnlyUrgent, ForwardWithoutClaim, DeltaWithoutClaim]);
     let mutants = mutants.chain([SnapshotWithQueue, AdoptWithQueue, OwnWithQueue]);
-    let sound = BatchSections { variant: Sound, batch_count: 2, has_deltas: true };
+    let sound = BatchSections { variant: Sound, batch_count: 2 };
     let random_search = Search::Random { execution_count: 300_000, step_count: 60 };
     let mut scenarios = vec![
-        Scenario::expect_safety("one_batch", BatchSections { batch_count: 1, ..sound }, Search::Exhaustive),
-        Scenario::expect_safety("no_deltas", BatchSections { has_deltas: false, ..sound }, Search::Exhaustive),
+        Scenario::expect_safety("two_batches", sound, Search::Exhaustive),
         Scenario::expect_safety("random", BatchSections { batch_count: 3, ..sound }, random_search),
     ];
     scenarios.extend(mutants.map(|variant| Scenario::expect_violation(variant, BatchSections { variant, ..sound })));

@@ -128,7 +128,7 @@ impl BackupSource {
             collector.send_requests(state, outbox, elapsed >= REPORT_TIMEOUT);
             if (collector.list_missing_members(state).is_empty() || elapsed >= REPORT_TIMEOUT)
                 && (collector.find_omission(state).is_none() || (is_expired && preparation.allow_incomplete))
-                && !state.is_installing()
+                && state.can_take_snapshot()
                 // A restore activates every group at once, so the snapshot must hold the acknowledgements.
                 && !state.get_catalog().has_deferred_activations()
             {

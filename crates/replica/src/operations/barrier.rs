@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, ReplicaId, StreamId};
 use latchdb_replication::Micros;
-use latchdb_stream::BatchOutcome;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -76,7 +75,7 @@ impl Barrier {
         }
         let last_positions = self.last_sequences.iter().map(|(&stream, &sequence)| (stream, sequence));
         let origins = (last_positions.chain(self.frontier.get_positions().iter().copied()))
-            .filter(|&position| !is_decided(state, position))
+            .filter(|&position| !state.is_decided(position))
             .map(|(stream, _)| stream.get_origin());
         let awaited: BTreeSet<_> =
             membership.list_members().filter(|member| !self.reporters.contains(member)).chain(origins).collect();
@@ -89,11 +88,6 @@ impl Barrier {
         }
         awaited
     }
-}
-
-/// Whether a position is applied, or its stream has been closed before it.
-pub(super) fn is_decided(state: &ReplicatedState, (stream, sequence): (StreamId, u64)) -> bool {
-    state.get_table().get_batch_outcome(stream, sequence) != BatchOutcome::Undecided
 }
 
 /// Returns `None`, and logs the catalog, while that is not on disk.

@@ -6,7 +6,7 @@
 use latchdb_command::{CommandError, ReplicaId};
 use latchdb_schema::SchemaChange;
 
-use super::barrier::{is_decided, send_stream_report};
+use super::barrier::send_stream_report;
 use super::task::Task;
 use crate::catalog::CatalogChange;
 use crate::outbox::Outbox;
@@ -92,7 +92,7 @@ impl Completion<'_> {
     /// Answers the barrier `id` of `requester` if this replica passes `check`, and otherwise does a step toward that.
     pub fn handle_stream_request(&mut self, requester: ReplicaId, id: u64, check: Option<OldEventCheck>) {
         let is_passed = |check: OldEventCheck| {
-            check.frontier.get_positions().iter().all(|&position| is_decided(self.state, position))
+            check.frontier.get_positions().iter().all(|&position| self.state.is_decided(position))
                 && self.task.poll_ready(self.state, self.outbox, self.updates) == Ok(true)
                 && self.acknowledge_old_events(&check.group_indexes)
         };

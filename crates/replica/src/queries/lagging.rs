@@ -15,7 +15,7 @@ const FETCH_DELAY: Micros = 300 * MILLISECOND;
 /// A request whose token is not covered yet.
 pub(super) struct LaggingQuery {
     pub entry: QueueEntry,
-    token: Option<Arc<SessionToken>>,
+    pub token: Option<Arc<SessionToken>>,
     /// The positions of the token before this index are covered.
     position_index: usize,
     fetch_at: Micros,
@@ -36,7 +36,8 @@ impl LaggingQuery {
     /// Returns the first position of the token that is not covered, once this replica has caught up after its start.
     fn find_missing_position(&self, state: &ReplicatedState) -> Option<(StreamId, u64)> {
         let token = self.token.as_ref().filter(|_| state.get_replicator().is_serving())?;
-        token.frontier.get_positions().get(self.position_index).copied()
+        let &(id, sequence) = token.frontier.get_positions().get(self.position_index)?;
+        Some((state.get_table().resolve_stream(id).map_or(id, |stream| stream.descriptor.stream), sequence))
     }
 
     pub fn fetch_missing_entries(&self, state: &mut ReplicatedState) {

@@ -2,38 +2,13 @@
 
 use latchdb_command::{Frontier, RegionSet};
 use latchdb_repair::SnapshotPosition;
-use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare, UpdateBatch};
-use latchdb_stream::{BatchOutcome, Entry, Scope};
+use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare};
+use latchdb_stream::Scope;
 
 use super::ReplicatedState;
 use crate::catalog::{CatalogChange, format_catalog_key, is_key_filled, read_final_change, select_new_changes};
 
-/// About half a millisecond of joins. A commit waits for five turns, at its origin and at its mirror.
-const APPLY_BYTES_PER_TURN: usize = 32 << 10;
-
 impl ReplicatedState {
-    /// Joins the next committed batches into the store. Unless `is_yielding`, a replica that is falling behind joins more
-    /// at once, and so spends less of its time on other work.
-    pub fn apply_entries(&mut self, is_yielding: bool) {
-        let version = self.get_table().get_version();
-        let mut batches = Vec::new();
-        let max_bytes = APPLY_BYTES_PER_TURN * if self.replicator.is_falling_behind() && !is_yielding { 4 } else { 1 };
-        self.replicator.apply_entries(max_bytes, |region, entry| match entry {
-            Entry::Batch(batch) if !batch.payload.is_empty() => batches.push((region, batch)),
-            _ => {}
-        });
-        if self.get_table().get_version() == version {
-            return;
-        }
-        let payloads: Vec<UpdateBatch<'_>> = batches
-            .iter()
-            .map(|(region, batch)| UpdateBatch { region: *region, timestamp: batch.timestamp, payload: &batch.payload })
-            .collect();
-        // Every payload was built by a replica and checksummed since. Skipping one would serve a state with a hole.
-        self.store.join_batches(&payloads).expect("a committed batch is malformed");
-        self.propagate_frontier();
-    }
-
     /// Starts the installation of the snapshot at `position`.
     pub fn begin_install(&mut self, position: &SnapshotPosition) {
         assert!(!std::mem::replace(&mut self.is_installing, true), "two snapshots are being installed at once");
@@ -49,8 +24,7 @@ impl ReplicatedState {
 
     /// See `Store::begin_snapshot_sections`.
     pub fn begin_snapshot_sections(&mut self, since: Epoch, share: SnapshotShare) -> Vec<(SnapshotSection, ScanId)> {
-        assert!(!self.is_installing, "a snapshot started during the installation of a state delta");
-        self.store.begin_snapshot_sections(since, share)
+        self.get_installed_store().begin_snapshot_sections(since, share)
     }
 
     pub fn get_snapshot_position(&self) -> SnapshotPosition {
@@ -77,6 +51,7 @@ impl ReplicatedState {
     /// Adopts the positions of a snapshot whose last chunk is installed.
     pub fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet) {
         assert!(std::mem::take(&mut self.is_installing), "finish_install was called before begin_install");
+        assert!(!self.bulk.has_any_region(adopted), "an adopted region has queued increments, which would count twice");
         self.store.finish_install(adopted);
         self.replicator.adopt_streams(&position.streams, adopted);
         self.propagate_frontier();
@@ -117,17 +92,18 @@ impl ReplicatedState {
     }
 
     /// Updates everything that is derived from the stream table.
-    fn propagate_frontier(&mut self) {
+    pub(super) fn propagate_frontier(&mut self) {
         self.update_accepted_losses();
         self.replicator.await_finality(self.store.get_awaited_timestamp());
         let (global, regional) = self.get_finality_watermarks();
         self.store.advance_finality(global, &regional);
         let table = self.replicator.get_table();
+        self.bulk.claim_sections(&self.unapplied_positions);
         self.unapplied_positions.retain(|stream, sequence| {
             table.get_sequence(stream) < sequence && !table.is_lost_position(stream, sequence)
         });
         // A stream whose logs were lost may have closed before a position that an activation waits for.
-        let is_decided = |&(stream, sequence): &_| table.get_batch_outcome(stream, sequence) != BatchOutcome::Undecided;
+        let is_decided = |&position: &_| self.bulk.is_decided(table, position);
         self.catalog.apply_due_activations(&mut self.store, |frontier| frontier.get_positions().iter().all(is_decided));
         self.check_schema_currency();
     }

@@ -10,6 +10,7 @@ use latchdb_store::{Exception, MemoryPressure, OriginContext, PayloadBuilder, St
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
+use super::bulk_queue::BulkQueue;
 
 /// The batch under construction. It borrows the state, so nothing can be applied while it exists.
 pub(crate) struct OpenBatch<'a> {
@@ -37,6 +38,7 @@ pub(crate) struct Validation {
 
 struct AppliedStreams<'a> {
     replicator: &'a Replicator,
+    bulk: &'a BulkQueue,
     region: RegionId,
 }
 
@@ -46,8 +48,10 @@ impl StreamSuccession for AppliedStreams<'_> {
     }
 
     fn find_open_stream(&self, mut stream: StreamId) -> Option<StreamId> {
-        // A successor has a greater generation, so there is no cycle.
-        while let Some(close) = self.replicator.get_table().get_close(stream) {
+        // A successor has a greater generation, so there is no cycle. A queued section may have dots of the writer.
+        while let Some(close) = self.replicator.get_table().get_close(stream)
+            && !self.bulk.has_section_through(stream, close.length)
+        {
             stream = close.successor?.stream;
         }
         Some(stream)
@@ -107,7 +111,7 @@ impl ReplicatedState {
         let context = OriginContext {
             region: self.region,
             stream: self.replicator.get_own_stream().expect("a replica with an append time has a stream"),
-            streams: &AppliedStreams { replicator: &self.replicator, region: self.region },
+            streams: &AppliedStreams { replicator: &self.replicator, bulk: &self.bulk, region: self.region },
             replica_regions: self.replicator.get_membership().get_member_regions(),
             is_admitted_globally: self.replicator.is_admitted(Scope::Global),
             is_admitted_regionally: self.replicator.is_admitted(Scope::Regional),

@@ -1,11 +1,13 @@
 //! The stream table, the store and the catalog, which change only together.
 //!
-//! Between two calls, the store holds every batch that the table has applied, and its finality follows from the
-//! table's watermarks. No mutable reference to either leaves this module, so no caller can change one alone.
+//! Between two calls, the store holds every batch that the table has applied, except for the queued bulk sections, and
+//! its finality follows from the table's watermarks. No mutable reference to either leaves this module, so no caller can
+//! change one alone.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `advance` | Every change to the table: committed batches, snapshots and catalog changes |
+//! | `sections`, `bulk_queue` | Applies committed batches, urgent sections first |
+//! | `advance` | Every other change to the table: snapshots and catalog changes |
 //! | `append` | Validates updates and appends their batch, in one step |
 //! | `loss` | Holds finality back after a detected loss of logs |
 //! | `read` | Session tokens, queries and scans |
@@ -13,9 +15,11 @@
 
 mod advance;
 mod append;
+mod bulk_queue;
 mod loss;
 mod protocol;
 mod read;
+mod sections;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -26,6 +30,8 @@ use latchdb_store::{PayloadBuilder, Store};
 use latchdb_stream::{Membership, Scope, StreamTable};
 
 pub(crate) use self::append::{OpenBatch, UpdatePermissions};
+use self::bulk_queue::BulkQueue;
+use self::sections::DeferralState;
 use crate::catalog::Catalog;
 
 pub(crate) struct ReplicatedState {
@@ -39,6 +45,8 @@ pub(crate) struct ReplicatedState {
     replicator: Replicator,
     store: Store,
     catalog: Catalog,
+    bulk: BulkQueue,
+    deferral: DeferralState,
     /// Positions that are not applied, but whose updates may be in the store: a state delta brings keys from every
     /// region, and positions only for those that it dominates.
     unapplied_positions: Frontier,
@@ -47,7 +55,7 @@ pub(crate) struct ReplicatedState {
     /// The streams whose acceptance keys have been found in the store.
     accepted_losses: BTreeSet<StreamId>,
     payload: PayloadBuilder,
-    /// The last token, with the table version that it was made from.
+    /// The last token, with the version that it was made from.
     token: Option<(u64, Arc<SessionToken>)>,
 }
 
@@ -71,6 +79,8 @@ impl ReplicatedState {
             replicator: Replicator::new(options, now),
             store,
             catalog,
+            bulk: BulkQueue::default(),
+            deferral: DeferralState::default(),
             unapplied_positions: Frontier::default(),
             is_installing: false,
             accepted_losses: BTreeSet::new(),
@@ -104,6 +114,12 @@ impl ReplicatedState {
         &self.replicator
     }
 
+    /// Returns a number that increases whenever the table, the joined sections or the token's frontier change.
+    pub fn get_version(&self) -> u64 {
+        self.get_table().get_version() + self.bulk.get_version()
+    }
+
+    /// Its frontier is that of the urgent sections. `is_decided` tells whether the store has a whole batch.
     pub fn get_table(&self) -> &StreamTable {
         self.replicator.get_table()
     }
@@ -134,14 +150,18 @@ impl ReplicatedState {
         members.filter(|&member| self.replicator.is_reachable(member) == Some(true)).collect()
     }
 
-    /// While a snapshot is being installed, counter columns match no frontier, so no other snapshot may start.
+    /// Whether the counter columns match the table's frontier.
+    pub fn can_take_snapshot(&self) -> bool {
+        !self.is_installing && self.bulk.is_empty()
+    }
+
     pub fn is_installing(&self) -> bool {
         self.is_installing
     }
 
-    /// Whether the store holds nothing beyond the applied frontier, so that its digest is a function of that frontier.
+    /// Whether the store holds exactly the applied frontier, so that its digest is a function of that frontier.
     pub fn is_at_frontier(&self) -> bool {
-        self.unapplied_positions.is_empty() && !self.is_installing
+        self.unapplied_positions.is_empty() && self.can_take_snapshot()
     }
 
     /// Returns a frontier that covers everything in the store.
@@ -149,9 +169,9 @@ impl ReplicatedState {
         self.add_unapplied_positions(self.get_table().get_frontier())
     }
 
-    /// Returns the visible frontier in the form that session tokens have.
-    fn get_session_frontier(&self) -> Frontier {
-        self.add_unapplied_positions(self.get_table().get_session_frontier())
+    /// Returns the visible frontier in the form that session tokens have, which omits a backlog of bulk sections.
+    pub fn get_session_frontier(&self) -> Frontier {
+        self.add_unapplied_positions(self.bulk.exclude_unclaimed_sections(self.get_table().get_session_frontier()))
     }
 
     fn add_unapplied_positions(&self, mut frontier: Frontier) -> Frontier {

@@ -12,7 +12,7 @@ use super::ReplicatedState;
 
 impl ReplicatedState {
     pub fn get_token(&mut self) -> Arc<SessionToken> {
-        let version = self.get_table().get_version();
+        let version = self.get_version();
         if let Some((_, token)) = self.token.as_ref().filter(|cached| cached.0 == version) {
             return token.clone();
         }
@@ -90,8 +90,8 @@ impl ReplicatedState {
         (self.get_installed_store().begin_stamped_snapshot(epochs), position, table_scan)
     }
 
-    fn get_installed_store(&mut self) -> &mut Store {
-        assert!(!self.is_installing, "a snapshot started during the installation of a state delta");
+    pub(super) fn get_installed_store(&mut self) -> &mut Store {
+        assert!(self.can_take_snapshot(), "a snapshot started during an installation, or with queued bulk sections");
         &mut self.store
     }
 

@@ -14,9 +14,33 @@ const BACKLOG_TIMEOUT: Micros = 500 * MILLISECOND;
 const BACKLOG_ENTRY_COUNT: u64 = 16;
 
 impl Replicator {
-    /// Whether `apply_entries` may have more to do.
+    /// Whether `apply_entries` or its caller may have more to do.
     pub fn has_applicable_entries(&self) -> bool {
-        self.inbox.has_work()
+        self.inbox.has_work() || self.bulk_backlog_bytes > 0
+    }
+
+    /// Call it in each turn, with the size of the bulk sections that are applied and not joined.
+    pub fn record_bulk_backlog(&mut self, byte_count: usize) {
+        self.bulk_backlog_bytes = byte_count;
+        // Entries that move from the inbox to the bulk backlog are no growth, and neither is a replay.
+        let total_bytes = byte_count + self.inbox.get_byte_count();
+        if byte_count == 0 || self.repairer.is_replaying() && !self.bulk_growth.is_growing() {
+            self.bulk_growth.reset_baseline(self.view.now, total_bytes);
+        } else {
+            self.bulk_growth.add_sample(self.view.now, total_bytes);
+        }
+    }
+
+    pub fn get_bulk_backlog_bytes(&self) -> usize {
+        self.bulk_backlog_bytes
+    }
+
+    pub fn is_bulk_backlog_full(&self) -> bool {
+        self.bulk_backlog_bytes > self.view.settings.inbox_bytes / 2
+    }
+
+    pub fn has_bulk_backlog_risen(&self) -> bool {
+        self.bulk_growth.has_risen()
     }
 
     /// Whether updates should be shed. One slow machine gains nothing by refusing its own small share of what it must
@@ -37,13 +61,19 @@ impl Replicator {
     /// Whether this replica cannot apply batches as fast as the cluster commits them. One that replays a backlog
     /// faster than that is busy, but refusing updates is not necessary for it to become current.
     pub fn is_backlogged(&self) -> bool {
+        self.bulk_growth.is_growing() || self.is_inbox_backlogged()
+    }
+
+    /// Whether the backlog delays urgent sections too.
+    pub fn is_inbox_backlogged(&self) -> bool {
         self.inbox.get_growth_start().is_some_and(|since| self.view.now > since + BACKLOG_TIMEOUT)
             && self.inbox.has_backlog(&self.view, &self.held, BACKLOG_ENTRY_COUNT)
     }
 
     /// Applies about `max_bytes` of entries to the stream table, and passes each to `visit` with its region. The caller
-    /// joins the payloads into its state before it reads the table again.
-    pub fn apply_entries(&mut self, max_bytes: usize, mut visit: impl FnMut(RegionId, Entry)) {
+    /// joins the urgent sections into its state before it reads the table again. `visit` returns the size of the bulk
+    /// section if it defers that, which does not count toward `max_bytes`.
+    pub fn apply_entries(&mut self, max_bytes: usize, mut visit: impl FnMut(RegionId, Entry) -> usize) {
         self.serve_deferred_fetches();
         let mut byte_count = 0;
         while byte_count < max_bytes
@@ -57,7 +87,7 @@ impl Replicator {
                 Entry::Batch(batch) => self.cache_batch(region, batch),
                 Entry::Close(_) => self.counters.closed_streams += 1,
             }
-            visit(region, entry);
+            byte_count -= visit(region, entry);
         }
         self.view.table.refresh_watermarks();
         self.inbox.update_growth(&self.view, &self.held, BACKLOG_ENTRY_COUNT);

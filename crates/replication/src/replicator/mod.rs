@@ -28,6 +28,7 @@ use crate::closer::Closer;
 use crate::detector::FailureDetector;
 use crate::disk::DiskState;
 use crate::gossip::Gossiper;
+use crate::growth::GrowthMeter;
 use crate::health::{Health, HealthMeter, PeerStatus};
 use crate::inbox::Inbox;
 use crate::origin::Origin;
@@ -89,6 +90,9 @@ pub struct Replicator {
     majority_bytes: Option<u64>,
     /// Since when `apply_entries` has always left work.
     backlogged_since: Option<Micros>,
+    /// The size of the bulk sections that the caller of `apply_entries` has not joined.
+    bulk_backlog_bytes: usize,
+    bulk_growth: GrowthMeter,
     health: HealthMeter,
     next_timer_at: Micros,
     next_retirement_at: Micros,
@@ -148,6 +152,8 @@ impl Replicator {
             is_log_overfull: false,
             majority_bytes: None,
             backlogged_since: None,
+            bulk_backlog_bytes: 0,
+            bulk_growth: GrowthMeter::default(),
             health: HealthMeter::default(),
             next_timer_at: now,
             next_retirement_at: now,

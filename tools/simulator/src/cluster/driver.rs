@@ -152,8 +152,9 @@ impl Cluster {
         process.replica.send_due_messages();
         process.replica.run_turn(reading);
         let deadline = process.replica.get_next_deadline();
-        let applied_bytes = process.replica.get_replicator().get_table().get_region_bytes().iter().sum();
-        process.usage.charge_turn(now, applied_bytes, deadline <= reading);
+        let replicator = process.replica.get_replicator();
+        let applied_bytes: u64 = replicator.get_table().get_region_bytes().iter().sum();
+        process.usage.charge_turn(now, applied_bytes - replicator.get_bulk_backlog_bytes() as u64, deadline <= reading);
         while let Some(output) = self.get_process(node).replica.poll_output() {
             self.handle_output(node, output)?;
         }

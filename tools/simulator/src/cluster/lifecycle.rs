@@ -25,6 +25,12 @@ pub enum StopKind {
 }
 
 impl Cluster {
+    pub fn pause_bulk_joins(&mut self, node: NodeIndex, is_paused: bool) {
+        if let Some(replica) = self.get_replica_mut(node) {
+            replica.pause_bulk_joins(is_paused);
+        }
+    }
+
     /// Adds machines without processes. Those of a new region are its founders.
     pub fn add_nodes(&mut self, definitions: Vec<MemberDefinition>, join_catalog: &[u8]) {
         let known_region_count = self.region_names.len();

@@ -42,6 +42,8 @@ define_faults! {
     RegionSplit = "region_split", weight 2;
 
     Pause = "pause", weight 2;
+    /// Some replicas join only urgent sections, as behind a long backlog.
+    BulkBacklog = "bulk_backlog", weight 6;
     /// The monotonic clock jumps forward.
     ClockJump = "clock_jump", weight 1;
     ClockDrift = "clock_drift", weight 1;

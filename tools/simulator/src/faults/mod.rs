@@ -49,6 +49,7 @@ enum Action {
     /// Ends a graceful shutdown that is still in progress.
     ForceShutdown(NodeIndex),
     ResetClockRate(NodeIndex),
+    ResumeBulkJoins(NodeIndex),
     RepairDisk(NodeIndex),
 }
 
@@ -170,6 +171,7 @@ impl FaultInjector {
             }
             Action::ForceShutdown(_) => {}
             Action::ResetClockRate(node) => cluster.set_clock_rate(node, 100),
+            Action::ResumeBulkJoins(node) => cluster.pause_bulk_joins(node, false),
             Action::RepairDisk(node) => self.repair_disk(cluster, node),
         }
         Ok(())
@@ -195,6 +197,12 @@ impl FaultInjector {
         cluster.list_region_nodes(cluster.get_region(node)).into_iter().for_each(|peer| self.copy_disk(cluster, peer));
         match kind {
             FaultKind::Pause => cluster.pause_process(node, duration),
+            FaultKind::BulkBacklog => {
+                for victim in self.draw_sides(cluster)[0].clone() {
+                    cluster.pause_bulk_joins(victim, true);
+                    self.schedule_action(cluster, 4 * duration, Action::ResumeBulkJoins(victim));
+                }
+            }
             FaultKind::ClockJump => {
                 cluster.jump_clock(node, self.random.draw_logarithmic(MILLISECOND..=3_600 * SECOND))
             }

@@ -1,0 +1,149 @@
+//! The bulk sections that the stream table has applied, and the store has not.
+//!
+//! A section is **claimed** if this replica's session tokens cover it, so that queries must wait for it. The claimed
+//! sections of a stream are a prefix of its queue.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use latchdb_command::{Frontier, RegionId, RegionSet, StreamId};
+use latchdb_store::Sections;
+use latchdb_stream::{Batch, BatchOutcome, StreamTable, get_urgent_alias};
+
+/// A queue of up to this length is joined within milliseconds. Claiming it keeps tokens at one position for each stream.
+const MAX_CLAIMED_LENGTH: usize = 16;
+
+/// It is never empty.
+struct StreamQueue {
+    region: RegionId,
+    batches: VecDeque<Batch>,
+    claimed_count: usize,
+    /// Tokens imply a retired stream without naming it, so every frontier counts as covering a closed one.
+    is_closed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct BulkQueue {
+    queues: BTreeMap<StreamId, StreamQueue>,
+    /// The keys of `queues`, in round-robin order.
+    schedule: VecDeque<StreamId>,
+    /// The number of queued sections that change each keyspace.
+    section_counts: BTreeMap<u32, usize>,
+    byte_count: usize,
+    version: u64,
+}
+
+impl BulkQueue {
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Returns a number that increases with every change that the stream table does not share.
+    pub fn get_version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn has_keyspace(&self, keyspace_index: u32) -> bool {
+        self.section_counts.contains_key(&keyspace_index)
+    }
+
+    pub fn has_any_region(&self, regions: RegionSet) -> bool {
+        self.queues.values().any(|queue| regions.contains(queue.region))
+    }
+
+    /// Whether a section of `stream` up to `sequence` is queued.
+    pub fn has_section_through(&self, stream: StreamId, sequence: u64) -> bool {
+        self.queues.get(&stream).is_some_and(|queue| queue.batches[0].sequence <= sequence)
+    }
+
+    /// Whether `frontier` covers or may imply a queued section.
+    pub fn has_section_within(&self, frontier: &Frontier) -> bool {
+        (self.queues.iter())
+            .any(|(&stream, queue)| queue.is_closed || queue.batches[0].sequence <= frontier.get_sequence(stream))
+    }
+
+    pub fn is_decided(&self, table: &StreamTable, (stream, sequence): (StreamId, u64)) -> bool {
+        table.get_batch_outcome(stream, sequence) != BatchOutcome::Undecided
+            && !self.has_section_within(&Frontier::from(vec![(stream, sequence)]))
+    }
+
+    /// Returns the oldest queued batch of each stream.
+    pub fn list_oldest_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.queues.values().map(|queue| &queue.batches[0])
+    }
+
+    /// A stream without a backlog goes ahead of the others. Unless `may_claim`, even a short queue stays unclaimed.
+    pub fn push_batch(&mut self, region: RegionId, batch: Batch, may_claim: bool) {
+        let sections = Sections::split_payload(&batch.payload);
+        sections.list_bulk_keyspaces().for_each(|index| *self.section_counts.entry(index).or_default() += 1);
+        self.byte_count += sections.bulk.len() + size_of::<Batch>();
+        let queue = self.queues.entry(batch.stream).or_insert_with(|| {
+            self.schedule.push_front(batch.stream);
+            StreamQueue { region, batches: VecDeque::new(), claimed_count: 0, is_closed: false }
+        });
+        queue.batches.push_back(batch);
+        if may_claim && queue.batches.len() <= MAX_CLAIMED_LENGTH {
+            queue.claimed_count = queue.batches.len();
+        }
+    }
+
+    /// The caller joins the bulk section of the returned batch.
+    pub fn pop_batch(&mut self) -> Option<(RegionId, Batch)> {
+        let stream = self.schedule.pop_front()?;
+        let queue = self.queues.get_mut(&stream).expect("a scheduled stream has a queue");
+        let (region, batch) = (queue.region, queue.batches.pop_front().expect("a queue is never empty"));
+        queue.claimed_count = queue.claimed_count.saturating_sub(1);
+        if queue.batches.is_empty() {
+            self.queues.remove(&stream);
+        } else {
+            self.schedule.push_back(stream);
+        }
+        let sections = Sections::split_payload(&batch.payload);
+        for index in sections.list_bulk_keyspaces() {
+            let count = self.section_counts.get_mut(&index).expect("push_batch has counted the section");
+            *count -= 1;
+            if *count == 0 {
+                self.section_counts.remove(&index);
+            }
+        }
+        self.byte_count -= sections.bulk.len() + size_of::<Batch>();
+        self.version += 1;
+        Some((region, batch))
+    }
+
+    pub fn close_stream(&mut self, stream: StreamId) {
+        if let Some(queue) = self.queues.get_mut(&stream) {
+            (queue.is_closed, queue.claimed_count) = (true, queue.batches.len());
+        }
+    }
+
+    /// Claims the sections within `frontier`.
+    pub fn claim_sections(&mut self, frontier: &Frontier) {
+        for (&stream, queue) in self.queues.iter_mut().filter(|(_, queue)| queue.claimed_count < queue.batches.len()) {
+            let sequence = frontier.get_sequence(stream);
+            let covered_count = queue.batches.partition_point(|batch| batch.sequence <= sequence);
+            self.version += u64::from(covered_count > queue.claimed_count);
+            queue.claimed_count = queue.claimed_count.max(covered_count);
+        }
+    }
+
+    /// Lowers each stream of the applied `frontier` to before its first unclaimed section. The position of its urgent
+    /// sections then appears under an alias.
+    pub fn exclude_unclaimed_sections(&self, frontier: Frontier) -> Frontier {
+        let find_unclaimed = |stream| self.queues.get(&stream).and_then(|queue| queue.batches.get(queue.claimed_count));
+        if self.queues.values().all(|queue| queue.claimed_count == queue.batches.len()) {
+            return frontier;
+        }
+        let mut positions = Vec::new();
+        for &(stream, sequence) in frontier.get_positions() {
+            match find_unclaimed(stream) {
+                Some(batch) => positions.extend([(stream, batch.sequence - 1), (get_urgent_alias(stream), sequence)]),
+                None => positions.push((stream, sequence)),
+            }
+        }
+        positions.into()
+    }
+}

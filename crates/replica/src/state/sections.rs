@@ -1,0 +1,202 @@
+//! Joins the urgent section of each batch at once, and its bulk section when there is time.
+//!
+//! The stream table advances with the urgent sections, and so do watermarks and finality. These rules hide the bulk
+//! sections that are still queued. `journal/urgent-first.md` has the alternatives.
+//!
+//! | Reader | Rule |
+//! |---|---|
+//! | A query | Unless its answer is `Yes`, it waits for the sections in its session's token and in this replica's. |
+//! | A barrier, an activation, a removal | `is_decided` requires both sections. |
+//! | A snapshot, a digest | It needs an empty queue. |
+//! | The adoption of a region | It needs an empty queue for that region. |
+//! | The owner of a writer | It follows a `Close` only once the closed stream has no queued section. |
+//!
+//! A replica defers no section of its own streams, and none before it serves.
+
+use std::sync::Arc;
+
+use latchdb_command::{
+    Answer, CommandError, Frontier, PackedQueries, RegionId, RegionSet, ReplicaId, SessionToken, StreamId, Timestamp,
+};
+use latchdb_replication::{Micros, SECOND};
+use latchdb_store::{Sections, UpdateBatch};
+use latchdb_stream::{Batch, Entry};
+
+use super::ReplicatedState;
+
+/// About half a millisecond of joins. A commit waits for five turns, at its origin and at its mirror.
+const APPLY_BYTES_PER_TURN: usize = 32 << 10;
+/// Urgent sections leave this fraction of a turn to bulk ones, which therefore never starve.
+const BULK_SHARE_DIVISOR: usize = 4;
+/// No checkpoint starts while sections are queued, so they may be queued without a break for only this long.
+const DEFERRAL_TIMEOUT: Micros = 30 * SECOND;
+
+#[derive(Default)]
+pub(super) struct DeferralState {
+    /// When a run of the timers last found the queue empty.
+    empty_at: Micros,
+    /// Set when the queue is full or too old. No entry is applied until it is empty, and then whole batches, until the
+    /// replica has caught up. It lags like one without a queue, so a state delta can replace its backlog.
+    is_suspended: bool,
+    /// See `Replica::pause_bulk_joins`.
+    is_paused: bool,
+}
+
+/// A batch, with the function that selects the part of its payload to join.
+type Join = (RegionId, Batch, fn(&[u8]) -> &[u8]);
+
+fn get_join_size((_, batch, select): &Join) -> usize {
+    select(&batch.payload).len() + size_of::<Batch>()
+}
+
+impl ReplicatedState {
+    /// Joins the next committed batches into the store. Unless `is_yielding`, a replica that is falling behind joins more
+    /// at once, and so spends less of its time on other work.
+    pub fn apply_entries(&mut self, is_yielding: bool) {
+        let version = self.get_version();
+        let is_behind = self.replicator.is_falling_behind() || self.replicator.has_bulk_backlog_risen();
+        let max_bytes = APPLY_BYTES_PER_TURN * if is_behind && !is_yielding { 4 } else { 1 };
+        let mut joins = self.apply_urgent_sections(max_bytes);
+        let remaining_bytes = max_bytes.saturating_sub(joins.iter().map(get_join_size).sum());
+        let bulk_bytes =
+            if self.are_bulk_joins_paused() { 0 } else { remaining_bytes.max(max_bytes / BULK_SHARE_DIVISOR) };
+        self.take_bulk_sections(bulk_bytes, &mut joins);
+        if self.get_version() != version {
+            self.join_sections(&joins);
+        }
+    }
+
+    /// Joins some queued bulk sections. Returns `false` instead if `regions` have none.
+    pub fn join_queued_bulk(&mut self, regions: RegionSet) -> bool {
+        let is_queued = self.bulk.has_any_region(regions);
+        if is_queued {
+            let mut joins = Vec::new();
+            self.take_bulk_sections(APPLY_BYTES_PER_TURN, &mut joins);
+            self.join_sections(&joins);
+        }
+        is_queued
+    }
+
+    fn take_bulk_sections(&mut self, max_bytes: usize, joins: &mut Vec<Join>) {
+        let mut byte_count = 0;
+        while byte_count < max_bytes
+            && let Some((region, batch)) = self.bulk.pop_batch()
+        {
+            byte_count +=
+                get_join_size(joins.push_mut((region, batch, |payload| Sections::split_payload(payload).bulk)));
+        }
+        self.replicator.record_bulk_backlog(self.bulk.get_byte_count());
+    }
+
+    fn join_sections(&mut self, joins: &[Join]) {
+        let payloads = Vec::from_iter(joins.iter().map(|(region, batch, select)| UpdateBatch {
+            region: *region,
+            timestamp: batch.timestamp,
+            payload: select(&batch.payload),
+        }));
+        // Every payload was built by a replica and checksummed since. Skipping one would serve a state with a hole.
+        self.store.join_batches(&payloads).expect("a committed batch is malformed");
+        self.propagate_frontier();
+    }
+
+    /// Advances the table and queues bulk sections. Returns what must be joined before anything reads the table.
+    fn apply_urgent_sections(&mut self, max_bytes: usize) -> Vec<Join> {
+        self.deferral.is_suspended |= self.replicator.is_bulk_backlog_full()
+            || !self.bulk.is_empty() && self.now > self.deferral.empty_at + DEFERRAL_TIMEOUT;
+        let max_bytes = if self.deferral.is_suspended && !self.bulk.is_empty() { 0 } else { max_bytes };
+        let may_defer = self.replicator.is_serving() && !self.deferral.is_suspended;
+        let mut joins: Vec<Join> = Vec::new();
+        self.replicator.apply_entries(max_bytes, |region, entry| match entry {
+            Entry::Batch(batch) => {
+                let bulk_bytes = Sections::split_payload(&batch.payload).bulk.len();
+                if bulk_bytes == 0 || !may_defer || batch.stream.get_origin() == self.id {
+                    joins.push((region, batch, |payload| payload));
+                    return 0;
+                }
+                self.bulk.push_batch(region, batch.clone(), !self.deferral.is_paused);
+                joins.push((region, batch, |payload| Sections::split_payload(payload).urgent));
+                bulk_bytes
+            }
+            Entry::Close(close) => {
+                self.bulk.close_stream(close.descriptor.stream);
+                0
+            }
+        });
+        joins
+    }
+
+    /// Call it with the timers, which start the snapshots that are due.
+    pub fn update_deferral(&mut self) {
+        if self.bulk.is_empty() {
+            self.deferral.empty_at = self.now;
+            self.deferral.is_suspended &= self.replicator.is_falling_behind();
+        }
+    }
+
+    pub fn pause_bulk_joins(&mut self, is_paused: bool) {
+        self.deferral.is_paused = is_paused;
+    }
+
+    fn are_bulk_joins_paused(&self) -> bool {
+        self.deferral.is_paused && !self.deferral.is_suspended
+    }
+
+    pub fn has_joinable_sections(&self) -> bool {
+        !self.bulk.is_empty() && !self.are_bulk_joins_paused()
+    }
+
+    /// Whether the store has all of `stream` up to `sequence`, or up to a `Close` before it, and the streams that it implies.
+    pub fn is_decided(&self, position: (StreamId, u64)) -> bool {
+        self.bulk.is_decided(self.get_table(), position)
+    }
+
+    /// Returns the timestamp up to which the store has the batches of `origin`, or 0.
+    pub fn get_origin_timestamp(&self, origin: ReplicaId) -> Timestamp {
+        let queued = self.bulk.list_oldest_batches().filter(|batch| batch.stream.get_origin() == origin);
+        queued.map(|batch| batch.timestamp).fold(self.get_table().get_origin_timestamp(origin), Timestamp::min)
+    }
+
+    /// Makes every later token cover `frontier`, which the table dominates.
+    pub fn claim_frontier(&mut self, frontier: &Frontier) {
+        self.bulk.claim_sections(frontier);
+    }
+
+    /// Returns the tokens whose bulk sections a query must see, and which the store lacks. The table must dominate
+    /// `session_token`. Clients omit a token that this process issued, so its current one is always required.
+    pub fn list_unjoined_tokens(&mut self, session_token: Option<Arc<SessionToken>>) -> Vec<Arc<SessionToken>> {
+        let own_token = (!self.bulk.is_empty()).then(|| self.get_token());
+        session_token.into_iter().chain(own_token).filter(|token| !self.has_joined_token(token)).collect()
+    }
+
+    /// The table must dominate `token`.
+    pub fn has_joined_token(&self, token: &SessionToken) -> bool {
+        !self.bulk.has_section_within(&token.frontier)
+    }
+
+    /// Returns the index of the first of the `results` of `queries` that a queued section could change.
+    pub fn find_changeable_result(
+        &self,
+        queries: &PackedQueries,
+        results: &[Result<Answer, CommandError>],
+    ) -> Option<usize> {
+        let is_queued = |keyspace_index| self.bulk.has_keyspace(keyspace_index);
+        (queries.iter().zip(results)).position(|(query, result)| {
+            !matches!(result, Ok(Answer::Yes)) && self.store.has_operand_in(&query, &is_queued)
+        })
+    }
+
+    /// Returns a token that covers the store and `unjoined_tokens`.
+    pub fn get_token_covering(&mut self, unjoined_tokens: &[Arc<SessionToken>]) -> Arc<SessionToken> {
+        let mut token = self.get_token();
+        for unjoined in unjoined_tokens.iter().filter(|unjoined| unjoined.issuer != self.issuer) {
+            let mut queued = unjoined.frontier.clone();
+            queued.retain(|stream, sequence| self.bulk.has_section_through(stream, sequence));
+            if !token.frontier.dominates(&queued) {
+                let token = Arc::make_mut(&mut token);
+                token.frontier.join(&queued);
+                token.issuer = 0;
+            }
+        }
+        token
+    }
+}
