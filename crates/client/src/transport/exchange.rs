@@ -3,8 +3,10 @@
 use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::pin::Pin;
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering;
 use std::task::Poll;
+use std::time::Duration;
 
 use latchdb_command::{CommandError, ErrorCode};
 use latchdb_protocol::BatchRequest;
@@ -17,14 +19,27 @@ use super::{AttemptResult, LatencyClass, Pool, Route};
 /// limits only the attempts in flight.
 const MAX_ATTEMPTS_PER_EXCHANGE: usize = 3;
 
+/// Other replicas forward an increment to the owner of its writer, so a hedge only adds to that replica's load. The writer
+/// moves once its owner has been silent for at least this long.
+const WRITER_FAILOVER_DELAY: Duration = Duration::from_millis(200);
+
+/// What another replica can answer without the first one.
+pub(crate) enum IndependentPart {
+    Whole,
+    /// The updates that are not increments.
+    Partial(BatchRequest),
+    Empty,
+}
+
 struct Attempt {
     route: Route,
+    is_partial: bool,
     reply_receiver: oneshot::Receiver<AttemptResult>,
 }
 
 impl Attempt {
     fn start(route: Route, request: &BatchRequest, class: Option<LatencyClass>) -> Attempt {
-        Attempt { reply_receiver: route.connection.send_request(request, class), route }
+        Attempt { reply_receiver: route.connection.send_request(request, class), route, is_partial: false }
     }
 }
 
@@ -41,13 +56,24 @@ impl Pool {
         deadline: Instant,
         mut handle_result: impl FnMut(AttemptResult) -> ControlFlow<()>,
     ) {
+        let handle_result = |result, _| handle_result(result);
+        self.run_divisible_exchange(route, request, class, deadline, || IndependentPart::Whole, handle_result).await
+    }
+
+    /// Like `run_exchange`, but hedges only the result of `select_part` until a replica has been stalled for
+    /// `WRITER_FAILOVER_DELAY`. `handle_result` is also told whether its attempt was an `IndependentPart::Partial`.
+    pub(crate) async fn run_divisible_exchange(
+        &self,
+        route: Route,
+        request: &BatchRequest,
+        class: Option<LatencyClass>,
+        deadline: Instant,
+        select_part: impl FnOnce() -> IndependentPart,
+        mut handle_result: impl FnMut(AttemptResult, bool) -> ControlFlow<()>,
+    ) {
         self.request_count.fetch_add(1, Ordering::Relaxed);
-        let item_count = match request {
-            BatchRequest::Updates(updates) => updates.get_count(),
-            BatchRequest::Queries { queries, .. } => queries.get_count(),
-            BatchRequest::Admin(_) => 1,
-        };
-        self.hedge_budget.record_request(item_count);
+        self.hedge_budget.record_request(count_items(request));
+        let (started_at, mut part) = (Instant::now(), LazyLock::new(select_part));
         let hedge_class = class.filter(|_| self.get_options().is_hedging_enabled);
         let mut hedge_delay =
             hedge_class.map(|class| route.connection.access_health(|health| health.get_hedge_delay(class)));
@@ -55,14 +81,27 @@ impl Pool {
         let mut attempts = vec![Attempt::start(route, request, class)];
         while !attempts.is_empty() {
             let wakeup_at = hedge_delay.map_or(deadline, |delay| deadline.min(Instant::now() + delay));
-            if let Ok(result) = timeout_at(wakeup_at, receive_result(&mut attempts)).await {
-                if handle_result(result).is_break() {
+            if let Ok((result, is_partial)) = timeout_at(wakeup_at, receive_result(&mut attempts)).await {
+                if handle_result(result, is_partial).is_break() {
                     return;
                 }
             } else if let Some(class) = hedge_class.filter(|_| wakeup_at < deadline) {
-                if let Some(route) = self.admit_hedge(&attempts, &used_routes, class, item_count) {
+                let is_stalled = detect_stalls(&attempts, class);
+                let hedge = match &*part {
+                    _ if is_stalled && started_at.elapsed() >= WRITER_FAILOVER_DELAY => Some((request, false)),
+                    IndependentPart::Whole => Some((request, false)),
+                    IndependentPart::Partial(partial) => Some((partial, true)),
+                    IndependentPart::Empty => None,
+                };
+                if let Some((hedge, is_partial)) = hedge
+                    && let Some(route) =
+                        self.admit_hedge(&attempts, &used_routes, class, count_items(hedge), is_stalled)
+                {
                     used_routes.push(route.clone());
-                    attempts.push(Attempt::start(route, request, Some(class)));
+                    attempts.push(Attempt { is_partial, ..Attempt::start(route, hedge, Some(class)) });
+                    if is_partial {
+                        *part = IndependentPart::Empty;
+                    }
                 }
                 hedge_delay = hedge_delay.map(|delay| delay * 3 / 2);
             } else {
@@ -70,28 +109,25 @@ impl Pool {
                 let _ = attempts.drain(..).try_for_each(|attempt| {
                     let name = &attempt.route.get_identity().name;
                     let reason = format!("no reply from replica {name} within request_timeout {request_timeout:?}");
-                    handle_result(Err(CommandError::new(ErrorCode::Unknown, reason)))
+                    handle_result(Err(CommandError::new(ErrorCode::Unknown, reason)), attempt.is_partial)
                 });
             }
         }
     }
 
-    /// Marks the replicas of the overdue `attempts` that have stalled, and returns a route if a hedge is allowed.
+    /// Returns a route if a hedge is allowed.
     fn admit_hedge(
         &self,
         attempts: &[Attempt],
         used_routes: &[Route],
         class: LatencyClass,
         item_count: u32,
+        is_stalled: bool,
     ) -> Option<Route> {
-        let mut is_stalled = false;
-        for attempt in attempts {
-            is_stalled |= attempt.route.connection.access_health(|health| health.detect_stall(class, Instant::now()));
-        }
         // A replica that has refused is asked again, since it usually recovers long before a stalled one times out.
         let pending_routes: Vec<Route> = attempts.iter().map(|attempt| attempt.route.clone()).collect();
         let excluded = if is_stalled { &pending_routes } else { used_routes };
-        let route = self.select_hedge_route(excluded).filter(|_| excluded.len() < MAX_ATTEMPTS_PER_EXCHANGE)?;
+        let route = self.select_hedge_route(excluded, class).filter(|_| excluded.len() < MAX_ATTEMPTS_PER_EXCHANGE)?;
         self.hedge_budget.try_withdraw(item_count, is_stalled).then(|| {
             self.hedge_count.fetch_add(1, Ordering::Relaxed);
             route
@@ -99,14 +135,29 @@ impl Pool {
     }
 }
 
-/// Removes the first attempt that completes, and returns its result.
-async fn receive_result(attempts: &mut Vec<Attempt>) -> AttemptResult {
+fn count_items(request: &BatchRequest) -> u32 {
+    match request {
+        BatchRequest::Updates(updates) => updates.get_count(),
+        BatchRequest::Queries { queries, .. } => queries.get_count(),
+        BatchRequest::Admin(_) => 1,
+    }
+}
+
+/// Marks the replicas of the overdue `attempts` that have stalled, and returns whether any has.
+fn detect_stalls(attempts: &[Attempt], class: LatencyClass) -> bool {
+    attempts.iter().fold(false, |is_stalled, attempt| {
+        is_stalled | attempt.route.connection.access_health(|health| health.detect_stall(class, Instant::now()))
+    })
+}
+
+/// Removes the first attempt that completes, and returns its result and whether it was partial.
+async fn receive_result(attempts: &mut Vec<Attempt>) -> (AttemptResult, bool) {
     poll_fn(|context| {
         for index in 0..attempts.len() {
             if let Poll::Ready(result) = Pin::new(&mut attempts[index].reply_receiver).poll(context) {
-                attempts.swap_remove(index);
+                let Attempt { is_partial, .. } = attempts.swap_remove(index);
                 let build_error = |_| Err(CommandError::new(ErrorCode::Unknown, "the connection task has stopped"));
-                return Poll::Ready(result.unwrap_or_else(build_error));
+                return Poll::Ready((result.unwrap_or_else(build_error), is_partial));
             }
         }
         Poll::Pending

@@ -14,6 +14,7 @@ mod retry;
 mod token_bucket;
 
 pub(crate) use attempt::{AttemptResult, build_unexpected_reply_error, extract_error, find_failure_token};
+pub(crate) use exchange::IndependentPart;
 pub use handshake::ConnectError;
 pub(crate) use health::LatencyClass;
 pub use pool::Statistics;

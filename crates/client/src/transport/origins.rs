@@ -11,6 +11,7 @@ use super::{AttemptResult, Route};
 
 /// About as long as the replacement of an origin takes. An outdated list only costs a hop.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const LEARNER_RANK: usize = usize::MAX;
 
 #[derive(Default)]
 pub(super) struct OriginList {
@@ -37,6 +38,6 @@ impl OriginList {
 
     /// Lower is better, and all learners are equal.
     pub(super) fn rank_route(&self, route: &Route) -> usize {
-        self.names.iter().position(|name| *name == route.get_identity().name).unwrap_or(usize::MAX)
+        self.names.iter().position(|name| *name == route.get_identity().name).unwrap_or(LEARNER_RANK)
     }
 }

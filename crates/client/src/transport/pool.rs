@@ -12,9 +12,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::connection::Connection;
 use super::endpoint::{EndpointState, Endpoints};
 use super::hedge_budget::HedgeBudget;
-use super::origins::OriginList;
+use super::origins::{LEARNER_RANK, OriginList};
 use super::overload_budget::OverloadBudget;
-use super::{ConnectError, RetrySchedule, lock_mutex};
+use super::{ConnectError, LatencyClass, RetrySchedule, lock_mutex};
 use crate::ClientOptions;
 
 /// How long `connect` waits for more preferred replicas after the first one has answered.
@@ -197,19 +197,21 @@ impl Pool {
         timeout_at(deadline, selection).await.map_err(|_| self.build_unavailable_error())
     }
 
-    /// Selects a replica that is in the region of `used_routes`, and preferably in none of their failure groups.
-    pub(super) fn select_hedge_route(&self, used_routes: &[Route]) -> Option<Route> {
+    /// Selects a replica that is in the region of `used_routes`, and preferably in none of their failure groups. An update
+    /// goes to an origin, because a learner may forward it to the replica that has not answered.
+    pub(super) fn select_hedge_route(&self, used_routes: &[Route], class: LatencyClass) -> Option<Route> {
         let region = &used_routes.first()?.get_identity().region;
-        let now = Instant::now();
+        let (now, origins) = (Instant::now(), lock_mutex(&self.origins));
         list_routes(&lock_mutex(&self.endpoints.states))
             .filter(|route| route.get_identity().region == *region)
             .filter(|route| used_routes.iter().all(|used| used.get_identity().name != route.get_identity().name))
             .min_by_key(|route| {
                 let failure_group = &route.get_identity().failure_group;
                 let is_group_used = used_routes.iter().any(|used| used.get_identity().failure_group == *failure_group);
-                route
-                    .connection
-                    .access_health(|health| (health.is_stalled(now), is_group_used, health.is_penalized(now)))
+                let rank = if class == LatencyClass::Update { origins.rank_route(route) } else { 0 };
+                route.connection.access_health(|health| {
+                    (health.is_stalled(now), rank == LEARNER_RANK, is_group_used, health.is_penalized(now), rank)
+                })
             })
     }
 

@@ -18,7 +18,9 @@ use super::batch::{DotSource, ItemHistory, pack_selection, repack_update};
 use super::writers::Writer;
 use crate::client::Shared;
 use crate::session::join_optional_token;
-use crate::transport::{AttemptResult, LatencyClass, RetrySchedule, Route, extract_error, find_failure_token};
+use crate::transport::{
+    AttemptResult, IndependentPart, LatencyClass, RetrySchedule, Route, extract_error, find_failure_token,
+};
 use crate::{BatchOutcome, UpdateBatch, UpdateFailure};
 
 #[derive(Clone)]
@@ -102,9 +104,18 @@ impl Submission {
         let region = &route.get_identity().region;
         let indexes: Vec<usize> = all_indexes.filter(|&index| self.is_sendable(index, region)).collect();
         self.assign_dots(shared, &route, schedule.deadline).await?;
-        let request = BatchRequest::Updates(self.select_updates(&indexes));
-        let handle_result = |result| self.record_attempt(&indexes, result);
-        shared.pool.run_exchange(route, &request, Some(LatencyClass::Update), schedule.deadline, handle_result).await;
+        let updates = self.select_updates(&indexes);
+        let (request, class) = (BatchRequest::Updates(updates.clone()), Some(LatencyClass::Update));
+        let select_part = || select_independent_part(&updates);
+        let handle_result = |result, is_partial: bool| {
+            if !is_partial {
+                return self.record_attempt(&indexes, result);
+            }
+            let partial_indexes = list_independent_offsets(&updates).into_iter().map(|offset| indexes[offset]);
+            let _ = self.record_attempt(&Vec::from_iter(partial_indexes), result);
+            ControlFlow::Continue(())
+        };
+        shared.pool.run_divisible_exchange(route, &request, class, schedule.deadline, select_part, handle_result).await;
         Ok(())
     }
 
@@ -253,6 +264,24 @@ impl Submission {
             }
         }
         BatchOutcome { updates, histories, writers, failures, token }
+    }
+}
+
+fn list_independent_offsets(updates: &PackedUpdates) -> Vec<usize> {
+    let independent =
+        updates.iter().enumerate().filter(|item| !matches!(item.1.operation, Operation::Increment { .. }));
+    independent.map(|(offset, _)| offset).collect()
+}
+
+fn select_independent_part(updates: &PackedUpdates) -> IndependentPart {
+    let offsets = list_independent_offsets(updates);
+    if offsets.len() == updates.get_count() as usize {
+        IndependentPart::Whole
+    } else if offsets.is_empty() || updates.iter().any(|update| update.operation == Operation::Seal) {
+        // A `SEAL` must not overtake the increments before it.
+        IndependentPart::Empty
+    } else {
+        IndependentPart::Partial(BatchRequest::Updates(pack_selection(updates, offsets.into_iter()).finish()))
     }
 }
 

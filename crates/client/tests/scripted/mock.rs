@@ -43,6 +43,7 @@ pub struct State {
     /// The updates and queries received so far. Requests for the schema or a writer always succeed.
     pub requests: Vec<BatchRequest>,
     pub writer_ids: Vec<WriterId>,
+    pub origin_names: Vec<String>,
     pub is_ping_ignored: bool,
 }
 
@@ -73,7 +74,14 @@ impl MockReplica {
         };
         let token =
             Arc::new(SessionToken { cluster_id: ClusterId(1), issuer: generate_id(), ..SessionToken::default() });
-        let state = State { identity, token, requests: Vec::new(), writer_ids: Vec::new(), is_ping_ignored: false };
+        let state = State {
+            identity,
+            token,
+            requests: Vec::new(),
+            writer_ids: Vec::new(),
+            origin_names: Vec::new(),
+            is_ping_ignored: false,
+        };
         let state = Arc::new(Mutex::new(state));
         let (script, script_receiver) = watch::channel::<Script>(Arc::new(|_| Reaction::Succeed));
         let listener_state = state.clone();
@@ -222,7 +230,7 @@ async fn serve_connection(
 fn answer_setup_request(state: &mut State, request: &BatchRequest) -> Option<AdminResponse> {
     match request {
         BatchRequest::Admin(AdminRequest::GetSchema) => Some(AdminResponse::Schema(SCHEMA.into())),
-        BatchRequest::Admin(AdminRequest::ListOrigins) => Some(AdminResponse::Origins(Vec::new())),
+        BatchRequest::Admin(AdminRequest::ListOrigins) => Some(AdminResponse::Origins(state.origin_names.clone())),
         BatchRequest::Admin(AdminRequest::CreateWriter) => {
             let writer_id = generate_id();
             state.writer_ids.push(WriterId(writer_id));

@@ -193,6 +193,39 @@ async fn hedge_goes_to_another_failure_group_of_the_region_with_the_same_dot() {
 }
 
 #[tokio::test]
+async fn early_hedge_goes_to_an_origin_without_the_increments() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-2", "eu-b-1"]).await;
+    replicas[0].access_state(|state| state.origin_names = vec!["eu-a-1".into(), "eu-b-1".into()]);
+    let client = connect_client(&replicas, |options| options.is_hedging_enabled = true).await;
+    let has_early_hedge = || replicas[2].list_updates().iter().any(|updates| updates.get_count() == 1);
+    // A hedge is whole if this process is paused for long, so the batch is repeated until one is early.
+    for _ in 0..20 {
+        let mut batch = build_increments(&["shots:a", "shots:b"]);
+        replicas[0].set_reaction(Reaction::Succeed);
+        client.submit_updates(build_increments(&["shots:a", "shots:b"])).await.into_result().unwrap();
+        replicas[0].set_reaction(Reaction::Hold);
+        batch.push(&Update { key: b"best:a", path: Path::ROOT, operation: Operation::Max(1) }).unwrap();
+        client.submit_updates(batch).await.into_result().unwrap();
+        if has_early_hedge() {
+            break;
+        }
+    }
+    assert!(has_early_hedge());
+    assert_eq!(replicas[2].list_updates().last(), replicas[0].list_updates().last());
+}
+
+#[tokio::test]
+async fn hedge_of_a_seal_carries_the_increments_before_it() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    replicas[0].set_reaction(Reaction::Hold);
+    let client = connect_client(&replicas, |options| options.is_hedging_enabled = true).await;
+    let mut batch = build_increments(&["shots:a"]);
+    batch.push(&Update { key: b"shots:a", path: Path::ROOT, operation: Operation::Seal }).unwrap();
+    client.submit_updates(batch).await.into_result().unwrap();
+    assert_eq!(replicas[1].list_updates(), replicas[0].list_updates());
+}
+
+#[tokio::test]
 async fn later_requests_avoid_a_stalled_replica() {
     let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
     replicas[0].set_reaction(Reaction::Hold);
