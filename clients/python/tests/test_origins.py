@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import json
 from typing import Any
 
@@ -33,6 +34,25 @@ def test_updates_bypass_a_preferred_learner() -> None:
                 return bool(get_status(cluster, learner)["counters"]["acknowledged_updates"] == previous_count)
 
             wait_until(bypasses_learner, "an update bypasses the learner")
+
+
+def test_updates_avoid_an_origin_that_has_left_one_unanswered(cluster: LocalCluster) -> None:
+    options = latchdb.ClientOptions(request_timeout_seconds=60, silence_timeout_seconds=60)
+
+    async def write_around_paused_origin() -> None:
+        async with latchdb.AsyncClient(cluster.list_addresses("eu"), options) as client:
+            await client.increment_counter("shots:a")
+            cluster.run_action("pause", "eu-1")
+            try:
+                updates = [asyncio.ensure_future(client.increment_counter("shots:a"))]
+                while not (await asyncio.wait(updates, timeout=0.1, return_when=asyncio.FIRST_COMPLETED))[0]:
+                    updates.append(asyncio.ensure_future(client.increment_counter("shots:a")))
+                assert not updates[0].done()
+            finally:
+                cluster.run_action("resume", "eu-1")
+            await asyncio.gather(*updates)
+
+    asyncio.run(write_around_paused_origin())
 
 
 def test_session_that_only_writes_drops_retired_streams(cluster: LocalCluster) -> None:

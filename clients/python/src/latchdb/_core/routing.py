@@ -19,7 +19,7 @@ from ..errors import (
     WrongRegionError,
 )
 from ..options import ClientOptions
-from .batch import AdminRequest, Reply, Request
+from .batch import AdminRequest, QueryRequest, Reply, Request
 from .transport import CONNECTION_ERRORS, Address, Connection, Transport, parse_address
 
 _MIN_BACKOFF_SECONDS = 0.01
@@ -30,6 +30,8 @@ _MAX_DEMOTION_SECONDS = 30.0
 _DEMOTION_PER_LOST_SECOND = 20
 # About as long as the replacement of an origin takes. An outdated list only costs a hop.
 _ORIGIN_REFRESH_SECONDS = 1.0
+# Several times a normal acknowledgement. A replica that is wrongly taken for stalled only gets fewer updates.
+_STALL_SECONDS = 0.05
 _LIST_ORIGINS_REQUEST = AdminRequest({"request": "list_origins"})
 
 
@@ -43,6 +45,11 @@ class _Endpoint:
     demoted_until: float = -math.inf
     has_failed: bool = False
     """Whether the last attempt failed. Once the demotion ends, the first attempt of a request probes the address."""
+    unanswered_since: float = math.inf
+    """When the first update or admin request was sent since the last exchange ended."""
+
+    def is_stalled(self, now: float) -> bool:
+        return now > self.unanswered_since + _STALL_SECONDS
 
     def demote_endpoint(self, now: float, lost_seconds: float) -> None:
         duration = max(lost_seconds * _DEMOTION_PER_LOST_SECOND, _MIN_DEMOTION_SECONDS)
@@ -106,11 +113,13 @@ class Router:
                     return RefusedError(error.message)
         return None
 
-    def _prefer_origin(self, endpoint: _Endpoint, endpoints: Sequence[_Endpoint]) -> _Endpoint:
-        """Replaces a learner with an origin of its region, or with an address that may turn out to be one."""
-        if endpoint.name is None or endpoint.name in self._origin_names or not self._origin_names:
+    def _prefer_origin(self, endpoint: _Endpoint, endpoints: Sequence[_Endpoint], now: float) -> _Endpoint:
+        """Replaces a learner or a stalled origin with an origin of its region, or with an address that may be one."""
+        is_learner = endpoint.name is not None and bool(self._origin_names) and endpoint.name not in self._origin_names
+        if not is_learner and not endpoint.is_stalled(now):
             return endpoint
-        usable = [entry for entry in endpoints if not entry.has_failed and entry.region in (None, endpoint.region)]
+        working = [entry for entry in endpoints if not entry.has_failed and not entry.is_stalled(now)]
+        usable = [entry for entry in working if entry.region in (None, endpoint.region)]
         return next((entry for name in [*self._origin_names, None] for entry in usable if entry.name == name), endpoint)
 
     async def run_operation(self, operation: Operation, wait_seconds: float = 0.0, *, is_update: bool = False) -> None:
@@ -127,7 +136,7 @@ class Router:
             endpoint = min(usable, key=lambda entry: (attempt_counts[entry], entry.get_rank(now, retry_count > 0)))
             region = endpoint.region if is_update else None
             if is_update and retry_count == 0 and self._options.max_retry_count > 0:
-                endpoint = self._prefer_origin(endpoint, usable)
+                endpoint = self._prefer_origin(endpoint, usable, now)
             backoff = _compute_backoff(attempt_counts[endpoint], retry_count)
             # An attempt that starts just before the deadline would turn a refusal into an unknown outcome.
             if retry_count > self._options.max_retry_count or (retry_count > 0 and now + 2 * backoff >= deadline):
@@ -162,7 +171,12 @@ class Router:
             return _convert_connect_error(endpoint.address, error)
 
         async def exchange_request(request: Request) -> Reply:
-            reply = await _exchange_request(connection, endpoint.address, request, deadline)
+            if not isinstance(request, QueryRequest):
+                endpoint.unanswered_since = min(endpoint.unanswered_since, self.transport.get_time())
+            try:
+                reply = await _exchange_request(connection, endpoint.address, request, deadline)
+            finally:
+                endpoint.unanswered_since = math.inf
             if reply.results and all(map(_is_replica_failure, reply.results)):
                 demote_endpoint()
             else:
