@@ -8,21 +8,20 @@ use latchdb_stream::{
 };
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::health::{RESPONSE_TIMEOUT, SLOW_COMMIT};
 use crate::message::Message;
 use crate::origin::Origin;
 use crate::outbox::Outbox;
 use crate::view::{ClusterView, Random};
 
-/// Separates the attempts of the holders, so that they rarely compete.
-const PROPOSER_STAGGER: Micros = 150 * MILLISECOND;
-/// How long another holder has to finish its ballot, or a live origin to close its own stream.
-const COMPETITOR_TIMEOUT: Micros = 400 * MILLISECOND;
-const RETRANSMIT_TIMEOUT: Micros = 200 * MILLISECOND;
-/// How long a stream may hold back seals that this replica is ready for, in addition to a few ticks. Every seal waits for
-/// the slowest origin, so this is what one failing machine can add to all of them.
-const LAG_TIMEOUT: Micros = 300 * MILLISECOND;
-/// The lag timeout when many streams lag, so that closing them would only add load, and for a region that another one admits.
-const LONG_LAG_TIMEOUT: Micros = 2 * SECOND;
+/// Separates the attempts of the holders by both phases of a ballot on a slow disk and a repetition, so that they rarely
+/// compete.
+const PROPOSER_STAGGER: Micros = 4 * SLOW_COMMIT;
+/// How long another holder has to finish both phases of its ballot, or a live origin to close its own stream.
+const COMPETITOR_TIMEOUT: Micros = 2 * RESPONSE_TIMEOUT;
+/// How long a stream may trail this replica, in addition to a few ticks: the longest interval between two heartbeats, and
+/// one retransmission. Every seal waits for the slowest origin, so this is what one failing machine can add to all of them.
+const LAG_TIMEOUT: Micros = RESPONSE_TIMEOUT + RESPONSE_TIMEOUT / 2;
 
 /// Why a stream must end.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +32,8 @@ enum CloseReason {
     Abandoned,
     OriginRemoved,
     OriginUnreachable,
+    /// Its origin has neither answered a probe nor sent a heartbeat that was due.
+    OriginSilent,
     /// Another holder has begun to close it.
     Fenced,
     Lagging,
@@ -58,6 +59,8 @@ struct Expectation {
     bounds: [StreamBounds; 2],
     /// The highest watermarks that any reachable replica of the region expects.
     peer_watermarks: [Timestamp; 2],
+    /// The timestamp of the newest applied update, which every working stream passes with its next heartbeat.
+    update_timestamp: Timestamp,
 }
 
 #[derive(Default)]
@@ -96,22 +99,26 @@ impl Closer {
         let age = if view.is_local(descriptor.stream.get_origin()) {
             get_lag_timeout(view, LAG_TIMEOUT) / 2
         } else {
-            LONG_LAG_TIMEOUT
+            get_long_lag_timeout(view)
         };
         let expected = self.find_expectation(view.now, age).peer_watermarks;
         let is_reached = |scope: Scope| watermarks[scope.get_index()] >= expected[scope.get_index()];
         is_reached(Scope::Global) && (is_reached(Scope::Regional) || !view.is_local(descriptor.stream.get_origin()))
     }
 
-    /// Returns the bounds below which a stream is closed. The short timeout is for a few slow machines, not for overload.
-    fn select_expected_bounds(&self, view: &ClusterView) -> [StreamBounds; 2] {
-        let recent = self.find_expectation(view.now, get_lag_timeout(view, LAG_TIMEOUT)).bounds;
-        let expected = recent[Scope::Global.get_index()];
+    /// Returns what a stream must show to stay open. The short timeout is for a few slow machines, not for overload.
+    fn select_expectation(&self, view: &ClusterView) -> Expectation {
+        let recent = self.find_expectation(view.now, get_lag_timeout(view, LAG_TIMEOUT));
+        let expected = recent.bounds[Scope::Global.get_index()];
         let counted = view.table.list_counted_streams(view.region, Scope::Global);
         let lagging_count = counted.filter(|(_, bounds)| bounds.meet(expected) != expected).count();
         let member_count = view.membership.get_region_members(view.region).len();
-        if view.overload.is_region_congested() || lagging_count > member_count.div_ceil(16) {
-            self.find_expectation(view.now, get_lag_timeout(view, LONG_LAG_TIMEOUT)).bounds
+        let old = self.find_expectation(view.now, get_lag_timeout(view, get_long_lag_timeout(view)));
+        if view.overload.is_region_congested() {
+            old
+        } else if lagging_count > member_count.div_ceil(16) {
+            // The origins of a failure group that has lost power are still closed early, because they are silent.
+            Expectation { bounds: old.bounds, ..recent }
         } else {
             recent
         }
@@ -131,8 +138,13 @@ impl Closer {
             }
         }
         let peer_watermarks = peer_watermarks.map(|watermark| watermark.min(timestamp));
-        self.expectations.push_back(Expectation { taken_at: view.now, bounds, peer_watermarks });
-        let max_age = get_lag_timeout(view, LONG_LAG_TIMEOUT);
+        self.expectations.push_back(Expectation {
+            taken_at: view.now,
+            bounds,
+            peer_watermarks,
+            update_timestamp: view.table.get_update_timestamp(),
+        });
+        let max_age = get_lag_timeout(view, get_long_lag_timeout(view));
         while self.expectations.get(1).is_some_and(|next| next.taken_at + max_age <= view.now) {
             self.expectations.pop_front();
         }
@@ -158,7 +170,7 @@ impl Closer {
                 });
             }
         }
-        self.voted_at.retain(|&stream, _| view.table.get_close(stream).is_none());
+        self.voted_at.retain(|&stream, _| !view.table.is_closed(stream));
         self.candidates.retain(|_, candidate| needs_close(view, held, &candidate.descriptor));
     }
 
@@ -175,9 +187,9 @@ impl Closer {
     ) {
         self.sample_expectation(view, is_current);
         self.update_candidates(view, held);
-        let expected_bounds = self.select_expected_bounds(view);
+        let expected = self.select_expectation(view);
         for candidate in self.candidates.values_mut() {
-            let Some((reason, delay)) = candidate.find_close_reason(view, held, origin, expected_bounds) else {
+            let Some((reason, delay)) = candidate.find_close_reason(view, held, origin, expected) else {
                 candidate.suspected_at = None;
                 continue;
             };
@@ -241,8 +253,8 @@ impl Closer {
 
 /// Whether the stream has no `Close`, or an unapplied one whose batches may be lost with the logs of two holders.
 fn needs_close(view: &ClusterView, held: &HeldStreams, descriptor: &Descriptor) -> bool {
-    held.find_close(&view.table, descriptor.stream).is_none()
-        || (view.table.get_close(descriptor.stream).is_none() && are_two_logs_missing(view, descriptor))
+    !view.table.is_closed(descriptor.stream)
+        && (held.find_close(&view.table, descriptor.stream).is_none() || are_two_logs_missing(view, descriptor))
 }
 
 /// Whether two holders are removed, or answer probes with other logs than `descriptor` names.
@@ -263,6 +275,12 @@ fn send_request(view: &ClusterView, outbox: &mut Outbox, proposal: &Proposal) {
     outbox.multicast_message(destinations, Message::Request(request));
 }
 
+/// Returns the lag timeout when many streams lag, so that closing them would only add load, and for a region that another
+/// one admits. By then the failure detector has found any dead origin.
+fn get_long_lag_timeout(view: &ClusterView) -> Micros {
+    2 * view.settings.failure_timeout_ms * MILLISECOND
+}
+
 /// Returns `base_timeout` plus the time that the hops of a heartbeat take at the current load.
 fn get_lag_timeout(view: &ClusterView, base_timeout: Micros) -> Micros {
     view.overload.scale_timeout(base_timeout) + 4 * (view.get_broadcast_tick() + view.get_batch_interval())
@@ -275,7 +293,7 @@ impl Candidate {
         view: &ClusterView,
         held: &HeldStreams,
         origin: &Origin,
-        expected: [StreamBounds; 2],
+        expected: Expectation,
     ) -> Option<(CloseReason, Micros)> {
         let descriptor = &self.descriptor;
         let stream_origin = descriptor.holders[0];
@@ -329,13 +347,20 @@ impl Candidate {
         if held.is_fenced(descriptor.stream) {
             return Some((CloseReason::Fenced, stagger));
         }
+        let timestamp = view.table.get_stream(descriptor.stream).map(|state| state.get_timestamp());
+        if may_judge
+            && view.detector.is_silent(stream_origin.replica, view.now)
+            && timestamp.is_some_and(|timestamp| timestamp < expected.update_timestamp)
+        {
+            return Some((CloseReason::OriginSilent, stagger));
+        }
         let is_lagging = |(scope, expected): (Scope, StreamBounds)| {
             view.table
                 .get_counted_bounds(descriptor.stream, scope)
                 .is_some_and(|bounds| bounds.meet(expected) != expected)
         };
         // A stream that has just become counted needs a moment to show its bounds.
-        (may_judge && Scope::BOTH.into_iter().zip(expected).any(is_lagging))
+        (may_judge && Scope::BOTH.into_iter().zip(expected.bounds).any(is_lagging))
             .then_some((CloseReason::Lagging, stagger + COMPETITOR_TIMEOUT))
     }
 
@@ -379,7 +404,7 @@ impl Candidate {
         }
         let slowdown = if quorum == Quorum::AllMembers { 5 } else { 1 };
         let [competitor_timeout, retransmit_timeout] =
-            [COMPETITOR_TIMEOUT, RETRANSMIT_TIMEOUT].map(|timeout| view.overload.scale_timeout(slowdown * timeout));
+            [COMPETITOR_TIMEOUT, RESPONSE_TIMEOUT].map(|timeout| view.overload.scale_timeout(slowdown * timeout));
         if self.proposal.as_ref().is_none_or(|proposal| {
             proposal.get_quorum() != quorum
                 || proposal.get_unapplied_close() != unapplied_close

@@ -1,11 +1,13 @@
 //! Decides when this replica is too slow to own or mirror a stream. Every seal waits for the slowest origin.
 
-use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::clock::{Micros, SECOND};
+use crate::health::SLOW_COMMIT;
 use crate::outbox::SyncTicket;
 
-/// A disk is slow if its syncs take this long plus `SLOW_SYNC_FACTOR` times as long as those of the other origins.
-const SLOW_SYNC_MARGIN: Micros = 40 * MILLISECOND;
+/// A disk is slow if its syncs take `SLOW_COMMIT` plus this many times as long as those of the other origins. Equal disks
+/// differ by less under uneven load.
 const SLOW_SYNC_FACTOR: u64 = 4;
+/// A replica that keeps failing then delays seals for about 1% of the time.
 const MAX_BACKOFF: Micros = 64 * SECOND;
 
 /// Times the syncs of the log, at the resolution of the timer.
@@ -34,7 +36,7 @@ impl SyncMeter {
 }
 
 pub(crate) fn is_sync_slow(delay: Micros, peer_delay: Micros) -> bool {
-    delay > SLOW_SYNC_MARGIN + SLOW_SYNC_FACTOR * peer_delay
+    delay > SLOW_COMMIT + SLOW_SYNC_FACTOR * peer_delay
 }
 
 /// Tells a process that is paused for most of the time from one that has had a pause. Each pause may be too short for its

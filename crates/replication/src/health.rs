@@ -5,14 +5,16 @@ use serde::{Deserialize, Serialize};
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::role::RoleStatus;
 
-/// More than a hub's tick, so that the other hub's frames always come first.
-const SLOW_ROUND_TRIP: Micros = 20 * MILLISECOND;
-/// The moving average spans about this many timer intervals.
-const SAMPLE_COUNT: u64 = 256;
-/// One long pause counts no more than this.
-const MAX_DELAY: Micros = 100 * MILLISECOND;
+/// A round trip within a region takes this long only if its messages wait in queues. It is more than a hub's tick, so that
+/// the other hub's frames always come first.
+pub(crate) const SLOW_ROUND_TRIP: Micros = 20 * MILLISECOND;
+/// A commit is a round trip and a sync, and a healthy disk takes no longer than the network.
+pub(crate) const SLOW_COMMIT: Micros = 2 * SLOW_ROUND_TRIP;
+/// A working peer in the region answers any request within this time, its sync included. It is TCP's shortest
+/// retransmission timeout.
+pub(crate) const RESPONSE_TIMEOUT: Micros = 200 * MILLISECOND;
 /// How long a bad rating lasts, so that roles and intervals do not oscillate under a steady load.
-const RECOVERY_PERIOD: Micros = 10 * SECOND;
+pub(crate) const RECOVERY_PERIOD: Micros = 10 * SECOND;
 
 /// How well a member can pass frames on, best first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,8 +51,7 @@ pub struct PeerStatus {
 
 #[derive(Default)]
 pub(crate) struct HealthMeter {
-    /// `SAMPLE_COUNT` times the moving average.
-    delay_sum: Micros,
+    sampled_at: Micros,
     slow_until: Micros,
     congested_until: Micros,
 }
@@ -62,10 +63,13 @@ impl HealthMeter {
         if find_quantile(round_trips.clone(), 49) > SLOW_ROUND_TRIP && is_serving {
             self.slow_until = now + RECOVERY_PERIOD;
         }
-        self.delay_sum -= self.delay_sum / SAMPLE_COUNT;
-        // Just below the upper quartile, so that one slow peer of four does not make this replica seem slow too.
-        self.delay_sum += find_quantile(round_trips, 74).min(MAX_DELAY);
-        status.round_trip_us = (self.delay_sum / SAMPLE_COUNT) as u32;
+        // Just below the upper quartile, so that one slow peer of four does not make this replica seem slow too. The
+        // limits keep one long pause from replacing the average.
+        let sample = find_quantile(round_trips.clone(), 74).min(RESPONSE_TIMEOUT);
+        let weight = (now - std::mem::replace(&mut self.sampled_at, now)).min(RESPONSE_TIMEOUT);
+        let weighted_sum = u64::from(status.round_trip_us) * (RECOVERY_PERIOD - weight) + sample * weight;
+        status.round_trip_us = (weighted_sum / RECOVERY_PERIOD) as u32;
+        status.role.is_busy = is_serving && (status.is_backlogged || find_quantile(round_trips, 24) > SLOW_ROUND_TRIP);
         if status.is_backlogged && is_serving {
             self.congested_until = now + RECOVERY_PERIOD;
         }

@@ -9,6 +9,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use crate::clock::{HybridClock, MILLISECOND, Micros, SECOND};
+use crate::health::{RESPONSE_TIMEOUT, SLOW_COMMIT, SLOW_ROUND_TRIP};
 use crate::message::Message;
 use crate::mirrors::{can_mirror, rate_mirrors, select_mirrors};
 use crate::outbox::Outbox;
@@ -16,19 +17,10 @@ use crate::view::{ClusterView, Random};
 
 /// The number of uncommitted batches. Beyond it, updates accumulate into a larger batch.
 const WINDOW_BATCH_COUNT: usize = 4;
-/// A batch goes to the second mirror too once the first has taken this long, plus twice its usual time.
-const MIN_HEDGE_DELAY: Micros = 2 * MILLISECOND;
-const MAX_HEDGE_DELAY: Micros = 40 * MILLISECOND;
-const RETRANSMIT_TIMEOUT: Micros = 100 * MILLISECOND;
-const ADMISSION_RETRY_INTERVAL: Micros = 50 * MILLISECOND;
+/// A commit on fast disks takes this long, so hedging sooner, or more than one heartbeat in twice that, only adds syncs.
+const FAST_COMMIT: Micros = 2 * MILLISECOND;
 /// For this long after a key has closed, heartbeats run ahead of the next one, which saves its seal a network delay.
 const SPECULATION_PERIOD: Micros = SECOND;
-/// How far a replica's watermark may trail that of a peer before it announces the peer's, which delays its own
-/// sealable updates.
-const ANNOUNCEMENT_MARGIN: Timestamp = 20 * MILLISECOND;
-const MIN_HEARTBEAT_INTERVAL: Micros = 4 * MILLISECOND;
-/// The heartbeat interval when no seal waits. These heartbeats only keep lag reports current.
-const SLOW_HEARTBEAT_INTERVAL: Micros = 200 * MILLISECOND;
 
 /// An `OwnStream` with the timing of its transmissions.
 struct Sender {
@@ -72,7 +64,7 @@ impl Sender {
         let covered = self.hedged.max(self.stream.get_synced_sequence(self.primary_index));
         let appended_at =
             self.append_times.get(covered.saturating_sub(self.stream.get_committed_sequence()) as usize)?;
-        Some(appended_at + (MIN_HEDGE_DELAY + 2 * self.commit_latency).min(MAX_HEDGE_DELAY))
+        Some(appended_at + (FAST_COMMIT + 2 * self.commit_latency).min(SLOW_COMMIT))
     }
 }
 
@@ -84,7 +76,7 @@ pub(crate) struct Origin {
     /// The highest watermarks that a batch of this region has announced. A replica whose own are lower announces these
     /// instead, so that seals do not wait for it.
     peer_watermarks: [Timestamp; 2],
-    /// Whether this replica is behind on applying, so that it announces them without `ANNOUNCEMENT_MARGIN`.
+    /// Whether this replica is behind on applying, so that it announces them without a margin.
     is_behind: bool,
     /// The newest timestamp whose finality an answer has waited for.
     awaited_timestamp: Timestamp,
@@ -178,14 +170,14 @@ impl Origin {
         tracing::debug!(?descriptor, "opened a stream");
         self.active_generation = generation;
         self.improvable_since = None;
-        self.next_admission_request_at = view.now + ADMISSION_RETRY_INTERVAL;
+        self.next_admission_request_at = view.now + SLOW_COMMIT;
         self.current = Some(Sender {
             stream: OwnStream::new(descriptor, &view.membership),
             append_times: VecDeque::new(),
             primary_index: 1,
             primary_since: 1,
             hedged: 0,
-            commit_latency: MIN_HEDGE_DELAY,
+            commit_latency: FAST_COMMIT,
             retransmit_at: 0,
         });
         descriptor
@@ -200,10 +192,7 @@ impl Origin {
         random: &mut Random,
         held: &HeldStreams,
     ) -> Option<ReplicaId> {
-        if self
-            .get_descriptor()
-            .is_some_and(|own| held.is_fenced(own.stream) || view.table.get_close(own.stream).is_some())
-        {
+        if self.get_descriptor().is_some_and(|own| held.is_fenced(own.stream) || view.table.is_closed(own.stream)) {
             self.abandon_fenced_stream();
         }
         if !view.status.can_vote || view.status.is_leaving || !(view.status.role.is_origin || self.current.is_some()) {
@@ -274,9 +263,10 @@ impl Origin {
         let interval = if own.has_pending_control() {
             0
         } else if is_behind(awaited) || self.clock.read(view.now) < awaited + SPECULATION_PERIOD {
-            view.get_heartbeat_tick().max(MIN_HEARTBEAT_INTERVAL)
+            view.get_heartbeat_tick().max(2 * FAST_COMMIT)
         } else if is_behind(view.table.get_update_timestamp()) {
-            SLOW_HEARTBEAT_INTERVAL
+            // No answer waits. These heartbeats only show the mirrors and the lag reports that the stream works.
+            RESPONSE_TIMEOUT
         } else {
             return None;
         };
@@ -292,7 +282,8 @@ impl Origin {
         has_sealable_update: bool,
     ) -> (StreamId, u64) {
         let sender = self.current.as_mut().expect("append_batch requires a stream");
-        let margin = if self.is_behind { 0 } else { ANNOUNCEMENT_MARGIN };
+        // Announcing the watermark of a peer delays this replica's sealable updates, so one frame's delay is tolerated.
+        let margin = if self.is_behind { 0 } else { SLOW_ROUND_TRIP };
         let content = BatchContent {
             payload,
             has_sealable_update,
@@ -303,7 +294,7 @@ impl Origin {
         self.clock.observe_timestamp(view.now, timestamp);
         sender.send_batches_after(outbox, sequence - 1, &[0, sender.primary_index]);
         if sender.append_times.is_empty() {
-            sender.retransmit_at = view.now + view.overload.scale_timeout(RETRANSMIT_TIMEOUT);
+            sender.retransmit_at = view.now + view.overload.scale_timeout(RESPONSE_TIMEOUT / 2);
         }
         self.appended_at = view.now;
         sender.append_times.push_back(view.now);
@@ -333,8 +324,8 @@ impl Origin {
         }
         let batches = sender.stream.commit_batches();
         if let Some(appended_at) = sender.append_times.drain(..batches.len()).next() {
-            sender.retransmit_at = view.now + view.overload.scale_timeout(RETRANSMIT_TIMEOUT);
-            sender.commit_latency = (7 * sender.commit_latency + (view.now - appended_at).min(MAX_HEDGE_DELAY)) / 8;
+            sender.retransmit_at = view.now + view.overload.scale_timeout(RESPONSE_TIMEOUT / 2);
+            sender.commit_latency = (7 * sender.commit_latency + (view.now - appended_at).min(SLOW_COMMIT)) / 8;
         }
         batches
     }
@@ -362,7 +353,7 @@ impl Origin {
         if self.has_mirror(view)
             && let Some(sender) = self.current.as_mut().filter(|sender| view.now >= sender.retransmit_at)
         {
-            sender.retransmit_at = view.now + view.overload.scale_timeout(2 * RETRANSMIT_TIMEOUT);
+            sender.retransmit_at = view.now + view.overload.scale_timeout(RESPONSE_TIMEOUT);
             sender.send_batches_after(outbox, 0, &[0, 1, 2]);
         }
     }
@@ -383,7 +374,7 @@ impl Origin {
             (view.membership.get_genesis_descriptor(view.region), list_counted_origins(view, Scope::Global))
         };
         if let Some(origin) = origins.into_iter().choose(random) {
-            let interval = if view.is_local(origin) { ADMISSION_RETRY_INTERVAL } else { SECOND / 2 };
+            let interval = if view.is_local(origin) { SLOW_COMMIT } else { 2 * RESPONSE_TIMEOUT };
             self.next_admission_request_at = view.draw_deadline(random, view.overload.scale_timeout(interval));
             let watermarks = Scope::BOTH.map(|scope| view.get_watermark(scope));
             outbox.send_message(origin, Message::RequestAdmission { descriptor, watermarks });

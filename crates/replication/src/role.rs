@@ -3,18 +3,26 @@
 //! Each replica decides alone, from the membership and its probes. Any number of origins is safe, so replicas that
 //! disagree only cost a `Close`.
 
+mod load;
+
 use latchdb_command::ReplicaId;
 use latchdb_stream::Scope;
 use serde::{Deserialize, Serialize};
 
+use self::load::LoadMonitor;
 use crate::clock::{MILLISECOND, Micros};
 use crate::demotion::{Backoff, DebouncedFlag, StallMeter, SyncMeter, is_sync_slow};
+use crate::health::Health;
 use crate::view::ClusterView;
 
 /// The part of a probe reply from which peers derive their own roles.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoleStatus {
     pub is_origin: bool,
+    /// Whether it is an origin beyond the quota of its failure group, because the others were busy.
+    pub is_additional: bool,
+    /// Whether it has a backlog, or delays the messages of nearly all its peers.
+    pub is_busy: bool,
     /// Whether it works as an origin, or would.
     pub is_eligible: bool,
     /// Whether its stream may carry updates to sealable keys.
@@ -39,7 +47,8 @@ pub(crate) struct RoleSelector {
     pub sync_meter: SyncMeter,
     pub stall_meter: StallMeter,
     slow_disk: DebouncedFlag,
-    backlog: DebouncedFlag,
+    busy: DebouncedFlag,
+    load: LoadMonitor,
     backoff: Backoff,
     is_demoted: bool,
 }
@@ -64,6 +73,15 @@ pub(crate) fn is_working_origin(view: &ClusterView, replica: ReplicaId) -> bool 
     matches!(get_role(view, replica), RoleStatus { is_origin: true, is_eligible: true, .. })
 }
 
+fn counts_toward_quota(view: &ClusterView, replica: ReplicaId) -> bool {
+    is_working_origin(view, replica) && !get_role(view, replica).is_additional
+}
+
+/// Whether `replica` has the time to be an origin. One that has not would soon be demoted.
+fn has_spare_time(view: &ClusterView, replica: ReplicaId) -> bool {
+    view.get_live_status(replica).is_some_and(|status| !status.role.is_busy && status.health < Health::Congested)
+}
+
 fn is_responsive(view: &ClusterView, replica: ReplicaId) -> bool {
     !view.detector.is_silent(replica, view.now)
 }
@@ -77,11 +95,16 @@ fn list_group_peers(view: &ClusterView) -> impl Iterator<Item = ReplicaId> {
     view.list_local_peers().filter(|&peer| view.membership.is_same_failure_group(peer, view.replica))
 }
 
+fn get_index_in_group(view: &ClusterView) -> usize {
+    list_group_peers(view).filter(|&peer| peer < view.replica).count()
+}
+
 /// Whether enough origins of this failure group outrank this one. A working origin with a counted stream outranks
 /// one without, and membership order decides among the former.
 fn is_surplus_origin(view: &ClusterView) -> bool {
     let is_established = |replica| is_working_origin(view, replica) && has_counted_stream(view, replica);
-    let rivals = list_group_peers(view).filter(|&peer| is_established(peer) && is_responsive(view, peer));
+    let rivals = list_group_peers(view)
+        .filter(|&peer| is_established(peer) && counts_toward_quota(view, peer) && is_responsive(view, peer));
     rivals.filter(|&peer| peer < view.replica || !is_established(view.replica)).count() >= get_origin_quota(view)
 }
 
@@ -111,13 +134,17 @@ impl RoleSelector {
 
     /// Returns whether this replica must leave its updates to another origin. Call it before `select_role`.
     /// `has_failed` says whether, since the last call, it has stalled again or mirrors have closed its stream.
-    pub fn update_demotion(&mut self, view: &ClusterView, is_backlogged: bool, has_failed: bool) -> bool {
+    pub fn update_demotion(&mut self, view: &ClusterView, has_failed: bool) -> bool {
+        self.load.observe_origins(view);
+        self.load.update_expansion(view);
         self.select_target(view);
         if self.target.is_none() {
             // A slow origin is better than none.
             self.backoff = Backoff::default();
         }
-        let is_slow = self.backlog.update_flag(view.now, is_backlogged, view.get_failure_timeout())
+        let role = view.status.role;
+        let is_busy_alone = role.is_busy && (self.is_demoted || role.is_origin && self.load.has_spare_capacity(view));
+        let is_slow = self.busy.update_flag(view.now, is_busy_alone, view.get_failure_timeout())
             || view.status.role.has_slow_disk;
         let is_backing_off = self.backoff.update_demotion(view.now, is_slow || has_failed);
         self.is_demoted = (is_slow || is_backing_off) && self.target.is_some();
@@ -131,19 +158,46 @@ impl RoleSelector {
             return !self.is_demoted || view.membership.has_single_failure_group(view.replica);
         }
         let RoleStatus { is_origin, is_eligible, .. } = view.status.role;
-        let origin_count = list_group_peers(view).filter(|&peer| is_working_origin(view, peer)).count();
+        let origin_count = list_group_peers(view).filter(|&peer| counts_toward_quota(view, peer)).count();
         let vacancy_count = get_origin_quota(view).saturating_sub(origin_count);
         let is_isolated = self.is_isolated(view);
-        for (since, holds) in [(&mut self.vacant_since, vacancy_count > 0), (&mut self.isolated_since, is_isolated)] {
+        let has_vacancy = vacancy_count > 0 && self.is_candidate(view, view.replica);
+        for (since, holds) in [(&mut self.vacant_since, has_vacancy), (&mut self.isolated_since, is_isolated)] {
             *since = (holds && is_eligible && !is_origin).then(|| since.unwrap_or(view.now));
         }
         if is_origin {
             // One that was cut off returns as a learner, and so does not displace its replacement.
-            return has_mirror && !is_surplus_origin(view);
+            return has_mirror && (self.load.is_expanded() || !is_surplus_origin(view));
         }
         let timeout = view.get_failure_timeout();
         self.may_fill_vacancy(view, vacancy_count)
             || self.isolated_since.is_some_and(|since| view.now >= since + timeout)
+            || (self.is_next_additional_origin(view) && self.load.try_expand(view))
+    }
+
+    pub fn is_additional_origin(&self) -> bool {
+        self.load.is_expanded()
+    }
+
+    /// Whether the learner `replica` would become an origin. While the region has none, a busy one does too.
+    fn is_candidate(&self, view: &ClusterView, replica: ReplicaId) -> bool {
+        matches!(get_role(view, replica), RoleStatus { is_origin: false, is_eligible: true, .. })
+            && is_responsive(view, replica)
+            && (self.target.is_none() || has_spare_time(view, replica))
+    }
+
+    fn count_preferred_candidates(&self, view: &ClusterView) -> usize {
+        list_group_peers(view).filter(|&peer| peer < view.replica && self.is_candidate(view, peer)).count()
+    }
+
+    /// A failure group may exceed its quota by half, with which two groups replace a third. Half of it stay learners, and
+    /// pass frames on.
+    fn is_next_additional_origin(&self, view: &ClusterView) -> bool {
+        let group_size = list_group_peers(view).count() + 1;
+        let limit = (3 * get_origin_quota(view)).div_ceil(2).min(group_size / 2);
+        let origin_count = list_group_peers(view).filter(|&peer| is_working_origin(view, peer)).count();
+        // The other learners may not be probed, so each of the first `limit` members decides for itself.
+        origin_count < limit && get_index_in_group(view) < limit && self.is_candidate(view, view.replica)
     }
 
     /// Whether a stream of this replica is of no use: another origin takes its updates, and it has no vacancy to fill.
@@ -154,14 +208,11 @@ impl RoleSelector {
     /// Vacancies go to the first eligible learners of the failure group, once new probes have had time to return.
     fn may_fill_vacancy(&self, view: &ClusterView, vacancy_count: usize) -> bool {
         let Some(vacant_since) = self.vacant_since else { return false };
-        let list_predecessors = || list_group_peers(view).filter(|&peer| peer < view.replica);
-        let is_candidate = |&peer: &ReplicaId| {
-            get_role(view, peer).is_eligible && !get_role(view, peer).is_origin && is_responsive(view, peer)
-        };
+        let own_index = get_index_in_group(view);
         // The longer delay lets the preferred members go first when a whole failure group starts.
-        let probe_count = if list_predecessors().count() < get_origin_quota(view) { 1 } else { 3 };
+        let probe_count = if own_index < get_origin_quota(view) { 1 } else { 3 };
         view.now > vacant_since + probe_count * view.settings.probe_interval_ms * MILLISECOND
-            && list_predecessors().filter(is_candidate).count() < vacancy_count
+            && self.count_preferred_candidates(view) < vacancy_count
     }
 
     /// Spreads the learners of a failure group over its origins, or over those of other groups that are more available.
@@ -173,7 +224,7 @@ impl RoleSelector {
         };
         let best_rank = origins.iter().map(rank_origin).min();
         origins.retain(|origin| Some(rank_origin(origin)) == best_rank);
-        let own_index = list_group_peers(view).filter(|&peer| peer < view.replica).count();
+        let own_index = get_index_in_group(view);
         self.target = origins.get(own_index % origins.len().max(1)).copied();
     }
 

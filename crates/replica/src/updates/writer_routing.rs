@@ -53,7 +53,7 @@ pub(crate) fn route_increments(
     };
     // A learner would return the increments. Its writers pass on with the `Close` of its last stream.
     let is_cycle = target == state.get_id() || (source == Some(target) && !replicator.is_working_origin(target));
-    if !is_cycle && open.get_hop_count(part) < MAX_HOP_COUNT && replicator.is_reachable(target) == Some(true) {
+    if !is_cycle && open.get_hop_count(part) < MAX_HOP_COUNT && replicator.is_responsive(target) {
         return IncrementRoute::Forward(target);
     }
     let message = format!(

@@ -20,6 +20,18 @@ impl Replicator {
         is_working_origin(&self.view, replica)
     }
 
+    /// Whether a message to `replica` is likely to be answered.
+    pub fn is_responsive(&self, replica: ReplicaId) -> bool {
+        self.view.is_live(replica) && !self.view.detector.is_silent(replica, self.view.now)
+    }
+
+    /// Whether `replica`, of this region, is silent, and has no stream that its mirrors have left open.
+    pub fn has_lost_streams(&self, replica: ReplicaId) -> bool {
+        let mut streams = self.view.table.list_open_streams(self.view.region);
+        self.view.detector.is_silent(replica, self.view.now)
+            && streams.all(|state| state.descriptor.stream.get_origin() != replica)
+    }
+
     /// Returns the origin to which this replica forwards updates, unless it appends them itself.
     pub fn find_forwarding_target(&self) -> Option<ReplicaId> {
         self.roles.get_target().filter(|&target| self.is_forwarding() && self.view.is_live(target))
@@ -95,9 +107,8 @@ impl Replicator {
 
     pub(super) fn update_role(&mut self) {
         self.update_disk_speed();
-        let is_backlogged = self.is_serving() && self.is_backlogged() && !self.is_region_backlogged();
         let has_failed = self.origin.take_stream_loss() | self.roles.stall_meter.take_repeated_stall();
-        let is_demoted = self.roles.update_demotion(&self.view, is_backlogged, has_failed);
+        let is_demoted = self.roles.update_demotion(&self.view, has_failed);
         let has_mirror = self.is_mirror_available();
         self.view.status.role.is_eligible = has_mirror
             && !is_demoted
@@ -111,6 +122,7 @@ impl Replicator {
         if std::mem::replace(&mut self.view.status.role.is_origin, is_origin) != is_origin {
             tracing::info!(is_origin, "changed role");
         }
+        self.view.status.role.is_additional = is_origin && self.roles.is_additional_origin();
         // The mirrors close the stream, so one of them must have its first batch.
         if self.roles.should_give_up_stream(&self.view) && (self.origin.is_established() || self.has_slow_disk()) {
             self.origin.abandon_stream();

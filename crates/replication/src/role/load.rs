@@ -70,7 +70,8 @@ impl LoadMonitor {
 
     /// Makes this learner an additional origin if most origins have been busy for the failure timeout.
     pub fn try_expand(&mut self, view: &ClusterView) -> bool {
-        let busy_load = self.busy_sample.and_then(|sample| sample.measure_origin_load(view, view.get_failure_timeout()));
+        let busy_load =
+            self.busy_sample.and_then(|sample| sample.measure_origin_load(view, view.get_failure_timeout()));
         self.expansion = busy_load.map(|busy_load| (busy_load, LoadSample::new(view)));
         self.is_expanded()
     }

@@ -9,7 +9,7 @@ use latchdb_replica::{RequestId, Settings};
 
 use super::script::{Script, run_scripts};
 use crate::cluster::{NodeIndex, Reply, StopKind};
-use crate::time::{MILLISECOND, SECOND};
+use crate::time::{MILLISECOND, Micros, SECOND};
 
 /// Returns the origin of each open stream of the first region, as `observer` has applied them.
 fn list_stream_origins(script: &Script, observer: NodeIndex) -> Vec<u16> {
@@ -190,6 +190,43 @@ fn learner_rejects_an_unknown_keyspace_only_while_it_reaches_its_origin() {
                 panic!("the request failed")
             };
             assert_eq!(results[0].as_ref().unwrap_err().code, expected);
+        }
+    });
+}
+
+/// Runs for `duration` with updates at node 2, while each message waits about 30 ms at the selected nodes.
+fn run_under_load(script: &mut Script, duration: Micros, select_busy_nodes: impl Fn(&Script) -> Vec<u16>) {
+    const TURN_DURATION: Micros = 30 * MILLISECOND;
+    for _ in 0..duration / TURN_DURATION {
+        select_busy_nodes(script).into_iter().for_each(|node| script.cluster.pause_process(node.into(), TURN_DURATION));
+        script.submit_scores(2, 1);
+        script.run_for(TURN_DURATION + 100);
+    }
+}
+
+#[test]
+fn busy_origins_get_more_origins_until_the_load_falls() {
+    run_scripts(&[18], &Settings::default(), |script| {
+        let initial_count = script.get_status(17).counters.closed_streams;
+        run_under_load(script, 3 * SECOND, |_| (0..6).collect());
+        assert_eq!(list_stream_origins(script, 17), Vec::from_iter(0..9));
+        run_under_load(script, 11 * SECOND, |_| Vec::new());
+        assert_eq!(list_stream_origins(script, 17), Vec::from_iter(0..9));
+        assert_eq!(script.get_status(17).counters.closed_streams, initial_count);
+        script.run_for(12 * SECOND);
+        assert_eq!(list_stream_origins(script, 17), Vec::from_iter(0..6));
+    });
+}
+
+#[test]
+fn busy_origin_is_replaced_but_its_load_does_not_demote_the_next() {
+    run_scripts(&[12], &Settings::default(), |script| {
+        script.run_for(10 * SECOND);
+        // The clients of each origin move to the first one that remains.
+        let select_first_origin = |script: &Script| list_stream_origins(script, 11)[..1].to_vec();
+        for duration in [3 * SECOND, 6 * SECOND] {
+            run_under_load(script, duration, select_first_origin);
+            assert_eq!(list_stream_origins(script, 11), [1, 2, 3, 4, 5, 6]);
         }
     });
 }
