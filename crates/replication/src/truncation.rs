@@ -1,4 +1,7 @@
 //! Collects the checkpoint frontiers of the region in rounds, for the truncation rule.
+//!
+//! While its log is filling, a holder asks only the members with the oldest checkpoints for new ones. Every holder selects
+//! the same members, so the region checkpoints in rotation.
 
 use std::collections::BTreeMap;
 
@@ -15,12 +18,16 @@ use crate::view::{ClusterView, Random};
 /// even if this region restarts meanwhile, after which a state delta would have every key.
 const RETENTION_PERIOD: Micros = 10 * SECOND;
 const MAX_RETAINED_BYTES: usize = 64 << 20;
+/// One member in this many checkpoints at a time.
+const ROTATION_LENGTH: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Truncator {
     round: u64,
     round_ends_at: Micros,
     reports: BTreeMap<ReplicaId, Frontier>,
+    /// The members that are asked for a checkpoint if they report this frontier again in the current round.
+    oldest_reports: BTreeMap<ReplicaId, Frontier>,
     truncation: Truncation,
     retained_until: Micros,
 }
@@ -40,6 +47,11 @@ impl Truncator {
         held: &mut HeldStreams,
         checkpoint: &Frontier,
     ) {
+        let unchanged =
+            self.oldest_reports.extract_if(.., |member, frontier| self.reports.get(member) == Some(frontier));
+        for (member, _) in unchanged {
+            outbox.send_message(member, Message::QueryCheckpoint { round: self.round, is_urgent: true });
+        }
         if view.now < self.round_ends_at {
             return;
         }
@@ -65,9 +77,11 @@ impl Truncator {
         self.round = random.random();
         self.round_ends_at = view.now + view.get_round_interval();
         let is_urgent = is_log_filling(view, held);
+        self.oldest_reports = if is_urgent { select_oldest_reports(view, held, reports) } else { BTreeMap::new() };
         if is_urgent
             || held.has_truncatable_records(&view.table, &view.table.expand_frontier(checkpoint, held.list_streams()))
         {
+            let is_urgent = is_log_nearly_full(view, held);
             outbox.multicast_message(members, Message::QueryCheckpoint { round: self.round, is_urgent });
         }
     }
@@ -76,4 +90,25 @@ impl Truncator {
 /// An origin refuses updates when its own batches fill a third of the log limit, so truncation hurries before that.
 fn is_log_filling(view: &ClusterView, held: &HeldStreams) -> bool {
     held.get_byte_count(|_| true) > view.settings.log_limit_bytes / 4
+}
+
+/// The rotation is then too slow, or a member cannot checkpoint, so all members are asked at once.
+fn is_log_nearly_full(view: &ClusterView, held: &HeldStreams) -> bool {
+    let limit_bytes = view.settings.log_limit_bytes;
+    held.get_byte_count(|origin| origin == view.replica) > limit_bytes / 4
+        || held.get_byte_count(|_| true) > limit_bytes / 4 * 3
+}
+
+fn select_oldest_reports(
+    view: &ClusterView,
+    held: &HeldStreams,
+    reports: &BTreeMap<ReplicaId, Frontier>,
+) -> BTreeMap<ReplicaId, Frontier> {
+    let mut by_age = Vec::from_iter(reports);
+    by_age.sort_by_cached_key(|(_, frontier)| {
+        let expanded = view.table.expand_frontier(frontier, held.list_streams());
+        held.list_streams().map(|stream| u128::from(expanded.get_sequence(stream))).sum::<u128>()
+    });
+    by_age.truncate(reports.len().div_ceil(ROTATION_LENGTH));
+    by_age.into_iter().map(|(&member, frontier)| (member, frontier.clone())).collect()
 }

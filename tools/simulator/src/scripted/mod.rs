@@ -2,6 +2,7 @@
 
 mod backfill;
 mod broadcast;
+mod checkpoints;
 mod closed_streams;
 mod closing;
 mod corruption;
