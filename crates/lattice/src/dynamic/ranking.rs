@@ -32,7 +32,8 @@ pub struct Ranking {
 struct Block {
     /// The number of entries in earlier blocks.
     start: usize,
-    /// Not empty, and the first one is the lowest.
+    /// Above every entry of an earlier block, and not above any of this one. `None` in the first block.
+    splitter: Option<Entry>,
     entries: Box<[Entry]>,
     is_sorted: bool,
 }
@@ -117,17 +118,21 @@ impl Ranking {
             _ => 0,
         };
         let entry = (self.convert_sort_key(score), member.into());
-        Some((self.blocks.partition_point(|block| block.entries[0] <= entry).checked_sub(1)?, entry))
+        Some((self.blocks.partition_point(|block| block.splitter.as_ref() <= Some(&entry)).checked_sub(1)?, entry))
     }
 
     fn get_member_count(&self) -> usize {
         self.blocks.last().map_or(0, Block::get_end)
     }
 
-    fn push_block(&mut self, mut entries: Vec<Entry>) {
-        if let Some(lowest_index) = (0..entries.len()).min_by_key(|&index| &entries[index]) {
-            entries.swap(0, lowest_index);
-            self.blocks.push(Block { start: self.get_member_count(), entries: entries.into(), is_sorted: false });
+    fn push_block(&mut self, UnsortedRange { splitter, entries }: UnsortedRange) {
+        if !entries.is_empty() {
+            self.blocks.push(Block {
+                start: self.get_member_count(),
+                splitter,
+                entries: entries.into(),
+                is_sorted: false,
+            });
         }
     }
 
@@ -148,43 +153,70 @@ impl Ranking {
     }
 }
 
-/// Entries on their way into consecutive ranges.
-#[derive(Clone, Debug)]
-struct Partition {
-    /// The lowest entry of each range but the first.
-    splitters: Vec<Entry>,
-    splitter_prefixes: Vec<(u128, u128)>,
-    ranges: Vec<Vec<Entry>>,
+#[derive(Clone, Debug, Default)]
+struct UnsortedRange {
+    /// See `Block::splitter`.
+    splitter: Option<Entry>,
+    entries: Vec<Entry>,
 }
 
-/// Returns words that compare like `entry`, unless they are equal.
+/// Words that compare like an entry, unless they are equal.
+type Prefix = (u128, u128);
+
 #[inline]
-fn get_prefix((sort_key, member): &Entry) -> (u128, u128) {
+fn get_prefix((sort_key, member): &Entry) -> Prefix {
     let (first, last) = member.get_prefix_words();
     (u128::from((sort_key ^ i64::MIN) as u64) << 64 | first >> 64, first << 64 | u128::from(last))
 }
 
+/// Entries on their way into consecutive ranges.
+#[derive(Clone, Debug)]
+struct Partition {
+    /// The splitter of each range but the first, and then maximal values.
+    prefixes: Box<[Prefix; MAX_RANGE_COUNT]>,
+    ranges: Vec<UnsortedRange>,
+}
+
 impl Partition {
-    /// Prepares for `entry_count` entries, which include the more than `2 * SAMPLES_PER_RANGE` in `entries`.
-    fn new(entries: &[Entry], entry_count: usize) -> Partition {
+    /// Prepares for `entry_count` entries, which include the more than `2 * SAMPLES_PER_RANGE` in `input`.
+    fn new(input: &UnsortedRange, entry_count: usize) -> Partition {
         let range_count = (2 * entry_count).div_ceil(STEP_MEMBER_COUNT).min(MAX_RANGE_COUNT);
-        let stride = entries.len().div_ceil(range_count * SAMPLES_PER_RANGE);
-        let mut sample = Vec::from_iter(entries.iter().step_by(stride));
+        let stride = input.entries.len().div_ceil(range_count * SAMPLES_PER_RANGE);
+        let mut sample = Vec::from_iter(input.entries.iter().step_by(stride));
         sample.sort_unstable();
-        let splitters = Vec::from_iter(sample.into_iter().step_by(SAMPLES_PER_RANGE).skip(1).cloned());
-        let ranges = (0..=splitters.len()).map(|_| Vec::with_capacity(entry_count / range_count * 3 / 2)).collect();
-        Partition { splitter_prefixes: splitters.iter().map(get_prefix).collect(), splitters, ranges }
+        let splitters = sample.into_iter().step_by(SAMPLES_PER_RANGE).skip(1);
+        let mut prefixes = Box::new([(u128::MAX, u128::MAX); MAX_RANGE_COUNT]);
+        prefixes.iter_mut().zip(splitters.clone()).for_each(|(prefix, splitter)| *prefix = get_prefix(splitter));
+        let create_range = |splitter: Option<&Entry>| UnsortedRange {
+            splitter: splitter.cloned(),
+            entries: Vec::with_capacity(entry_count / range_count * 3 / 2),
+        };
+        let ranges = [input.splitter.as_ref()].into_iter().chain(splitters.map(Some)).map(create_range).collect();
+        Partition { prefixes, ranges }
     }
 
-    fn insert_entry(&mut self, entry: Entry) {
-        let (high, low) = get_prefix(&entry);
-        // This search takes no branch that depends on the entry.
-        let mut index =
-            self.splitter_prefixes.partition_point(|other| (other.0 < high) | (other.0 == high) & (other.1 < low));
-        if self.splitter_prefixes.get(index) == Some(&(high, low)) {
-            index += self.splitters[index..].partition_point(|splitter| *splitter <= entry);
+    /// Returns the number of splitters with a lower prefix, for each of `prefixes`. The binary searches take no branch,
+    /// and advance together, so that the processor overlaps them.
+    fn search_splitters(&self, prefixes: &[Prefix]) -> Vec<usize> {
+        let mut indexes = vec![0; prefixes.len()];
+        for distance in (0..self.ranges.len().next_power_of_two().ilog2()).rev().map(|level| 1 << level) {
+            for (index, &(high, low)) in indexes.iter_mut().zip(prefixes) {
+                let splitter = self.prefixes[(*index + distance - 1) % MAX_RANGE_COUNT];
+                *index += distance * usize::from(splitter.0.borrowing_sub(high, splitter.1 < low).1);
+            }
         }
-        self.ranges[index].push(entry);
+        indexes
+    }
+
+    fn insert_entries(&mut self, entries: std::vec::Drain<'_, Entry>) {
+        let prefixes = Vec::from_iter(entries.as_slice().iter().map(get_prefix));
+        let indexes = self.search_splitters(&prefixes);
+        for ((entry, prefix), mut index) in entries.zip(prefixes).zip(indexes) {
+            if self.prefixes[index] == prefix {
+                index += self.ranges[index + 1..].partition_point(|range| range.splitter.as_ref() <= Some(&entry));
+            }
+            self.ranges[index].entries.push(entry);
+        }
     }
 }
 
@@ -196,10 +228,10 @@ pub struct RankingBuilder {
     /// The next member of `value`, or `None` once all are read.
     next_position: Option<Position>,
     /// The entries that have yet to enter `partition`.
-    input: Vec<Entry>,
+    input: UnsortedRange,
     partition: Option<Partition>,
     /// The unsorted ranges after that of `partition`, the first one last.
-    pending_ranges: Vec<Vec<Entry>>,
+    pending_ranges: Vec<UnsortedRange>,
 }
 
 impl RankingBuilder {
@@ -210,7 +242,7 @@ impl RankingBuilder {
             value,
             ranking: Ranking { is_ascending, blocks: Vec::new() },
             next_position: Some(Position::default()),
-            input: Vec::new(),
+            input: UnsortedRange::default(),
             partition: None,
             pending_ranges: Vec::new(),
         }
@@ -219,7 +251,8 @@ impl RankingBuilder {
     /// Does one step. Returns the ranking once it is complete, after which the builder is empty.
     pub fn poll(&mut self) -> Option<Ranking> {
         self.next_position = self.next_position.and_then(|start| self.read_members(start));
-        let entry_count = if self.next_position.is_some() { self.value.count_members() } else { self.input.len() };
+        let entry_count =
+            if self.next_position.is_some() { self.value.count_members() } else { self.input.entries.len() };
         if self.partition.is_none() && entry_count <= MAX_BLOCK_LENGTH {
             if self.next_position.is_some() {
                 return None;
@@ -227,8 +260,8 @@ impl RankingBuilder {
             self.ranking.push_block(std::mem::take(&mut self.input));
         } else {
             let partition = self.partition.get_or_insert_with(|| Partition::new(&self.input, entry_count));
-            let start = self.input.len().saturating_sub(STEP_MEMBER_COUNT);
-            self.input.drain(start..).for_each(|entry| partition.insert_entry(entry));
+            let start = self.input.entries.len().saturating_sub(STEP_MEMBER_COUNT);
+            partition.insert_entries(self.input.entries.drain(start..));
             if start > 0 || self.next_position.is_some() {
                 return None;
             }
@@ -267,9 +300,9 @@ impl RankingBuilder {
             }
             _ => return None,
         };
-        self.input.reserve_exact(self.value.count_members().min(STEP_MEMBER_COUNT));
+        self.input.entries.reserve_exact(self.value.count_members().min(STEP_MEMBER_COUNT));
         for (_, member, score) in members.by_ref().take(STEP_MEMBER_COUNT) {
-            self.input.push((self.ranking.convert_sort_key(score), member.clone()));
+            self.input.entries.push((self.ranking.convert_sort_key(score), member.clone()));
         }
         members.next().map(|(position, ..)| position)
     }
