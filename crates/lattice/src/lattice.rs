@@ -42,3 +42,9 @@ pub(crate) fn get_address_range<T>(elements: &[T]) -> std::ops::Range<*const u8>
     let range = elements.as_ptr_range();
     range.start.cast()..range.end.cast()
 }
+
+/// Loads what `read_word` reads into the cache. The loop is short, so the processor overlaps its cache misses.
+#[inline]
+pub(crate) fn preload_words<T>(items: &[T], read_word: impl Fn(&T) -> usize) {
+    std::hint::black_box(items.iter().fold(0, |sum, item| sum ^ read_word(item)));
+}

@@ -3,16 +3,17 @@
 //! The members are in a copy-on-write B-tree in byte order. A branch has the highest score below each child, so a search
 //! for the members that have reached a score enters only subtrees that have one. See `journal/live-standings.md`.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use arrayvec::ArrayVec;
 use triomphe::Arc;
 
 use crate::Member;
-use crate::lattice::get_arc_size;
+use crate::lattice::{get_address_range, get_arc_size, preload_words};
 use crate::pieces::Position;
 
 const NODE_CAPACITY: usize = 32;
+const SCORES_PER_CACHE_LINE: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 struct Node {
@@ -72,32 +73,66 @@ impl Node {
         self.scores.iter().copied().fold(i64::MIN, i64::max)
     }
 
-    fn visit_members(
-        &self,
-        minimum_score: i64,
-        start: Option<&Member>,
-        visit_member: &mut impl FnMut(&[u8], i64) -> ControlFlow<()>,
-    ) -> ControlFlow<()> {
+    /// Yields the indexes of the members or children from `start` on that have at least `minimum_score`.
+    fn select_indexes(&self, minimum_score: i64, start: Option<&Member>) -> impl Iterator<Item = usize> {
         let start_index = match start {
             None => 0,
             Some(start) if self.children.is_empty() => self.members.partition_point(|member| member < start),
             Some(start) => self.find_child_index(start),
         };
-        for index in (start_index..self.scores.len()).filter(|&index| self.scores[index] >= minimum_score) {
-            match self.children.get(index) {
-                Some(child) => {
-                    child.visit_members(minimum_score, start.filter(|_| index == start_index), visit_member)?
-                }
-                None => visit_member(&self.members[index], self.scores[index])?,
-            }
-        }
-        ControlFlow::Continue(())
+        (start_index..self.scores.len()).filter(move |&index| self.scores[index] >= minimum_score)
     }
 
     /// Drops one descendant that has no children or is shared with a clone. Returns whether there was one.
     fn release_descendant(&mut self) -> bool {
         self.children.last_mut().and_then(Arc::get_mut).is_some_and(Node::release_descendant)
             || self.children.pop().is_some()
+    }
+}
+
+/// Visits the selected members below `nodes`, which are in order and of one level. `start` applies to the first node.
+/// Descending from many nodes at once overlaps their cache misses.
+fn visit_nodes(
+    nodes: &[&Node],
+    minimum_score: i64,
+    mut start: Option<&Member>,
+    visit_member: &mut impl FnMut(&[u8], i64) -> ControlFlow<()>,
+) -> ControlFlow<()> {
+    preload_words(nodes, |node| node.scores.len() ^ node.members.len() ^ node.children.len());
+    for index in (0..NODE_CAPACITY).step_by(SCORES_PER_CACHE_LINE) {
+        preload_words(nodes, |node| node.scores[(index + SCORES_PER_CACHE_LINE).min(node.scores.len()) - 1] as usize);
+    }
+    let mut selected = Vec::new();
+    for (node_index, &node) in nodes.iter().enumerate() {
+        let indexes = node.select_indexes(minimum_score, start.filter(|_| node_index == 0));
+        selected.extend(indexes.map(|index| (node, index)));
+    }
+    if nodes[0].children.is_empty() {
+        preload_words(&selected, |&(node, index)| node.members[index].len());
+        return selected.iter().try_for_each(|&(node, index)| visit_member(&node.members[index], node.scores[index]));
+    }
+    let children = Vec::from_iter(selected.iter().map(|&(node, index)| &*node.children[index]));
+    children
+        .chunks(2 * NODE_CAPACITY)
+        .try_for_each(|nodes| visit_nodes(nodes, minimum_score, start.take(), visit_member))
+}
+
+/// A search that pauses before it reads each node, so that the node can be prefetched.
+pub(crate) struct IndexDescent<'a> {
+    node: &'a Node,
+    member: &'a [u8],
+}
+
+impl IndexDescent<'_> {
+    /// Reads the current node, and calls `visit_range` with the next one. Returns `false` if there is none.
+    #[inline(never)]
+    pub fn advance_level(&mut self, mut visit_range: impl FnMut(Range<*const u8>)) -> bool {
+        if self.node.children.is_empty() {
+            return false;
+        }
+        self.node = &self.node.children[self.node.find_child_index(&self.member.into())];
+        visit_range(get_address_range(std::slice::from_ref(self.node)));
+        true
     }
 }
 
@@ -154,7 +189,13 @@ impl ScoreIndex {
         start: &[u8],
         mut visit_member: impl FnMut(&[u8], i64) -> ControlFlow<()>,
     ) {
-        _ = self.root.visit_members(minimum_score, Some(&start.into()), &mut visit_member);
+        if !self.root.members.is_empty() {
+            _ = visit_nodes(&[&self.root], minimum_score, Some(&start.into()), &mut visit_member);
+        }
+    }
+
+    pub fn begin_descent<'a>(&'a self, member: &'a [u8]) -> IndexDescent<'a> {
+        IndexDescent { node: &self.root, member }
     }
 
     /// Frees one node. Returns `false` if only the root is left. The index may only be dropped afterwards.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::Value;
+use crate::score_index::IndexDescent;
 use crate::trie::Descent;
 use crate::types::map::MapEntry;
 use crate::types::set::Presence;
@@ -15,6 +16,7 @@ enum Stage<'a> {
     /// The one allocation of a small tally or slot array.
     Flat(Range<*const u8>),
     Map(Descent<'a, MapEntry<Value>>),
+    IndexedMap(Descent<'a, MapEntry<Value>>, IndexDescent<'a>),
     Set(Descent<'a, MapEntry<Presence>>),
 }
 
@@ -22,12 +24,15 @@ impl Value {
     /// Plans an access to `member` of a map or set, or to a tally or slot array. Returns `None` if the access reads
     /// nothing outside `self` that can be predicted.
     #[inline]
-    pub fn plan_access(&self, member: Option<&[u8]>) -> Option<AccessPlan<'_>> {
+    pub fn plan_access<'a>(&'a self, member: Option<&'a [u8]>) -> Option<AccessPlan<'a>> {
         let plan_flat_access = |range: Range<*const u8>| (!range.is_empty()).then_some(Stage::Flat(range));
         Some(AccessPlan(match self {
             Value::Tally(tally) => plan_flat_access(tally.get_search_range())?,
             Value::Slots(slots) => plan_flat_access(slots.get_search_range())?,
-            Value::Map(map) => Stage::Map(map.begin_descent(member?)),
+            Value::Map(map) => match map.get_score_index() {
+                None => Stage::Map(map.begin_descent(member?)),
+                Some(index) => Stage::IndexedMap(map.begin_descent(member?), index.begin_descent(member?)),
+            },
             Value::Set(set) => Stage::Set(set.begin_descent(member?)),
             _ => return None,
         }))
@@ -42,6 +47,9 @@ impl AccessPlan<'_> {
         match &mut self.0 {
             Stage::Flat(range) => visit_range(range.clone()),
             Stage::Map(descent) => return descent.advance_level(visit_range),
+            Stage::IndexedMap(descent, index_descent) => {
+                return descent.advance_level(&mut visit_range) | index_descent.advance_level(visit_range);
+            }
             Stage::Set(descent) => return descent.advance_level(visit_range),
         }
         false

@@ -10,7 +10,7 @@ use std::ops::Range;
 use triomphe::Arc;
 
 use self::leaf::Leaf;
-use crate::lattice::{get_address_range, get_arc_size};
+use crate::lattice::{get_address_range, get_arc_size, preload_words};
 use crate::pieces::{PieceWriter, Position};
 
 const BRANCH_BITS: u32 = 4;
@@ -313,9 +313,9 @@ impl<E: Entry> Trie<E> {
     pub fn preload_entries(&self, start: Position, entry_count: usize) {
         if self.entry_count > entry_count {
             let entries = Vec::from_iter(self.iter_from_hash(start.hash).take(entry_count));
-            std::hint::black_box(
-                entries.iter().fold(0, |sum, entry| sum ^ entry.get_hash() ^ entry.get_key().len() as u64),
-            );
+            // A leaf has a few entries. One read of each leaf overlaps more of the misses in the TLB.
+            preload_words(entries.as_chunks::<4>().0, |[entry, ..]| entry.get_hash() as usize);
+            preload_words(&entries, |entry| entry.get_hash() as usize ^ entry.get_key().len());
         }
     }
 
