@@ -208,6 +208,11 @@ impl QueryPacker {
         self.buffer.is_full()
     }
 
+    /// Returns the sum of the page sizes that the pushed queries ask for.
+    pub fn get_page_element_count(&self) -> u32 {
+        self.page_element_count
+    }
+
     /// Returns the queries that have been pushed since `finish`.
     pub fn iter(&self) -> impl Iterator<Item = Query<'_>> {
         iter_queries(&self.buffer.bytes)

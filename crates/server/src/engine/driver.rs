@@ -1,12 +1,11 @@
 //! Runs the turns of the replica: on the engine thread, or for a small query on the thread that submits it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use hashbrown::HashMap;
 use latchdb_command::admin::AdminResponse;
 use latchdb_replica::{
     CheckpointCommand, CheckpointWorker, Input, LogCommand, LogWorker, Micros, Output, Replica, RequestId,
@@ -34,7 +33,8 @@ pub(super) struct Driver {
     peers: PeerSender,
     log: Sender<Vec<LogCommand>>,
     checkpoint: Sender<CheckpointCommand>,
-    routes: HashMap<RequestId, Route>,
+    /// A hash table would move every route in the turn in which it grows.
+    routes: BTreeMap<RequestId, Route>,
     cancellations: VecDeque<RequestId>,
     waits_to_shorten: VecDeque<RequestId>,
     completions: Vec<(RequestId, Completion)>,
@@ -65,7 +65,7 @@ pub(crate) fn start_engine(
         security,
         expected_repair_bytes,
         peers,
-        routes: HashMap::new(),
+        routes: BTreeMap::new(),
         cancellations: VecDeque::new(),
         waits_to_shorten: VecDeque::new(),
         completions: Vec::new(),
@@ -136,7 +136,7 @@ impl Driver {
                 self.routes.insert(id, route);
                 self.replica.handle_input(now, input);
             }
-            Event::Cancel(id) => self.cancellations.push_back(id),
+            Event::Cancel(ids) => self.cancellations.extend(ids),
             Event::Messages { inputs, permit } => {
                 inputs.into_iter().for_each(|input| self.replica.handle_input(now, input));
                 drop(permit);
@@ -167,8 +167,7 @@ impl Driver {
     }
 
     fn cancel_requests(&mut self, now: Micros) {
-        // A turn also scans the requests that are behind their session, so their number must fall geometrically.
-        for _ in 0..CANCELLATIONS_PER_TURN.max(self.cancellations.len() / 8) {
+        for _ in 0..CANCELLATIONS_PER_TURN {
             let Some(id) = self.cancellations.pop_front() else { return };
             if self.remove_route(id).is_some() {
                 self.replica.handle_input(now, Input::CancelRequest { id });

@@ -77,7 +77,7 @@ pub(crate) enum Event {
         input: Input,
         route: Route,
     },
-    Cancel(RequestId),
+    Cancel(Vec<RequestId>),
     /// `permit` is the share of its lane's budget. The engine releases it once the replica has the messages.
     Messages {
         inputs: Vec<Input>,
@@ -168,7 +168,7 @@ impl EngineHandle {
 
     /// Abandons queries. A request that the replica has already answered is ignored.
     pub fn cancel_requests(&self, ids: impl IntoIterator<Item = RequestId>) {
-        self.mailbox.push_all(ids.into_iter().map(Event::Cancel));
+        self.mailbox.push_all(Some(Vec::from_iter(ids)).filter(|ids| !ids.is_empty()).map(Event::Cancel));
     }
 
     pub fn get_unanswered_bytes(&self, kind: RequestKind) -> usize {

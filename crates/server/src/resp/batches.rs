@@ -1,18 +1,28 @@
 //! `BATCH` requests. Each is independent of every other command, and is answered as soon as its response arrives.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use hashbrown::HashMap;
-use latchdb_command::{CommandError, Request};
+use latchdb_command::{CommandError, ErrorCode, Request, ResponseBody};
 use latchdb_protocol::{BatchRequest, FrameError, ServerBatchCodec};
 use latchdb_replica::RequestId;
 
 use super::context::{Context, Submission};
+use super::handler::MAX_OUTPUT_BYTES;
 use crate::engine::{Completion, REQUEST_OVERHEAD_BYTES, RequestKind};
+
+/// An empty query follows this many waiting ones. The engine answers it once it has evaluated them.
+pub(super) const WAITS_PER_FENCE: usize = 1024;
+/// Bounds the time for which a closing connection occupies its network thread.
+const CANCELLATIONS_PER_CALL: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Batches {
     codec: ServerBatchCodec,
-    unanswered: HashMap<RequestId, Batch>,
+    /// A hash table would stall the network thread when it grows.
+    unanswered: BTreeMap<RequestId, Batch>,
+    submitted_wait_count: usize,
+    unanswered_fences: Vec<RequestId>,
     charged_bytes: usize,
 }
 
@@ -34,12 +44,28 @@ impl Batches {
         self.charged_bytes
     }
 
+    /// Whether further waiting queries would only lengthen the engine's queue, ahead of those of other connections.
+    pub fn is_ahead_of_engine(&self) -> bool {
+        self.unanswered_fences.len() > 1
+    }
+
+    fn count_wait(&mut self, context: &Context<'_>) {
+        self.submitted_wait_count += 1;
+        if self.submitted_wait_count.is_multiple_of(WAITS_PER_FENCE) {
+            let fence = Request::Queries { queries: Default::default(), after: None, wait_ms: 0 };
+            self.unanswered_fences.extend(context.gateway.engine.submit_request(fence, &context.sender, false));
+        }
+    }
+
     pub fn submit_batch(&mut self, context: &mut Context<'_>, payload: &[u8]) -> Result<(), FrameError> {
         let (batch_id, request) = self.codec.decoder.decode_request(Bytes::copy_from_slice(payload))?;
         match request.and_then(|request| submit_request(context, request, payload.len())) {
             Ok((id, submission)) => {
                 let charged_bytes = match &submission {
-                    Some(Submission { kind: RequestKind::WaitingQueries, .. }) => 0,
+                    Some(Submission { kind: RequestKind::WaitingQueries, .. }) => {
+                        self.count_wait(context);
+                        0
+                    }
                     Some(submission) => submission.charged_bytes,
                     None => payload.len() + REQUEST_OVERHEAD_BYTES,
                 };
@@ -59,13 +85,20 @@ impl Batches {
         completion: Completion,
     ) -> Option<Completion> {
         let Some(Batch { batch_id, charged_bytes, submission }) = self.unanswered.remove(&id) else {
-            return Some(completion);
+            let is_fence = self.unanswered_fences.extract_if(.., |fence| *fence == id).next().is_some();
+            return (!is_fence).then_some(completion);
         };
         self.charged_bytes -= charged_bytes;
         let encoder = &mut self.codec.encoder;
         match completion {
             Completion::Response(response) => {
-                let response = context.complete_request(submission.expect("a response answers a request"), response);
+                let mut response =
+                    context.complete_request(submission.expect("a response answers a request"), response);
+                // The requests that are in flight when the output fills up can still ask for gigabytes.
+                if context.output.len() >= 2 * MAX_OUTPUT_BYTES && matches!(response.body, ResponseBody::Queries(_)) {
+                    let message = "the client has not read the earlier replies on this connection";
+                    response.body = ResponseBody::Failed(CommandError::new(ErrorCode::Overloaded, message));
+                }
                 encoder.write_response(&mut context.output, batch_id, &response);
             }
             Completion::Admin(Ok(response)) => encoder.write_admin_response(&mut context.output, batch_id, &response),
@@ -79,12 +112,12 @@ impl Batches {
         self.unanswered.values().filter_map(|batch| batch.submission.as_ref()?.get_query_id())
     }
 
-    /// Answers every waiting query with `error`.
+    /// Answers a bounded number of waiting queries with `error`. Call it again after their replies are written.
     pub fn cancel_waiting_queries(&mut self, context: &mut Context<'_>, error: &CommandError) {
         let is_waiting =
             |batch: &Batch| matches!(batch.submission, Some(Submission { kind: RequestKind::WaitingQueries, .. }));
         let mut ids = Vec::new();
-        for (id, batch) in self.unanswered.extract_if(|_, batch| is_waiting(batch)) {
+        for (id, batch) in self.unanswered.extract_if(.., |_, batch| is_waiting(batch)).take(CANCELLATIONS_PER_CALL) {
             self.codec.encoder.write_error(&mut context.output, batch.batch_id, error);
             ids.push(id);
         }

@@ -82,8 +82,8 @@ impl Connection<'_> {
             if self.is_finished() {
                 return Ok(());
             }
-            if consumed_bytes >= MAX_READ_BYTES / 2 {
-                // A client that always has input must not delay other clients.
+            if consumed_bytes >= MAX_READ_BYTES / 2 || self.handler.context.output.len() > MAX_RETAINED_BYTES {
+                // A client that always has input or output must not delay other clients.
                 tokio::task::yield_now().await;
             }
             if self.is_socket_unused() {
@@ -142,7 +142,8 @@ impl Connection<'_> {
         if self.input.is_empty() && self.input.try_reclaim(MAX_RETAINED_BYTES + 1) {
             self.input = BytesMut::new();
         }
-        let used_bytes = self.input.len() + output.len() + self.handler.get_pipeline_bytes();
+        let output_bytes = if output.capacity() > MAX_RETAINED_BYTES { output.capacity() } else { output.len() };
+        let used_bytes = self.input.len() + output_bytes + self.handler.get_pipeline_bytes();
         if self.reservation.try_resize(used_bytes.saturating_sub(UNBUDGETED_BYTES)) {
             return Ok(());
         }

@@ -21,7 +21,9 @@ use crate::gateway::Gateway;
 /// Beyond either limit the connection reads no further command. The output limit is generous, because stock clients
 /// send a whole pipeline before they read any reply.
 const MAX_UNANSWERED_BYTES: usize = 8 << 20;
-const MAX_OUTPUT_BYTES: usize = 32 << 20;
+pub(super) const MAX_OUTPUT_BYTES: usize = 32 << 20;
+/// Beyond this much output, plain queries are deferred, unless that would keep the client from sending its pipeline.
+const MAX_READ_AHEAD_BYTES: usize = 1 << 20;
 /// Limits both a request and the output until the client has authenticated.
 const MAX_UNAUTHENTICATED_BYTES: usize = 16 << 10;
 
@@ -115,7 +117,12 @@ impl<'a> Handler<'a> {
         loop {
             match self.handle_command(parsers, &input[offset..]) {
                 Ok(byte_count) => offset += byte_count,
-                Err(stop) if offset == advanced_offset => return (offset, stop),
+                Err(stop) if offset == advanced_offset => {
+                    if stop == Stop::Blocked {
+                        self.advance_pipeline_within(MAX_OUTPUT_BYTES);
+                    }
+                    return (offset, stop);
+                }
                 Err(stop) => {
                     self.advance_pipeline();
                     advanced_offset = offset;
@@ -140,9 +147,11 @@ impl<'a> Handler<'a> {
         }
     }
 
-    /// Answers with `error` the queries that would keep a closing connection open.
+    /// Answers with `error` the queries that would keep a closing connection open. Call it again whenever the output changes.
     pub fn cancel_waiting_queries(&mut self, error: &CommandError) {
-        self.batches.cancel_waiting_queries(&mut self.context, error);
+        if self.context.output.len() < MAX_READ_AHEAD_BYTES {
+            self.batches.cancel_waiting_queries(&mut self.context, error);
+        }
         while self.pipeline.cancel_waiting_query(&self.context, error) {
             self.advance_pipeline();
         }
@@ -161,8 +170,13 @@ impl<'a> Handler<'a> {
     }
 
     fn advance_pipeline(&mut self) {
+        self.advance_pipeline_within(MAX_READ_AHEAD_BYTES);
+    }
+
+    /// Writes the replies that are ready, and submits what follows them. Queries need less than `max_output_bytes` of output.
+    fn advance_pipeline_within(&mut self, max_output_bytes: usize) {
         self.pipeline.write_replies(&mut self.context.output, self.context.version);
-        self.pipeline.submit_groups(&self.context, self.context.output.len() < MAX_OUTPUT_BYTES);
+        self.pipeline.submit_groups(&self.context, self.context.output.len() < max_output_bytes);
         // A group that was refused at submission is answered already.
         self.pipeline.write_replies(&mut self.context.output, self.context.version);
     }
@@ -178,6 +192,7 @@ impl<'a> Handler<'a> {
             return Err(Stop::NeedsInput);
         }
         if self.pending_admin.is_some()
+            || self.batches.is_ahead_of_engine()
             || self.pipeline.get_charged_bytes() + self.batches.get_charged_bytes() >= MAX_UNANSWERED_BYTES
             || self.context.output.len() >= max_output_bytes
         {

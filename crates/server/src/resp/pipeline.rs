@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
-use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_REQUEST_ITEMS};
+use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_PAGE_COUNT, MAX_REQUEST_ITEMS};
 use latchdb_command::{
     CommandError, Operation, PackedQueries, Query, QueryPacker, Request, Response, ResponseBody, Update, UpdatePacker,
 };
@@ -200,6 +200,7 @@ impl Pipeline {
                 if wait_ms == 0
                     && open.wait_deadline.is_none()
                     && open.large_answer_count < MAX_LARGE_ANSWERS_PER_GROUP
+                    && self.queries.get_page_element_count() < MAX_PAGE_COUNT
                     && !self.queries.is_full()
                     && self.groups[open.index - self.first_group].after == after =>
             {

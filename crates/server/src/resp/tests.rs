@@ -14,6 +14,8 @@ use super::*;
 use crate::engine::{Completion, Event};
 use crate::testing::{CLUSTER_ID, create_gateway};
 
+mod backpressure;
+
 const ISSUER: u64 = 5;
 
 /// A connection to a store of sealable `max` values. An update with a negative value is refused.
@@ -57,7 +59,7 @@ impl Harness<'_> {
                     self.request_count += 1;
                     self.unanswered.push((id, request));
                 }
-                Event::Cancel(id) => self.cancelled.push(id),
+                Event::Cancel(ids) => self.cancelled.extend(ids),
                 _ => panic!("expected a request"),
             }
         }
