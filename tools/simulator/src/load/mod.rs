@@ -95,6 +95,14 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
     let failed_nodes = Vec::from_iter((0..usize::from(options.region_size)).step_by(3).take(options.failure_count));
     failed_nodes.iter().try_for_each(|&node| run.cluster.stop_process(node, StopKind::PowerLoss))?;
     run.nodes = run.cluster.list_running_nodes().collect();
+    if let Some(node) = options.slow_node {
+        ensure!(
+            run.nodes.contains(&node),
+            "invalid_option",
+            "--slow-node {node} is not the index of a running replica"
+        );
+        run.cluster.get_node_mut(node).process.iter_mut().for_each(|process| process.usage.cost_percent *= 2);
+    }
     let survivors = run.nodes.clone();
     let initial_totals = list_totals(&run.cluster, &survivors);
     let (first_region, others): (Vec<_>, Vec<_>) =
@@ -123,7 +131,10 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
 }
 
 fn start_cluster(options: &LoadOptions, random: Random) -> Result<Cluster, Violation> {
-    let members = define_members(&vec![options.region_size.into(); options.region_count.into()]);
+    let mut region_sizes =
+        vec![options.remote_region_size.unwrap_or(options.region_size).into(); options.region_count.into()];
+    region_sizes[0] = options.region_size.into();
+    let members = define_members(&region_sizes);
     let mut settings = Settings::default();
     settings.replication.cache_bytes_per_region = usize::from(options.cache_mib) << 20;
     settings.replication.origins_per_failure_group = options.origins_per_failure_group;

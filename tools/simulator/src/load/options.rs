@@ -12,6 +12,9 @@ pub struct LoadOptions {
     pub region_count: u8,
     #[arg(long, default_value_t = 40, value_parser = value_parser!(u16).range(3..=800))]
     pub region_size: u16,
+    /// The size of every region but the first. By default it is --region-size
+    #[arg(long, value_parser = value_parser!(u16).range(3..=800))]
+    pub remote_region_size: Option<u16>,
     /// With a third of --region-size or more, every replica owns a stream
     #[arg(long)]
     pub origins_per_failure_group: Option<std::num::NonZeroUsize>,
@@ -56,4 +59,7 @@ pub struct LoadOptions {
     /// Starts those replicas again after this long.
     #[arg(long)]
     pub restart_after_s: Option<u64>,
+    /// Doubles the costs of the replica with this index when the measurement begins.
+    #[arg(long)]
+    pub slow_node: Option<usize>,
 }

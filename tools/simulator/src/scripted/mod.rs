@@ -14,4 +14,5 @@ mod removal;
 mod repair;
 mod roles;
 mod script;
+mod sections;
 mod two_copies;

@@ -1,0 +1,150 @@
+//! A replica whose bulk sections stay queued.
+
+use std::sync::Arc;
+
+use latchdb_command::{
+    Answer, Condition, ErrorCode, Operation, Path, Query, QueryPacker, Request, Response, ResponseBody, SessionToken,
+    Threshold, Update, UpdatePacker,
+};
+use latchdb_replica::{RequestId, Settings};
+
+use super::script::{Script, run_scripts};
+use crate::cluster::NodeIndex;
+use crate::time::SECOND;
+
+const FILLED: Query<'_> = Query::Filled { key: b"rounds:a" };
+
+fn build_threshold(score: i64) -> Query<'static> {
+    Query::Condition(Condition::Threshold { key: b"best:a", path: Path::ROOT, threshold: Threshold::AtLeast(score) })
+}
+
+fn commit_score(script: &mut Script, node: NodeIndex, score: i64) -> Arc<SessionToken> {
+    let mut packer = UpdatePacker::default();
+    packer.push(&Update { key: b"best:a", path: Path::ROOT, operation: Operation::Max(score) }).unwrap();
+    let id = script.cluster.submit_request(node, Request::Updates(packer.finish()));
+    script.wait_for_acknowledgement(id)
+}
+
+fn submit_query(
+    script: &mut Script,
+    node: NodeIndex,
+    query: &Query<'_>,
+    after: Option<Arc<SessionToken>>,
+) -> RequestId {
+    let mut packer = QueryPacker::default();
+    packer.push(query).unwrap();
+    script.cluster.submit_request(node, Request::Queries { queries: packer.finish(), after, wait_ms: 0 })
+}
+
+fn run_query(script: &mut Script, node: NodeIndex, query: &Query<'_>, after: Option<Arc<SessionToken>>) -> Response {
+    let id = submit_query(script, node, query, after);
+    script.wait_for_response(id)
+}
+
+#[track_caller]
+fn assert_answer(response: &Response, expected: Answer) {
+    assert_eq!(response.body, ResponseBody::Queries(vec![Ok(expected)]));
+}
+
+#[track_caller]
+fn assert_lagging(response: &Response) {
+    assert!(matches!(&response.body, ResponseBody::Failed(error) if error.code == ErrorCode::Lagging), "{response:?}");
+}
+
+#[test]
+fn seals_and_acknowledgements_do_not_wait_for_bulk_sections() {
+    run_scripts(&[7, 3], &Settings::default(), |script| {
+        (0..10).for_each(|node| script.cluster.pause_bulk_joins(node, true));
+        for node in 0..10 {
+            let id = script.submit_scores(node, 5);
+            script.wait_for_acknowledgement(id);
+        }
+        assert!((0..10).all(|node| script.time_seal(node) < SECOND));
+        assert!(script.list_statuses().all(|status| status.key_count < script.key_count as u64 && status.is_ready));
+        (0..10).for_each(|node| script.cluster.pause_bulk_joins(node, false));
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn query_waits_only_for_the_bulk_sections_that_its_session_has_seen() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let old_token = commit_score(script, 0, 1);
+        assert_answer(&run_query(script, 2, &build_threshold(1), Some(old_token.clone())), Answer::Yes);
+        script.cluster.pause_bulk_joins(2, true);
+        let new_token = commit_score(script, 0, 2);
+
+        let response = run_query(script, 2, &build_threshold(1), Some(new_token));
+        assert_answer(&response, Answer::Yes);
+        let response = run_query(script, 2, &FILLED, Some(response.token));
+        assert_answer(&response, Answer::Filled(Vec::new()));
+        assert_eq!(response.token.issuer, 0);
+        assert_lagging(&run_query(script, 2, &build_threshold(2), Some(response.token.clone())));
+
+        let old_token = run_query(script, 2, &FILLED, Some(old_token)).token;
+        assert_answer(&run_query(script, 2, &build_threshold(2), Some(old_token)), Answer::Pending);
+
+        let id = submit_query(script, 2, &build_threshold(2), Some(response.token));
+        script.run_for(SECOND);
+        script.cluster.pause_bulk_joins(2, false);
+        assert_answer(&script.wait_for_response(id), Answer::Yes);
+    });
+}
+
+#[test]
+fn token_covers_the_urgent_sections_that_are_ahead_of_the_bulk_ones() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        script.cut(&[0, 1, 2], &[3, 4, 5]);
+        script.cluster.pause_bulk_joins(2, true);
+        commit_score(script, 0, 1);
+        let id = script.submit_round(0);
+        let written = script.wait_for_acknowledgement(id);
+        script.wait_until(|script| script.get_status(2).closed_key_count == 1);
+        let mut token = Arc::unwrap_or_clone(run_query(script, 2, &FILLED, None).token);
+        assert!(!token.covers(&written));
+        token.frontier.retain(|stream, _| stream.get_origin().0 == 0);
+        assert_lagging(&run_query(script, 3, &FILLED, Some(Arc::new(token))));
+    });
+}
+
+#[test]
+fn query_without_a_token_sees_the_updates_that_its_learner_has_forwarded() {
+    run_scripts(&[7], &Settings::default(), |script| {
+        let learner = script.list_statuses().position(|status| !status.is_origin).unwrap();
+        script.cluster.pause_bulk_joins(learner, true);
+        commit_score(script, learner, 1);
+        assert_lagging(&run_query(script, learner, &build_threshold(1), None));
+        script.cluster.pause_bulk_joins(learner, false);
+        assert_answer(&run_query(script, learner, &build_threshold(1), None), Answer::Yes);
+    });
+}
+
+#[test]
+fn token_implies_the_bulk_sections_of_a_retired_stream() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let stream = script.cluster.get_replica(0).unwrap().get_replicator().get_own_stream().unwrap();
+        script.cluster.pause_bulk_joins(3, true);
+        commit_score(script, 0, 1);
+        script.restart_node(0);
+        script.wait_until(|script| {
+            (0..3).for_each(|node| _ = script.submit_round(node));
+            run_query(script, 1, &build_threshold(1), None).token.frontier.get_sequence(stream) == 0
+        });
+        let token = run_query(script, 1, &build_threshold(1), None).token;
+        assert_lagging(&run_query(script, 3, &build_threshold(1), Some(token)));
+    });
+}
+
+#[test]
+fn queue_that_never_empties_delays_a_checkpoint_only_until_its_timeout() {
+    run_scripts(&[3], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
+        script.cluster.pause_bulk_joins(2, true);
+        commit_score(script, 0, 1);
+        script.run_for(SECOND);
+        let checkpoint_count = script.get_status(2).counters.checkpoints;
+        script.run_for(25 * SECOND);
+        assert_eq!(script.get_status(2).counters.checkpoints, checkpoint_count);
+        script.wait_until(|script| script.get_status(2).counters.checkpoints > checkpoint_count);
+        assert_eq!(script.get_status(2).key_count, 1);
+    });
+}
