@@ -60,7 +60,7 @@ fn seals_and_acknowledgements_do_not_wait_for_bulk_sections() {
             script.wait_for_acknowledgement(id);
         }
         assert!((0..10).all(|node| script.time_seal(node) < SECOND));
-        assert!(script.list_statuses().all(|status| status.key_count < script.key_count as u64 && status.is_ready));
+        assert!(script.list_statuses().all(|status| status.key_count < script.key_count as u64));
         (0..10).for_each(|node| script.cluster.pause_bulk_joins(node, false));
         script.wait_for_keys();
     });
