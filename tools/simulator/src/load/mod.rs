@@ -180,7 +180,7 @@ impl LoadRun<'_> {
         for _ in 0..count_due(rate / update_count) {
             let keys =
                 Vec::from_iter((0..key_count).map(|_| self.keys[self.random.draw_index(self.keys.len())].clone()));
-            let origin = self.random.choose_item(&self.nodes);
+            let origin = self.draw_node_of_any_region();
             let id = self.submit_updates(origin, &keys, Operation::Max(now as i64));
             self.pending
                 .extend(second.map(|second| (id, (second, (Measurement::Acknowledgement { update_count }, now)))));
@@ -189,6 +189,13 @@ impl LoadRun<'_> {
             self.submit_probe(&format!("{now}-{probe_index}"), second);
         }
         self.run_for(STEP)
+    }
+
+    /// Every region is equally likely, whatever its size.
+    fn draw_node_of_any_region(&mut self) -> NodeIndex {
+        let region = self.random.draw_index(self.cluster.get_region_count());
+        let members = self.nodes.iter().copied().filter(|&node| self.cluster.get_region(node) == region);
+        self.random.choose_from(members).expect("two failure groups of each region run")
     }
 
     fn submit_updates(&mut self, origin: NodeIndex, keys: &[String], operation: Operation<'_>) -> RequestId {
