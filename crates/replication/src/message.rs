@@ -14,10 +14,9 @@ use crate::health::PeerStatus;
 /// Each pair of replicas has one connection per lane and direction, so that repair cannot delay commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
-    /// Mirroring, probes, gossip and closing. Also frames to relays, because probes keep these connections open, and
-    /// opening one to another region would delay a frame by a round trip.
+    /// Mirroring, probes, gossip and closing.
     Control,
-    /// Committed batches within a region.
+    /// Committed batches.
     Broadcast,
     /// Fetched batches and state delta chunks.
     Repair,
@@ -144,7 +143,6 @@ pub enum Message {
 impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
-            Message::Frame { hop: Hop::Relay(_), .. } => Lane::Control,
             Message::Frame { .. } => Lane::Broadcast,
             Message::Fetched { .. } | Message::LogChunk(_) => Lane::Repair,
             _ => Lane::Control,

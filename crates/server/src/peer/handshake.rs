@@ -14,7 +14,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::frame::build_error;
-use super::{LANES, Transport};
+use super::{LANES, ROTATION_LENGTH, Transport};
 use crate::socket::Stream;
 
 /// Replicas with different wire versions refuse each other's connections.
@@ -32,6 +32,7 @@ pub(super) struct Preamble {
     pub source: ReplicaId,
     pub destination: ReplicaId,
     pub lane: Lane,
+    pub connection_index: u8,
     pub cluster_id: ClusterId,
 }
 
@@ -42,7 +43,8 @@ impl Preamble {
         bytes.put_u16_le(self.source.0);
         bytes.put_u16_le(self.destination.0);
         bytes.put_u8(self.lane as u8);
-        bytes.put_bytes(0, 5);
+        bytes.put_u8(self.connection_index);
+        bytes.put_bytes(0, 4);
         bytes.put_u64_le(self.cluster_id.0);
         bytes
     }
@@ -53,8 +55,16 @@ impl Preamble {
         let source = ReplicaId(bytes.get_u16_le());
         let destination = ReplicaId(bytes.get_u16_le());
         let lane = *LANES.get(usize::from(bytes.get_u8()))?;
-        bytes.advance(5);
-        Some(Preamble { wire_version, source, destination, lane, cluster_id: ClusterId(bytes.get_u64_le()) })
+        let connection_index = Some(bytes.get_u8()).filter(|&index| usize::from(index) < ROTATION_LENGTH)?;
+        bytes.advance(4);
+        Some(Preamble {
+            wire_version,
+            source,
+            destination,
+            lane,
+            connection_index,
+            cluster_id: ClusterId(bytes.get_u64_le()),
+        })
     }
 
     /// Returns the member that the preamble claims as its source.

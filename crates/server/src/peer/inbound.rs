@@ -35,12 +35,15 @@ fn delay_acknowledgements(socket: &Socket) {
     let _ = socket;
 }
 
+/// A source, a lane and a connection index.
+type LinkId = (ReplicaId, Lane, u8);
+
 struct Acceptor {
     transport: Arc<Transport>,
     /// Per lane. A reader waits for its bytes, which passes backpressure to the sender.
     budgets: [Arc<Semaphore>; 3],
-    /// The accept order and the cancellation token of the newest connection from each source and lane.
-    connections: Mutex<HashMap<(ReplicaId, Lane), (u64, CancellationToken)>>,
+    /// The accept order and the cancellation token of the newest connection of each link.
+    connections: Mutex<HashMap<LinkId, (u64, CancellationToken)>>,
     rejection_logged_at: Mutex<Option<Instant>>,
 }
 
@@ -92,10 +95,11 @@ impl Acceptor {
         }
     }
 
-    /// A dialer has one connection per lane, so a newer one makes the older one stale. Returns `None` for a stale one.
+    /// A dialer has one connection per link, so a newer one makes the older one stale. Returns `None` for a stale one.
     fn register_connection(&self, preamble: Preamble, accept_index: u64) -> Option<CancellationToken> {
         let mut connections = self.connections.lock().unwrap();
-        let (newest_index, token) = connections.entry((preamble.source, preamble.lane)).or_default();
+        let (newest_index, token) =
+            connections.entry((preamble.source, preamble.lane, preamble.connection_index)).or_default();
         if accept_index < *newest_index {
             return None;
         }

@@ -1,4 +1,5 @@
-//! The transport between replicas: one lazily dialed, one-way TCP connection per peer and lane.
+//! The transport between replicas: one lazily dialed, one-way TCP connection per peer and lane, and several
+//! for broadcast to another region.
 //!
 //! Delivery is best effort. A message is dropped when its queue is full or its connection fails.
 
@@ -12,6 +13,7 @@ mod sender;
 mod tests;
 
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, ReplicaId};
@@ -31,6 +33,8 @@ use crate::security::{Security, compute_sha256};
 
 /// The index of a lane is its number on the wire.
 pub(crate) const LANES: [Lane; 3] = [Lane::Control, Lane::Broadcast, Lane::Repair];
+/// The number of connections that broadcast to another region uses in turn.
+const ROTATION_LENGTH: usize = 3;
 
 /// Bounds the bytes queued for each peer, and the bytes from all peers that wait for the engine.
 fn get_queue_limit(lane: Lane) -> usize {
@@ -47,8 +51,9 @@ pub(crate) struct Transport {
     local_id: ReplicaId,
     /// Indexed by `ReplicaId`, with `None` for a removed member.
     members: watch::Sender<Vec<Option<MemberDefinition>>>,
-    /// Indexed by `ReplicaId` and lane. A writer starts with its first message.
-    links: Mutex<Vec<[Option<sender::Writer>; 3]>>,
+    /// Indexed by `ReplicaId`. Its lock is taken before that of `members`.
+    links: Mutex<Vec<sender::PeerWriters>>,
+    started_at: Instant,
     engine: Arc<EngineHandle>,
     security: Arc<Security>,
     metrics: Arc<Metrics>,
@@ -73,6 +78,7 @@ impl Transport {
             local_id,
             members: watch::Sender::default(),
             links: Mutex::default(),
+            started_at: Instant::now(),
             engine,
             security,
             metrics,

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -38,7 +39,10 @@ const IDLE_CHECK_INTERVAL: Duration = KEEPALIVE_IDLE_TIME.checked_div(2).unwrap(
 pub(super) struct Link {
     destination: ReplicaId,
     pub member: MemberDefinition,
-    lane: Lane,
+    pub lane: Lane,
+    connection_index: u8,
+    /// Whether the peer has accepted the current connection.
+    is_connected: AtomicBool,
     queue: Mutex<Vec<Frame>>,
     /// Covers the frames in `queue` and those that are being written.
     budget: ByteBudget,
@@ -58,9 +62,18 @@ impl Drop for TakenFrames<'_> {
 }
 
 impl Link {
-    pub fn new(destination: ReplicaId, member: MemberDefinition, lane: Lane) -> Link {
+    pub fn new(destination: ReplicaId, member: MemberDefinition, lane: Lane, connection_index: u8) -> Link {
         let budget = ByteBudget::new(get_queue_limit(lane));
-        Link { destination, member, lane, queue: Mutex::default(), budget, wakeup: Notify::new() }
+        Link {
+            destination,
+            member,
+            lane,
+            connection_index,
+            is_connected: false.into(),
+            queue: Mutex::default(),
+            budget,
+            wakeup: Notify::new(),
+        }
     }
 
     /// Returns the new length of the queue, or `None` if it is full.
@@ -70,6 +83,14 @@ impl Link {
             queue.push(frame.clone());
             queue.len()
         })
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.is_connected.load(Ordering::Relaxed)
+    }
+
+    pub fn has_frames(&self) -> bool {
+        self.budget.get_used_bytes() > 0
     }
 
     pub fn wake_writer(&self) {
@@ -98,9 +119,8 @@ pub(super) async fn run_writer(link: Arc<Link>, transport: Arc<Transport>) {
             () = link.wait_for_frame() => {}
             () = transport.shutdown.cancelled() => return,
         }
-        let mut was_accepted = false;
-        let result = run_connection(&link, &transport, &mut was_accepted).await;
-        if was_accepted {
+        let result = run_connection(&link, &transport).await;
+        if link.is_connected.swap(false, Ordering::Relaxed) {
             (reconnect_delay, logged_error) = (MIN_RECONNECT_DELAY, None);
         }
         let Err(error) = result else { continue };
@@ -133,7 +153,7 @@ pub(super) async fn run_writer(link: Arc<Link>, transport: Arc<Transport>) {
 }
 
 /// Returns `Ok` after closing a connection that is idle.
-async fn run_connection(link: &Link, transport: &Transport, was_accepted: &mut bool) -> io::Result<()> {
+async fn run_connection(link: &Link, transport: &Transport) -> io::Result<()> {
     let socket = timeout(CONNECT_TIMEOUT, connect_socket(&link.member.peer_address)).await??;
     if link.lane == Lane::Repair {
         enlarge_send_buffer(&socket2::SockRef::from(&socket));
@@ -143,6 +163,7 @@ async fn run_connection(link: &Link, transport: &Transport, was_accepted: &mut b
         source: transport.local_id,
         destination: link.destination,
         lane: link.lane,
+        connection_index: link.connection_index,
         cluster_id: transport.cluster_id,
     };
     let stream =
@@ -150,7 +171,7 @@ async fn run_connection(link: &Link, transport: &Transport, was_accepted: &mut b
     let (mut reader, mut writer) = tokio::io::split(stream);
     let wait_for_failure = async {
         timeout(HANDSHAKE_TIMEOUT, read_verdict(&mut reader)).await??;
-        *was_accepted = true;
+        link.is_connected.store(true, Ordering::Relaxed);
         tracing::debug!(peer = link.member.name, lane = ?link.lane, "peer is connected");
         // Nothing follows the verdict, so this read returns when the connection ends.
         reader.read_u8().await?;

@@ -1,6 +1,7 @@
 //! The producers' end of the outbound queues. The engine has one, and so has each connection that passes frames on.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
@@ -9,9 +10,18 @@ use latchdb_replica::{Lane, MAX_MESSAGE_BYTES};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
-use super::Transport;
 use super::frame::Frame;
 use super::outbound::{Link, run_writer};
+use super::{LANES, ROTATION_LENGTH, Transport};
+
+/// Broadcast to another region moves to its next connection after this long.
+///
+/// A BBR connection that has been busy for 10 s sends only four packets for 200 ms and a round trip, to measure the latter.
+/// One that has rested for 10 s measures it on resuming. See `journal/frame-path.md`.
+const ROTATION_PERIOD: Duration = Duration::from_millis(5_300);
+
+/// The writers of one peer, by lane and connection index. Each starts with its first message.
+pub(super) type PeerWriters = [[Option<Writer>; ROTATION_LENGTH]; LANES.len()];
 
 pub(crate) struct PeerSender {
     transport: Arc<Transport>,
@@ -21,7 +31,7 @@ pub(crate) struct PeerSender {
 }
 
 pub(super) struct Writer {
-    link: Arc<Link>,
+    pub link: Arc<Link>,
     task: AbortHandle,
 }
 
@@ -41,7 +51,7 @@ impl PeerSender {
         let mut links = self.transport.links.lock().unwrap();
         links.resize_with(members.len(), Default::default);
         for (writers, member) in links.iter_mut().zip(&members) {
-            for writer in writers {
+            for writer in writers.as_flattened_mut() {
                 writer.take_if(|writer| Some(&writer.link.member) != member.as_ref());
             }
         }
@@ -56,28 +66,46 @@ impl PeerSender {
             self.transport.metrics.dropped_peer_messages[lane as usize].inc_by(destinations.len() as u64);
             return;
         };
-        let mut links = self.transport.links.lock().unwrap();
+        let transport = self.transport.clone();
+        let (mut links, members) = (transport.links.lock().unwrap(), transport.members.borrow());
+        let find_member = |id: ReplicaId| members.get(usize::from(id.0))?.as_ref();
         for &destination in destinations {
-            let Some(writers) = links.get_mut(usize::from(destination.0)) else { continue };
-            let writer = match &mut writers[lane as usize] {
-                Some(writer) => writer,
-                slot @ None => {
-                    let Some(member) = self.transport.get_member(destination) else { continue };
-                    let link = Arc::new(Link::new(destination, member, lane));
-                    let task = run_writer(link.clone(), self.transport.clone());
-                    slot.insert(Writer {
-                        link,
-                        task: self.transport.writers.spawn_on(task, &self.runtime).abort_handle(),
-                    })
-                }
+            let Some(member) = find_member(destination) else { continue };
+            let writers = &mut links[usize::from(destination.0)];
+            let mut get_link = |lane: Lane, index: usize| {
+                let start_writer = || self.start_writer(Link::new(destination, member.clone(), lane, index as u8));
+                writers[lane as usize][index].get_or_insert_with(start_writer).link.clone()
             };
-            match writer.link.push_frame(&frame) {
-                Some(1) => self.links_to_wake.push(writer.link.clone()),
-                Some(_) => {}
-                None => {
-                    self.transport.metrics.dropped_peer_messages[lane as usize].inc();
+            let is_remote = || find_member(transport.local_id).is_some_and(|local| local.region != member.region);
+            if lane != Lane::Broadcast || !is_remote() {
+                let link = get_link(lane, 0);
+                self.push_frame(link, &frame);
+                continue;
+            }
+            let link = get_link(lane, get_rotation_index(transport.started_at));
+            if !link.is_connected() {
+                // Probes keep the control lane open, while dialing takes round trips. One duplicate starts the dialing.
+                let control_link = get_link(Lane::Control, 0);
+                self.push_frame(control_link, &frame);
+                if link.has_frames() {
+                    continue;
                 }
             }
+            self.push_frame(link, &frame);
+        }
+    }
+
+    fn start_writer(&self, link: Link) -> Writer {
+        let link = Arc::new(link);
+        let task = self.transport.writers.spawn_on(run_writer(link.clone(), self.transport.clone()), &self.runtime);
+        Writer { link, task: task.abort_handle() }
+    }
+
+    fn push_frame(&mut self, link: Arc<Link>, frame: &Frame) {
+        match link.push_frame(frame) {
+            Some(1) => self.links_to_wake.push(link),
+            Some(_) => {}
+            None => _ = self.transport.metrics.dropped_peer_messages[link.lane as usize].inc(),
         }
     }
 
@@ -86,4 +114,8 @@ impl PeerSender {
             link.wake_writer();
         }
     }
+}
+
+fn get_rotation_index(started_at: Instant) -> usize {
+    (started_at.elapsed().as_millis() / ROTATION_PERIOD.as_millis()) as usize % ROTATION_LENGTH
 }

@@ -101,7 +101,14 @@ impl Fixture {
 
     fn get_preamble(&self) -> Preamble {
         let cluster_id = self.dialer.transport.cluster_id;
-        Preamble { wire_version: WIRE_VERSION, source: DIALER, destination: ACCEPTOR, lane: Lane::Control, cluster_id }
+        Preamble {
+            wire_version: WIRE_VERSION,
+            source: DIALER,
+            destination: ACCEPTOR,
+            lane: Lane::Control,
+            connection_index: 0,
+            cluster_id,
+        }
     }
 
     async fn connect_socket(&self) -> TcpStream {
@@ -296,4 +303,23 @@ async fn drops_an_oversized_message_and_delivers_the_next() {
     fixture.dialer.send_message(Lane::Control, vec![0; latchdb_replica::MAX_MESSAGE_BYTES + 1]);
     assert_eq!(fixture.dialer.transport.metrics.dropped_peer_messages[Lane::Control as usize].get(), 1);
     fixture.wait_for_probe(Lane::Control).await;
+}
+
+#[tokio::test]
+async fn broadcast_to_another_region_loses_nothing_when_it_moves_to_its_next_connection() {
+    let mut fixture = Fixture::new(false);
+    fixture.members[1].as_mut().unwrap().region = "remote".to_owned();
+    fixture.dialer.sender.set_members(fixture.members.clone());
+    fixture.start_acceptor();
+    let count_connections = |transport: &Transport| {
+        let writers = &transport.links.lock().unwrap()[usize::from(ACCEPTOR.0)][Lane::Broadcast as usize];
+        writers.iter().flatten().filter(|writer| writer.link.is_connected()).count()
+    };
+    let mut numbers = 0u32..;
+    while count_connections(&fixture.dialer.transport) < 2 {
+        assert!(fixture.dialer.transport.started_at.elapsed() < TIMEOUT, "no second connection was accepted");
+        let expected = Bytes::from(numbers.next().unwrap().to_string());
+        fixture.dialer.send_message(Lane::Broadcast, expected.clone());
+        while !fixture.acceptor.receive_messages(1).await.contains(&expected) {}
+    }
 }
