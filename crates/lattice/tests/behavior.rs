@@ -1,7 +1,8 @@
 //! The meaning of each lattice, which the laws alone do not fix.
 
 use latchdb_lattice::{
-    Counter, Lattice, LatticeType, MAX_TOTAL, RankingBuilder, Reader, Slots, Tally, Threshold, TopK, Update, Value,
+    Counter, Lattice, LatticeType, MAX_TOTAL, RankSelection, RankingBuilder, Reader, Slots, Tally, Threshold, TopK,
+    Update, Value,
 };
 
 fn parse_type(text: &str) -> LatticeType {
@@ -240,4 +241,24 @@ fn releasing_large_value_takes_several_steps_and_leaves_clones_intact() {
     assert!(count_steps(value) < 50);
     assert_eq!(clone.compute_digest(false), digest);
     assert!(count_steps(clone) > 150);
+}
+
+#[test]
+fn ranking_sorts_only_what_is_read_and_orders_members_with_a_long_common_prefix() {
+    let lattice_type: LatticeType = "map(max)".parse().unwrap();
+    let format_member = |index: usize| format!("{}{index}", "x".repeat(index % 5 * 6)).into_bytes();
+    let mut expected = Vec::from_iter((0..100_000).map(|index| (format_member(index), index as i64 % 3 - 1)));
+    let mut value = Value::default();
+    for (member, score) in &expected {
+        value.apply_update(&lattice_type, [&member[..]], &Update::Max(*score)).unwrap();
+    }
+    expected.sort_by(|left, right| (right.1, &left.0).cmp(&(left.1, &right.0)));
+    let mut builder = RankingBuilder::new(value.clone(), &lattice_type);
+    let mut ranking = std::iter::repeat_with(|| builder.poll()).flatten().next().unwrap();
+
+    let (member, score) = &expected[77_777];
+    assert!((1..20_000).contains(&ranking.sort_selection(&value, RankSelection::Member(member))));
+    assert_eq!(ranking.find_member(&value, member), Some((77_777, *score)));
+    ranking.sort_selection(&value, RankSelection::Indexes(0..expected.len()));
+    assert!(ranking.iter_from(0).eq(expected.iter().map(|(member, score)| (&member[..], *score))));
 }

@@ -309,3 +309,23 @@ fn keyspace_that_is_being_retired_accepts_only_acknowledgements() {
     replica.apply_schema_change(&SchemaChange::CancelRetirement { keyspace: "wins".into() }).unwrap();
     assert_eq!(replica.validate_update(update), Outcome::Added);
 }
+
+#[test]
+fn event_wakes_only_the_consumers_of_its_shard() {
+    let mut replica = Replica::new(0);
+    let shards = [1, 7, 64, 2000].into_iter().flat_map(|count| (0..count).map(move |index| (index, count)));
+    let queries = Vec::from_iter(shards.map(|(shard_index, shard_count)| Query::Feed {
+        trigger: "veteran",
+        group: "badges",
+        shard_index,
+        shard_count,
+        cursor: b"",
+        count: 1,
+    }));
+    let watches = Vec::from_iter(queries.iter().map(|query| replica.watch_query(query).1[0]));
+    replica.commit_update("shots:a", create_increment(0, 1, 500), 1);
+    let concerned = queries.iter().zip(watches).filter(|(query, _)| !replica.read_page(query).1.is_empty());
+    let mut expected = Vec::from_iter(concerned.map(|(_, watch)| watch));
+    expected.reverse();
+    assert_eq!((expected.len(), replica.take_triggered_watches()), (4, expected));
+}

@@ -1,0 +1,107 @@
+//! Large requests, and large numbers of them, which must not keep other requests waiting.
+
+use std::sync::Arc;
+
+use latchdb_command::{
+    Answer, Condition, Frontier, Operation, Path, Query, QueryPacker, Request, ResponseBody, SessionToken, StreamId,
+    Threshold, Update, UpdatePacker,
+};
+use latchdb_replica::{RequestId, Settings};
+
+use super::script::{Script, TIMEOUT, run_scripts};
+use crate::cluster::Notice;
+use crate::time::SECOND;
+
+const WAIT_MS: u32 = 60_000;
+const REQUEST_COUNT: usize = 10_000;
+
+/// Asks whether each of `keys` has reached 1.
+fn submit_thresholds(script: &mut Script, keys: &[&str], after: Option<Arc<SessionToken>>, wait_ms: u32) -> RequestId {
+    let mut packer = QueryPacker::default();
+    for key in keys {
+        let condition =
+            Condition::Threshold { key: key.as_bytes(), path: Path::ROOT, threshold: Threshold::AtLeast(1) };
+        packer.push(&Query::Condition(condition)).unwrap();
+    }
+    script.cluster.submit_request(0, Request::Queries { queries: packer.finish(), after, wait_ms })
+}
+
+fn raise_keys(script: &mut Script, keys: &[&str], value: i64) -> RequestId {
+    let mut packer = UpdatePacker::default();
+    for key in keys {
+        packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation: Operation::Max(value) }).unwrap();
+    }
+    script.cluster.submit_request(0, Request::Updates(packer.finish()))
+}
+
+/// Returns the number of query requests that are open after the turn that answers the first of `expected_ids`.
+fn count_open_requests_at_reply(script: &mut Script, expected_ids: &[RequestId]) -> usize {
+    let end = script.cluster.get_time() + TIMEOUT;
+    loop {
+        let notice = script.cluster.advance_to_notice(end).unwrap().expect("a request is answered within TIMEOUT");
+        if matches!(notice, Notice::Reply { id, .. } if expected_ids.contains(&id)) {
+            return script.get_status(0).waiting_request_count as usize;
+        }
+    }
+}
+
+#[test]
+fn key_with_many_waits_does_not_delay_the_wait_for_another_key() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        (0..REQUEST_COUNT).for_each(|_| _ = submit_thresholds(script, &["best:popular"], None, WAIT_MS));
+        let other = submit_thresholds(script, &["best:other"], None, WAIT_MS);
+        script.run_for(SECOND);
+        // Every request is woken, and waits again.
+        raise_keys(script, &["best:popular"], 0);
+        script.run_for(SECOND);
+        raise_keys(script, &["best:popular", "best:other"], 1);
+        assert!(count_open_requests_at_reply(script, &[other]) > REQUEST_COUNT / 2);
+        script.wait_until(|script| script.get_status(0).waiting_request_count == 0);
+    });
+}
+
+#[test]
+fn lagging_requests_expire_over_many_turns() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let update = raise_keys(script, &["best:a"], 1);
+        let token = script.wait_for_acknowledgement(update);
+        let unknown_stream = StreamId(token.frontier.get_positions().last().unwrap().0.0 + 1);
+        let token = Arc::new(SessionToken { issuer: 0, frontier: Frontier::from(vec![(unknown_stream, 1)]), ..*token });
+        let ids =
+            Vec::from_iter((0..REQUEST_COUNT).map(|_| submit_thresholds(script, &["best:a"], Some(token.clone()), 0)));
+        script.run_for(SECOND);
+        script.cluster.pause_process(0, 2 * SECOND);
+        assert!(count_open_requests_at_reply(script, &ids) > REQUEST_COUNT / 2);
+        script.wait_until(|script| script.get_status(0).waiting_request_count == 0);
+    });
+}
+
+#[test]
+fn small_request_overtakes_a_large_one() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.cluster.pause_process(0, SECOND / 100);
+        submit_thresholds(script, &vec!["best:a"; 1 << 16], None, 0);
+        script.run_for(SECOND / 200);
+        let small = submit_thresholds(script, &["best:a"], None, 0);
+        assert_eq!(count_open_requests_at_reply(script, &[small]), 1);
+    });
+}
+
+#[test]
+fn large_wait_ends_with_every_result_once_all_are_decided_or_at_its_timeout() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let mut keys = vec!["best:a"; 30_000];
+        (keys[9_000], keys[29_000]) = ("best:b", "best:c");
+        let [long_wait, short_wait] = [WAIT_MS, 3000].map(|wait_ms| submit_thresholds(script, &keys, None, wait_ms));
+        for key in ["best:a", "best:c"] {
+            raise_keys(script, &[key], 1);
+            script.run_for(SECOND);
+            assert_eq!(script.get_status(0).waiting_request_count, 2);
+        }
+        let mut expected = vec![Ok(Answer::Yes); keys.len()];
+        expected[9_000] = Ok(Answer::Pending);
+        assert!(script.wait_for_response(short_wait).body == ResponseBody::Queries(expected));
+        raise_keys(script, &["best:b"], 1);
+        assert!(script.wait_for_response(long_wait).body == ResponseBody::Queries(vec![Ok(Answer::Yes); keys.len()]));
+    });
+}
