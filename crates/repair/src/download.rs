@@ -9,6 +9,7 @@ use latchdb_store::SnapshotSection;
 use crate::host::Host;
 use crate::installation::InstallQueue;
 use crate::message::{ChunkGroup, DeltaId, DeltaOffer};
+use crate::share::get_buffer_length;
 use crate::timing::{RESPONSE_TIMEOUT, ROUND_TRIP};
 
 /// A slow owner causes no stall, since it keeps delivering. Once only one owner in this many has chunks outstanding, they
@@ -109,6 +110,10 @@ impl Download {
 
     /// `transfer_count` transfers share the connections.
     pub fn plan_requests(&mut self, host: &impl Host, transfer_count: usize, requests: &mut ChunkRequests) {
+        if self.install_queue.is_full(host) && self.install_queue.has_early_chunk() {
+            self.progressed_at = host.get_time();
+            return;
+        }
         let is_stalled = host.get_time() >= self.progressed_at + RESPONSE_TIMEOUT;
         if is_stalled {
             self.progressed_at = host.get_time();
@@ -116,7 +121,9 @@ impl Download {
         }
         let is_hedging = self.poll_hedge(host.get_time()) && !is_stalled;
         let supplier_count = if self.owners.is_empty() { self.shares.len() } else { self.owners.len() };
-        let window = (WINDOW_PER_SUPPLIER * supplier_count).div_ceil(transfer_count * self.shares.len());
+        let window = (WINDOW_PER_SUPPLIER * supplier_count)
+            .min(get_buffer_length(host))
+            .div_ceil(transfer_count * self.shares.len());
         for (&id, share) in &mut self.shares {
             let mut request_chunk = |index, supplier| requests.entry((supplier, id)).or_default().push(index);
             for &index in share.outstanding.keys().take_while(|_| is_stalled || is_hedging) {
@@ -125,8 +132,8 @@ impl Download {
                 let attempt = if is_produced { self.stall_count + usize::from(is_hedging) } else { 0 };
                 request_chunk(index, select_supplier(host, &self.owners, id, index, attempt));
             }
-            // Refilling half of the window at a time keeps the requests few.
-            if !share.is_fully_requested() && share.outstanding.len() <= window / 2 {
+            // Refilling a quarter of the window at a time keeps the requests few.
+            if !share.is_fully_requested() && share.outstanding.len() <= window * 3 / 4 {
                 let first = share.next_index;
                 let end = first + (window - share.outstanding.len()) as u32;
                 share.next_index = end.min(share.chunk_count.unwrap_or(end));

@@ -9,7 +9,7 @@ use latchdb_store::SnapshotSection::{self, Acknowledgements, BulkLattices, Count
 use crate::compression::EncodedChunk;
 use crate::host::Host;
 use crate::message::ChunkGroup;
-use crate::share::CHUNKS_PER_GROUP;
+use crate::share::{CHUNKS_PER_TURN, GROUP_BYTES, get_buffer_length};
 
 /// A section, and the keyspace of a chunk's first record.
 type QueueKey = (SnapshotSection, Option<u32>);
@@ -20,12 +20,14 @@ pub(crate) struct InstallQueue {
     queues: BTreeMap<QueueKey, VecDeque<EncodedChunk>>,
     /// What the queued chunks may contain, and session tokens do not cover yet.
     uncovered: Frontier,
+    byte_count: usize,
 }
 
 impl InstallQueue {
     pub fn push_group(&mut self, group: ChunkGroup) {
         self.uncovered.join(&group.bounds.visible);
         for (keyspace_index, chunk) in group.chunks {
+            self.byte_count += chunk.get_size();
             self.queues.entry((group.section, keyspace_index)).or_default().push_back(chunk);
         }
     }
@@ -34,8 +36,12 @@ impl InstallQueue {
         self.queues.is_empty()
     }
 
-    pub fn count_bytes(&self) -> usize {
-        self.queues.values().flatten().map(EncodedChunk::get_size).sum()
+    pub fn is_full(&self, host: &impl Host) -> bool {
+        self.byte_count >= get_buffer_length(host) * GROUP_BYTES
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
     }
 
     fn count_chunks(&self, section: SnapshotSection) -> usize {
@@ -52,7 +58,8 @@ impl InstallQueue {
 
     fn take_chunks(&mut self, key: QueueKey, count: usize) -> Vec<EncodedChunk> {
         let chunks = self.queues.entry(key).or_default();
-        let taken = chunks.drain(..count.min(chunks.len())).collect();
+        let taken = Vec::from_iter(chunks.drain(..count.min(chunks.len())));
+        self.byte_count -= taken.iter().map(EncodedChunk::get_size).sum::<usize>();
         if chunks.is_empty() {
             self.queues.remove(&key);
         }
@@ -76,7 +83,7 @@ impl InstallQueue {
         let second = adopted.and_then(|_| self.select_parallel_queue(host));
         let second_key = second.map(|(section, keyspace_index)| (section, Some(keyspace_index)));
         let Some(&first_key) = self.queues.keys().find(|&&key| Some(key) != second_key) else { return };
-        let count = if host.is_busy() { 1 } else { CHUNKS_PER_GROUP };
+        let count = if host.is_busy() { 1 } else { CHUNKS_PER_TURN };
         let chunks =
             [Some(first_key), second_key].map(|key| key.map_or(Vec::new(), |key| self.take_chunks(key, count)));
         let decoded = chunks.each_ref().map(|chunks| Vec::from_iter(chunks.iter().map(decode_chunk)));

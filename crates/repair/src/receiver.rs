@@ -45,7 +45,7 @@ impl Transfer {
     fn log_phase(&mut self, host: &impl Host, description: &str) {
         let duration_ms = (host.get_time() - std::mem::replace(&mut self.logged_at, host.get_time())) / MILLISECOND;
         if let Phase::Downloading(download) | Phase::Downloaded(download) = &self.phase {
-            let (byte_count, queued_bytes) = (download.byte_count, download.install_queue.count_bytes());
+            let (byte_count, queued_bytes) = (download.byte_count, download.install_queue.get_byte_count());
             tracing::info!(duration_ms, byte_count, queued_bytes, "{description}");
         }
     }
@@ -305,7 +305,8 @@ impl DeltaReceiver {
         // Tokens must cover what is installed, so a transfer that then fails leaves every session here waiting for the
         // next one. A replica that does not serve has no sessions, and will reach a local source's frontier before it has.
         let is_starting = !host.get_replicator().is_serving() && host.is_local(id.source);
-        let (is_complete, may_install) = (download.is_complete(), is_starting || download.is_stored_in_region());
+        let may_install = is_starting || download.is_stored_in_region() || download.install_queue.is_full(host);
+        let is_complete = download.is_complete();
         if may_install && !std::mem::replace(&mut transfer.may_install, true) {
             transfer.log_phase(host, "a state delta is in this region");
         }

@@ -13,7 +13,7 @@ const SHARED_SOURCE_COUNT: usize = 2;
 /// In a small region, every connection to the source is needed for its bandwidth.
 const MIN_OWNER_COUNT: usize = 8;
 /// Counters are about a fifth of a large delta, so with this many, all shares have about the same size.
-const MAX_ASSISTANT_COUNT: usize = 4;
+pub(crate) const MAX_ASSISTANT_COUNT: usize = 4;
 /// The shared sources, and then any peer that is ahead.
 pub(crate) const ATTEMPTS_PER_REGION: usize = SHARED_SOURCE_COUNT + 1;
 

@@ -11,11 +11,20 @@ use crate::compression::ChunkEncoder;
 use crate::history::EpochHistory;
 use crate::host::Host;
 use crate::message::{ChunkContent, ChunkGroup, DeltaId, DeltaMessage, ShardAssignment, ShareBounds};
+use crate::selection::MAX_ASSISTANT_COUNT;
 use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT};
 
-/// About 256 KiB, and a millisecond or two to scan or install. Each message costs every member a wakeup and a partly
-/// filled packet, and each turn delays requests.
-pub(crate) const CHUNKS_PER_GROUP: usize = 4;
+/// Each message costs every member a wakeup and a partly filled packet.
+pub(crate) const GROUP_BYTES: usize = 256 << 10;
+/// A millisecond or two of scanning or installing, by which a turn delays requests.
+pub(crate) const CHUNKS_PER_TURN: usize = 4;
+
+/// Returns how many groups a receiver requests or queues, and how many a source keeps on each side of the requests. With
+/// cold keys, a delta can be several times the memory.
+pub(crate) fn get_buffer_length(host: &impl Host) -> usize {
+    // One window holds a group of each section of each share.
+    (host.get_replicator().get_delta_buffer_bytes() / GROUP_BYTES).max(4 * (1 + MAX_ASSISTANT_COUNT))
+}
 
 struct RunningScan {
     bounds: Arc<ShareBounds>,
@@ -23,6 +32,7 @@ struct RunningScan {
     encoder: ChunkEncoder,
     open_chunks: Vec<(Option<u32>, crate::compression::EncodedChunk)>,
     acknowledgement_count: u32,
+    byte_count: usize,
     started_at: Micros,
 }
 
@@ -35,7 +45,10 @@ enum Phase {
 
 struct Share {
     phase: Phase,
-    groups: Vec<ChunkGroup>,
+    groups: BTreeMap<u32, ChunkGroup>,
+    produced_count: u32,
+    /// One more than the greatest requested index.
+    requested_count: u32,
     /// Requests for groups that are not produced yet.
     waiting: BTreeSet<(u32, ReplicaId)>,
     created_at: Micros,
@@ -45,8 +58,13 @@ struct Share {
 }
 
 impl Share {
+    fn has_work(&self, buffer_length: u32) -> bool {
+        matches!(self.phase, Phase::Scanning(_))
+            && self.produced_count < self.requested_count.saturating_add(buffer_length)
+    }
+
     fn is_urgent(&self, now: Micros) -> bool {
-        self.is_remote && matches!(self.phase, Phase::Scanning(_)) && now < self.created_at + REPAIR_PERIOD
+        self.is_remote && now < self.created_at + REPAIR_PERIOD
     }
 
     fn begin_scan(&mut self, host: &mut impl Host, (epoch, base): (Epoch, Frontier), share: SnapshotShare) {
@@ -58,6 +76,7 @@ impl Share {
             encoder: ChunkEncoder::default(),
             open_chunks: Vec::new(),
             acknowledgement_count: 0,
+            byte_count: 0,
             started_at: host.get_time(),
         });
     }
@@ -69,37 +88,45 @@ impl Share {
             SnapshotStep::InProgress => false,
             SnapshotStep::Chunk(chunk) => {
                 scan.open_chunks.push((find_chunk_keyspace(&chunk), scan.encoder.encode_chunk(chunk)));
-                scan.open_chunks.len() >= CHUNKS_PER_GROUP
+                // Chunks that compress well must not delay their group for long.
+                scan.open_chunks.iter().map(|(_, chunk)| chunk.get_size().max(GROUP_BYTES / 16)).sum::<usize>()
+                    >= GROUP_BYTES
             }
             SnapshotStep::Finished => {
                 scan.sections.pop_front();
                 // Even an empty share has a group, whose base the receivers must check.
-                !scan.open_chunks.is_empty() || (scan.sections.is_empty() && self.groups.is_empty())
+                !scan.open_chunks.is_empty() || (scan.sections.is_empty() && self.produced_count == 0)
             }
         };
         if is_group_complete {
             scan.acknowledgement_count += u32::from(section == SnapshotSection::Acknowledgements);
-            self.groups.push(ChunkGroup {
+            let group = ChunkGroup {
                 bounds: scan.bounds.clone(),
                 section,
                 acknowledgement_count: scan.acknowledgement_count,
                 chunks: std::mem::take(&mut scan.open_chunks),
-            });
+            };
+            scan.byte_count += group.get_size();
+            self.groups.insert(self.produced_count, group);
+            self.produced_count += 1;
         }
         if scan.sections.is_empty() {
-            let byte_count: usize = self.groups.iter().map(ChunkGroup::get_size).sum();
             let duration_ms = (host.get_time() - scan.started_at) / MILLISECOND;
-            tracing::info!(duration_ms, byte_count, "scanned a state delta");
+            tracing::info!(duration_ms, byte_count = scan.byte_count, "scanned a state delta");
             self.phase = Phase::Scanned;
         }
     }
 
     fn send_available_groups(&mut self, host: &mut impl Host, id: DeltaId) {
-        let chunk_count = self.groups.len() as u32;
+        let chunk_count = self.produced_count;
         for (index, requester) in self.waiting.extract_if(..(chunk_count, ReplicaId(0)), |_| true) {
-            let content = ChunkContent::Data(self.groups[index as usize].clone());
-            host.send_message(requester, DeltaMessage::Chunk { id, index, content });
+            // An owner may still have a group that was dropped here.
+            if let Some(content) = self.groups.get(&index).cloned().map(ChunkContent::Data) {
+                host.send_message(requester, DeltaMessage::Chunk { id, index, content });
+            }
         }
+        let first_index = chunk_count.min(self.requested_count).saturating_sub(get_buffer_length(host) as u32);
+        self.groups.extract_if(..first_index, |_, _| true).for_each(drop);
         if matches!(self.phase, Phase::Scanned) {
             self.answer_all_requests(host, id, ChunkContent::End { chunk_count });
         }
@@ -107,7 +134,7 @@ impl Share {
 
     fn answer_all_requests(&mut self, host: &mut impl Host, id: DeltaId, content: ChunkContent) {
         let requesters: BTreeSet<ReplicaId> = std::mem::take(&mut self.waiting).iter().map(|pair| pair.1).collect();
-        let index = self.groups.len() as u32;
+        let index = self.produced_count;
         host.multicast_message(Vec::from_iter(requesters), DeltaMessage::Chunk { id, index, content });
     }
 }
@@ -115,11 +142,17 @@ impl Share {
 #[derive(Default)]
 pub(crate) struct ShareServer {
     shares: BTreeMap<DeltaId, Share>,
+    buffer_length: u32,
 }
 
 impl ShareServer {
     pub fn has_share(&self, id: DeltaId) -> bool {
         self.shares.contains_key(&id)
+    }
+
+    /// Whether a receiver can still start the download of the share `id`.
+    pub fn has_all_groups(&self, id: DeltaId) -> bool {
+        self.shares.get(&id).is_some_and(|share| share.groups.len() == share.produced_count as usize)
     }
 
     /// Returns the number of shares that hold memory.
@@ -130,7 +163,9 @@ impl ShareServer {
     fn use_share(&mut self, now: Micros, id: DeltaId) -> &mut Share {
         let share = self.shares.entry(id).or_insert_with(|| Share {
             phase: Phase::Waiting(None),
-            groups: Vec::new(),
+            groups: BTreeMap::new(),
+            produced_count: 0,
+            requested_count: 0,
             waiting: BTreeSet::new(),
             created_at: now,
             used_at: now,
@@ -173,22 +208,25 @@ impl ShareServer {
 
     pub fn handle_chunk_request(&mut self, host: &mut impl Host, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {
         let share = self.use_share(host.get_time(), id);
+        share.requested_count =
+            indexes.iter().map(|index| index.saturating_add(1)).fold(share.requested_count, u32::max);
         share.waiting.extend(indexes.into_iter().map(|index| (index, requester)));
         share.send_available_groups(host, id);
     }
 
     pub fn is_scanning(&self) -> bool {
-        self.shares.values().any(|share| matches!(share.phase, Phase::Scanning(_)))
+        self.shares.values().any(|share| share.has_work(self.buffer_length))
     }
 
     /// Whether a whole region waits for a scan, which then goes before this replica's own joins and installation.
     pub fn has_urgent_scan(&self, now: Micros) -> bool {
-        self.shares.values().any(|share| share.is_urgent(now))
+        self.shares.values().any(|share| share.has_work(self.buffer_length) && share.is_urgent(now))
     }
 
     pub fn produce_chunks(&mut self, host: &mut impl Host) {
-        for (&id, share) in self.shares.iter_mut().filter(|(_, share)| matches!(share.phase, Phase::Scanning(_))) {
-            let step_count = if share.is_urgent(host.get_time()) || !host.is_busy() { CHUNKS_PER_GROUP } else { 1 };
+        self.buffer_length = get_buffer_length(host) as u32;
+        for (&id, share) in self.shares.iter_mut().filter(|(_, share)| share.has_work(self.buffer_length)) {
+            let step_count = if share.is_urgent(host.get_time()) || !host.is_busy() { CHUNKS_PER_TURN } else { 1 };
             (0..step_count).for_each(|_| share.advance_scan(host));
             share.send_available_groups(host, id);
         }

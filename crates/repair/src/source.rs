@@ -134,7 +134,9 @@ impl DeltaSource {
         // An old snapshot leaves much to replay, but a second one would cross to the requester's region again.
         let sharing_period = if is_remote { REPAIR_PERIOD } else { EVENT_SPREAD };
         let is_shareable = |snapshot: &Snapshot| {
-            host.get_time() < snapshot.created_at + sharing_period && snapshot.can_answer(request, &required)
+            host.get_time() < snapshot.created_at + sharing_period
+                && snapshot.can_answer(request, &required)
+                && self.shares.has_all_groups(snapshot.offer.id)
         };
         if let Some(index) = self.snapshots.iter().position(is_shareable) {
             return Some(index);

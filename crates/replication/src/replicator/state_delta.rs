@@ -30,6 +30,11 @@ impl Replicator {
         self.build_lag_rule(cost).find_adoptable_regions(&snapshot_bytes)
     }
 
+    /// Returns how much of a state delta may wait in memory: as much as the batches that it replaces.
+    pub fn get_delta_buffer_bytes(&self) -> usize {
+        self.view.settings.inbox_bytes
+    }
+
     pub fn has_unreachable_region(&self) -> bool {
         self.view.has_unreachable_region()
     }

@@ -7,6 +7,7 @@ mod closed_streams;
 mod closing;
 mod corruption;
 mod counters;
+mod delta_shares;
 mod heavy_requests;
 mod lost_logs;
 mod outages;

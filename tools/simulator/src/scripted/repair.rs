@@ -7,7 +7,7 @@ use super::script::{Script, run_scripts};
 use crate::cluster::list_links;
 use crate::time::{MILLISECOND, SECOND};
 
-fn build_delta_settings() -> Settings {
+pub fn build_delta_settings() -> Settings {
     let mut settings = Settings::default();
     settings.replication.state_delta_threshold_bytes = Some(20_000);
     // Replay stays possible, but only from the logs of the holders.
@@ -16,7 +16,7 @@ fn build_delta_settings() -> Settings {
 }
 
 /// Writes several times the threshold, and several chunks, at each of `nodes`.
-fn write_backlog(script: &mut Script, nodes: &[usize]) {
+pub fn write_backlog(script: &mut Script, nodes: &[usize]) {
     let requests: Vec<_> = nodes.iter().map(|&node| script.submit_scores(node, 20_000)).collect();
     requests.into_iter().for_each(|id| drop(script.wait_for_acknowledgement(id)));
     script.run_for(3 * SECOND);

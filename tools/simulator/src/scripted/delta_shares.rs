@@ -1,0 +1,163 @@
+//! State deltas that several replicas scan, and that are installed during their download.
+
+use std::cell::Cell;
+
+use latchdb_command::admin::{AdminRequest, Binary};
+use latchdb_command::{Operation, Path, Query, QueryPacker, Request, ResponseBody, Update, UpdatePacker};
+use latchdb_replica::Settings;
+
+use super::repair::{build_delta_settings, write_backlog};
+use super::script::{Script, run_scripts};
+use crate::cluster::{Conditions, NodeIndex};
+use crate::time::{MILLISECOND, Micros, SECOND};
+
+const SOURCES: [NodeIndex; 3] = [0, 1, 2];
+const RECEIVERS: [NodeIndex; 3] = [3, 4, 5];
+const REORDERING: Conditions =
+    Conditions { loss_percent: 0, duplicate_percent: 0, reorder_percent: 40, max_reorder_delay: 150 * MILLISECOND };
+
+/// Creates keys whose events are acknowledged in the same batch, as an import of paid prizes does.
+fn submit_completed_events(script: &mut Script, node: NodeIndex, key_count: usize) {
+    let mut packer = UpdatePacker::default();
+    for _ in 0..key_count {
+        script.key_count += 1;
+        let key = format!("prizes:{}:player", script.key_count);
+        for operation in [Operation::Max(1), Operation::FeedAck { trigger: "won", group: "payer" }] {
+            packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).unwrap();
+        }
+    }
+    let updates = Binary(packer.finish().as_bytes().clone());
+    script.cluster.submit_admin_request(node, AdminRequest::ImportBaseline { updates });
+}
+
+fn define_prizes(script: &mut Script) {
+    let schema = "[keyspaces.prizes]\ntype = 'max'\ntriggers.won = { at_least = 1, groups = ['payer'] }".to_owned();
+    script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+    script.run_for(SECOND);
+}
+
+/// Ends with the heal of a partition after which `RECEIVERS` need a state delta.
+fn run_partition(script: &mut Script) {
+    script.cluster.network.conditions = Conditions::default();
+    script.cut(&SOURCES, &RECEIVERS);
+    submit_completed_events(script, 0, 2000);
+    script.run_for(3 * SECOND);
+    script.cluster.network.conditions = REORDERING;
+    script.heal(&SOURCES, &RECEIVERS);
+}
+
+/// Runs for at most `timeout`, and returns the first receiver that has keys of a delta and still downloads it.
+fn find_early_installation(script: &mut Script, timeout: Micros) -> Option<NodeIndex> {
+    let initial = RECEIVERS.map(|node| (node, script.get_status(node).key_count));
+    (0..timeout / MILLISECOND).find_map(|_| {
+        script.run_for(MILLISECOND);
+        let is_partial = |&(node, key_count): &(NodeIndex, u64)| {
+            (key_count + 1..script.key_count as u64).contains(&script.get_status(node).key_count)
+        };
+        initial.into_iter().find(is_partial).map(|(node, _)| node)
+    })
+}
+
+fn assert_sessions_continue(script: &mut Script) {
+    for node in RECEIVERS {
+        let mut packer = QueryPacker::default();
+        packer.push(&Query::Progress { key: b"best:0", path: Path::ROOT }).unwrap();
+        let id =
+            script.cluster.submit_request(node, Request::Queries { queries: packer.finish(), after: None, wait_ms: 0 });
+        let token = script.wait_for_response(id).token;
+        let id = script.submit_query(node, token);
+        let body = script.wait_for_response(id).body;
+        assert!(matches!(body, ResponseBody::Queries(_)), "node {node} answered its own token with {body:?}");
+    }
+}
+
+#[test]
+fn reordered_shares_of_changing_sources_lose_no_key_and_fire_no_completed_event() {
+    run_scripts(&[3, 3], &build_delta_settings(), |script| {
+        define_prizes(script);
+        for _ in 0..6 {
+            run_partition(script);
+            for step in 0..600 {
+                submit_completed_events(script, step % 3, usize::from(step % 4 == 0));
+                script.run_for(2 * MILLISECOND);
+                let backlogs = Vec::from_iter(script.list_statuses().flat_map(|status| status.feed_backlogs));
+                assert!(backlogs.iter().all(|backlog| backlog.event_count == 0), "{backlogs:?}");
+            }
+            script.wait_for_keys();
+        }
+        // A fetch can overtake the request for a delta.
+        assert!(RECEIVERS.iter().all(|&node| script.get_status(node).counters.state_deltas >= 3));
+    });
+}
+
+#[test]
+fn replicas_converge_after_a_crash_or_a_second_cut_during_an_early_installation() {
+    let fault_counts = [const { Cell::new(0) }; 4];
+    run_scripts(&[3, 3], &Settings { checkpoint_interval_ms: 100, ..build_delta_settings() }, |script| {
+        define_prizes(script);
+        for fault_index in (0..fault_counts.len()).cycle().take(8) {
+            run_partition(script);
+            if let Some(node) = find_early_installation(script, 2 * SECOND) {
+                fault_counts[fault_index].update(|count| count + 1);
+                match fault_index {
+                    0 => script.restart_node(node),
+                    1 => RECEIVERS.iter().filter(|&&owner| owner != node).for_each(|&owner| script.restart_node(owner)),
+                    2 => SOURCES.into_iter().for_each(|source| script.restart_node(source)),
+                    _ => {
+                        script.cut(&SOURCES, &RECEIVERS);
+                        assert_sessions_continue(script);
+                        script.heal(&SOURCES, &RECEIVERS);
+                    }
+                }
+            }
+            script.wait_for_keys();
+            script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        }
+    });
+    assert!(fault_counts.iter().all(|count| count.get() > 0), "{fault_counts:?}");
+}
+
+#[test]
+fn nothing_is_installed_while_a_share_is_missing_from_the_region() {
+    run_scripts(&[3, 3], &build_delta_settings(), |script| {
+        script.cut(&SOURCES, &RECEIVERS);
+        write_backlog(script, &[0]);
+        // Replica 2 is the source, and replica 0 one of its assistants.
+        script.heal(&[1, 2], &RECEIVERS);
+        script.wait_until(|script| script.get_status(3).counters.state_delta_bytes > 50_000);
+        script.cut(&[1, 2], &RECEIVERS);
+        script.run_for(100 * MILLISECOND);
+        assert_sessions_continue(script);
+        assert_eq!(script.get_status(3).key_count, 0);
+        // The next request excludes assistants.
+        script.heal(&[1, 2], &RECEIVERS);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn member_that_no_source_reaches_gets_the_offer_from_a_peer() {
+    run_scripts(&[3, 3], &build_delta_settings(), |script| {
+        script.cut(&SOURCES, &RECEIVERS);
+        write_backlog(script, &[0]);
+        script.heal(&SOURCES, &[3, 4]);
+        script.wait_until(|script| script.get_status(5).counters.state_delta_bytes > 0);
+        let delta_counts = [3, 4].map(|node| script.get_status(node).counters.state_deltas);
+        assert_eq!(delta_counts, [0, 0], "the download began only after a peer could be its source");
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn delta_of_several_times_the_buffer_is_installed_as_it_is_scanned() {
+    let mut settings = build_delta_settings();
+    settings.replication.inbox_bytes = 1 << 20;
+    run_scripts(&[3], &settings, |script| {
+        script.cut(&[0, 1], &[2]);
+        (0..8).for_each(|_| write_backlog(script, &[0, 0, 1, 1]));
+        script.heal(&[0, 1], &[2]);
+        script.wait_for_keys();
+        let counters = script.get_status(2).counters;
+        assert!(counters.state_delta_bytes > 10 << 20 && counters.state_deltas == 1, "{counters:?}");
+    });
+}
