@@ -160,6 +160,7 @@ impl Forwarder {
             now >= part.received_at + REQUEST_TIMEOUT
                 || state.is_local(target)
                     && (replicator.is_reachable(target) == Some(false)
+                        || replicator.has_lost_streams(target)
                         || replicator.find_incarnation(target) != incarnation)
         };
         let mut failed =

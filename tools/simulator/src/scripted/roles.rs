@@ -100,6 +100,23 @@ fn failed_origin_is_replaced_and_returns_as_a_learner() {
 }
 
 #[test]
+fn increments_of_a_failure_group_that_has_lost_power_count_before_its_failure_timeout() {
+    run_scripts(&[12], &Settings::default(), |script| {
+        add_counter_keyspace(script, 0);
+        let writer_ids = [0, 3].map(|node| create_writer(script, node));
+        let failed_at = script.cluster.get_time();
+        [0, 3, 6, 9].into_iter().for_each(|node| script.cluster.stop_process(node, StopKind::PowerLoss).unwrap());
+        assert_eq!(write_score(script, 1), None);
+        for writer_id in writer_ids {
+            script.wait_until(|script| write_increment(script, 2, writer_id, 1).is_none());
+        }
+        let duration = script.cluster.get_time() - failed_at;
+        println!("both increments have counted after {duration} us");
+        assert!(duration < 700 * MILLISECOND);
+    });
+}
+
+#[test]
 fn two_learners_that_are_cut_off_become_origins_until_the_heal() {
     run_scripts(&[18], &Settings::default(), |script| {
         add_counter_keyspace(script, 0);
