@@ -44,6 +44,8 @@ pub struct PeerStatus {
     /// A moving average of the upper quartile of its round trips within its region.
     pub round_trip_us: u32,
     pub health: Health,
+    /// The size of the entries of all regions that it had joined when it last had no bulk backlog.
+    pub joined_bytes: u64,
     /// Whether it has verified two copies of what it has applied from its region.
     pub has_two_copies: bool,
     pub role: RoleStatus,
@@ -80,6 +82,29 @@ impl HealthMeter {
         } else {
             Health::Normal
         };
+    }
+}
+
+/// Measures how long this replica takes to join as much as two thirds of its peers in the region have.
+#[derive(Default)]
+pub(crate) struct LagMeter {
+    /// What is being waited for, and since when.
+    target: Option<(u64, Micros)>,
+    is_lagging: bool,
+}
+
+impl LagMeter {
+    pub fn is_lagging(&self) -> bool {
+        self.is_lagging
+    }
+
+    pub fn add_sample(&mut self, now: Micros, joined_bytes: u64, peer_bytes: Vec<u64>, timeout: Micros) {
+        let expected_bytes = find_quantile(peer_bytes, 33);
+        let (target_bytes, since) = self.target.unwrap_or((expected_bytes, now));
+        // The peers that had the target may have restarted without it.
+        self.target = Some((target_bytes, since)).filter(|_| joined_bytes < target_bytes.min(expected_bytes));
+        self.is_lagging =
+            joined_bytes < expected_bytes && (now > since + timeout || (self.is_lagging && self.target.is_some()));
     }
 }
 

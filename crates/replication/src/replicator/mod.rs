@@ -29,7 +29,7 @@ use crate::detector::FailureDetector;
 use crate::disk::DiskState;
 use crate::gossip::Gossiper;
 use crate::growth::GrowthMeter;
-use crate::health::{Health, HealthMeter, PeerStatus};
+use crate::health::{Health, HealthMeter, LagMeter, PeerStatus};
 use crate::inbox::Inbox;
 use crate::origin::Origin;
 use crate::outbox::{Outbox, Output};
@@ -94,6 +94,7 @@ pub struct Replicator {
     bulk_backlog_bytes: usize,
     bulk_growth: GrowthMeter,
     health: HealthMeter,
+    lag: LagMeter,
     next_timer_at: Micros,
     next_retirement_at: Micros,
     counters: ReplicationCounters,
@@ -116,6 +117,7 @@ impl Replicator {
                 is_backlogged: false,
                 round_trip_us: 0,
                 health: Health::Normal,
+                joined_bytes: 0,
                 has_two_copies: false,
                 role: RoleStatus::default(),
             },
@@ -155,6 +157,7 @@ impl Replicator {
             bulk_backlog_bytes: 0,
             bulk_growth: GrowthMeter::default(),
             health: HealthMeter::default(),
+            lag: LagMeter::default(),
             next_timer_at: now,
             next_retirement_at: now,
             counters: ReplicationCounters::default(),

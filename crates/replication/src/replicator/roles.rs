@@ -93,6 +93,25 @@ impl Replicator {
         (accepts_updates, self.is_working_origin(replica))
     }
 
+    /// Whether most of the region has had updates for over the failure timeout that this replica has not joined. Unlike a
+    /// backlog, that includes batches that have not arrived, and a replay that is gaining.
+    pub fn is_lagging(&self) -> bool {
+        self.lag.is_lagging()
+    }
+
+    fn update_lag(&mut self) {
+        let view = &self.view;
+        let applied_bytes: u64 = view.table.get_region_bytes().iter().sum();
+        let joined_bytes = applied_bytes.saturating_sub(self.bulk_backlog_bytes as u64);
+        let statuses = view.list_local_peers().filter_map(|peer| view.get_live_status(peer));
+        let peer_bytes = statuses.map(|status| status.joined_bytes).collect();
+        self.lag.add_sample(view.now, joined_bytes, peer_bytes, view.get_failure_timeout());
+        // Clients gain nothing by moving to a replica that has a backlog too.
+        if self.bulk_backlog_bytes == 0 {
+            self.view.status.joined_bytes = joined_bytes;
+        }
+    }
+
     fn update_disk_speed(&mut self) {
         let (written, synced) = self.outbox.get_sync_progress();
         let delay = self.roles.sync_meter.measure_delay(self.view.now, written, synced);
@@ -107,6 +126,7 @@ impl Replicator {
 
     pub(super) fn update_role(&mut self) {
         self.update_disk_speed();
+        self.update_lag();
         let has_failed = self.origin.take_stream_loss() | self.roles.stall_meter.take_repeated_stall();
         let is_demoted = self.roles.update_demotion(&self.view, has_failed);
         let has_mirror = self.is_mirror_available();
