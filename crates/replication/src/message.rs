@@ -71,6 +71,8 @@ pub enum Message {
         incarnation: u64,
         sent_at: Micros,
         status: PeerStatus,
+        /// A reading of the sender's hybrid logical clock.
+        clock: Timestamp,
         members: Option<Vec<MemberReport>>,
     },
 
@@ -153,7 +155,9 @@ impl Message {
     pub(crate) fn is_valid(&self, membership: &Membership) -> bool {
         match self {
             Message::Probe { .. } | Message::QueryCheckpoint { .. } | Message::QueryDisk { .. } => true,
-            Message::ProbeReply { sent_at, status, .. } => are_in_range([*sent_at, status.active_generation]),
+            Message::ProbeReply { clock, sent_at, status, .. } => {
+                are_in_range([*sent_at, *clock, status.active_generation])
+            }
             Message::Request(request) => membership.is_valid_request(request),
             Message::Reply(reply) => membership.is_valid_reply(reply),
             Message::Frame { hop: Hop::Hub(index) | Hop::Relay(index), .. } if usize::from(*index) >= HUB_COUNT => {

@@ -72,7 +72,7 @@ pub(crate) struct Origin {
     current: Option<Sender>,
     /// This replica appends to none of its streams of a lower generation.
     active_generation: u64,
-    clock: HybridClock,
+    pub clock: HybridClock,
     /// The highest watermarks that a batch of this region has announced. A replica whose own are lower announces these
     /// instead, so that seals do not wait for it.
     peer_watermarks: [Timestamp; 2],

@@ -55,14 +55,8 @@ pub(crate) struct RoleSelector {
 
 /// Whether the region is large enough for some members to own no stream.
 pub(crate) fn has_learners(view: &ClusterView) -> bool {
-    view.membership.get_region_members(view.region).len() > get_origin_quota(view).saturating_mul(3)
+    view.membership.get_region_members(view.region).len() > view.get_grid().origin_quota.saturating_mul(3)
         && !view.membership.has_single_failure_group(view.replica)
-}
-
-fn get_origin_quota(view: &ClusterView) -> usize {
-    let region_size = view.membership.get_region_members(view.region).len();
-    // A larger region has more clients, whose packets saturate six origins. See `journal/few-origins.md`.
-    view.settings.origins_per_failure_group.map_or((region_size / 10).clamp(2, 4), usize::from)
 }
 
 fn get_role(view: &ClusterView, replica: ReplicaId) -> RoleStatus {
@@ -105,7 +99,7 @@ fn is_surplus_origin(view: &ClusterView) -> bool {
     let is_established = |replica| is_working_origin(view, replica) && has_counted_stream(view, replica);
     let rivals = list_group_peers(view)
         .filter(|&peer| is_established(peer) && counts_toward_quota(view, peer) && is_responsive(view, peer));
-    rivals.filter(|&peer| peer < view.replica || !is_established(view.replica)).count() >= get_origin_quota(view)
+    rivals.filter(|&peer| peer < view.replica || !is_established(view.replica)).count() >= view.get_grid().origin_quota
 }
 
 impl RoleSelector {
@@ -159,7 +153,7 @@ impl RoleSelector {
         }
         let RoleStatus { is_origin, is_eligible, .. } = view.status.role;
         let origin_count = list_group_peers(view).filter(|&peer| counts_toward_quota(view, peer)).count();
-        let vacancy_count = get_origin_quota(view).saturating_sub(origin_count);
+        let vacancy_count = view.get_grid().origin_quota.saturating_sub(origin_count);
         let is_isolated = self.is_isolated(view);
         let has_vacancy = vacancy_count > 0 && self.is_candidate(view, view.replica);
         for (since, holds) in [(&mut self.vacant_since, has_vacancy), (&mut self.isolated_since, is_isolated)] {
@@ -194,7 +188,7 @@ impl RoleSelector {
     /// pass frames on.
     fn is_next_additional_origin(&self, view: &ClusterView) -> bool {
         let group_size = list_group_peers(view).count() + 1;
-        let limit = (3 * get_origin_quota(view)).div_ceil(2).min(group_size / 2);
+        let limit = (3 * view.get_grid().origin_quota).div_ceil(2).min(group_size / 2);
         let origin_count = list_group_peers(view).filter(|&peer| is_working_origin(view, peer)).count();
         // The other learners may not be probed, so each of the first `limit` members decides for itself.
         origin_count < limit && get_index_in_group(view) < limit && self.is_candidate(view, view.replica)
@@ -210,7 +204,7 @@ impl RoleSelector {
         let Some(vacant_since) = self.vacant_since else { return false };
         let own_index = get_index_in_group(view);
         // The longer delay lets the preferred members go first when a whole failure group starts.
-        let probe_count = if own_index < get_origin_quota(view) { 1 } else { 3 };
+        let probe_count = if own_index < view.get_grid().origin_quota { 1 } else { 3 };
         view.now > vacant_since + probe_count * view.settings.probe_interval_ms * MILLISECOND
             && self.count_preferred_candidates(view) < vacancy_count
     }

@@ -42,17 +42,20 @@ impl Replicator {
             Message::Probe { incarnation, sent_at, requests_report } => {
                 let status = PeerStatus { active_generation: self.origin.get_active_generation(), ..view.status };
                 let members = requests_report.then(|| view.detector.build_reports(view.list_local_peers(), now));
-                outbox.send_message(source, Message::ProbeReply { incarnation, sent_at, status, members });
+                let clock = self.origin.clock.read(now);
+                outbox.send_message(source, Message::ProbeReply { incarnation, sent_at, status, clock, members });
                 if requests_report {
                     outbox.send_message(source, Message::Gossip(build_gossip(view)));
                 }
                 self.view.detector.handle_probe(source, incarnation, now);
             }
-            Message::ProbeReply { incarnation, sent_at, status, members } => {
+            Message::ProbeReply { incarnation, sent_at, status, clock, members } => {
                 if incarnation == view.status.incarnation {
                     self.view.detector.handle_reply(source, sent_at, status, now);
                     members.inspect(|reports| self.view.detector.handle_reports(reports, sent_at));
                     self.prober.record_round_trip(&self.view, source);
+                    let region = self.view.membership.get_region(source);
+                    self.origin.clock.synchronize_with_peer(now, region, clock, now.saturating_sub(sent_at));
                 }
             }
             Message::Request(request) => self.handle_request(source, request),

@@ -24,6 +24,11 @@ fn add_keyspace(script: &mut Script, definition: &str) {
     script.run_for(3 * SECOND);
 }
 
+fn add_home_keyspace(script: &mut Script) {
+    let region = script.get_status(0).region;
+    add_keyspace(script, &format!("home = {{ type = \"slots(1)\", home_region = {region:?} }}"));
+}
+
 fn kill_nodes(script: &mut Script, nodes: std::ops::Range<NodeIndex>) {
     nodes.for_each(|node| script.cluster.stop_process(node, StopKind::Kill).unwrap());
 }
@@ -31,8 +36,7 @@ fn kill_nodes(script: &mut Script, nodes: std::ops::Range<NodeIndex>) {
 #[test]
 fn restart_in_a_region_of_two_failure_groups_needs_no_other_region() {
     run_scripts(&[3, 3], &Settings::default(), |script| {
-        let region = script.get_status(0).region;
-        add_keyspace(script, &format!("home = {{ type = \"slots(1)\", home_region = {region:?} }}"));
+        add_home_keyspace(script);
         script.destroy_node(2);
         let declaration = AdminRequest::DeclareDestroyed { names: vec!["n2".to_owned()] };
         script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
@@ -66,5 +70,64 @@ fn fills_that_close_no_round_cause_no_more_heartbeats_than_scores() {
             count_batches(script) - initial_count
         });
         assert!(2 * fill_count <= 3 * score_count, "{fill_count} batches for fills, and {score_count} for scores");
+    });
+}
+
+#[test]
+fn updates_for_a_home_region_avoid_its_replica_with_a_failed_disk() {
+    for is_blocked in [false, true] {
+        run_scripts(&[3, 3], &Settings::default(), |script| {
+            add_home_keyspace(script);
+            match is_blocked {
+                true => script.cluster.get_node_mut(1).max_disk_latency = 100 * SECOND,
+                false => script.cluster.get_node(1).disk.set_sync_failing(true),
+            }
+            for _ in 0..30 {
+                script.submit_round(0);
+                script.run_for(100 * MILLISECOND);
+            }
+            for index in 0..30 {
+                let id = submit_fill(script, 3 + index % 3, &format!("home:{index}"), b"result");
+                script.wait_for_acknowledgement(id);
+            }
+        });
+    }
+}
+
+#[test]
+fn replica_that_cannot_send_to_another_region_delays_no_seal() {
+    for node in 0..3 {
+        run_scripts(&[3, 3], &Settings::default(), |script| {
+            let time_seals = |script: &mut Script| (0..10).map(|_| script.time_seal(3)).sum::<u64>();
+            let normal_duration = time_seals(script);
+            script.cluster.network.cut_links(&[3, 4, 5].map(|destination| (node, destination)));
+            script.run_for(5 * SECOND);
+            assert!(time_seals(script) <= 3 * normal_duration);
+        });
+    }
+}
+
+#[test]
+fn seal_takes_two_trips_between_regions_although_one_clock_is_ahead() {
+    run_scripts(&[3, 3, 3], &Settings::default(), |script| {
+        let delay = 150 * MILLISECOND;
+        script.cluster.network.region_delays =
+            vec![vec![500, delay, delay], vec![delay, 500, delay], vec![delay, delay, 500]];
+        kill_nodes(script, 0..9);
+        for node in 0..9 {
+            script.cluster.start_process(node, if node == 0 { 5_000_000 } else { 0 }).unwrap();
+        }
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        script.run_for(3 * SECOND);
+        // The first seal starts the heartbeats.
+        let [_, duration] = [(); 2].map(|()| {
+            script.submit_round(0);
+            script.run_for(delay + 50 * MILLISECOND);
+            delay
+                + 50 * MILLISECOND
+                + script.wait_until(|script| script.list_statuses().all(|status| status.closed_key_count == 0))
+        });
+        println!("sealed after {duration} us");
+        assert!(duration < 3 * delay);
     });
 }
