@@ -28,6 +28,8 @@ pub enum AdminRequest {
         #[serde(default)]
         discard_events: bool,
     },
+    /// Irreversibly closes every key of a keyspace. Returns `Done` once they are final, which needs every member.
+    SealKeyspace { keyspace: String },
     /// Moves every key and trigger of `source` to the new keyspace `destination` of the TOML text `schema`, and retires
     /// `source`. Returns `Done`.
     MoveKeyspace { source: String, destination: String, schema: String },
@@ -150,7 +152,7 @@ pub struct Status {
     pub memory_limit_bytes: Option<u64>,
     pub log_bytes: u64,
     pub catalog_version: u32,
-    /// Keys that are closed and not yet final.
+    /// Keys that are closed and not yet final, or that await the decision of a ruling or a race.
     pub closed_key_count: u64,
     pub waiting_request_count: u64,
     pub writer_count: u64,
@@ -229,7 +231,7 @@ pub struct Counters {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Explanation {
     pub key: String,
-    /// `not_sealable`, `open`, `closed` or `final`.
+    /// `not_sealable`, `open`, `closed`, `sealing` during `SealKeyspace`, or `final`.
     pub state: String,
     pub slot_count: Option<u32>,
     pub missing_slots: Vec<u32>,

@@ -2,7 +2,7 @@
 
 use latchdb_encoding::{Reader, put_bytes};
 
-use crate::Dot;
+use crate::{Dot, Ruling};
 
 /// The `AT` segments that descend into a map or record, in packed form.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -104,6 +104,8 @@ pub enum Operation<'a> {
         value: &'a [u8],
     },
     Seal,
+    /// Gives one value to each disputed slot of a final key. It succeeds only if the winning ruling equals it.
+    Rule(Ruling<'a>),
     FeedAck {
         trigger: &'a str,
         group: &'a str,
@@ -112,13 +114,17 @@ pub enum Operation<'a> {
     Join {
         payload: &'a [u8],
     },
+    /// Like `Join`, for a ruling or a claim.
+    JoinProposal {
+        payload: &'a [u8],
+    },
 }
 
 impl Operation<'_> {
-    /// Whether it can close its key. Every other operation has the same effect in any order.
+    /// Whether it can close or decide its key. Every other operation has the same effect in any order.
     #[inline]
     pub fn can_close_key(&self) -> bool {
-        matches!(self, Operation::Seal | Operation::Fill { .. } | Operation::ConcurrentFill { .. })
+        matches!(self, Operation::Seal | Operation::Rule(_) | Operation::Fill { .. } | Operation::ConcurrentFill { .. })
     }
 }
 
@@ -154,6 +160,10 @@ pub enum Query<'a> {
     Rank { key: &'a [u8], path: Path<'a>, member: &'a [u8] },
     /// Answers `Conflicts` or `Pending`.
     Conflicts { key: &'a [u8] },
+    /// Answers `Disputed`.
+    Disputed { key: &'a [u8] },
+    /// Answers like `Final` for a round, but a conflict is `Pending` until a ruling has replaced its disputed values.
+    Outcome { key: &'a [u8], cursor: Option<u64>, count: Option<u32> },
     /// Answers `Feed`. An empty `cursor` starts at the first unacknowledged event.
     Feed { trigger: &'a str, group: &'a str, shard_index: u32, shard_count: u32, cursor: &'a [u8], count: u32 },
 }

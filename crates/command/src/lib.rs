@@ -11,6 +11,7 @@ pub mod limits;
 mod packed;
 mod query_codec;
 mod request;
+mod ruling;
 mod token;
 mod update_codec;
 
@@ -20,4 +21,5 @@ pub use ids::{ClusterId, Dot, RegionId, RegionSet, ReplicaId, StreamId, Timestam
 pub use item::{Condition, Operation, Path, PathBuffer, Query, StandingsQuery, Threshold, Update, get_keyspace};
 pub use packed::{PackedQueries, PackedUpdates, QueryPacker, UpdatePacker};
 pub use request::{Answer, FeedEvent, FinalValue, Request, Response, ResponseBody};
+pub use ruling::Ruling;
 pub use token::SessionToken;

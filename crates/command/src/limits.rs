@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use latchdb_encoding::Reader;
 
+use crate::ruling::validate_ruling;
 use crate::{CommandError, Condition, Operation, Path, Query, StandingsQuery, Threshold, Update};
 
 pub const MAX_KEY_BYTES: usize = 1 << 10;
@@ -15,6 +16,8 @@ pub const MAX_PATH_DEPTH: usize = 8;
 pub const MAX_SLOT_VALUE_BYTES: usize = 64 << 10;
 /// Replaces `MAX_SLOT_VALUE_BYTES` for the keys that replicas write, which start with `$`.
 pub const MAX_SYSTEM_SLOT_VALUE_BYTES: usize = 1 << 20;
+/// Applies to the indexes and values of one ruling together, in packed form.
+pub const MAX_RULING_BYTES: usize = 1 << 20;
 /// Applies to an amount, a writer ID and a sequence.
 pub const MAX_AMOUNT: u64 = i64::MAX as u64;
 pub const MAX_REQUEST_ITEMS: u32 = 1 << 16;
@@ -61,6 +64,9 @@ pub fn validate_update(update: &Update<'_>) -> Result<(), CommandError> {
             validate_length("value length", value, limit)
         }
         Operation::Join { payload } => validate_length("payload length", payload, MAX_SYSTEM_SLOT_VALUE_BYTES),
+        Operation::Rule(ruling) => validate_ruling(ruling),
+        // A proposal is three varints and a ruling.
+        Operation::JoinProposal { payload } => validate_length("payload length", payload, MAX_RULING_BYTES + 32),
         Operation::FeedAck { trigger, group } => validate_feed_names(trigger, group),
     }
 }
@@ -86,7 +92,11 @@ pub fn validate_query(query: &Query<'_>) -> Result<(), CommandError> {
                 StandingsQuery::Above { .. } => Ok(()),
             }
         }
-        Query::Filled { key } | Query::Conflicts { key } => validate_target(key, Path::ROOT),
+        Query::Filled { key } | Query::Disputed { key } | Query::Conflicts { key } => validate_target(key, Path::ROOT),
+        Query::Outcome { key, count, .. } => {
+            validate_target(key, Path::ROOT)?;
+            count.map_or(Ok(()), validate_page_count)
+        }
         Query::Final { key, path, count, .. } => {
             validate_target(key, path)?;
             count.map_or(Ok(()), validate_page_count)

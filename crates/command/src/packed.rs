@@ -16,23 +16,24 @@ use crate::{CommandError, Dot, Operation, Query, StandingsQuery, Update};
 pub struct PackedUpdates {
     bytes: Bytes,
     count: u32,
-    has_feed_acknowledgement: bool,
+    needs_special_right: bool,
 }
 
 impl PackedUpdates {
     /// Validates the syntax and limits of every item in `bytes`.
     pub fn parse(bytes: Bytes) -> Result<PackedUpdates, CommandError> {
-        let (mut previous_dot, mut has_feed_acknowledgement) = (None, false);
+        let (mut previous_dot, mut needs_special_right) = (None, false);
         let count = validate_items(&bytes, |reader| {
             let update = read_update(reader, &mut previous_dot)?;
-            has_feed_acknowledgement |= matches!(update.operation, Operation::FeedAck { .. });
+            needs_special_right |= matches!(update.operation, Operation::FeedAck { .. } | Operation::Rule(_));
             Some(validate_update(&update))
         })?;
-        Ok(PackedUpdates { bytes, count, has_feed_acknowledgement })
+        Ok(PackedUpdates { bytes, count, needs_special_right })
     }
 
-    pub fn has_feed_acknowledgement(&self) -> bool {
-        self.has_feed_acknowledgement
+    /// Whether an update needs another right than `write` and `seal`.
+    pub fn needs_special_right(&self) -> bool {
+        self.needs_special_right
     }
 
     pub fn as_bytes(&self) -> &Bytes {
@@ -68,7 +69,7 @@ impl<'a> Iterator for UpdateIterator<'a> {
 pub struct UpdatePacker {
     buffer: ItemBuffer,
     previous_dot: Option<Dot>,
-    has_feed_acknowledgement: bool,
+    needs_special_right: bool,
 }
 
 impl UpdatePacker {
@@ -80,7 +81,7 @@ impl UpdatePacker {
         put_update(&mut self.buffer.bytes, update, &mut previous_dot);
         self.buffer.commit_item(start_offset)?;
         self.previous_dot = previous_dot;
-        self.has_feed_acknowledgement |= matches!(update.operation, Operation::FeedAck { .. });
+        self.needs_special_right |= matches!(update.operation, Operation::FeedAck { .. } | Operation::Rule(_));
         Ok(())
     }
 
@@ -101,7 +102,7 @@ impl UpdatePacker {
     pub fn finish(&mut self) -> PackedUpdates {
         self.previous_dot = None;
         let (bytes, count) = self.buffer.take_items();
-        PackedUpdates { bytes, count, has_feed_acknowledgement: std::mem::take(&mut self.has_feed_acknowledgement) }
+        PackedUpdates { bytes, count, needs_special_right: std::mem::take(&mut self.needs_special_right) }
     }
 }
 
@@ -163,7 +164,9 @@ impl PackedQueries {
 #[inline]
 fn add_page_size(element_count: &mut u32, query: &Query<'_>) {
     match *query {
-        Query::Final { count, .. } | Query::Standings { query: StandingsQuery::Reached { count, .. }, .. } => {
+        Query::Final { count, .. }
+        | Query::Outcome { count, .. }
+        | Query::Standings { query: StandingsQuery::Reached { count, .. }, .. } => {
             *element_count = element_count.saturating_add(count.unwrap_or(DEFAULT_PAGE_COUNT))
         }
         Query::Feed { count, .. } | Query::Standings { query: StandingsQuery::Top { count }, .. } => {

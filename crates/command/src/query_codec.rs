@@ -17,6 +17,8 @@ const FINAL: u8 = 7;
 const RANK: u8 = 8;
 const CONFLICTS: u8 = 9;
 const FEED: u8 = 10;
+const DISPUTED: u8 = 14;
+const OUTCOME: u8 = 15;
 const TOP: u8 = 11;
 const REACHED: u8 = 12;
 const ABOVE: u8 = 13;
@@ -31,10 +33,9 @@ pub(crate) fn put_query(output: &mut Vec<u8>, query: &Query<'_>) {
         Query::Progress { key, path } => put_target(output, PROGRESS, key, path),
         Query::Standings { key, query } => put_standings_query(output, key, query),
         Query::Filled { key } => put_target(output, FILLED, key, Path::ROOT),
-        Query::Final { key, path, cursor, count } => {
-            put_target(output, FINAL | cursor.map_or(0, |_| CURSOR_FLAG) | count.map_or(0, |_| COUNT_FLAG), key, path);
-            cursor.into_iter().chain(count.map(u64::from)).for_each(|value| put_varint(output, value));
-        }
+        Query::Final { key, path, cursor, count } => put_paged_target(output, FINAL, key, path, (cursor, count)),
+        Query::Outcome { key, cursor, count } => put_paged_target(output, OUTCOME, key, Path::ROOT, (cursor, count)),
+        Query::Disputed { key } => put_target(output, DISPUTED, key, Path::ROOT),
         Query::Rank { key, path, member } => {
             put_target(output, RANK, key, path);
             put_bytes(output, member);
@@ -72,6 +73,20 @@ fn put_standings_query(output: &mut Vec<u8>, key: &[u8], query: StandingsQuery<'
     }
 }
 
+/// The `CURSOR` and the `COUNT` of a query.
+type Paging = (Option<u64>, Option<u32>);
+
+fn put_paged_target(output: &mut Vec<u8>, kind: u8, key: &[u8], path: Path<'_>, (cursor, count): Paging) {
+    put_target(output, kind | cursor.map_or(0, |_| CURSOR_FLAG) | count.map_or(0, |_| COUNT_FLAG), key, path);
+    cursor.into_iter().chain(count.map(u64::from)).for_each(|value| put_varint(output, value));
+}
+
+#[inline(always)]
+fn read_paging(reader: &mut Reader<'_>, tag: u8) -> Option<Paging> {
+    let cursor = if tag & CURSOR_FLAG == 0 { None } else { Some(reader.read_varint()?) };
+    Some((cursor, if tag & COUNT_FLAG == 0 { None } else { Some(reader.read_u32()?) }))
+}
+
 fn put_condition(output: &mut Vec<u8>, condition: &Condition<'_>) {
     match condition {
         &Condition::Threshold { key, path, threshold } => match threshold {
@@ -105,6 +120,7 @@ pub(crate) fn read_query<'a>(reader: &mut Reader<'a>) -> Option<Query<'a>> {
         ALL_OF | ANY_OF => Query::Condition(read_combination(reader, tag, 0, &mut 0)?),
         FILLED => Query::Filled { key: reader.read_bytes()? },
         CONFLICTS => Query::Conflicts { key: reader.read_bytes()? },
+        DISPUTED => Query::Disputed { key: reader.read_bytes()? },
         FEED => Query::Feed {
             trigger: reader.read_text()?,
             group: reader.read_text()?,
@@ -122,9 +138,11 @@ pub(crate) fn read_query<'a>(reader: &mut Reader<'a>) -> Option<Query<'a>> {
         }
         _ if tag & !(PATH_FLAG | CURSOR_FLAG | COUNT_FLAG) == FINAL => {
             let (key, path) = read_target(reader, tag)?;
-            let cursor = if tag & CURSOR_FLAG == 0 { None } else { Some(reader.read_varint()?) };
-            let count = if tag & COUNT_FLAG == 0 { None } else { Some(reader.read_u32()?) };
-            Query::Final { key, path, cursor, count }
+            read_paging(reader, tag).map(|(cursor, count)| Query::Final { key, path, cursor, count })?
+        }
+        _ if tag & !(CURSOR_FLAG | COUNT_FLAG) == OUTCOME => {
+            let key = reader.read_bytes()?;
+            read_paging(reader, tag).map(|(cursor, count)| Query::Outcome { key, cursor, count })?
         }
         _ if matches!(tag, TOP | ABOVE) || tag & !(CURSOR_FLAG | COUNT_FLAG) == REACHED => {
             Query::Standings { key: reader.read_bytes()?, query: read_standings_query(reader, tag)? }

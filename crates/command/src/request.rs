@@ -47,6 +47,8 @@ pub enum Answer {
         next_cursor: Option<Box<str>>,
     },
     Filled(Vec<u32>),
+    /// The indexes of the slots that are known to hold two values.
+    Disputed(Vec<u32>),
     Final(FinalValue),
     /// A page of a final collection. `next_cursor` is 0 after the last page.
     FinalPage {
@@ -95,4 +97,6 @@ pub struct FeedEvent {
     pub key: Vec<u8>,
     /// The same on every replica, for use as an idempotency key.
     pub event_id: String,
+    /// For a trigger with `first`, the key's position among the winners, from 1.
+    pub position: Option<u32>,
 }

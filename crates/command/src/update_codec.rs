@@ -4,7 +4,7 @@
 
 use latchdb_encoding::{Reader, put_bytes, put_fixed, put_signed, put_varint};
 
-use crate::{Dot, Operation, Path, Update, WriterId};
+use crate::{Dot, Operation, Path, Ruling, Update, WriterId};
 
 const TALLY: u8 = 0;
 const INCREMENT: u8 = 1;
@@ -16,6 +16,8 @@ const SCORE: u8 = 6;
 const FILL: u8 = 7;
 const SEAL: u8 = 8;
 const FEED_ACK: u8 = 9;
+const RULE: u8 = 10;
+const JOIN_PROPOSAL: u8 = 11;
 const CONCURRENT_FILL: u8 = 14;
 const JOIN: u8 = 15;
 
@@ -57,6 +59,8 @@ pub(crate) fn put_update(output: &mut Vec<u8>, update: &Update<'_>, previous_dot
         Operation::Seal => SEAL,
         Operation::FeedAck { .. } => FEED_ACK,
         Operation::Join { .. } => JOIN,
+        Operation::Rule(_) => RULE,
+        Operation::JoinProposal { .. } => JOIN_PROPOSAL,
     };
     put_target(output, kind, update.key, update.path);
     match update.operation {
@@ -83,7 +87,8 @@ pub(crate) fn put_update(output: &mut Vec<u8>, update: &Update<'_>, previous_dot
             put_bytes(output, value);
         }
         Operation::Seal => {}
-        Operation::Join { payload } => put_bytes(output, payload),
+        Operation::Rule(ruling) => put_bytes(output, ruling.0),
+        Operation::Join { payload } | Operation::JoinProposal { payload } => put_bytes(output, payload),
         Operation::FeedAck { trigger, group } => {
             put_bytes(output, trigger.as_bytes());
             put_bytes(output, group.as_bytes());
@@ -114,6 +119,8 @@ pub(crate) fn read_update<'a>(reader: &mut Reader<'a>, previous_dot: &mut Option
         FILL => Operation::Fill { index: reader.read_u32()?, value: reader.read_bytes()? },
         CONCURRENT_FILL => Operation::ConcurrentFill { index: reader.read_u32()?, value: reader.read_bytes()? },
         SEAL => Operation::Seal,
+        RULE => Operation::Rule(Ruling(reader.read_bytes()?)),
+        JOIN_PROPOSAL => Operation::JoinProposal { payload: reader.read_bytes()? },
         FEED_ACK => Operation::FeedAck { trigger: reader.read_text()?, group: reader.read_text()? },
         JOIN => Operation::Join { payload: reader.read_bytes()? },
         _ => return None,

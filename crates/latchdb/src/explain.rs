@@ -34,12 +34,15 @@ fn format_explanation(explanation: &Explanation) -> String {
     let Explanation { key, state, slot_count, missing_slots, waiting_for, is_held } = explanation;
     let description = match (state.as_str(), slot_count) {
         ("not_sealable", _) => "never becomes final: its keyspace is not sealable.".to_owned(),
-        ("open", Some(slot_count)) => format!(
+        ("open", Some(slot_count)) if !missing_slots.is_empty() => format!(
             "is pending: this replica has no value for {} of its {slot_count} slots.\nMissing slots: {}",
             missing_slots.len(),
             format_ranges(missing_slots)
         ),
-        ("open", None) => "is pending: this replica has not seen a SEAL for it.".to_owned(),
+        ("sealing", _) => {
+            "is pending: its keyspace is being sealed. `latchdb schema seal` names what that waits for.".to_owned()
+        }
+        ("open", _) => "is pending: this replica has not seen a SEAL for it.".to_owned(),
         ("closed", _) if *is_held => {
             "is pending: it is closed, but updates to it may be lost. Replay them, and run `latchdb replica accept-loss`.".to_owned()
         }

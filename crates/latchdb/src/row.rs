@@ -25,6 +25,10 @@ impl Format {
 
 /// The `state` of the first row of an export that may lack acknowledged updates. That row has an empty key.
 pub const INCOMPLETE_STATE: &str = "incomplete";
+/// The `state` of a row with one slot of the ruling that has won.
+pub const RULING_STATE: &str = "ruling";
+/// The `state` of a row whose `member` is a trigger with `first`, and whose `value` is the key's position there.
+pub const POSITION_STATE: &str = "position";
 /// The `encoding` of a row whose key, path, member or slot value has no plain form. All of those are then in base64.
 pub const BASE64_ENCODING: &str = "base64";
 /// The empty text in a base64 row of a CSV file, where an empty cell is an absent field.

@@ -47,6 +47,13 @@ enum Action {
     },
     /// Reopen the SOURCE of an unfinished move, and retire its destination.
     CancelMove { source: String },
+    /// Irreversibly close every key of a keyspace, written or not, and wait until all are final. It needs every replica.
+    Seal {
+        keyspace: String,
+        /// Do not ask for confirmation.
+        #[arg(long)]
+        yes: bool,
+    },
     /// Irreversibly delete the data of a keyspace. Its keys then answer RETIRED.
     Retire {
         keyspace: String,
@@ -81,6 +88,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             AdminRequest::MoveKeyspace { source, destination, schema }
         }
         Action::CancelMove { source } => AdminRequest::CancelMove { source },
+        Action::Seal { keyspace, yes } => {
+            if !yes {
+                let warning = format!("sealing keyspace {keyspace:?} ends all updates to it and cannot be undone");
+                require_confirmation(&warning, &keyspace)?;
+            }
+            AdminRequest::SealKeyspace { keyspace }
+        }
         Action::Retire { keyspace, yes, discard_events } => {
             if !yes {
                 let warning =

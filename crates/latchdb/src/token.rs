@@ -14,7 +14,7 @@ pub struct Arguments {
     /// Identifies the token in the file and in errors
     #[arg(long)]
     name: String,
-    /// Rights on a keyspace or on `*`, from read, write, seal, admin and consume:GROUP. Repeatable
+    /// Rights on a keyspace or on `*`, from read, write, seal, rule, admin and consume:GROUP. Repeatable
     #[arg(long = "grant", value_name = "KEYSPACE=RIGHT,..", value_parser = parse_grant)]
     grants: Vec<(String, Vec<Right>)>,
 }

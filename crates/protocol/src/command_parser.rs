@@ -3,7 +3,8 @@
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::limits::{MAX_CONDITION_THRESHOLDS, validate_condition_depth, validate_update, validate_wait_ms};
 use latchdb_command::{
-    CommandError, Condition, Dot, Operation, Path, PathBuffer, Query, StandingsQuery, Threshold, Update, WriterId,
+    CommandError, Condition, Dot, Operation, Path, PathBuffer, Query, Ruling, StandingsQuery, Threshold, Update,
+    WriterId,
 };
 
 use crate::arguments::{UpperCaseName, build_value_error};
@@ -17,6 +18,7 @@ use crate::{Arguments, Command, DEFAULT_FEED_COUNT, SessionStart, parse_feed_cur
 pub struct CommandParser {
     path_buffer: PathBuffer,
     cursor_buffer: Vec<u8>,
+    ruling_buffer: Vec<u8>,
     /// Backs the paths of the thresholds of an `ALLOF` or `ANYOF`, one for each.
     threshold_buffers: Vec<PathBuffer>,
 }
@@ -41,7 +43,8 @@ impl CommandParser {
             b"TALLY" | b"INCRBY" | b"MAX" | b"MIN" | b"SADD" | b"SCORE" | b"FILL" | b"SEAL" => {
                 return parse_update(name, arguments, &mut self.path_buffer);
             }
-            b"ATLEAST" | b"ATMOST" | b"CONTAINS" | b"PROGRESS" | b"FILLED" | b"FINAL" | b"RANK" | b"CONFLICTS" => {
+            b"ATLEAST" | b"ATMOST" | b"CONTAINS" | b"PROGRESS" | b"FILLED" | b"FINAL" | b"RANK" | b"CONFLICTS"
+            | b"DISPUTED" | b"OUTCOME" => {
                 return parse_key_query(name, arguments, &mut self.path_buffer);
             }
             b"ALLOF" | b"ANYOF" => {
@@ -51,6 +54,7 @@ impl CommandParser {
             }
             b"FEED" => parse_feed(arguments, &mut self.cursor_buffer)?,
             b"FEEDACK" => parse_feed_ack(arguments)?,
+            b"RULE" => parse_ruling(arguments, &mut self.ruling_buffer)?,
             b"BATCH" => Command::Batch(arguments.take_bytes("payload")?),
             b"SESSION" => Command::Session(arguments.next().map(SessionStart::parse_text).transpose()?),
             b"WRITER" => Command::Writer,
@@ -125,6 +129,10 @@ impl<'a, 'b> Options<'a, 'b> {
         Ok(options)
     }
 
+    fn take_page_cursor(&mut self) -> Result<Option<u64>, CommandError> {
+        self.cursor.take().map(|mut value| value.take_u64("cursor")).transpose()
+    }
+
     #[inline(always)]
     fn build_query<'c>(self, query: Query<'c>) -> Command<'c> {
         Command::Query { query, wait_ms: self.wait_ms.unwrap_or(0), after: self.after }
@@ -182,6 +190,16 @@ fn build_missing_dot_error() -> CommandError {
     )
 }
 
+fn parse_ruling<'a>(arguments: &mut Arguments<'a>, buffer: &'a mut Vec<u8>) -> Result<Command<'a>, CommandError> {
+    let (key, mut slots) = (arguments.take_bytes("key")?, Vec::new());
+    // An index is a number, so it cannot be mistaken for `AFTER`.
+    while slots.is_empty() || !(arguments.is_empty() || arguments.clone().take_keyword("AFTER")) {
+        slots.push((arguments.take_u32("index")?, arguments.take_bytes("value")?));
+    }
+    let update = Update { key, path: Path::ROOT, operation: Operation::Rule(Ruling::pack(slots, buffer)) };
+    Ok(Command::Update { update, after: Options::parse(arguments, 0, &mut PathBuffer::default())?.after })
+}
+
 fn parse_feed_ack<'a>(arguments: &mut Arguments<'a>) -> Result<Command<'a>, CommandError> {
     let operation =
         Operation::FeedAck { trigger: arguments.take_text("trigger")?, group: arguments.take_text("group")? };
@@ -225,7 +243,8 @@ fn parse_key_query<'a>(
     let member = if name == b"RANK" { arguments.take_bytes("member")? } else { &[] };
     let accepted = match name {
         b"PROGRESS" => AT,
-        b"FILLED" => 0,
+        b"FILLED" | b"DISPUTED" => 0,
+        b"OUTCOME" => WAIT | CURSOR | COUNT,
         b"FINAL" => AT | WAIT | CURSOR | COUNT,
         b"RANK" => AT | WAIT,
         _ => WAIT,
@@ -235,10 +254,9 @@ fn parse_key_query<'a>(
     let query = match name {
         b"PROGRESS" => Query::Progress { key, path },
         b"FILLED" => Query::Filled { key },
-        b"FINAL" => {
-            let cursor = options.cursor.take().map(|mut value| value.take_u64("cursor")).transpose()?;
-            Query::Final { key, path, cursor, count: options.count }
-        }
+        b"DISPUTED" => Query::Disputed { key },
+        b"FINAL" => Query::Final { key, path, cursor: options.take_page_cursor()?, count: options.count },
+        b"OUTCOME" => Query::Outcome { key, cursor: options.take_page_cursor()?, count: options.count },
         b"RANK" => Query::Rank { key, path, member },
         _ => Query::Conflicts { key },
     };

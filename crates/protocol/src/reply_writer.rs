@@ -114,7 +114,9 @@ impl<'a> ReplyWriter<'a> {
             Answer::Pending => self.write_null(),
             Answer::Yes => self.write_integer(1),
             Answer::Progress(value) => self.write_integer(*value),
-            Answer::Filled(indexes) => self.write_array(indexes, |writer, &index| writer.write_integer(index.into())),
+            Answer::Filled(indexes) | Answer::Disputed(indexes) => {
+                self.write_array(indexes, |writer, &index| writer.write_integer(index.into()))
+            }
             Answer::Scores(scores) => self.write_array(scores, |writer, &score| writer.write_integer(score)),
             Answer::Reached { members, next_cursor } => {
                 if let Some(next_cursor) = next_cursor {
@@ -145,9 +147,10 @@ impl<'a> ReplyWriter<'a> {
                 self.write_array_header(2);
                 self.write_bulk(format_feed_cursor(cursor));
                 self.write_array(events, |writer, event| {
-                    writer.write_array_header(2);
+                    writer.write_array_header(2 + usize::from(event.position.is_some()));
                     writer.write_bulk(&event.key);
                     writer.write_bulk(&event.event_id);
+                    event.position.into_iter().for_each(|position| writer.write_integer(position.into()));
                 });
             }
         }

@@ -33,7 +33,10 @@ fn build_results() -> ResponseBody {
         Ok(Answer::FinalPage { next_cursor: 2, page: FinalValue::Entries(vec![(b"outer".to_vec(), entries)]) }),
         Ok(Answer::Rank { rank: 3, score: -4 }),
         Ok(Answer::Conflicts(vec![(1, vec![b"a".to_vec(), b"b".to_vec()])])),
-        Ok(Answer::Feed { cursor: vec![1], events: vec![FeedEvent { key: b"w:a".to_vec(), event_id: "e".into() }] }),
+        Ok(Answer::Feed {
+            cursor: vec![1],
+            events: vec![FeedEvent { key: b"w:a".to_vec(), event_id: "e".into(), position: None }],
+        }),
     ])
 }
 

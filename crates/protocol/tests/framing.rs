@@ -100,7 +100,7 @@ fn reply_parser_rejects_deep_nesting() {
 #[test]
 fn answers_have_the_documented_shapes() {
     let list = FinalValue::List(vec![b"a".to_vec()]);
-    let events = vec![FeedEvent { key: b"w:a".to_vec(), event_id: "e1".into() }];
+    let events = vec![FeedEvent { key: b"w:a".to_vec(), event_id: "e1".into(), position: None }];
     for (answer, expected) in [
         (Answer::Yes, ":1"),
         (Answer::Progress(i64::MIN), ":-9223372036854775808"),

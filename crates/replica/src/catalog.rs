@@ -20,8 +20,8 @@ use crate::genesis::{Genesis, StartError};
 pub(crate) enum CatalogChange {
     Void,
     Schema(Vec<SchemaChange>),
-    /// `ActivateGroup` changes. A replica defers them until it has applied `frontier`, which covers the acknowledgements
-    /// of the events that the groups must not see.
+    /// `ActivateGroup` or `FinishSeal` changes. A replica defers them until it has applied `frontier`, which covers the
+    /// acknowledgements of the events that the groups must not see, or every update to the keyspaces.
     Activate {
         changes: Vec<SchemaChange>,
         frontier: Frontier,

@@ -5,6 +5,7 @@
 
 mod alarms;
 mod audit;
+mod awaited_rulings;
 mod backup;
 mod catalog;
 mod checkpoint;

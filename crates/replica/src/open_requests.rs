@@ -58,6 +58,8 @@ struct OpenRequest {
     update_count: u32,
     failures: Vec<(u32, CommandError)>,
     open_part_count: u32,
+    /// Whether an acknowledgement reveals that a ruling has won.
+    has_ruling: bool,
     /// A stack: a part that is blocked later was split from updates that precede those of the parts below it.
     blocked_parts: Vec<Part>,
 }
@@ -141,6 +143,7 @@ impl OpenRequests {
             update_count: updates.get_count(),
             failures: Vec::new(),
             open_part_count: 1,
+            has_ruling: false,
             blocked_parts: Vec::new(),
         };
         self.requests.insert(self.next_key, request);
@@ -198,6 +201,12 @@ impl OpenRequests {
         }
     }
 
+    /// Does what `select_updates` does, for updates that await a ruling.
+    pub fn select_rulings(&mut self, part: &Part, offsets: &[u32]) -> Part {
+        self.get_request(part).has_ruling = true;
+        self.select_updates(part, offsets)
+    }
+
     /// Keeps `part`, which was selected from an unresolved part, until `take_unblocked_parts` returns it.
     pub fn block_part(&mut self, part: Part) {
         self.get_request(&part).blocked_parts.push(part);
@@ -249,7 +258,7 @@ impl OpenRequests {
     }
 
     fn send_response(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, request: OpenRequest) {
-        let OpenRequest { requester, update_count, mut failures, .. } = request;
+        let OpenRequest { requester, update_count, mut failures, has_ruling, .. } = request;
         failures.sort_by_key(|failure| failure.0);
         match requester {
             Requester::Client(id) => {
@@ -271,7 +280,10 @@ impl OpenRequests {
                 // Updates from another region have their home here, so only batches of this region can contain them.
                 // Finality, and a learner's redundant update, can rest on any region's.
                 let mut frontier = state.get_session_frontier();
-                if !state.is_local(source) && failures.iter().all(|failure| failure.1.code != ErrorCode::Sealed) {
+                if !state.is_local(source)
+                    && !has_ruling
+                    && failures.iter().all(|failure| failure.1.code != ErrorCode::Sealed)
+                {
                     frontier.retain(|stream, _| state.is_local(stream.get_origin()));
                 }
                 outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });

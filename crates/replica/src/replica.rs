@@ -298,6 +298,7 @@ impl Replica {
             },
             AdminRequest::ApplySchema { .. }
             | AdminRequest::RetireKeyspace { .. }
+            | AdminRequest::SealKeyspace { .. }
             | AdminRequest::MoveKeyspace { .. }
             | AdminRequest::CancelMove { .. }
             | AdminRequest::AcceptLoss

@@ -104,6 +104,7 @@ pub(crate) fn explain_key(state: &ReplicatedState, key: String) -> Result<Explan
         KeyState::Closed { close_timestamp, home_region } => {
             ("closed", Vec::new(), list_seal_blockers(state, close_timestamp, home_region))
         }
+        KeyState::Sealing => ("sealing", Vec::new(), Vec::new()),
         KeyState::Final => ("final", Vec::new(), Vec::new()),
     };
     let is_held = key_state == "closed" && state.get_store().get_hold_release_key().is_some();

@@ -18,6 +18,7 @@ use rand_chacha::ChaCha8Rng;
 use self::writer_issuer::WriterIssuer;
 pub(crate) use self::writer_issuer::WriterRequester;
 use self::writer_routing::{IncrementRoute, MAX_HOP_COUNT, OWNER_TIMEOUT, route_increments};
+use crate::awaited_rulings::AwaitedRulings;
 use crate::forward::Forwarder;
 use crate::open_requests::{OpenRequests, Part, RequestKind, Requester};
 use crate::outbox::Outbox;
@@ -61,6 +62,7 @@ pub(crate) struct UpdatePipeline {
     overload: OverloadDetector,
     pending: Vec<PendingBatch>,
     deferred: Vec<Part>,
+    rulings: AwaitedRulings,
     /// Increments that are retried like `deferred` until their writer has an available owner, with their timeout error.
     undecided: Vec<(Part, CommandError)>,
     /// The time of the next retry of `deferred`, and the table version of the last.
@@ -87,6 +89,7 @@ impl UpdatePipeline {
             overload: OverloadDetector::default(),
             pending: Vec::new(),
             deferred: Vec::new(),
+            rulings: AwaitedRulings::default(),
             undecided: Vec::new(),
             writer_issuer: WriterIssuer::new(ChaCha8Rng::from_rng(&mut random)),
             next_retry_at: 0,
@@ -175,6 +178,7 @@ impl UpdatePipeline {
     /// Call after entries have been applied, so that the token of an acknowledgement covers its batch.
     pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.resolve_batches(state, outbox);
+        self.rulings.resolve_parts(state, outbox, &mut self.open);
         self.writer_issuer.answer_requests(state, outbox);
         self.forwarder.resolve_replies(state, outbox, &mut self.open);
         self.resume_unblocked_parts(state, outbox);
@@ -185,7 +189,7 @@ impl UpdatePipeline {
             self.expire_undecided_parts(state, outbox);
             std::mem::take(&mut self.undecided).into_iter().for_each(|(part, _)| self.enqueue_part(part));
         }
-        if !self.needs_batch() {
+        if !self.needs_batch(state) {
             self.overload.record_queue(state.get_time(), true);
             return;
         }
@@ -234,14 +238,14 @@ impl UpdatePipeline {
         }
     }
 
-    fn needs_batch(&self) -> bool {
-        !self.queue.is_empty() || self.writer_issuer.needs_batch()
+    fn needs_batch(&self, state: &ReplicatedState) -> bool {
+        !self.queue.is_empty() || self.writer_issuer.needs_batch() || state.has_due_claims()
     }
 
     fn get_append_time(&self, state: &ReplicatedState) -> Option<Micros> {
         let is_throttled = state.get_replicator().has_applicable_entries()
             && self.pending.iter().map(|batch| batch.update_count).sum::<u32>() >= MAX_UNAPPLIED_UPDATE_COUNT;
-        state.get_replicator().get_append_time().filter(|_| self.needs_batch() && !is_throttled)
+        state.get_replicator().get_append_time().filter(|_| self.needs_batch(state) && !is_throttled)
     }
 
     fn get_retry_time(&self, state: &ReplicatedState) -> Option<Micros> {
@@ -250,7 +254,7 @@ impl UpdatePipeline {
     }
 
     pub fn get_deadline(&self, state: &ReplicatedState) -> Option<Micros> {
-        if self.open.has_unblocked_parts() {
+        if self.open.has_unblocked_parts() || self.rulings.has_unchecked_parts() {
             return Some(0);
         }
         self.get_append_time(state).into_iter().chain(self.get_retry_time(state)).min()
@@ -332,16 +336,20 @@ impl UpdatePipeline {
         // `None` collects the deferred updates.
         let mut offsets_by_home: BTreeMap<Option<RegionId>, Vec<u32>> = BTreeMap::new();
         let mut offsets_by_owner: BTreeMap<WriterOwner, Vec<u32>> = BTreeMap::new();
-        let mut blocked_offsets = Vec::new();
+        let (mut blocked_offsets, mut ruling_offsets) = (Vec::new(), Vec::new());
         for (offset, exception) in exceptions {
             part.exclude_update(offset);
             match exception {
                 Exception::Rejected(error) => self.open.reject_update(part, offset, error),
                 Exception::Undecided(owner) => offsets_by_owner.entry(owner).or_default().push(offset),
+                Exception::AwaitsRuling => ruling_offsets.push(offset),
                 Exception::Blocked => blocked_offsets.push(offset),
                 Exception::Deferred => offsets_by_home.entry(None).or_default().push(offset),
                 Exception::Forward(home) => offsets_by_home.entry(Some(home)).or_default().push(offset),
             }
+        }
+        if !ruling_offsets.is_empty() {
+            self.rulings.add_part(self.open.select_rulings(part, &ruling_offsets));
         }
         if !blocked_offsets.is_empty() {
             let blocked = self.open.select_updates(part, &blocked_offsets);
@@ -410,6 +418,7 @@ impl UpdatePipeline {
         self.expire_undecided_parts(state, outbox);
         self.shed_queued_parts(state, outbox);
         self.forwarder.expire_parts(state, outbox, &mut self.open);
+        self.rulings.expire_parts(state, outbox, &mut self.open);
     }
 
     fn expire_undecided_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {

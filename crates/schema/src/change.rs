@@ -57,6 +57,23 @@ pub enum SchemaChange {
     CancelMove {
         source: String,
     },
+    /// Sets `requires_seal`. It directly follows the `AddKeyspace` of `keyspace`.
+    RequireSeal {
+        keyspace: String,
+    },
+    /// Sets `first`. It directly follows the `AddTrigger` of `trigger`.
+    LimitTrigger {
+        trigger: String,
+        winner_count: u32,
+    },
+    /// Closes every key of a keyspace.
+    BeginSeal {
+        keyspace: String,
+    },
+    /// Makes every key of a keyspace final. The caller has applied every update to it.
+    FinishSeal {
+        keyspace: String,
+    },
     /// Requires a keyspace in which no path has a top, so that no answer of `PROGRESS` falls.
     AddProgressCap {
         keyspace: String,
@@ -104,7 +121,14 @@ impl fmt::Display for SchemaChange {
             Self::CancelMove { source } => {
                 write!(formatter, "cancelled the move of keyspace {source}, and retired its destination")
             }
-            Self::BeginRetirement { keyspace } => write!(formatter, "stopped updates to keyspace {keyspace}"),
+            Self::RequireSeal { keyspace } => write!(formatter, "set requires_seal on keyspace {keyspace}"),
+            Self::LimitTrigger { trigger, winner_count } => {
+                write!(formatter, "limited trigger {trigger} to the first {winner_count} keys")
+            }
+            Self::FinishSeal { keyspace } => write!(formatter, "sealed keyspace {keyspace}"),
+            Self::BeginRetirement { keyspace } | Self::BeginSeal { keyspace } => {
+                write!(formatter, "stopped updates to keyspace {keyspace}")
+            }
             Self::CancelRetirement { keyspace } => write!(formatter, "resumed updates to keyspace {keyspace}"),
         }
     }
@@ -135,17 +159,29 @@ pub enum TriggerCondition {
     Sealed,
     /// The key is final, and a slot holds two values.
     Conflict,
+    /// A slot holds two values, whether or not the key is final.
+    Disputed,
+    /// The key is final, and either no slot holds two values or a ruling has won.
+    Decided,
 }
 
 impl TriggerCondition {
-    /// Returns `None` for an outcome.
+    /// Whether it holds only for a final key.
+    pub fn is_outcome(&self) -> bool {
+        matches!(self, TriggerCondition::Sealed | TriggerCondition::Conflict | TriggerCondition::Decided)
+    }
+
+    /// Returns `None` for an outcome and for `Disputed`.
     #[inline]
     pub fn as_threshold(&self) -> Option<Threshold<'_>> {
         match self {
             TriggerCondition::AtLeast(bound) => Some(Threshold::AtLeast(*bound)),
             TriggerCondition::AtMost(bound) => Some(Threshold::AtMost(*bound)),
             TriggerCondition::Contains(member) => Some(Threshold::Contains(member.as_bytes())),
-            TriggerCondition::Sealed | TriggerCondition::Conflict => None,
+            TriggerCondition::Sealed
+            | TriggerCondition::Conflict
+            | TriggerCondition::Disputed
+            | TriggerCondition::Decided => None,
         }
     }
 }

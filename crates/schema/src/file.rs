@@ -5,7 +5,9 @@ use std::fmt;
 
 use serde::Deserialize;
 
-use crate::{Keyspace, KeyspaceDefinition, Schema, SchemaError, Trigger, TriggerCondition, TriggerDefinition};
+use crate::{
+    Keyspace, KeyspaceDefinition, Schema, SchemaError, SealState, Trigger, TriggerCondition, TriggerDefinition,
+};
 
 /// The greatest size of a schema file, in bytes.
 const FILE_LIMIT: usize = 1 << 20;
@@ -24,6 +26,8 @@ pub struct KeyspaceTable {
     #[serde(rename = "type")]
     pub lattice_type: String,
     pub sealable: Option<bool>,
+    #[serde(default)]
+    pub requires_seal: bool,
     pub home_region: Option<String>,
     pub progress_cap: Option<u64>,
     pub progress_top: Option<u32>,
@@ -38,6 +42,8 @@ pub struct TriggerTable {
     at_most: Option<i64>,
     contains: Option<String>,
     outcome: Option<Outcome>,
+    disputed: Option<bool>,
+    pub first: Option<u32>,
     #[serde(default)]
     at: Vec<String>,
     #[serde(default)]
@@ -49,6 +55,7 @@ pub struct TriggerTable {
 enum Outcome {
     Sealed,
     Conflict,
+    Decided,
 }
 
 impl SchemaFile {
@@ -84,13 +91,20 @@ impl TriggerTable {
             self.outcome.map(|outcome| match outcome {
                 Outcome::Sealed => TriggerCondition::Sealed,
                 Outcome::Conflict => TriggerCondition::Conflict,
+                Outcome::Decided => TriggerCondition::Decided,
             }),
+            self.disputed.map(|_| TriggerCondition::Disputed),
         ];
+        if self.disputed == Some(false) {
+            return reject(
+                "disputed = false can stop holding: use disputed = true, or outcome = \"sealed\"".to_owned(),
+            );
+        }
         let mut conditions: Vec<_> = conditions.into_iter().flatten().collect();
         if conditions.len() != 1 {
             let count = conditions.len();
             return reject(format!(
-                "it has {count} conditions: expected one of at_least, at_most, contains or outcome"
+                "it has {count} conditions: expected one of at_least, at_most, contains, disputed or outcome"
             ));
         }
         let mut groups: Vec<_> = self.groups.iter().collect();
@@ -117,26 +131,30 @@ impl fmt::Display for TriggerCondition {
             TriggerCondition::AtLeast(bound) => write!(formatter, "at_least = {bound}"),
             TriggerCondition::AtMost(bound) => write!(formatter, "at_most = {bound}"),
             TriggerCondition::Contains(member) => write!(formatter, "contains = {}", quote_string(member)),
+            TriggerCondition::Disputed => formatter.write_str("disputed = true"),
+            TriggerCondition::Decided => formatter.write_str("outcome = \"decided\""),
             TriggerCondition::Sealed => formatter.write_str("outcome = \"sealed\""),
             TriggerCondition::Conflict => formatter.write_str("outcome = \"conflict\""),
         }
     }
 }
 
-/// Formats a trigger's condition and path as the content of an inline table.
-pub fn format_condition(condition: &TriggerCondition, path: &[String]) -> String {
+/// Formats a trigger's condition, path and `first` as the content of an inline table.
+pub fn format_condition(condition: &TriggerCondition, path: &[String], winner_count: Option<u32>) -> String {
+    let limit = winner_count.map(|count| format!(", first = {count}")).unwrap_or_default();
     match path {
-        [] => condition.to_string(),
-        _ => format!("{condition}, at = {}", toml::Value::from(path.to_vec())),
+        [] => format!("{condition}{limit}"),
+        _ => format!("{condition}, at = {}{limit}", toml::Value::from(path.to_vec())),
     }
 }
 
 impl Keyspace {
     /// Returns the key of each setting, and its TOML value unless it has the default.
-    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 5] {
+    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 6] {
         let is_slots = matches!(self.lattice_type, latchdb_lattice::LatticeType::Slots { .. });
         [
-            ("type", Some(quote_string(&self.lattice_type.to_string()).to_string())),
+            ("type", Some(quote_string(&self.get_declared_type().to_string()).to_string())),
+            ("requires_seal", self.requires_seal.then(|| true.to_string())),
             ("sealable", (self.is_sealable && !is_slots).then(|| true.to_string())),
             ("home_region", self.home_region.as_deref().map(|region| quote_string(region).to_string())),
             ("progress_cap", self.progress_cap.map(|cap| cap.to_string())),
@@ -158,7 +176,12 @@ impl Schema {
         if keyspace.is_receiving_keys() {
             return format!("# destination of an unfinished move: {}\n", keyspace.name);
         }
-        let header = format!("[keyspaces.{}]\n", quote_key(&keyspace.name));
+        let comment = match keyspace.seal_state {
+            SealState::Open => "",
+            SealState::Sealing => " # closed, and its seal is in progress",
+            SealState::Sealed => " # sealed",
+        };
+        let header = format!("[keyspaces.{}]{comment}\n", quote_key(&keyspace.name));
         let settings =
             keyspace.list_settings().into_iter().filter_map(|(key, value)| Some(format!("{key} = {}\n", value?)));
         let triggers = self.iter_triggers(keyspace).map(|trigger| self.format_trigger(trigger));
@@ -167,7 +190,7 @@ impl Schema {
 
     fn format_trigger(&self, trigger: &Trigger) -> String {
         let groups = toml::Value::from(self.iter_groups(trigger).map(|group| group.name.as_str()).collect::<Vec<_>>());
-        let condition = format_condition(&trigger.condition, &trigger.path);
+        let condition = format_condition(&trigger.condition, &trigger.path, trigger.winner_count);
         format!("triggers.{} = {{ {condition}, groups = {groups} }}\n", quote_key(&trigger.name))
     }
 }

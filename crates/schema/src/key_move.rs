@@ -5,7 +5,7 @@
 //! destination instead.
 
 use crate::validate::resolve_keyspace;
-use crate::{Keyspace, KeyspaceDefinition, Schema, SchemaError, TriggerDefinition};
+use crate::{Keyspace, KeyspaceDefinition, Schema, SchemaError, SealState, TriggerDefinition};
 
 /// Where the keys of a destination come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,9 +32,11 @@ impl Keyspace {
 
 /// Returns why `source` cannot move to `destination`, whatever its values are.
 fn find_incompatibility(source: &Keyspace, destination: &Keyspace) -> Option<String> {
-    let (source_type, destination_type) = (&source.lattice_type, &destination.lattice_type);
+    let (source_type, destination_type) = (&source.get_declared_type(), &destination.lattice_type);
     if source.is_retiring {
         Some("it is being retired".to_owned())
+    } else if source.seal_state != SealState::Open {
+        Some("it is sealed, and its keys would be open in the destination".to_owned())
     } else if source_type.has_counter() {
         Some(format!("type {source_type} has a counter, to which a repeated copy would add twice"))
     } else if !source_type.has_same_structure(destination_type) {
@@ -70,6 +72,9 @@ impl Schema {
         }
         let mut changed = self.clone();
         changed.add_keyspace(destination_name, definition)?;
+        if source.requires_seal {
+            changed.get_modifiable_keyspace(destination_name)?.add_seal_slot()?;
+        }
         if let Some(progress_top) = source.progress_top.filter(|_| definition.progress_cap.is_some()) {
             changed.add_progress_top(destination_name, progress_top)?;
         }
@@ -77,6 +82,7 @@ impl Schema {
             let definition = TriggerDefinition { path: trigger.path.clone(), condition: trigger.condition.clone() };
             changed.trigger_indexes.remove(&trigger.name);
             changed.add_trigger(destination_name, &trigger.name, &definition)?;
+            changed.triggers.last_mut().expect("a trigger was added").winner_count = trigger.winner_count;
             for group in self.iter_groups(trigger) {
                 changed.add_group(&trigger.name, &group.name, None)?;
             }

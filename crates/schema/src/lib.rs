@@ -29,9 +29,11 @@ mod key_move;
 mod plan;
 mod progress;
 mod schema;
+mod sealing;
 mod validate;
 
 pub use change::{KeyspaceDefinition, SchemaChange, TriggerCondition, TriggerDefinition};
 pub use error::SchemaError;
 pub use key_move::MoveSource;
 pub use schema::{Group, Keyspace, Schema, Trigger};
+pub use sealing::SealState;

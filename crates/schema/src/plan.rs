@@ -129,7 +129,10 @@ impl Planner {
         check_name("keyspace", name)?;
         let reject = |reason| Err(SchemaError::InvalidKeyspace { keyspace: name.to_owned(), reason });
         let definition = table.build_definition();
-        let requested = Keyspace { progress_top: table.progress_top, ..resolve_keyspace(0, name, &definition)? };
+        let mut requested = Keyspace { progress_top: table.progress_top, ..resolve_keyspace(0, name, &definition)? };
+        if table.requires_seal {
+            requested.add_seal_slot()?;
+        }
         if table.sealable == Some(false) && matches!(requested.lattice_type, LatticeType::Slots { .. }) {
             return reject("sealable = false does not apply to slots, which always seal when full".to_owned());
         }
@@ -138,6 +141,9 @@ impl Planner {
         }
         if self.planned.find_keyspace(name.as_bytes()).is_none() {
             self.add_change(SchemaChange::AddKeyspace { keyspace: name.to_owned(), definition })?;
+            if table.requires_seal {
+                self.add_change(SchemaChange::RequireSeal { keyspace: name.to_owned() })?;
+            }
         }
         self.plan_progress_settings(name, table)?;
         let existing = self.planned.require_keyspace(name)?;
@@ -168,18 +174,29 @@ impl Planner {
         let keyspaces = self.planned.get_keyspaces();
         match self.planned.find_trigger(name).filter(|found| keyspaces[found.keyspace_index as usize].name == keyspace)
         {
-            Some(existing) if existing.condition == definition.condition && existing.path == definition.path => Ok(()),
+            Some(existing)
+                if existing.condition == definition.condition
+                    && existing.path == definition.path
+                    && existing.winner_count == table.first =>
+            {
+                Ok(())
+            }
             Some(existing) => Err(SchemaError::Redefined {
                 kind: "trigger",
                 name: name.to_owned(),
-                current: format_condition(&existing.condition, &existing.path),
-                requested: format_condition(&definition.condition, &definition.path),
+                current: format_condition(&existing.condition, &existing.path, existing.winner_count),
+                requested: format_condition(&definition.condition, &definition.path, table.first),
             }),
-            None => self.add_change(SchemaChange::AddTrigger {
-                keyspace: keyspace.into(),
-                trigger: name.into(),
-                definition,
-            }),
+            None => {
+                self.add_change(SchemaChange::AddTrigger {
+                    keyspace: keyspace.into(),
+                    trigger: name.into(),
+                    definition,
+                })?;
+                let limit =
+                    table.first.map(|winner_count| SchemaChange::LimitTrigger { trigger: name.into(), winner_count });
+                limit.map_or(Ok(()), |change| self.add_change(change))
+            }
         }
     }
 

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use latchdb_lattice::LatticeType;
 
-use crate::validate::{check_name, check_trigger, resolve_keyspace};
-use crate::{KeyspaceDefinition, MoveSource, SchemaChange, SchemaError, TriggerCondition, TriggerDefinition};
+use crate::validate::{check_name, check_trigger, check_winner_count, resolve_keyspace};
+use crate::{
+    KeyspaceDefinition, MoveSource, SchemaChange, SchemaError, SealState, TriggerCondition, TriggerDefinition,
+};
 
 /// The keyspaces of a cluster, in order of creation. Retired keyspaces keep their names and indexes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,9 +33,13 @@ pub struct Keyspace {
     /// The index in [`Schema::get_keyspaces`].
     pub index: u32,
     pub name: String,
+    /// The type of the stored values. With `requires_seal`, it has one more slot than `get_declared_type`.
     pub lattice_type: LatticeType,
     /// Whether a key can become final: by filling if its type is `slots(n)`, and otherwise by `SEAL`.
     pub is_sealable: bool,
+    /// Whether a round closes only once it is full and has a `SEAL`.
+    pub requires_seal: bool,
+    pub seal_state: SealState,
     pub home_region: Option<String>,
     pub progress_cap: Option<u64>,
     /// The number of highest scores that `PROGRESS .. TOP` can return. It requires `progress_cap`.
@@ -55,6 +61,8 @@ pub struct Trigger {
     pub keyspace_index: u32,
     pub path: Vec<String>,
     pub condition: TriggerCondition,
+    /// The setting `first`: the trigger fires only for this many keys.
+    pub winner_count: Option<u32>,
     pub group_indexes: Vec<u32>,
 }
 
@@ -176,10 +184,19 @@ impl Schema {
             SchemaChange::AddProgressTop { keyspace, progress_top } => self.add_progress_top(keyspace, *progress_top),
             SchemaChange::CancelMove { source } => self.cancel_move(source),
             SchemaChange::BeginRetirement { keyspace } | SchemaChange::CancelRetirement { keyspace } => {
-                let keyspace = self.require_keyspace(keyspace)?;
-                keyspace.check_modifiable()?;
-                let index = keyspace.index as usize;
-                self.keyspaces[index].is_retiring = matches!(change, SchemaChange::BeginRetirement { .. });
+                self.get_modifiable_keyspace(keyspace)?.is_retiring =
+                    matches!(change, SchemaChange::BeginRetirement { .. });
+                Ok(())
+            }
+            SchemaChange::RequireSeal { keyspace } => self.get_modifiable_keyspace(keyspace)?.add_seal_slot(),
+            SchemaChange::BeginSeal { keyspace } => self.advance_seal(keyspace, SealState::Sealing),
+            SchemaChange::FinishSeal { keyspace } => self.advance_seal(keyspace, SealState::Sealed),
+            SchemaChange::LimitTrigger { trigger, winner_count } => {
+                let not_found = || SchemaError::NotFound { kind: "trigger", name: trigger.clone() };
+                let trigger = self.find_trigger(trigger).ok_or_else(not_found)?;
+                check_winner_count(trigger, *winner_count)?;
+                let index = trigger.index as usize;
+                self.triggers[index].winner_count = Some(*winner_count);
                 Ok(())
             }
         }
@@ -230,7 +247,15 @@ impl Schema {
         }
         let index = allocate_index("trigger", name, self.triggers.len(), self.retired_counts.trigger_count)?;
         let (keyspace_index, TriggerDefinition { path, condition }) = (keyspace.index, definition.clone());
-        let trigger = Trigger { index, name: name.into(), keyspace_index, path, condition, group_indexes: Vec::new() };
+        let trigger = Trigger {
+            index,
+            name: name.into(),
+            keyspace_index,
+            path,
+            condition,
+            winner_count: None,
+            group_indexes: Vec::new(),
+        };
         check_trigger(keyspace, &trigger)?;
         self.triggers.push(trigger);
         self.trigger_indexes.insert(name.to_owned(), index);

@@ -3,9 +3,11 @@
 use latchdb_lattice::{LatticeType, Threshold, TypeError};
 
 use crate::progress::check_progress_cap;
-use crate::{Keyspace, KeyspaceDefinition, SchemaError, Trigger, TriggerCondition};
+use crate::{Keyspace, KeyspaceDefinition, SchemaError, SealState, Trigger, TriggerCondition};
 
 const NAME_LIMIT: usize = 64;
+/// The greatest value of `first`. Every replica keeps about 160 bytes for each winner.
+const WINNER_LIMIT: u32 = 1_000_000;
 /// The greatest length of a path segment or a `contains` member, in bytes.
 const MEMBER_LIMIT: usize = 1024;
 
@@ -41,6 +43,8 @@ pub fn resolve_keyspace(index: u32, name: &str, definition: &KeyspaceDefinition)
         home_region,
         progress_cap,
         progress_top: None,
+        requires_seal: false,
+        seal_state: SealState::Open,
         is_retiring: false,
         is_retired: false,
         moved_to: None,
@@ -57,12 +61,24 @@ pub fn check_trigger(keyspace: &Keyspace, trigger: &Trigger) -> Result<(), Schem
     .map_err(|reason| SchemaError::InvalidTrigger { trigger: trigger.name.clone(), reason })
 }
 
+pub fn check_winner_count(trigger: &Trigger, winner_count: u32) -> Result<(), SchemaError> {
+    let reason = if trigger.condition.as_threshold().is_none() {
+        format!("first does not apply to {}: expected at_least, at_most or contains", trigger.condition)
+    } else if !(1..=WINNER_LIMIT).contains(&winner_count) {
+        format!("first is {winner_count}: expected 1 to {WINNER_LIMIT}")
+    } else {
+        return Ok(());
+    };
+    Err(SchemaError::InvalidTrigger { trigger: trigger.name.clone(), reason })
+}
+
 fn check_threshold(keyspace: &Keyspace, trigger: &Trigger, threshold: &Threshold<'_>) -> Result<(), String> {
     let member = if let Threshold::Contains(member) = threshold { Some(*member) } else { None };
     if let Some(length) = trigger.iter_path().chain(member).map(<[u8]>::len).find(|&length| length > MEMBER_LIMIT) {
         return Err(format!("a member in `at` or `contains` has {length} bytes: expected at most {MEMBER_LIMIT}"));
     }
-    let target = keyspace.lattice_type.resolve_path(trigger.iter_path()).map_err(|error| error.to_string())?;
+    let declared_type = keyspace.get_declared_type();
+    let target = declared_type.resolve_path(trigger.iter_path()).map_err(|error| error.to_string())?;
     target.check_threshold(threshold).map_err(|error| match error {
         TypeError::WrongOperation { .. } => {
             let alternative = match target {
@@ -85,9 +101,11 @@ fn check_threshold(keyspace: &Keyspace, trigger: &Trigger, threshold: &Threshold
 
 fn check_outcome(keyspace: &Keyspace, trigger: &Trigger) -> Result<(), String> {
     let is_slots = matches!(keyspace.lattice_type, LatticeType::Slots { .. });
-    if !trigger.path.is_empty() {
+    if !trigger.path.is_empty() && trigger.condition == TriggerCondition::Disputed {
+        Err("`at` does not apply to disputed, which covers every slot of a key".to_owned())
+    } else if !trigger.path.is_empty() {
         Err("`at` does not apply to an outcome, because a key is sealed as a whole".to_owned())
-    } else if trigger.condition == TriggerCondition::Conflict && !is_slots {
+    } else if trigger.condition != TriggerCondition::Sealed && !is_slots {
         Err(format!("{} requires type slots(n), but the type is {}", trigger.condition, keyspace.lattice_type))
     } else if !keyspace.is_sealable {
         Err(format!("{} requires sealable = true on keyspace {:?}", trigger.condition, keyspace.name))

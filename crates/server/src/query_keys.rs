@@ -10,6 +10,8 @@ pub(crate) fn visit_keys(query: &Query<'_>, visit: &mut impl FnMut(&[u8])) {
         Query::Progress { key, .. }
         | Query::Standings { key, .. }
         | Query::Filled { key }
+        | Query::Disputed { key }
+        | Query::Outcome { key, .. }
         | Query::Final { key, .. }
         | Query::Rank { key, .. }
         | Query::Conflicts { key } => visit(key),

@@ -118,6 +118,10 @@ impl Store {
                         .install_record(name, record.payload, adopted)
                         .ok_or_else(|| reject_record(record.table))?;
                 }
+                TableId::Proposals => run_with_stamp(&mut self.observers, record.stamp, |observers| {
+                    self.keyspaces.install_proposal(name, record.payload, observers)
+                })
+                .ok_or_else(|| reject_record(record.table))?,
                 table => return Err(reject_record(table)),
             }
         }

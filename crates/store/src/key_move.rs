@@ -28,6 +28,8 @@ pub struct MoveCursor {
     /// 0 for the keys, and then one for each group.
     table_index: usize,
     entry_id: EntryId,
+    /// The number of rulings and claims that are copied. They follow the last group.
+    proposal_count: usize,
     /// The key in the destination, the close timestamp and the remaining pieces of a value.
     value: Option<(Vec<u8>, Option<Timestamp>, Splitter)>,
     /// `entry_id` is valid only while the source has this `table_generation`.
@@ -172,6 +174,12 @@ impl Store {
                     let operation = Operation::FeedAck { trigger: &trigger.name, group: &group.name };
                     packer.push(&Update { key, path: Path::ROOT, operation })?;
                 }
+            } else if let Some(name) =
+                self.encode_moved_proposal([keyspace, destination], cursor.proposal_count, &mut payload)
+            {
+                cursor.proposal_count += 1;
+                let (key, operation) = (destination.format_key(name), Operation::JoinProposal { payload: &payload });
+                packer.push(&Update { key: &key, path: Path::ROOT, operation })?;
             } else {
                 let (record, cell) = match cursor.poll_cold_key(keyspace, &self.cold.jobs) {
                     Poll::Pending => break,

@@ -78,12 +78,17 @@ impl Store {
         self.assign_watermarks();
         let mut budget = STEP_BUDGET;
         self.finalize_keys(&mut budget);
+        self.decide_proposals(&mut budget);
     }
 
     /// Returns the newest timestamp that finality has to pass for some answer to be decided, or 0.
     pub fn get_awaited_timestamp(&self) -> Timestamp {
         let newest_keys = self.keyspaces.iter_resident().filter_map(|keyspace| keyspace.closed_keys.last());
-        newest_keys.map(|&(close_timestamp, _)| close_timestamp).max().unwrap_or(0)
+        newest_keys
+            .map(|&(close_timestamp, _)| close_timestamp)
+            .chain(self.observers.decisions.find_awaited_timestamp())
+            .max()
+            .unwrap_or(0)
     }
 
     /// Does at most about 300 microseconds of deferred work. Returns whether more remains.
@@ -100,6 +105,7 @@ impl Store {
         // Each task does one step in turn, and returns its cost or `None` if it has no work.
         while budget > 0 {
             self.finalize_keys(&mut budget);
+            self.decide_proposals(&mut budget);
             let costs = tasks.iter().filter_map(|run_task| run_task(self));
             match costs.reduce(|total, cost| total + cost) {
                 Some(cost) => budget = budget.saturating_sub(cost),
@@ -165,10 +171,15 @@ impl Store {
                     keyspace.notify_observers(&self.keyspaces.hash_name(entry.name), id, &mut self.observers);
                     return EVENT_COST;
                 }
-                if !keyspace.has_fired(trigger, &keyspace.read_entry(entry)) {
+                if !keyspace.meets_condition(
+                    trigger,
+                    entry.name,
+                    &keyspace.read_entry(entry),
+                    &self.observers.decisions,
+                ) {
                     return BACKFILL_COST;
                 }
-                self.observers.add_event(trigger.index, self.keyspaces.hash_name(entry.name));
+                self.observers.fire_trigger(trigger, self.keyspaces.hash_name(entry.name));
                 EVENT_COST
             });
         self.maintenance.backfills.pop_front_if(|_| is_finished);

@@ -22,7 +22,7 @@ use crate::{GROUP_LENGTH, Store};
 pub fn find_chunk_keyspace(chunk: &[u8]) -> Option<u32> {
     match ChunkReader::new(chunk).ok()?.read_first_table()? {
         TableId::Keyspace(index) => Some(index),
-        TableId::Group(_) | TableId::Dots => None,
+        TableId::Group(_) | TableId::Dots | TableId::Proposals => None,
     }
 }
 
@@ -89,8 +89,8 @@ impl Store {
         self.observers.watches.defer_table(table);
         let stored = &mut self.keyspaces[keyspace_index as usize];
         let mut keyspace = std::mem::replace(stored, Keyspace::new(keyspace_index, stored.definition.clone()));
-        let (scans, watches, feeds) = Default::default();
-        let mut observers = Observers { epoch: self.observers.epoch, version: 0, scans, watches, feeds };
+        let (scans, watches, feeds, decisions) = Default::default();
+        let mut observers = Observers { epoch: self.observers.epoch, version: 0, scans, watches, feeds, decisions };
         let outcomes = std::thread::scope(|scope| {
             let thread = scope
                 .spawn(|| install_keyspace_records(&mut keyspace, &mut observers, hash_seed, keyspace_chunks, adopted));

@@ -1,12 +1,17 @@
 //! The origin's validation of updates, which decides what enters a batch.
 
 use arrayvec::ArrayVec;
-use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, RegionId, StreamId, Timestamp, Update};
+use latchdb_command::{
+    CommandError, ErrorCode, Operation, PackedUpdates, Path, RegionId, Ruling, StreamId, Timestamp, Update,
+};
+use latchdb_encoding::Reader;
 use latchdb_lattice::{self as lattice, Lattice, LatticeType};
+use latchdb_schema::SealState;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cell::Cell;
 use crate::codec::payload::{Change, PayloadBuilder};
+use crate::decision::Proposal;
 use crate::feed::EventState;
 use crate::keyspace::{Access, Keyspace, Layout, Requirement, Target, get_inline_number};
 use crate::request_order::RequestOrder;
@@ -58,6 +63,8 @@ pub enum Exception {
     Forward(RegionId),
     /// This origin cannot tell whether the dot has counted.
     Undecided(WriterOwner),
+    /// The key has a ruling, in the state or in the batch. `Store::find_ruling_result` has the reply once one has won.
+    AwaitsRuling,
 }
 
 impl From<CommandError> for Exception {
@@ -80,6 +87,18 @@ fn reject_late_update(update: &Update<'_>, keyspace: &Keyspace, cell: &Cell) -> 
         _ => "is sealed",
     };
     reject_update(ErrorCode::Sealed, update.key, problem)
+}
+
+#[inline]
+fn check_keyspace_writable(update: &Update<'_>, keyspace: &Keyspace) -> Result<(), Exception> {
+    if keyspace.definition.is_sealable && keyspace.home_region.is_some() && keyspace.watermark == Timestamp::MAX {
+        let problem = "can no longer change: its home region was declared destroyed";
+        return Err(reject_update(ErrorCode::Refused, update.key, problem));
+    }
+    if keyspace.definition.is_retiring {
+        return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace that is being retired"));
+    }
+    Ok(())
 }
 
 #[inline(always)]
@@ -222,20 +241,45 @@ impl Preparation<'_> {
             Operation::Add { member } => lattice::Update::Add { member },
             Operation::Score { member, score } => lattice::Update::Score { member, score },
             Operation::Fill { index, value } | Operation::ConcurrentFill { index, value } => {
-                lattice::Update::Fill { index, value, timestamp: 0 }
+                let fill = lattice::Update::Fill { index, value, timestamp: 0 };
+                if keyspace.definition.requires_seal {
+                    let declared_type = keyspace.definition.get_declared_type();
+                    declared_type.check_update(update.path.iter(), &fill).map_err(convert_type_error)?;
+                }
+                fill
             }
-            Operation::Seal | Operation::FeedAck { .. } if !update.path.is_root() => {
-                return Err(reject_update(ErrorCode::Malformed, update.key, "is sealed and acknowledged without AT"));
+            Operation::Seal | Operation::Rule(_) | Operation::FeedAck { .. } if !update.path.is_root() => {
+                return Err(reject_update(
+                    ErrorCode::Malformed,
+                    update.key,
+                    "is sealed, ruled and acknowledged without AT",
+                ));
             }
-            Operation::Join { .. } => {
+            Operation::Join { .. } | Operation::JoinProposal { .. } => {
                 return Err(reject_update(ErrorCode::Malformed, update.key, "is not in the destination of a move"));
             }
-            Operation::Seal => return self.prepare_seal(update, keyspace, target),
+            Operation::Seal
+                if keyspace.definition.seal_state != SealState::Open
+                    && (keyspace.accepts_seal() || keyspace.definition.requires_seal) =>
+            {
+                return Ok(());
+            }
+            Operation::Seal => match keyspace.definition.get_slot_count() {
+                Some(index) if keyspace.definition.requires_seal => {
+                    lattice::Update::Fill { index, value: &[], timestamp: 0 }
+                }
+                _ => return self.prepare_seal(update, keyspace, target),
+            },
+            Operation::Rule(ruling) => return self.prepare_ruling(update, ruling, keyspace, target),
             Operation::FeedAck { trigger, group } => {
                 return self.prepare_acknowledgement(update, target, trigger, group);
             }
         };
-        keyspace.get_type().check_update(update.path.iter(), &lattice_update).map_err(convert_type_error)?;
+        if let Err(error) = keyspace.get_type().check_update(update.path.iter(), &lattice_update) {
+            let declared_error =
+                keyspace.definition.get_declared_type().check_update(update.path.iter(), &lattice_update);
+            return Err(convert_type_error(declared_error.err().unwrap_or(error)).into());
+        }
         self.check_home_region(keyspace)?;
         let is_contained = match (dot, lattice_update) {
             (Some(client_dot), lattice::Update::Increment { amount, .. }) => {
@@ -269,6 +313,7 @@ impl Preparation<'_> {
         } else if is_changing_key
             && (keyspace.definition.is_sealable
                 || keyspace.definition.is_retiring
+                || keyspace.definition.seal_state != SealState::Open
                 || self.context.memory_pressure != MemoryPressure::Normal)
         {
             self.admit_update(update, keyspace, &keyspace.read_key(target))?;
@@ -299,7 +344,11 @@ impl Preparation<'_> {
     ) {
         let mut cell = Cell::default();
         let _ = cell.value.apply_update(keyspace.get_type(), update.path.iter(), lattice_update);
-        let fired = keyspace.triggers.iter().filter(|trigger| keyspace.has_fired(trigger, &cell));
+        let decisions = &self.store.observers.decisions;
+        let fired = keyspace
+            .triggers
+            .iter()
+            .filter(|trigger| keyspace.meets_condition(trigger, target.key.name, &cell, decisions));
         for &group_index in fired.flat_map(|trigger| &trigger.group_indexes) {
             let state = self.store.observers.feeds.get_feed(group_index).get_event_state(target.key);
             if !is_contained || state != EventState::Acknowledged {
@@ -349,15 +398,15 @@ impl Preparation<'_> {
     /// Applies the rules of sealing and the memory limit to an update that would change `cell`.
     fn admit_update(&mut self, update: &Update<'_>, keyspace: &Keyspace, cell: &Cell) -> Result<(), Exception> {
         let context = self.context;
-        if cell.is_final(keyspace.watermark) {
+        if keyspace.is_final(cell) {
             return Err(reject_late_update(update, keyspace, cell));
         }
-        if keyspace.definition.is_sealable && keyspace.home_region.is_some() && keyspace.watermark == Timestamp::MAX {
-            let problem = "can no longer change: its home region was declared destroyed";
-            return Err(reject_update(ErrorCode::Refused, update.key, problem));
-        }
-        if keyspace.definition.is_retiring {
-            return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace that is being retired"));
+        check_keyspace_writable(update, keyspace)?;
+        // The seal can wait for hours, and a whole keyspace's updates must not be deferred meanwhile.
+        if keyspace.definition.seal_state == SealState::Sealing
+            && !(context.is_admitted_globally && self.store.accepts_replayed_updates(keyspace, cell))
+        {
+            return Err(reject_update(ErrorCode::Refused, update.key, "is in a keyspace that is being sealed"));
         }
         let is_admitted = self.is_admitted(keyspace);
         // Another origin may have accepted a copy of an update to a closed key, so only the final value can answer it.
@@ -408,6 +457,32 @@ impl Preparation<'_> {
         Ok(())
     }
 
+    /// A key that has a ruling gets no second one from this origin, which would have a later timestamp.
+    #[cold]
+    fn prepare_ruling(
+        &mut self,
+        update: &Update<'_>,
+        ruling: Ruling<'_>,
+        keyspace: &Keyspace,
+        target: &Target<'_>,
+    ) -> Result<(), Exception> {
+        if keyspace.definition.get_slot_count().is_none() {
+            let problem = format!("has type {}, but RULE requires slots(n)", keyspace.get_type());
+            return Err(reject_update(ErrorCode::WrongType, update.key, &problem));
+        }
+        self.check_home_region(keyspace)?;
+        keyspace.check_ruling(update.key, &keyspace.read_key(target), ruling)?;
+        if !self.store.observers.decisions.has_ruling(keyspace, target.key.name) {
+            check_keyspace_writable(update, keyspace)?;
+            self.is_admitted(keyspace).then_some(()).ok_or(Exception::Deferred)?;
+            let change = Change::Proposal(Proposal { trigger_index: None, timestamp: 0, content: ruling.as_bytes() });
+            self.builder.mark_sealable();
+            self.store.put_marks(keyspace.index, target.key.name, self.builder);
+            self.builder.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
+        }
+        Err(Exception::AwaitsRuling)
+    }
+
     /// Accepts only the updates of `Store::read_moved_keys`. No key of the destination is final before all of them are
     /// applied, so they are not subject to its home region or to sealing.
     #[cold]
@@ -416,6 +491,7 @@ impl Preparation<'_> {
             _ if !(self.context.is_privileged && keyspace.definition.is_receiving_keys()) => None,
             _ if !self.context.is_admitted_globally => return Err(Exception::Deferred),
             Operation::Join { payload } => Some(Change::Join { payload }),
+            Operation::JoinProposal { payload } => Proposal::decode(&mut Reader::new(payload), 0).map(Change::Proposal),
             Operation::FeedAck { trigger, group } => (keyspace.triggers.iter().find(|own| own.name == trigger))
                 .and_then(|trigger| self.store.schema.iter_groups(trigger).find(|own| own.name == group))
                 .map(|group| Change::FeedAck { group_index: group.index }),
@@ -447,10 +523,13 @@ impl Preparation<'_> {
             EventState::Absent => {
                 // Maintenance may not have added the event yet.
                 let cell = keyspace.read_key(target);
-                if !keyspace.has_fired(trigger, &cell) {
-                    // Another replica may have delivered the event, so only a final key is rejected permanently.
-                    let is_final = cell.is_final(keyspace.watermark);
-                    let (code, problem) = if is_final {
+                let (decisions, name) = (&self.store.observers.decisions, target.key.name);
+                let is_met = keyspace.meets_condition(trigger, name, &cell, decisions);
+                if !is_met || trigger.winner_count.is_some() && decisions.find_position(trigger, name).is_none() {
+                    // Another replica may have delivered the event, so only one that cannot fire is rejected permanently.
+                    let (code, problem) = if decisions.has_lost_race(trigger, name) {
+                        (ErrorCode::Malformed, format!("is not among the first keys of trigger {trigger_name:?}"))
+                    } else if !is_met && keyspace.is_condition_settled(trigger, &cell) {
                         (ErrorCode::Malformed, format!("is final and has not fired trigger {trigger_name:?}"))
                     } else {
                         (ErrorCode::Lagging, format!("has not fired trigger {trigger_name:?} at this replica"))

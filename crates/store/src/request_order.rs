@@ -50,7 +50,7 @@ impl RequestOrder {
             (_, Err(Exception::Rejected(_))) => {}
             // Every update to the key goes to its home region, in one request.
             (_, Err(Exception::Forward(_))) if keyspace.home_region.is_some() => {}
-            (Operation::Seal, _) => _ = self.closing_keys.insert(key),
+            (Operation::Seal | Operation::Rule(_), _) => _ = self.closing_keys.insert(key),
             // The fills of one key are all postponed for the same reason, so they stay together.
             (_, Err(_)) => _ = self.postponed_keys.insert(key),
             (Operation::Fill { index, .. } | Operation::ConcurrentFill { index, .. }, Ok(())) => {

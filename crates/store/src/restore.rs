@@ -26,7 +26,7 @@ impl Store {
             let (table, name, payload) = (record.table, names.get_name(record.name), record.payload);
             match table {
                 TableId::Dots => self.convert_dots(name, payload, regions, &mut writer).ok_or_else(reject_chunk)?,
-                TableId::Group(_) => writer.put_record(table, name, payload),
+                TableId::Group(_) | TableId::Proposals => writer.put_record(table, name, payload),
                 TableId::Keyspace(index) => match self.keyspaces.get(index as usize).ok_or_else(reject_chunk)? {
                     keyspace if keyspace.get_type().has_counter() => {
                         writer.put_record(table, name, &merge_columns(keyspace, payload).ok_or_else(reject_chunk)?)

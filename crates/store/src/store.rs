@@ -29,7 +29,7 @@ pub struct StoreStatistics {
     /// Keys in user keyspaces.
     pub key_count: u64,
     pub memory_bytes: u64,
-    /// Keys that are closed and not yet final.
+    /// Keys that are closed and not yet final, or that await the decision of a ruling or a race.
     pub closed_key_count: u64,
     pub writer_count: u64,
     pub applied_update_count: u64,
@@ -73,12 +73,12 @@ impl Store {
     /// `cluster_id` seeds the key table's hash. `event_seed` seeds event hashes and feed event IDs, and survives a
     /// restore.
     pub fn new(cluster_id: ClusterId, event_seed: u64) -> Store {
-        let (scans, watches, feeds) = Default::default();
+        let (scans, watches, feeds, decisions) = Default::default();
         Store {
             schema: Schema::default(),
             keyspaces: Keyspaces::new(cluster_id.0),
             writers: Writers::default(),
-            observers: Observers { epoch: FIRST_EPOCH, version: 0, scans, watches, feeds },
+            observers: Observers { epoch: FIRST_EPOCH, version: 0, scans, watches, feeds, decisions },
             inactive_groups: Vec::new(),
             rankings: Rankings::default(),
             unindexed_keys: UnindexedKeys::new(),
@@ -167,7 +167,15 @@ impl Store {
                 self.observers.watches.trigger_feeds(trigger_index);
                 self.remove_inactive_groups(|group| group.group_index == index);
             }
+            // The trigger has no group yet, so no keyspace has a copy of it.
+            SchemaChange::LimitTrigger { .. } => {}
+            SchemaChange::FinishSeal { keyspace } => {
+                self.refresh_definitions();
+                self.announce_seal(keyspace);
+            }
             SchemaChange::BeginRetirement { .. }
+            | SchemaChange::RequireSeal { .. }
+            | SchemaChange::BeginSeal { .. }
             | SchemaChange::CancelRetirement { .. }
             | SchemaChange::RetireKeyspace { .. }
             | SchemaChange::AddProgressCap { .. }
@@ -315,6 +323,7 @@ impl Store {
             + triggers.map(|trigger| self.observers.feeds.get_memory_bytes(trigger.index)).sum::<usize>()
             + self.inactive_groups.iter().map(|group| group.marked_keys.get_heap_size()).sum::<usize>()
             + self.writers.get_memory_bytes()
+            + self.observers.decisions.get_memory_bytes()
             + self.observers.scans.get_memory_bytes()
             + self.rankings.get_memory_bytes();
         StoreStatistics {
@@ -322,7 +331,8 @@ impl Store {
                 .get_key_count()
                 .saturating_add_signed(live_keyspaces().map(Keyspace::count_evicted_keys).sum()),
             memory_bytes: memory_bytes as u64,
-            closed_key_count: live_keyspaces().map(Keyspace::count_closed_keys).sum(),
+            closed_key_count: live_keyspaces().map(Keyspace::count_closed_keys).sum::<u64>()
+                + self.observers.decisions.count_undecided_keys() as u64,
             writer_count: self.writers.get_writer_count() as u64,
             applied_update_count: self.applied_update_count,
         }

@@ -28,6 +28,8 @@ impl Store {
             Query::Progress { key, .. }
             | Query::Standings { key, .. }
             | Query::Filled { key }
+            | Query::Disputed { key }
+            | Query::Outcome { key, .. }
             | Query::Final { key, .. }
             | Query::Rank { key, .. }
             | Query::Conflicts { key } => self.is_key_in(key, is_selected),

@@ -203,7 +203,11 @@ impl Call<'_> {
             }
             Ok(Answer::Feed { events, .. }) => recorded::Answer::Feed(
                 (events.iter().filter(|event| self.history.is_sampled(&event.key)))
-                    .map(|event| recorded::FeedEvent { key: decode_text(&event.key), event_id: event.event_id.clone() })
+                    .map(|event| recorded::FeedEvent {
+                        key: decode_text(&event.key),
+                        event_id: event.event_id.clone(),
+                        position: event.position,
+                    })
                     .collect(),
             ),
             // The run's own verification reports an answer of the wrong kind.
@@ -232,7 +236,9 @@ fn convert_operation(operation: Operation<'_>) -> recorded::Operation {
         Operation::Fill { index, value } | Operation::ConcurrentFill { index, value } => {
             recorded::Operation::Fill { index, value: decode_text(value) }
         }
-        Operation::Join { .. } => unreachable!("only a replica sends Operation::Join"),
+        Operation::Join { .. } | Operation::JoinProposal { .. } | Operation::Rule(_) => {
+            unreachable!("the workload has no {operation:?}")
+        }
         Operation::Seal => recorded::Operation::Seal,
         Operation::FeedAck { trigger, group } => {
             recorded::Operation::FeedAck { trigger: trigger.to_owned(), group: group.to_owned() }

@@ -4,6 +4,7 @@ use std::sync::atomic::AtomicU8;
 
 use crate::history::Condition;
 use crate::history::{Answer, Event, FinalValue, Operation, Outcome, Query, Request, Threshold, Update};
+use crate::model::RoundClaim;
 use crate::model::{Standings, is_well_formed};
 use crate::record::Record;
 use crate::schema::{Keyspace, Trigger, TriggerCondition, Type};
@@ -38,7 +39,11 @@ pub(crate) enum Claim<'a> {
         group: &'a str,
     },
     /// An update got the error `SEALED`, which reveals that the key is final.
-    LateUpdate,
+    LateUpdate {
+        /// Whether the history has a seal of the key's keyspace.
+        may_have_empty_slot: bool,
+    },
+    Round(RoundClaim<'a>),
     Never(&'a Threshold),
     Final(&'a FinalValue),
     /// The key is final without a conflict.
@@ -61,6 +66,7 @@ impl Claim<'_> {
     pub fn is_outcome(&self) -> bool {
         use Claim::*;
         matches!(self, Never(_) | Final(_) | Sealed | Conflict | Conflicts(_) | Rank { .. })
+            || matches!(self, Round(claim) if claim.is_outcome())
     }
 
     fn fits_type(&self, keyspace: &Keyspace, value_type: &Type) -> bool {
@@ -75,6 +81,7 @@ impl Claim<'_> {
             (Claim::Filled(indexes), Type::Slots(_)) => indexes.is_sorted_by(|left, right| left < right),
             (Claim::Standings(standings), _) => standings.is_well_formed(keyspace),
             (Claim::Conflict, Type::Slots(_)) => true,
+            (Claim::Round(claim), _) => matches!(*value_type, Type::Slots(count) if claim.fits_slot_count(count)),
             (Claim::Conflicts(slots), Type::Slots(_)) => {
                 slots.is_sorted_by(|left, right| left.0 < right.0)
                     && slots
@@ -87,7 +94,7 @@ impl Claim<'_> {
                 (1..=*capacity as u64).contains(&rank)
             }
             (Claim::Rank { .. }, _) => value_type.get_score_type().is_some(),
-            (Claim::NotFinal | Claim::Unacknowledged { .. } | Claim::LateUpdate | Claim::Sealed, _) => true,
+            (Claim::NotFinal | Claim::Unacknowledged { .. } | Claim::LateUpdate { .. } | Claim::Sealed, _) => true,
         }
     }
 }
@@ -108,9 +115,11 @@ fn is_applicable(operation: &Operation, keyspace: &Keyspace, value_type: &Type) 
         | (Operation::Max(_), Type::Max)
         | (Operation::Min(_), Type::Min)
         | (Operation::Add { .. }, Type::Set)
+        | (Operation::Rule { .. }, Type::Slots(_))
         | (Operation::Score { .. }, Type::Top(_)) => true,
         (Operation::Fill { index, .. }, Type::Slots(slot_count)) => index < slot_count,
-        (Operation::Seal, _) => keyspace.is_sealable && !matches!(value_type, Type::Slots(_)),
+        (Operation::Seal, Type::Slots(_)) => keyspace.requires_seal,
+        (Operation::Seal, _) => keyspace.is_sealable,
         (Operation::FeedAck { trigger, group }, _) => {
             keyspace.find_trigger(trigger).is_some_and(|trigger| trigger.groups.contains(group))
         }
@@ -143,7 +152,8 @@ impl KeyClaim<'_> {
     /// Whether the claim is an answer that shows that some update took effect.
     pub fn is_informative(&self) -> bool {
         match self.claim {
-            Claim::Yes(_) | Claim::LateUpdate => true,
+            Claim::Yes(_) | Claim::LateUpdate { .. } => true,
+            Claim::Round(claim) => claim.is_informative(),
             Claim::Progress(value) => value != 0 || *self.value_type == Type::Max,
             Claim::Filled(indexes) => !indexes.is_empty(),
             Claim::Standings(standings) => standings.is_informative(),
@@ -161,6 +171,8 @@ pub(crate) fn get_single_key(event: &Event) -> Option<&str> {
             | Request::Progress { key, .. }
             | Request::Standings { key, .. }
             | Request::Filled { key }
+            | Request::Disputed { key }
+            | Request::Outcome { key }
             | Request::Final { key, .. }
             | Request::Rank { key, .. }
             | Request::Conflicts { key } => Some(key),
@@ -211,6 +223,8 @@ impl<'a> ClaimCollector<'a, '_> {
             TriggerCondition::Threshold(threshold) => Claim::Yes(threshold),
             TriggerCondition::Sealed => Claim::Sealed,
             TriggerCondition::Conflict => Claim::Conflict,
+            TriggerCondition::Disputed => Claim::Round(RoundClaim::HasDispute),
+            TriggerCondition::Decided => Claim::Round(RoundClaim::Decided),
         };
         self.add_claim(record, key, &trigger.path, claim);
     }
@@ -227,8 +241,17 @@ impl<'a> ClaimCollector<'a, '_> {
         let Update { key, path, operation, outcome, .. } = update;
         self.add_claim(record, key, path, Claim::Write { operation, outcome, is_first: false });
         match (outcome, operation) {
+            (_, Operation::Rule { slots }) => {
+                let claim = match outcome {
+                    Outcome::Acknowledged => RoundClaim::Ruled(slots),
+                    Outcome::Refused(code) | Outcome::Unknown(code) if code == "SEALED" => RoundClaim::Overruled(slots),
+                    Outcome::Refused(code) | Outcome::Unknown(code) if code == "NEVER" => RoundClaim::Incomplete,
+                    _ => return,
+                };
+                self.add_claim(record, key, &[], Claim::Round(claim));
+            }
             (Outcome::Refused(code) | Outcome::Unknown(code), _) if code == "SEALED" => {
-                self.add_claim(record, key, &[], Claim::LateUpdate);
+                self.add_claim(record, key, &[], Claim::LateUpdate { may_have_empty_slot: false });
             }
             (Outcome::Acknowledged, Operation::FeedAck { trigger, .. }) => {
                 let keyspace = self.schema.find_keyspace_of(key);
@@ -262,6 +285,16 @@ impl<'a> ClaimCollector<'a, '_> {
             },
             (Request::Filled { key }, Answer::Filled(indexes)) => (key, root, Claim::Filled(indexes)),
             (Request::Final { key, path }, Answer::Final(value)) => (key, &path[..], Claim::Final(value)),
+            (Request::Disputed { key }, Answer::Disputed(indexes)) => {
+                (key, root, Claim::Round(RoundClaim::Disputed(indexes)))
+            }
+            (Request::Outcome { key }, Answer::Pending) => (key, root, Claim::Round(RoundClaim::Undecided)),
+            (Request::Outcome { key }, Answer::Final(FinalValue::List(values))) => {
+                (key, root, Claim::Round(RoundClaim::Outcome(values)))
+            }
+            (Request::Final { key, .. } | Request::Outcome { key } | Request::Conflicts { key }, Answer::Never) => {
+                (key, root, Claim::Round(RoundClaim::Incomplete))
+            }
             (Request::Final { key, path }, Answer::Conflict) => (key, &path[..], Claim::Conflict),
             (Request::Conflicts { key }, Answer::Conflicts(slots)) => (key, root, Claim::Conflicts(slots)),
             (Request::Rank { key, path, member }, &Answer::Rank { rank, score }) => {

@@ -27,6 +27,7 @@ impl Record<'_> {
             Event::Query(query) => (query.invoke_us, query.complete_us),
             Event::Retirement(retirement) => (retirement.invoke_us, retirement.complete_us),
             Event::GroupAddition(addition) => (addition.invoke_us, addition.complete_us),
+            Event::KeyspaceSeal(seal) => (seal.invoke_us, seal.complete_us),
             Event::Digest(digest) => (digest.invoke_us, digest.complete_us),
             Event::Fault { time_us, .. } | Event::Heal { time_us } | Event::Quiesce { time_us, .. } => {
                 (*time_us, *time_us)

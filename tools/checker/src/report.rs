@@ -49,11 +49,15 @@ define_checks! {
     OutcomesIncludeAcknowledged, "outcomes_include_acknowledged", "G5",
         "The outcome of a final key accounts for every acknowledged update to it.";
     ClosedKeysBecomeFinal, "closed_keys_become_final", "G5", "After convergence, a full or sealed key is final.";
+    RulingsDecideConflicts, "rulings_decide_conflicts", "G5",
+        "A round with a disputed slot has an outcome only through a ruling that names every such slot.";
     RetriesCountOnce, "retries_count_once", "G6", "A repeated dot or event ID counts once.";
     FeedEventsAreJustified, "feed_events_are_justified", "feeds",
         "A feed delivers a key, and FEEDACK accepts it, only if the trigger can have fired.";
     FeedsAreComplete, "feeds_are_complete", "feeds", "A scan delivers every fired event that is not acknowledged.";
     FeedEventIdsAreStable, "feed_event_ids_are_stable", "feeds", "An event has one ID, which no other key has.";
+    RaceWinnersAreIdentical, "race_winners_are_identical", "feeds",
+        "A trigger with first gives each position up to that number to one key, which has no other position.";
     OldEventsAreExcluded, "old_events_are_excluded", "feeds",
         "A group without backfill receives no event of a key whose updates all preceded it.";
     RetirementPreservesEvents, "retirement_preserves_events", "schema",

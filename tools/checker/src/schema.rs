@@ -19,6 +19,7 @@ pub(crate) struct Keyspace {
     pub name: String,
     pub value_type: Type,
     pub is_sealable: bool,
+    pub requires_seal: bool,
     pub progress_cap: Option<i64>,
     pub progress_top: Option<usize>,
     pub triggers: Vec<Trigger>,
@@ -42,6 +43,7 @@ pub(crate) struct Trigger {
     pub name: String,
     pub path: Vec<String>,
     pub condition: TriggerCondition,
+    pub winner_count: Option<u32>,
     pub groups: Vec<String>,
 }
 
@@ -50,6 +52,8 @@ pub(crate) enum TriggerCondition {
     Threshold(Threshold),
     Sealed,
     Conflict,
+    Disputed,
+    Decided,
 }
 
 #[derive(Deserialize)]
@@ -66,6 +70,8 @@ struct KeyspaceTable {
     type_text: String,
     #[serde(default)]
     sealable: bool,
+    #[serde(default)]
+    requires_seal: bool,
     progress_cap: Option<i64>,
     progress_top: Option<usize>,
     /// A home region changes where updates are accepted, and none of the guarantees.
@@ -84,6 +90,9 @@ struct TriggerTable {
     at_most: Option<i64>,
     contains: Option<String>,
     outcome: Option<String>,
+    #[serde(default)]
+    disputed: bool,
+    first: Option<u32>,
     #[serde(default)]
     groups: Vec<String>,
 }
@@ -164,6 +173,7 @@ fn build_keyspace(name: &str, table: KeyspaceTable) -> Result<Keyspace, String> 
         triggers: triggers.collect::<Result<_, _>>()?,
         value_type,
         is_sealable: table.sealable,
+        requires_seal: table.requires_seal,
         progress_cap: table.progress_cap,
         progress_top: table.progress_top,
     })
@@ -176,12 +186,14 @@ fn build_trigger(name: String, table: TriggerTable, value_type: &Type) -> Result
         (None, None, Some(member), None) => TriggerCondition::Threshold(Threshold::Contains(member)),
         (None, None, None, Some("sealed")) => TriggerCondition::Sealed,
         (None, None, None, Some("conflict")) => TriggerCondition::Conflict,
-        _ => return Err(format!("trigger {name:?} needs one of at_least, at_most, contains and outcome")),
+        (None, None, None, Some("decided")) => TriggerCondition::Decided,
+        (None, None, None, None) if table.disputed => TriggerCondition::Disputed,
+        _ => return Err(format!("trigger {name:?} needs one of at_least, at_most, contains, disputed and outcome")),
     };
     if value_type.resolve_path(&table.path).is_none() {
         return Err(format!("trigger {name:?} has path {:?}, which the type does not contain", table.path));
     }
-    Ok(Trigger { name, path: table.path, condition, groups: table.groups })
+    Ok(Trigger { name, path: table.path, condition, winner_count: table.first, groups: table.groups })
 }
 
 fn parse_type(text: &str, depth: usize) -> Option<Type> {

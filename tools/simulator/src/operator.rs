@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use latchdb_checker::history::{Event, GroupAddition, Outcome, Retirement};
+use latchdb_checker::history::{Event, GroupAddition, KeyspaceSeal, Outcome, Retirement};
 use latchdb_command::ErrorCode;
 use latchdb_command::admin::{AdminRequest, MemberDefinition};
 use latchdb_replica::RequestId;
@@ -24,6 +24,7 @@ pub enum OperationKind {
     /// Two operators give one new keyspace two types at the same time.
     RaceSchemaChanges,
     AddFeedGroup,
+    SealKeyspace,
     RetireKeyspace,
     /// Retires every keyspace with triggers, unless it has an unacknowledged event.
     RetireTriggeredKeyspaces,
@@ -34,6 +35,7 @@ pub const OPERATION_KINDS: &[OperationKind] = &[
     OperationKind::AddRegion,
     OperationKind::RaceSchemaChanges,
     OperationKind::AddFeedGroup,
+    OperationKind::SealKeyspace,
     OperationKind::RetireKeyspace,
 ];
 
@@ -60,6 +62,9 @@ impl Task {
             (AdminRequest::RetireKeyspace { keyspace, discard_events }, _) => {
                 let (keyspace, preserves_events) = (keyspace.clone(), !discard_events);
                 vec![Event::Retirement(Retirement { keyspace, preserves_events, invoke_us, complete_us, outcome })]
+            }
+            (AdminRequest::SealKeyspace { keyspace }, _) => {
+                vec![Event::KeyspaceSeal(KeyspaceSeal { keyspace: keyspace.clone(), invoke_us, complete_us, outcome })]
             }
             (&AdminRequest::ApplySchema { backfill: Some(has_backfill), .. }, Some(keyspace)) => {
                 let create_event = |&(trigger, _): &(&str, &str)| {
@@ -148,6 +153,10 @@ impl Operator {
                     Task { extended_keyspace: Some(keyspace), ..Task::new(request) }
                 };
                 return (0..2).map(create_task).collect();
+            }
+            OperationKind::SealKeyspace => {
+                let keyspace = self.random.choose_from(clients.list_keyspaces()).expect("a workload has keyspaces");
+                AdminRequest::SealKeyspace { keyspace: keyspace.name.to_owned() }
             }
             OperationKind::RetireKeyspace if self.random.draw_percent(50) => {
                 let keyspace = self.random.choose_from(clients.list_keyspaces()).expect("a workload has keyspaces");
@@ -260,6 +269,7 @@ impl Operator {
             AdminRequest::AddReplicas { ref replicas } if replicas[0].region == "added" => "operator.region_added",
             AdminRequest::AddReplicas { .. } => "operator.replica_added",
             AdminRequest::RetireKeyspace { .. } => "operator.keyspace_retired",
+            AdminRequest::SealKeyspace { .. } => "operator.keyspace_sealed",
             AdminRequest::RemoveReplica { .. } => "operator.replica_removed",
             AdminRequest::DeclareDestroyed { .. } => "operator.declared_destroyed",
             _ => "operator.schema_applied",

@@ -27,6 +27,7 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "operator.backup_restored",
     "operator.declared_destroyed",
     "operator.keyspace_retired",
+    "operator.keyspace_sealed",
     "operator.loss_accepted",
     "operator.region_added",
     "operator.replica_added",

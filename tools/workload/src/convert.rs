@@ -14,6 +14,7 @@ const FEED_PAGE_COUNT: u32 = 16;
 pub(crate) fn with_update<T>(planned: &PlannedUpdate, use_update: impl FnOnce(&command::Update) -> T) -> T {
     use command::Operation as Target;
     use history::Operation;
+    let mut ruling_buffer = Vec::new();
     let operation = match planned.operation {
         Operation::Tally { ref event_id, amount } => Target::Tally { event_id: event_id.as_bytes(), amount },
         Operation::Increment { amount, dot } => {
@@ -26,6 +27,7 @@ pub(crate) fn with_update<T>(planned: &PlannedUpdate, use_update: impl FnOnce(&c
         Operation::Score { ref member, score } => Target::Score { member: member.as_bytes(), score },
         Operation::Fill { index, ref value } => Target::Fill { index, value: value.as_bytes() },
         Operation::Seal => Target::Seal,
+        Operation::Rule { ref slots } => Target::Rule(command::Ruling::pack(slots.clone(), &mut ruling_buffer)),
         Operation::FeedAck { ref trigger, ref group } => Target::FeedAck { trigger, group },
     };
     let mut path_buffer = Vec::new();
@@ -55,6 +57,8 @@ pub(crate) fn with_query<T>(
             Query::Standings { key: key.as_bytes(), query: convert_standings_query(*query) }
         }
         Request::Filled { key } => Query::Filled { key: key.as_bytes() },
+        Request::Disputed { key } => Query::Disputed { key: key.as_bytes() },
+        Request::Outcome { key } => Query::Outcome { key: key.as_bytes(), cursor: None, count: None },
         Request::Final { key, path } => {
             Query::Final { key: key.as_bytes(), path: Path::pack(path, &mut buffers[0]), cursor: None, count: None }
         }
@@ -144,6 +148,7 @@ pub(crate) fn convert_answer(
             Answer::Reached(members.into_iter().map(|(member, score)| (decode_text(member), score)).collect())
         }
         Ok(Source::Filled(indexes)) => Answer::Filled(indexes),
+        Ok(Source::Disputed(indexes)) => Answer::Disputed(indexes),
         // The workload's final values fit one page, so the checker reports a page that omits anything.
         Ok(Source::Final(value) | Source::FinalPage { page: value, .. }) => Answer::Final(convert_final_value(value)),
         Ok(Source::Rank { rank, score }) => Answer::Rank { rank, score },
@@ -154,6 +159,7 @@ pub(crate) fn convert_answer(
             let convert_event = |event: command::FeedEvent| history::FeedEvent {
                 key: decode_text(event.key),
                 event_id: event.event_id,
+                position: event.position,
             };
             *feed_cursor = Some(cursor);
             Answer::Feed(events.into_iter().map(convert_event).collect())

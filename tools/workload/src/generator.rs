@@ -184,6 +184,7 @@ impl Generator<'_> {
             Operation::Fill { .. } => {
                 vec![Request::Filled { key: key.clone() }, build_final(&[]), Request::Conflicts { key: key.clone() }]
             }
+            Operation::Rule { .. } => vec![Request::Outcome { key: key.clone() }],
             Operation::Seal | Operation::FeedAck { .. } => vec![],
         };
         requests.extend(path.first().map(|member| build_threshold(&[], Threshold::Contains(member.clone()))));

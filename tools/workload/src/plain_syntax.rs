@@ -21,6 +21,7 @@ pub(crate) fn encode_update(PlannedUpdate { key, path, operation }: &PlannedUpda
         Operation::Score { member, score } => command.arg(("SCORE", key, member, score)),
         Operation::Fill { index, value } => command.arg(("FILL", key, index, value)),
         Operation::Seal => command.arg(("SEAL", key)),
+        Operation::Rule { slots } => command.arg(("RULE", key, slots)),
         Operation::FeedAck { trigger, group } => command.arg(("FEEDACK", trigger, group, key)),
     };
     append_path(&mut command, path);
@@ -46,9 +47,15 @@ pub(crate) fn encode_query(request: &Request, wait_ms: u64) -> Option<Cmd> {
         Request::Final { key, path } => append_path(command.arg(("FINAL", key)), path),
         Request::Rank { key, path, member } => append_path(command.arg(("RANK", key, member)), path),
         Request::Conflicts { key } => _ = command.arg(("CONFLICTS", key)),
+        Request::Disputed { key } => _ = command.arg(("DISPUTED", key)),
+        Request::Outcome { key } => _ = command.arg(("OUTCOME", key)),
         Request::Feed { .. } => return None,
     }
-    if wait_ms > 0 && !matches!(request, Request::Progress { .. } | Request::Standings { .. } | Request::Filled { .. })
+    if wait_ms > 0
+        && !matches!(
+            request,
+            Request::Progress { .. } | Request::Standings { .. } | Request::Filled { .. } | Request::Disputed { .. }
+        )
     {
         command.arg(("WAIT", wait_ms));
     }
@@ -89,6 +96,8 @@ pub(crate) fn decode_answer(request: &Request, reply: Value) -> Option<Answer> {
             Answer::Reached(members.into_iter().map(decode_value).collect::<Option<_>>()?)
         }
         (Request::Filled { .. }, reply) => Answer::Filled(decode_value(reply)?),
+        (Request::Disputed { .. }, reply) => Answer::Disputed(decode_value(reply)?),
+        (Request::Outcome { .. }, reply) => Answer::Final(FinalValue::List(decode_value(reply)?)),
         (Request::Final { key, path }, reply) => Answer::Final(decode_final_value(key, path.last(), reply)?),
         (Request::Rank { .. }, reply) => decode_value(reply).map(|(rank, score)| Answer::Rank { rank, score })?,
         (Request::Conflicts { .. }, Value::Array(slots)) => {

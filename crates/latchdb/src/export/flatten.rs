@@ -2,9 +2,11 @@
 
 use std::io;
 
-use latchdb_lattice::{Lattice, LatticeType, Value};
+use latchdb_lattice::{Lattice, LatticeType, Slots, Value};
 use latchdb_schema::Keyspace;
-use latchdb_store::StoredKey;
+use latchdb_store::{RoundOutcome, StoredKey};
+
+use crate::row::{POSITION_STATE, RULING_STATE};
 
 #[derive(Clone, Copy)]
 pub enum Content<'a> {
@@ -20,7 +22,7 @@ pub struct Row<'a> {
     pub key: &'a [u8],
     pub path: Vec<&'a [u8]>,
     pub content: Content<'a>,
-    /// `open`, `final` or `conflict`.
+    /// `open`, `final`, `conflict` or `never` for a part of the value, and otherwise `RULING_STATE` or `POSITION_STATE`.
     pub state: &'static str,
 }
 
@@ -28,14 +30,34 @@ type Visitor<'v> = dyn FnMut(&Row<'_>) -> io::Result<()> + 'v;
 
 /// Calls `visit` at least once. A disputed slot has one row for each of its values.
 pub fn visit_rows(keyspace: &Keyspace, stored: &StoredKey<'_>, visit: &mut Visitor<'_>) -> io::Result<()> {
-    let state = match stored.value {
-        _ if !stored.is_final => "open",
-        Value::Slots(slots) if slots.has_conflict() => "conflict",
-        _ => "final",
+    let state = match stored.outcome {
+        None => "open",
+        Some(RoundOutcome::Sealed) => "final",
+        Some(RoundOutcome::Conflict) => "conflict",
+        Some(RoundOutcome::Incomplete) => "never",
     };
     let key = [keyspace.name.as_bytes(), b":", stored.name].concat();
     let mut row = Row { key: &key, path: Vec::new(), content: Content::Empty, state };
-    visit_value(&mut row, stored.value, &keyspace.lattice_type, visit)
+    match stored.value {
+        Value::Slots(slots) => visit_contents(&mut row, list_slot_contents(keyspace, slots), visit)?,
+        value => visit_value(&mut row, value, &keyspace.lattice_type, visit)?,
+    }
+    row.state = RULING_STATE;
+    let ruled_slots = stored.winning_ruling.into_iter().flat_map(|ruling| ruling.iter());
+    visit_contents(&mut row, ruled_slots.map(|(index, value)| Content::Slot(index, value)), visit)?;
+    row.state = POSITION_STATE;
+    let positions =
+        stored.positions.iter().map(|&(trigger, position)| Content::Score(trigger.as_bytes(), position.into()));
+    visit_contents(&mut row, positions, visit)
+}
+
+/// Omits the slot that holds the `SEAL` of a round with `requires_seal`.
+fn list_slot_contents<'a>(keyspace: &Keyspace, slots: &'a Slots) -> Vec<Content<'a>> {
+    let contents: Vec<_> = (slots.list_candidates().into_iter())
+        .filter(|&(index, _)| Some(index) != keyspace.get_slot_count())
+        .flat_map(|(index, candidates)| candidates.into_iter().map(move |value| Content::Slot(index, value)))
+        .collect();
+    if contents.is_empty() { vec![Content::Empty] } else { contents }
 }
 
 fn visit_value<'a>(
@@ -64,11 +86,16 @@ fn visit_value<'a>(
         (Value::Top(top), _) => {
             top.get_entries().iter().map(|entry| Content::Score(&entry.member, entry.score)).collect()
         }
-        (Value::Slots(slots), _) => (slots.list_candidates().into_iter())
-            .flat_map(|(index, candidates)| candidates.into_iter().map(move |value| Content::Slot(index, value)))
-            .collect(),
         _ => vec![value.get_number(lattice_type).map_or(Content::Empty, Content::Number)],
     };
+    visit_contents(row, contents, visit)
+}
+
+fn visit_contents<'a>(
+    row: &mut Row<'a>,
+    contents: impl IntoIterator<Item = Content<'a>>,
+    visit: &mut Visitor<'_>,
+) -> io::Result<()> {
     contents.into_iter().try_for_each(|content| {
         row.content = content;
         visit(row)

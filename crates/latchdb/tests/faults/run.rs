@@ -30,6 +30,8 @@ const UPDATES_PER_PHASE: u64 = 200;
 
 /// The checks that a short run does not always exercise.
 const OPTIONAL_CHECKS: &[Check] = &[
+    Check::RulingsDecideConflicts,
+    Check::RaceWinnersAreIdentical,
     Check::OldEventsAreExcluded,
     Check::RetirementPreservesEvents,
     Check::RetirementIsJustified,

@@ -13,6 +13,9 @@ const FINAL_PAGE: u8 = 6;
 const RANK: u8 = 7;
 const CONFLICTS: u8 = 8;
 const FEED: u8 = 9;
+const DISPUTED: u8 = 10;
+/// A page whose events have positions.
+const RACE_FEED: u8 = 11;
 const SCORES: u8 = 12;
 const REACHED: u8 = 13;
 
@@ -60,8 +63,8 @@ pub(super) fn put_result(output: &mut Vec<u8>, result: &Result<Answer, CommandEr
             output.push(PROGRESS);
             put_signed(output, *value);
         }
-        Ok(Answer::Filled(indexes)) => {
-            output.push(FILLED);
+        Ok(answer @ (Answer::Filled(indexes) | Answer::Disputed(indexes))) => {
+            output.push(if matches!(answer, Answer::Filled(_)) { FILLED } else { DISPUTED });
             put_list(output, indexes, |output, &index| put_varint(output, index.into()));
         }
         Ok(Answer::Scores(scores)) => {
@@ -98,11 +101,15 @@ pub(super) fn put_result(output: &mut Vec<u8>, result: &Result<Answer, CommandEr
             });
         }
         Ok(Answer::Feed { cursor, events }) => {
-            output.push(FEED);
+            let has_positions = events.iter().any(|event| event.position.is_some());
+            output.push(if has_positions { RACE_FEED } else { FEED });
             put_bytes(output, cursor);
             put_list(output, events, |output, event| {
                 put_bytes(output, &event.key);
                 put_bytes(output, event.event_id.as_bytes());
+                if has_positions {
+                    put_varint(output, event.position.unwrap_or(0).into());
+                }
             });
         }
     }
@@ -127,10 +134,13 @@ pub(super) fn read_result(reader: &mut Reader<'_>) -> Option<Result<Answer, Comm
         CONFLICTS => Answer::Conflicts(
             reader.read_list(|reader| Some((reader.read_u32()?, reader.read_list(read_byte_string)?)))?,
         ),
-        FEED => Answer::Feed {
+        DISPUTED => Answer::Disputed(reader.read_list(Reader::read_u32)?),
+        tag @ (FEED | RACE_FEED) => Answer::Feed {
             cursor: read_byte_string(reader)?,
             events: reader.read_list(|reader| {
-                Some(FeedEvent { key: read_byte_string(reader)?, event_id: reader.read_text()?.to_owned() })
+                let (key, event_id) = (read_byte_string(reader)?, reader.read_text()?.to_owned());
+                let position = if tag == RACE_FEED { Some(reader.read_u32()?) } else { None };
+                Some(FeedEvent { key, event_id, position })
             })?,
         },
         _ => return None,

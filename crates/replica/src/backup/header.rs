@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::{Catalog, CatalogChange};
 use crate::checkpoint::CheckpointHeader;
 use crate::genesis::{Genesis, StartError};
+use crate::operations::resolve_deferred_seals;
 use crate::state::ReplicatedState;
 use crate::wire::encode_value;
 
@@ -61,7 +62,9 @@ impl BackupHeader {
     pub(super) fn new(state: &ReplicatedState, genesis: &Genesis, omission: Option<String>) -> BackupHeader {
         BackupHeader {
             genesis: genesis.clone(),
-            catalog: state.get_catalog().get_changes().to_vec(),
+            catalog: (state.get_catalog().get_changes().iter())
+                .map(|change| resolve_deferred_seals(change, state.get_store().get_schema()))
+                .collect(),
             max_timestamp: state.get_table().get_max_timestamp(),
             watermarks: state.get_store().list_keyspace_watermarks(),
             key_count: state.get_store().get_statistics().key_count,

@@ -31,8 +31,11 @@ impl Completion<'_> {
             return Ok(());
         }
         let group_indexes = self.state.get_store().list_marking_groups();
-        let change =
-            if group_indexes.is_empty() { self.plan_retirements() } else { self.plan_activation(group_indexes) };
+        let change = if group_indexes.is_empty() {
+            self.plan_seals().or_else(|| self.plan_retirements())
+        } else {
+            self.plan_activation(group_indexes)
+        };
         if let Some(change) = change {
             self.task.propose_change(self.state, change, Vec::new());
         }

@@ -5,6 +5,7 @@
 mod barrier;
 mod completion;
 mod key_move;
+mod keyspace_seal;
 mod task;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, MemberDefinition};
@@ -16,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::completion::Completion;
 use self::key_move::{KeyMover, plan_move_cancellation};
+pub(crate) use self::keyspace_seal::resolve_deferred_seals;
 use self::task::Task;
 use crate::catalog::CatalogChange;
 use crate::interface::RequestId;
@@ -241,6 +243,7 @@ impl CatalogOperation {
                 let (source, destination, schema) = (source.clone(), destination.clone(), schema.clone());
                 self.plan_move(state, outbox, [&source, &destination], &schema)
             }
+            AdminRequest::SealKeyspace { keyspace } => self.plan_seal(state, outbox, keyspace.clone()),
             AdminRequest::CancelMove { source } => plan_move_cancellation(state, source),
             AdminRequest::AcceptLoss => plan_loss_acceptance(state),
             _ => Ok(Step::Done),

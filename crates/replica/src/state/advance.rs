@@ -102,8 +102,11 @@ impl ReplicatedState {
         self.unapplied_positions.retain(|stream, sequence| {
             table.get_sequence(stream) < sequence && !table.is_lost_position(stream, sequence)
         });
-        // A stream whose logs were lost may have closed before a position that an activation waits for.
-        let is_decided = |&position: &_| self.bulk.is_decided(table, position);
+        // A stream whose logs were lost may have closed before a position that an activation waits for. A sealed
+        // keyspace would then lack updates, so that loss must be accepted first.
+        let lossy_streams = Vec::from_iter(self.list_unaccepted_losses().map(|descriptor| descriptor.stream));
+        let is_lost = |(stream, sequence)| lossy_streams.contains(&stream) && table.is_lost_position(stream, sequence);
+        let is_decided = |&position: &_| self.bulk.is_decided(table, position) && !is_lost(position);
         self.catalog.apply_due_activations(&mut self.store, |frontier| frontier.get_positions().iter().all(is_decided));
         self.check_schema_currency();
     }

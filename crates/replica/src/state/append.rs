@@ -105,6 +105,7 @@ impl ReplicatedState {
 
     /// Appends the updates that `fill_batch` adds. Returns the position of their batch, or `None` if they need none.
     pub fn append_batch(&mut self, fill_batch: impl FnOnce(&mut OpenBatch<'_>)) -> Option<(StreamId, u64)> {
+        let has_claims = self.add_due_claims();
         let table = self.replicator.get_table();
         let is_decided = |stream, sequence| table.get_batch_outcome(stream, sequence) != BatchOutcome::Undecided;
         self.payload.get_unapplied_dots().remove_decided_batches(is_decided);
@@ -121,9 +122,13 @@ impl ReplicatedState {
             is_state_durable: self.replicator.has_two_copies_of_state(&self.unapplied_positions),
         };
         let mut batch =
-            OpenBatch { table, store: &mut self.store, payload: &mut self.payload, context, is_needed: false };
+            OpenBatch { table, store: &mut self.store, payload: &mut self.payload, context, is_needed: has_claims };
         fill_batch(&mut batch);
-        batch.is_needed.then(|| self.append_payload())
+        let position = batch.is_needed.then(|| self.append_payload());
+        if has_claims {
+            self.last_claim_batch = position;
+        }
+        position
     }
 
     fn append_payload(&mut self) -> (StreamId, u64) {

@@ -9,6 +9,7 @@
 //! | `sections`, `bulk_queue` | Applies committed batches, urgent sections first |
 //! | `advance` | Every other change to the table: snapshots and catalog changes |
 //! | `append` | Validates updates and appends their batch, in one step |
+//! | `claims` | Logs the claims of triggers with `first` |
 //! | `loss` | Holds finality back after a detected loss of logs |
 //! | `read` | Session tokens, queries and scans |
 //! | `protocol` | The inputs of the replication protocol that do not move the frontier |
@@ -16,6 +17,7 @@
 mod advance;
 mod append;
 mod bulk_queue;
+mod claims;
 mod loss;
 mod protocol;
 mod read;
@@ -55,6 +57,8 @@ pub(crate) struct ReplicatedState {
     /// The streams whose acceptance keys have been found in the store.
     accepted_losses: BTreeSet<StreamId>,
     payload: PayloadBuilder,
+    /// The position of this replica's last batch with claims.
+    last_claim_batch: Option<(StreamId, u64)>,
     /// The last token, with the version that it was made from.
     token: Option<(u64, Arc<SessionToken>)>,
 }
@@ -85,6 +89,7 @@ impl ReplicatedState {
             is_installing: false,
             accepted_losses: BTreeSet::new(),
             payload: PayloadBuilder::default(),
+            last_claim_batch: None,
             token: None,
         }
     }

@@ -179,7 +179,9 @@ impl ReplicatedState {
         queries: &PackedQueries,
         results: &[Result<Answer, CommandError>],
     ) -> Option<usize> {
-        let is_queued = |keyspace_index| self.bulk.has_keyspace(keyspace_index);
+        // The sections of any keyspace can delay a `FinishSeal`.
+        let is_queued =
+            |keyspace_index| self.bulk.has_keyspace(keyspace_index) || self.store.is_keyspace_sealing(keyspace_index);
         (queries.iter().zip(results)).position(|(query, result)| {
             !matches!(result, Ok(Answer::Yes)) && self.store.has_operand_in(&query, &is_queued)
         })

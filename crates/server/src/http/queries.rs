@@ -105,6 +105,14 @@ pub(super) enum QueryItem {
     Conflicts {
         key: ByteString,
     },
+    Disputed {
+        key: ByteString,
+    },
+    Outcome {
+        key: ByteString,
+        cursor: Option<String>,
+        count: Option<u32>,
+    },
     Feed {
         trigger: String,
         group: String,
@@ -129,7 +137,7 @@ enum QueryResult {
     Yes,
     /// It never means no.
     NotYetKnown,
-    /// The key is final, and the condition does not hold or the member is absent.
+    /// The key is final, and the condition does not hold, the member is absent, or a slot is empty.
     Never,
     /// The key is final, and a slot holds two values.
     Conflict,
@@ -149,7 +157,10 @@ enum QueryResult {
     Filled {
         indexes: Vec<u32>,
     },
-    /// `next_cursor` is present for a page, and is `0` after the last one.
+    Disputed {
+        indexes: Vec<u32>,
+    },
+    /// The answer to `final` and `outcome`. `next_cursor` is present for a page, and is `0` after the last one.
     Final {
         value: SealedValue,
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -205,6 +216,9 @@ pub(super) struct Event {
     key: ByteString,
     /// The same on every replica, for use as an idempotency key.
     event_id: String,
+    /// For a trigger with `first`, the key's position among the winners, from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    position: Option<u32>,
 }
 
 impl QueryItem {
@@ -231,6 +245,11 @@ impl QueryItem {
                 Query::Rank { key: &key.0, path: pack_path(at, &mut buffer), member: &member.0 }
             }
             QueryItem::Conflicts { key } => Query::Conflicts { key: &key.0 },
+            QueryItem::Disputed { key } => Query::Disputed { key: &key.0 },
+            QueryItem::Outcome { key, cursor, count } => {
+                let cursor = cursor.as_deref().map(parse_page_cursor).transpose()?;
+                Query::Outcome { key: &key.0, cursor, count: *count }
+            }
             QueryItem::Feed { trigger, group, shard_index, shard_count, cursor, count } => {
                 if shard_index.is_some() != shard_count.is_some() {
                     return Err(CommandError::new_malformed("shard_index and shard_count must be given together"));
@@ -301,7 +320,7 @@ impl From<FinalValue> for SealedValue {
 
 impl From<FeedEvent> for Event {
     fn from(event: FeedEvent) -> Event {
-        Event { key: ByteString(event.key), event_id: event.event_id }
+        Event { key: ByteString(event.key), event_id: event.event_id, position: event.position }
     }
 }
 
@@ -319,6 +338,7 @@ impl From<Result<Answer, CommandError>> for QueryResult {
                 QueryResult::Reached { members, next_cursor: next_cursor.map(String::from) }
             }
             Ok(Answer::Filled(indexes)) => QueryResult::Filled { indexes },
+            Ok(Answer::Disputed(indexes)) => QueryResult::Disputed { indexes },
             Ok(Answer::Final(value)) => QueryResult::Final { value: value.into(), next_cursor: None },
             Ok(Answer::FinalPage { next_cursor, page }) => {
                 QueryResult::Final { value: page.into(), next_cursor: Some(next_cursor.to_string()) }

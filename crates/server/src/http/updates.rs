@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use latchdb_command::{CommandError, Dot, ErrorCode, Operation, Request, Update, UpdatePacker, WriterId};
+use latchdb_command::{CommandError, Dot, ErrorCode, Operation, Request, Ruling, Update, UpdatePacker, WriterId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -36,7 +36,15 @@ enum UpdateItem {
     Score { key: ByteString, at: Option<Vec<ByteString>>, member: ByteString, score: Integer },
     Fill { key: ByteString, at: Option<Vec<ByteString>>, index: u32, value: ByteString },
     Seal { key: ByteString },
+    Rule { key: ByteString, slots: Vec<RuledSlot> },
     FeedAck { key: ByteString, trigger: String, group: String },
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct RuledSlot {
+    index: u32,
+    value: ByteString,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -65,6 +73,7 @@ enum UpdateResult {
 
 impl UpdateItem {
     fn pack_into(&self, packer: &mut UpdatePacker, path_buffer: &mut Vec<u8>) -> Result<(), CommandError> {
+        let mut ruling_buffer = Vec::new();
         let (key, at, operation) = match self {
             UpdateItem::Tally { key, at, event_id, amount } => {
                 let amount = amount.unwrap_or(Integer(1)).to_unsigned("amount")?;
@@ -83,6 +92,10 @@ impl UpdateItem {
             }
             UpdateItem::Fill { key, at, index, value } => (key, at, Operation::Fill { index: *index, value: &value.0 }),
             UpdateItem::Seal { key } => (key, &None, Operation::Seal),
+            UpdateItem::Rule { key, slots } => {
+                let slots = slots.iter().map(|slot| (slot.index, &slot.value.0));
+                (key, &None, Operation::Rule(Ruling::pack(slots, &mut ruling_buffer)))
+            }
             UpdateItem::FeedAck { key, trigger, group } => (key, &None, Operation::FeedAck { trigger, group }),
         };
         packer.push(&Update { key: &key.0, path: pack_path(at, path_buffer), operation })

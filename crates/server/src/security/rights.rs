@@ -39,7 +39,7 @@ impl Rights {
 
     /// Whether `authorize_update` succeeds for all of `updates`, so that a caller need not decode the items.
     pub fn allows_all_updates(&self, updates: &PackedUpdates) -> bool {
-        !updates.has_feed_acknowledgement()
+        !updates.needs_special_right()
             && self.on_all_keyspaces.contains(&Right::Write)
             && self.on_all_keyspaces.contains(&Right::Seal)
     }
@@ -53,6 +53,7 @@ impl Rights {
         let keyspace = get_keyspace(update.key);
         match update.operation {
             Operation::Seal => self.require_right(Right::Seal, keyspace),
+            Operation::Rule(_) => self.require_right(Right::Rule, keyspace),
             // The store rejects a trigger of another keyspace than the key's.
             Operation::FeedAck { group, .. } => self.require_consume_right(group, keyspace),
             _ => self.require_right(Right::Write, keyspace),
@@ -101,7 +102,9 @@ impl Rights {
                 Ok(())
             }
             AdminRequest::CreateWriter => self.require_right(Right::Write, ALL_KEYSPACES.as_bytes()),
-            AdminRequest::RetireKeyspace { keyspace, .. } => self.require_right(Right::Admin, keyspace.as_bytes()),
+            AdminRequest::RetireKeyspace { keyspace, .. } | AdminRequest::SealKeyspace { keyspace } => {
+                self.require_right(Right::Admin, keyspace.as_bytes())
+            }
             _ => self.require_right(Right::Admin, ALL_KEYSPACES.as_bytes()),
         }
     }

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{ServerError, files};
 
 const TOKENS_FILE_SYNTAX: &str = "[[tokens]] tables with name, sha256 (64 hexadecimal digits) and rights, \
-     a table from keyspace or \"*\" to a list of \"read\", \"write\", \"seal\", \"admin\" and \"consume:GROUP\"";
+     a table from keyspace or \"*\" to a list of \"read\", \"write\", \"seal\", \"rule\", \"admin\" \
+     and \"consume:GROUP\"";
 
 /// The key of `TokenEntry::rights` that stands for every keyspace.
 pub const ALL_KEYSPACES: &str = "*";
@@ -26,6 +27,7 @@ pub enum Right {
     Read,
     Write,
     Seal,
+    Rule,
     Admin,
     /// Reading and acknowledging the events of one consumer group.
     #[strum(to_string = "consume:{0}")]
@@ -35,7 +37,7 @@ pub enum Right {
 impl Right {
     /// Returns the rights that together allow every command.
     pub(crate) fn list_all() -> Vec<Right> {
-        vec![Right::Read, Right::Write, Right::Seal, Right::Admin, Right::Consume(ALL_GROUPS.to_owned())]
+        vec![Right::Read, Right::Write, Right::Seal, Right::Rule, Right::Admin, Right::Consume(ALL_GROUPS.to_owned())]
     }
 }
 
@@ -46,7 +48,7 @@ impl TryFrom<String> for Right {
         match text.strip_prefix("consume:") {
             Some(group) if is_name_or_wildcard(group) => Ok(Right::Consume(group.to_owned())),
             _ => (Right::list_all().into_iter().find(|right| right.to_string() == text))
-                .ok_or_else(|| format!("right {text:?} is not read, write, seal, admin or consume:GROUP")),
+                .ok_or_else(|| format!("right {text:?} is not read, write, seal, rule, admin or consume:GROUP")),
         }
     }
 }

@@ -36,7 +36,11 @@ fn get_access<'a>(record: &CellRecord<'a>) -> Access<'a> {
     let root_access = match record.change {
         Change::Update(Update::Add { member }) => Access::Member(member),
         Change::Update(_) | Change::Join { .. } => Access::Content,
-        Change::Seal { .. } | Change::FeedAck { .. } | Change::Mark { .. } | Change::Registration(_) => Access::Summary,
+        Change::Seal { .. }
+        | Change::Proposal(_)
+        | Change::FeedAck { .. }
+        | Change::Mark { .. }
+        | Change::Registration(_) => Access::Summary,
     };
     Access::from_path(record.path, root_access)
 }
@@ -191,6 +195,7 @@ impl Store {
                     .is_some_and(|feed| feed.keyspace_index == target.keyspace_index as usize)
                     .then(|| keyspace.acknowledge_event(group_index, target.key, observers)),
                 Change::Join { payload } => keyspace.join_encoded_cell(target, payload, observers),
+                Change::Proposal(proposal) => keyspace.join_proposal(target.key.name, proposal, observers),
                 Change::Mark { .. } | Change::Registration(_) => continue,
             };
             if outcome.is_none() {

@@ -11,6 +11,7 @@ use latchdb_lattice::Update;
 
 use super::name::{NameDecoder, NameEncoder, NameSpan};
 use super::sections::encode_sections;
+use crate::decision::Proposal;
 use crate::keyspace::Keyspace;
 use crate::writers::{MAX_WRITER_COUNT, UnappliedDots};
 
@@ -30,6 +31,7 @@ const SEAL: u8 = 9;
 const FEED_ACK: u8 = 10;
 const INCREMENT_WITH_DOT: u8 = 11;
 const REGISTRATION: u8 = 12;
+const PROPOSAL: u8 = 13;
 const MARK: u8 = 14;
 const JOIN: u8 = 15;
 
@@ -81,6 +83,8 @@ pub enum Change<'a> {
     FeedAck {
         group_index: u32,
     },
+    /// A ruling or a claim.
+    Proposal(Proposal<'a>),
     /// An encoded cell, or a piece of one, from the source of a move.
     Join {
         payload: &'a [u8],
@@ -280,6 +284,10 @@ impl SectionBuilder {
                 REGISTRATION
             }
             Change::Seal { .. } => SEAL,
+            Change::Proposal(proposal) => {
+                proposal.encode(output);
+                PROPOSAL
+            }
             Change::FeedAck { group_index } => {
                 put_varint(output, group_index.into());
                 FEED_ACK
@@ -365,6 +373,7 @@ impl RecordHead {
                 issued_at: Some(reader.read_varint()?).filter(|&issued_at| issued_at > 0),
             }),
             SEAL => Change::Seal { timestamp },
+            PROPOSAL => Change::Proposal(Proposal::decode(reader, timestamp)?),
             FEED_ACK => Change::FeedAck { group_index: reader.read_u32()? },
             JOIN => Change::Join { payload: reader.read_bytes()? },
             MARK => Change::Mark { group_index: reader.read_u32()? },

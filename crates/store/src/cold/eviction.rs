@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use latchdb_command::Timestamp;
 use latchdb_lattice::LatticeType;
-use latchdb_schema::{Trigger, TriggerCondition};
+use latchdb_schema::Trigger;
 use latchdb_storage::ColdError;
 
 use super::flush::{Flush, FlushResult, FlushedKey, Victim, are_events_acknowledged};
 use super::{ColdLane, Series, Task};
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Residency, Summary, get_cell_index, is_firing_when_final};
+use crate::outcome::can_fire_for_round;
 use crate::scan::KeyHasher;
 use crate::table::{Entry, EntryId};
 use crate::{Epoch, STEP_BUDGET, Store};
@@ -174,7 +175,7 @@ impl Store {
             let is_fired = |trigger: &Trigger| match residency {
                 Residency::Stub(_) if trigger.condition.as_threshold().is_some() => feeds.has_event(trigger.index, key),
                 Residency::Stub(summary) => {
-                    summary == Summary::Closed { has_conflict: trigger.condition == TriggerCondition::Conflict }
+                    can_fire_for_round(&trigger.condition, summary == Summary::Closed { has_conflict: true })
                 }
                 _ => is_firing_when_final(keyspace.get_type(), trigger, cell),
             };

@@ -38,7 +38,7 @@ impl Store {
         let keyspace = &self.keyspaces[group.keyspace_index as usize];
         let cell = keyspace.read_key(&self.keyspaces.locate_name(keyspace.index, name));
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
-        keyspace.has_fired(trigger, &cell) && !group.marked_keys.contains(name)
+        keyspace.meets_condition(trigger, name, &cell, &self.observers.decisions) && !group.marked_keys.contains(name)
     }
 
     pub(crate) fn is_marking_keys(&self, keyspace: &Keyspace) -> bool {
@@ -126,6 +126,8 @@ impl Store {
             if events.next().is_some()
                 || self.maintenance.is_backfilling(group.trigger_index)
                 || keyspace.find_unprocessed_key().is_some()
+                || (self.observers.decisions.iter_undecided_names(keyspace.index))
+                    .any(|name| !group.marked_keys.contains(name))
                 || keyspace.has_unevaluated_keys()
             {
                 return None;

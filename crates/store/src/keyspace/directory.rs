@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use hashbrown::HashTable;
 use latchdb_command::{CommandError, ErrorCode};
 use latchdb_lattice::LatticeType;
-use latchdb_schema::Keyspace as Definition;
+use latchdb_schema::{Keyspace as Definition, SealState};
 
 use super::{Keyspace, Target};
 use crate::store::build_key_error;
@@ -83,6 +83,8 @@ impl Keyspaces {
             home_region: None,
             progress_cap: None,
             progress_top: None,
+            requires_seal: false,
+            seal_state: SealState::Open,
             is_retiring: false,
             is_retired: false,
             moved_to: None,

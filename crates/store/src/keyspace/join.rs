@@ -11,6 +11,7 @@ use latchdb_schema::Keyspace as Definition;
 use super::{Keyspace, Layout, Residency, Target, get_cell_index, get_inline_number};
 use crate::Epoch;
 use crate::cell::Cell;
+use crate::decision::Decisions;
 use crate::feed::Feeds;
 use crate::scan::{FIRST_EPOCH, Scans};
 use crate::short_slice::copy_short_slice;
@@ -29,6 +30,7 @@ pub struct Observers {
     pub scans: Scans,
     pub watches: Watches,
     pub feeds: Feeds,
+    pub decisions: Decisions,
 }
 
 impl Observers {
@@ -381,8 +383,8 @@ impl Keyspace {
             self.fire_stub_events(key, cell, summary, observers);
         }
         for trigger in &self.triggers {
-            if residency.is_complete() && self.has_fired(trigger, cell) {
-                observers.add_event(trigger.index, *key);
+            if residency.is_complete() && self.meets_condition(trigger, key.name, cell, &observers.decisions) {
+                observers.fire_trigger(trigger, *key);
             }
         }
     }

@@ -13,7 +13,7 @@ pub use directory::{CATALOG_INDEX, CATALOG_KEYSPACE, Keyspaces};
 pub use join::Observers;
 use latchdb_command::{CommandError, ErrorCode, RegionId, Timestamp};
 use latchdb_lattice::{LatticeType, Max, Min, Value, inline_counter};
-use latchdb_schema::{Keyspace as Definition, Trigger, TriggerCondition};
+use latchdb_schema::{Keyspace as Definition, Trigger};
 pub use lookup::Access;
 use residency::ColdKeys;
 pub use residency::{Requirement, Residency, Summary};
@@ -21,6 +21,7 @@ pub use residency::{Requirement, Residency, Summary};
 use crate::Epoch;
 use crate::cell::Cell;
 use crate::feed::Feeds;
+use crate::outcome::can_fire_for_round;
 pub use crate::table::Target;
 use crate::table::{Entry, EntryId, HashedName, KeyTable, Slab};
 use crate::table_id::TableId;
@@ -82,11 +83,11 @@ pub fn get_inline_number(value: &[u8]) -> i64 {
     i64::from_le_bytes(*value.first_chunk().expect("a number has 8 bytes"))
 }
 
-/// Returns whether `cell` fires `trigger`, on the assumption that it is final.
+/// Returns whether `cell` fires `trigger`, on the assumption that it is final, has any ruling it needs, and wins any race.
 #[inline(always)]
 pub fn is_firing_when_final(lattice_type: &LatticeType, trigger: &Trigger, cell: &Cell) -> bool {
     let Some(threshold) = trigger.condition.as_threshold() else {
-        return cell.has_conflict() == (trigger.condition == TriggerCondition::Conflict);
+        return can_fire_for_round(&trigger.condition, cell.has_conflict());
     };
     let mut path = trigger.iter_path().peekable();
     if path.peek().is_none() {
@@ -182,12 +183,6 @@ impl Keyspace {
     #[inline(always)]
     pub fn read_key(&self, target: &Target<'_>) -> Cow<'_, Cell> {
         self.find_entry(target).map_or(Cow::Borrowed(&ABSENT_CELL), |(_, entry)| self.read_entry(entry))
-    }
-
-    #[inline(always)]
-    pub fn has_fired(&self, trigger: &Trigger, cell: &Cell) -> bool {
-        (trigger.condition.as_threshold().is_some() || cell.is_final(self.watermark))
-            && is_firing_when_final(self.get_type(), trigger, cell)
     }
 
     /// Yields each group that has acknowledged `key`, with the epoch of that acknowledgement.

@@ -7,12 +7,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use latchdb_lattice::{LatticeType, MAX_TOTAL, Max, Threshold};
-use latchdb_schema::{Trigger, TriggerCondition};
+use latchdb_schema::Trigger;
 use latchdb_storage::ColdFile;
 
 use super::{Keyspace, Observers, Target, get_cell_index};
 use crate::cell::Cell;
 use crate::cold::{LoadPriority, LoadRequests, SeriesTotals};
+use crate::decision::Decisions;
+use crate::outcome::RoundOutcome;
 use crate::table::{Entry, HashedName, Slab};
 
 /// What a stub knows of its cold record.
@@ -166,7 +168,7 @@ impl Keyspace {
         let cell = &self.cells[get_cell_index(entry)];
         match (self.get_residency(entry), requirement) {
             (Residency::Stub(_), Requirement::Events) => true,
-            (Residency::Stub(_), Requirement::FinalValue) => !cell.is_final(self.watermark),
+            (Residency::Stub(_), Requirement::FinalValue) => !self.is_final(cell),
             (Residency::Stub(Summary::Tally { total }), _) => {
                 let (lowest, highest) = self.compute_total_range(cell, total).into_inner();
                 match requirement {
@@ -193,13 +195,21 @@ impl Keyspace {
         cell
     }
 
-    /// Returns whether `trigger` has fired for a stub, or `None` if only its value can tell.
-    fn evaluate_stub(&self, trigger: &Trigger, cell: &Cell, summary: Summary) -> Option<bool> {
+    /// Returns whether a stub meets the condition of `trigger`, or `None` if only its value can tell.
+    fn evaluate_stub(
+        &self,
+        trigger: &Trigger,
+        name: &[u8],
+        cell: &Cell,
+        summary: Summary,
+        decisions: &Decisions,
+    ) -> Option<bool> {
         match (summary, trigger.condition.as_threshold()) {
-            (Summary::Closed { has_conflict }, None) => {
-                Some(cell.is_final(self.watermark) && has_conflict == (trigger.condition == TriggerCondition::Conflict))
+            (_, None) => {
+                let has_conflict = summary == Summary::Closed { has_conflict: true };
+                let outcome = self.is_final(cell).then(|| RoundOutcome::from_conflict(has_conflict));
+                Some(self.meets_round_condition(trigger, name, (outcome, has_conflict), decisions))
             }
-            (Summary::Tally { .. }, None) => Some(self.has_fired(trigger, cell)),
             (Summary::Tally { total }, Some(Threshold::AtLeast(bound))) => {
                 let (lowest, highest) = self.compute_total_range(cell, total).into_inner();
                 (bound <= lowest || bound > highest).then_some(bound <= lowest)
@@ -226,8 +236,8 @@ impl Keyspace {
             Summary::Closed { .. } => (false, LoadPriority::Background),
         };
         for trigger in &self.triggers {
-            match self.evaluate_stub(trigger, cell, summary) {
-                Some(true) => observers.add_event(trigger.index, *key),
+            match self.evaluate_stub(trigger, key.name, cell, summary, &observers.decisions) {
+                Some(true) => observers.fire_trigger(trigger, *key),
                 Some(false) => {}
                 None => needs_value |= !observers.feeds.has_event(trigger.index, *key),
             }

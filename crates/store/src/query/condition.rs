@@ -2,6 +2,7 @@
 
 use latchdb_command::{Answer, CommandError, Condition, ErrorCode, Path, Query, Threshold};
 use latchdb_lattice::{self as lattice, inline_counter};
+use latchdb_schema::SealState;
 
 use super::{Evaluation, get_watch};
 use crate::keyspace::{Layout, Target, get_inline_number};
@@ -27,14 +28,17 @@ impl Verdict {
 }
 
 impl Evaluation<'_> {
-    /// Returns whether `query` holds, if it is an `ATLEAST` on a number in the key table. Such a key is never final.
+    /// Returns whether `query` holds, if it is an `ATLEAST` on a number in the key table that is not final.
     #[inline(always)]
     pub(super) fn evaluate_inline_threshold(&mut self, query: &Query<'_>, target: &Target<'_>) -> Option<bool> {
         let &Query::Condition(Condition::Threshold { path, threshold: Threshold::AtLeast(bound), .. }) = query else {
             return None;
         };
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
-        if !path.is_root() || !matches!(keyspace.layout, Layout::Counter | Layout::Max) {
+        if !path.is_root()
+            || keyspace.definition.seal_state == SealState::Sealed
+            || !matches!(keyspace.layout, Layout::Counter | Layout::Max)
+        {
             return None;
         }
         let (_, entry) = keyspace.find_entry(target)?;
@@ -66,7 +70,7 @@ impl Evaluation<'_> {
         let cell = keyspace.read_summary(&target);
         Ok(if cell.value.get_path(keyspace.get_type(), path.iter()).meets_threshold(path_type, &threshold) {
             Verdict::Yes
-        } else if cell.is_final(keyspace.watermark) {
+        } else if keyspace.is_final(&cell) {
             Verdict::Never
         } else {
             self.add_watch(get_watch(target));

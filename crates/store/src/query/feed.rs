@@ -2,7 +2,7 @@
 
 use latchdb_command::admin::FeedBacklog;
 use latchdb_command::{Answer, CommandError, FeedEvent};
-use latchdb_schema::{Keyspace as Definition, Trigger};
+use latchdb_schema::{Keyspace as Definition, SealState, Trigger};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::{ELEMENT_BYTES, Evaluation};
@@ -37,7 +37,9 @@ impl Evaluation<'_> {
             // A trigger's name has no slash, so no two events have the same input.
             let hash = xxh3_128_with_seed(&[id_prefix.as_bytes(), name].concat(), store.event_seed);
             self.reply_bytes += key.len() + 2 * ELEMENT_BYTES;
-            events.push(FeedEvent { key, event_id: format!("{hash:032x}") });
+            let trigger = &store.schema.get_triggers()[group.trigger_index as usize];
+            let position = store.observers.decisions.find_position(trigger, name);
+            events.push(FeedEvent { key, event_id: format!("{hash:032x}"), position });
         }
         if events.is_empty() {
             self.add_watch(WatchId::for_shard(group.trigger_index, shard));
@@ -70,14 +72,16 @@ impl Store {
     }
 
     /// Returns `list_keyspace_backlogs`, or `None` while the applied updates can still
-    /// add an event: a group is inactive, a trigger is being evaluated, or an outcome is not final.
+    /// add an event: a group is inactive, a trigger is being evaluated, an outcome is not final, or a proposal is undecided.
     pub fn find_complete_backlogs(&self, schema_index: u32) -> Option<Vec<FeedBacklog>> {
         let keyspace = &self.keyspaces[Keyspaces::convert_schema_index(schema_index)];
         let is_complete = |trigger: &Trigger| {
             self.schema.iter_groups(trigger).all(|group| group.is_active)
                 && !self.maintenance.is_backfilling(trigger.index)
                 && !keyspace.has_unevaluated_keys()
-                && (trigger.condition.as_threshold().is_some() || keyspace.closed_keys.is_empty())
+                && (!trigger.condition.is_outcome() || keyspace.closed_keys.is_empty())
+                && keyspace.definition.seal_state != SealState::Sealing
+                && self.observers.decisions.iter_undecided_names(keyspace.index).next().is_none()
         };
         keyspace.triggers.iter().all(is_complete).then(|| self.list_keyspace_backlogs(schema_index))
     }

@@ -1,14 +1,18 @@
 //! Queries on slots and on the exact value of a final key.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use latchdb_command::limits::DEFAULT_PAGE_COUNT;
 use latchdb_command::{Answer, CommandError, ErrorCode, FinalValue, Path, quote_bytes};
 use latchdb_lattice::{LatticeType, RankSelection, Ranking, RankingBuilder, Slots, Value};
+use latchdb_schema::SealState;
 
+use super::rounds::OnConflict;
 use super::{ELEMENT_BYTES, Evaluation, MAX_PAGE_BYTES, MAX_REPLY_BYTES, get_watch};
 use crate::cell::Cell;
-use crate::keyspace::{Keyspace, Target, get_cell_index};
+use crate::keyspace::{Keyspace, Target};
+use crate::outcome::{RoundOutcome, build_incomplete_round_error, get_slots};
 use crate::store::{build_key_error, convert_type_error};
 
 /// Applies to the members below the entries of one page, which are sorted for each query.
@@ -75,12 +79,18 @@ impl PageBudget {
     }
 }
 
-pub(super) fn get_slots(cell: &Cell) -> Option<&Slots> {
-    if let Value::Slots(slots) = &cell.value { Some(slots) } else { None }
+/// Without a `cursor`, a value that fits one page is not paged.
+pub(super) fn convert_page((page, next_cursor): (FinalValue, u64), cursor: Option<u64>) -> Answer {
+    if cursor.is_none() && next_cursor == 0 { Answer::Final(page) } else { Answer::FinalPage { next_cursor, page } }
 }
 
 impl<'a> Evaluation<'a> {
-    fn get_slots_keyspace(&self, key: &[u8], target: Target<'_>, command: &str) -> Result<&'a Keyspace, CommandError> {
+    pub(super) fn get_slots_keyspace(
+        &self,
+        key: &[u8],
+        target: Target<'_>,
+        command: &str,
+    ) -> Result<&'a Keyspace, CommandError> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         if matches!(keyspace.get_type(), LatticeType::Slots { .. }) {
             return Ok(keyspace);
@@ -91,14 +101,16 @@ impl<'a> Evaluation<'a> {
     }
 
     /// Returns the cell of a final key, or adds the key's watch.
-    fn find_final_cell(&mut self, key: &[u8], target: Target<'_>) -> Result<Option<&'a Cell>, CommandError> {
+    fn find_final_cell(&mut self, key: &[u8], target: Target<'_>) -> Result<Option<Cow<'a, Cell>>, CommandError> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
-        if !keyspace.definition.is_sealable {
-            let problem = format!("is not in a sealable keyspace, so it is never final: {}", suggest_query(keyspace));
+        if !keyspace.definition.is_sealable && keyspace.definition.seal_state == SealState::Open {
+            let problem = format!(
+                "is not in a sealable keyspace, so only `schema seal` makes it final: {}",
+                suggest_query(keyspace)
+            );
             return Err(build_key_error(ErrorCode::WrongType, key, &problem));
         }
-        let cell = keyspace.find_entry(&target).map(|(_, entry)| &keyspace.cells[get_cell_index(entry)]);
-        let final_cell = cell.filter(|cell| cell.is_final(keyspace.watermark));
+        let final_cell = Some(keyspace.read_key(&target)).filter(|cell| keyspace.is_final(cell));
         if final_cell.is_none() {
             self.add_watch(get_watch(target));
         }
@@ -121,18 +133,24 @@ impl<'a> Evaluation<'a> {
     }
 
     pub(super) fn evaluate_filled(&mut self, key: &[u8], target: Target<'_>) -> Result<Answer, CommandError> {
-        let cell = self.get_slots_keyspace(key, target, "FILLED")?.read_key(&target);
+        let keyspace = self.get_slots_keyspace(key, target, "FILLED")?;
+        let cell = keyspace.read_key(&target);
         self.check_reply_size()?;
-        let indexes: Vec<u32> = get_slots(&cell).into_iter().flat_map(Slots::iter_filled_indexes).collect();
+        let mut indexes: Vec<u32> = get_slots(&cell).into_iter().flat_map(Slots::iter_filled_indexes).collect();
+        indexes.pop_if(|index| Some(*index) == keyspace.definition.get_slot_count());
         self.reply_bytes += size_of_val(indexes.as_slice());
         Ok(Answer::Filled(indexes))
     }
 
     pub(super) fn evaluate_conflicts(&mut self, key: &[u8], target: Target<'_>) -> Result<Answer, CommandError> {
-        self.get_slots_keyspace(key, target, "CONFLICTS")?;
+        let keyspace = self.get_slots_keyspace(key, target, "CONFLICTS")?;
         let Some(cell) = self.find_final_cell(key, target)? else { return Ok(Answer::Pending) };
+        if keyspace.find_outcome(&cell) == Some(RoundOutcome::Incomplete) {
+            return Err(build_incomplete_round_error(key));
+        }
         self.check_reply_size()?;
-        let mut slots = get_slots(cell).filter(|slots| slots.has_conflict()).map_or(Vec::new(), Slots::list_candidates);
+        let mut slots =
+            get_slots(&cell).filter(|slots| slots.has_conflict()).map_or(Vec::new(), Slots::list_candidates);
         self.reply_bytes += slots.len() * ELEMENT_BYTES;
         slots.retain(|(_, candidates)| candidates.len() > 1);
         let size: usize = slots.iter().flat_map(|slot| &slot.1).map(|value| value.len() + ELEMENT_BYTES).sum();
@@ -175,43 +193,27 @@ impl<'a> Evaluation<'a> {
     ) -> Result<Answer, CommandError> {
         let root_type = self.store.keyspaces[target.keyspace_index as usize].get_type();
         let lattice_type = root_type.resolve_path(path.iter()).map_err(convert_type_error)?;
+        if matches!(lattice_type, LatticeType::Slots { .. }) {
+            return self.evaluate_round(key, target, OnConflict::Fail, cursor, count);
+        }
         let Some(cell) = self.find_final_cell(key, target)? else { return Ok(Answer::Pending) };
         let value = cell.value.get_path(root_type, path.iter());
         let start = usize::try_from(cursor.unwrap_or(0)).unwrap_or(usize::MAX);
-        let count = count.map(|count| count as usize);
-        let (page, next_cursor) = match value {
-            _ if lattice_type.is_numeric() => {
-                (value.get_number(lattice_type).map_or(FinalValue::Empty, FinalValue::Integer), 0)
-            }
-            Value::Slots(slots) if slots.has_conflict() => {
-                return Err(build_key_error(ErrorCode::Conflict, key, "has a slot with two values: use CONFLICTS"));
-            }
-            Value::Slots(slots) => {
-                self.check_reply_size()?;
-                let slots = slots.list_candidates();
-                self.reply_bytes += slots.len() * ELEMENT_BYTES;
-                let items = slots.iter().skip(start).map(|(_, candidates)| (candidates[0], None, None));
-                self.build_page(key, lattice_type, items, start, count.unwrap_or(usize::MAX))?
-            }
-            _ => {
-                self.check_reply_size()?;
-                let count = count.unwrap_or(DEFAULT_PAGE_COUNT as usize);
-                // The entry after the page decides the next cursor.
-                let selection = RankSelection::Indexes(start..start.saturating_add(count + 1));
-                let ranking = self.require_ranking(key, target, path, (value, lattice_type), selection)?;
-                let items = iter_items(value, lattice_type, &ranking, start);
-                self.build_page(key, lattice_type, items, start, count)?
-            }
-        };
-        Ok(if cursor.is_none() && next_cursor == 0 {
-            Answer::Final(page)
+        let page = if lattice_type.is_numeric() {
+            (value.get_number(lattice_type).map_or(FinalValue::Empty, FinalValue::Integer), 0)
         } else {
-            Answer::FinalPage { next_cursor, page }
-        })
+            self.check_reply_size()?;
+            let count = count.unwrap_or(DEFAULT_PAGE_COUNT) as usize;
+            // The entry after the page decides the next cursor.
+            let selection = RankSelection::Indexes(start..start.saturating_add(count + 1));
+            let ranking = self.require_ranking(key, target, path, (value, lattice_type), selection)?;
+            self.build_page(key, lattice_type, iter_items(value, lattice_type, &ranking, start), start, count)?
+        };
+        Ok(convert_page(page, cursor))
     }
 
     /// Returns up to `count` of `items`, which begin at index `start`, and the next cursor.
-    fn build_page<'i>(
+    pub(super) fn build_page<'i>(
         &mut self,
         key: &[u8],
         lattice_type: &LatticeType,

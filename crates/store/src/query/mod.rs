@@ -6,6 +6,7 @@ mod feed;
 mod final_value;
 mod rankings;
 mod report;
+mod rounds;
 mod standings;
 
 use arrayvec::ArrayVec;
@@ -55,6 +56,8 @@ fn get_single_key<'a>(query: &Query<'a>) -> Option<&'a [u8]> {
         | Query::Progress { key, .. }
         | Query::Standings { key, .. }
         | Query::Filled { key }
+        | Query::Disputed { key }
+        | Query::Outcome { key, .. }
         | Query::Final { key, .. }
         | Query::Rank { key, .. }
         | Query::Conflicts { key } => Some(key),
@@ -183,6 +186,10 @@ impl Evaluation<'_> {
             }
             Query::Rank { key, path, member } => self.evaluate_rank(key, require_target(key)?, path, member),
             Query::Conflicts { key } => self.evaluate_conflicts(key, require_target(key)?),
+            Query::Disputed { key } => self.evaluate_disputed(key, require_target(key)?),
+            Query::Outcome { key, cursor, count } => {
+                self.evaluate_round(key, require_target(key)?, rounds::OnConflict::ApplyRuling, cursor, count)
+            }
             Query::Feed { trigger, group, shard_index, shard_count, cursor, count } => {
                 let shard = crate::feed::Shard { index: shard_index, count: shard_count };
                 self.evaluate_feed(trigger, group, shard, cursor, count)

@@ -1,18 +1,20 @@
 //! The explanation of a key's sealing state, for operators.
 
 use latchdb_command::{CommandError, RegionId, Timestamp};
-use latchdb_lattice::{LatticeType, Slots};
+use latchdb_lattice::Slots;
+use latchdb_schema::SealState;
 
 use super::cold::build_loading_error;
-use super::final_value::get_slots;
 use crate::Store;
 use crate::keyspace::Requirement;
+use crate::outcome::get_slots;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum KeyState {
     NotSealable,
     Open { missing_slots: Vec<u32> },
     Closed { close_timestamp: Timestamp, home_region: Option<RegionId> },
+    Sealing,
     Final,
 }
 
@@ -31,13 +33,13 @@ impl Store {
             return Err(build_loading_error(key));
         }
         let cell = keyspace.read_key(&target);
-        let slot_count =
-            if let LatticeType::Slots { slot_count } = *keyspace.get_type() { Some(slot_count) } else { None };
+        let slot_count = keyspace.definition.get_slot_count();
         let mut filled_indexes = get_slots(&cell).into_iter().flat_map(Slots::iter_filled_indexes).peekable();
         let is_missing = |index: &u32| filled_indexes.next_if_eq(index).is_none();
         let state = match cell.get_close_timestamp() {
+            _ if keyspace.is_final(&cell) => KeyState::Final,
+            None if keyspace.definition.seal_state == SealState::Sealing => KeyState::Sealing,
             _ if !keyspace.definition.is_sealable => KeyState::NotSealable,
-            _ if cell.is_final(keyspace.watermark) => KeyState::Final,
             Some(close_timestamp) => KeyState::Closed { close_timestamp, home_region: keyspace.home_region },
             None => KeyState::Open { missing_slots: (0..slot_count.unwrap_or(0)).filter(is_missing).collect() },
         };

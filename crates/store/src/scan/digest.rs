@@ -1,4 +1,4 @@
-//! The digest of a store: the sum of one hash per key and per acknowledgement.
+//! The digest of a store: the sum of one hash per key, per acknowledgement and per table of proposals.
 //!
 //! It covers names, values and whether a key is closed, but no index, timestamp or dot. A closed key is hashed as if it
 //! were frozen, so the digest depends neither on the watermarks nor on the progress of maintenance.
@@ -71,12 +71,12 @@ pub struct DigestSink {
 }
 
 impl DigestSink {
-    pub fn new(schema: &Schema, keyspaces: &Keyspaces) -> DigestSink {
+    pub fn new(schema: &Schema, keyspaces: &Keyspaces, proposal_hash: u128) -> DigestSink {
         let keyspace_seeds = schema.get_keyspaces().iter().map(|keyspace| xxh3_64(keyspace.name.as_bytes()));
         let group_seeds = schema.get_groups().iter().map(|group| compute_group_seed(schema, group));
         DigestSink {
             cold: ColdDigest::new(schema, keyspaces),
-            sum: 0,
+            sum: proposal_hash,
             keyspace_seeds: [0].into_iter().chain(keyspace_seeds).collect(),
             group_seeds: group_seeds.collect(),
             large_values: Vec::new(),

@@ -164,7 +164,7 @@ impl<S: Sink> Scan<S> {
         let Scan { walk, sink, .. } = self;
         let epochs = walk.since..walk.start_epoch;
         match TableId::from_ordinal(walk.ordinal) {
-            TableId::Dots => true,
+            TableId::Dots | TableId::Proposals => true,
             TableId::Keyspace(index) => match keyspaces.get(index as usize) {
                 Some(keyspace) if walk.includes_keyspace(keyspace) && sink.includes_keyspace(keyspace) => {
                     if keyspace.layout == Layout::Cell {
@@ -294,7 +294,8 @@ impl Store {
     }
 
     fn add_snapshot(&mut self, since: Epoch, stamp_epochs: Option<Vec<Epoch>>, selection: Option<Selection>) -> ScanId {
-        let mut sink = SnapshotSink::new(&self.writers, self.inactive_groups.clone(), stamp_epochs, selection);
+        let (groups, proposals) = (self.inactive_groups.clone(), self.scan_proposals(since));
+        let mut sink = SnapshotSink::new(&self.writers, proposals, groups, stamp_epochs, selection);
         sink.add_cold_files(&self.keyspaces, self.convert_to_stamp(since));
         let scan = self.create_scan(since, sink);
         self.observers.scans.snapshots.push_mut(scan).id
@@ -332,7 +333,7 @@ impl Store {
     /// Starts a point-in-time digest of the keys, values and feed acknowledgements of all user keyspaces. Stores that
     /// have applied the same batches and schema changes have equal digests, whatever the order and the route.
     pub fn begin_digest(&mut self) -> ScanId {
-        let scan = self.create_scan(0, DigestSink::new(&self.schema, &self.keyspaces));
+        let scan = self.create_scan(0, DigestSink::new(&self.schema, &self.keyspaces, self.hash_proposals()));
         self.observers.scans.digests.push_mut(scan).id
     }
 

@@ -10,6 +10,7 @@ use crate::Epoch;
 use crate::cell::{Cell, RELEASE_COST};
 use crate::codec::chunk::{ChunkWriter, Stamp};
 use crate::cold::{ColdScan, Record, Series, encode_stub};
+use crate::decision::ProposalScan;
 use crate::feed::{InactiveGroup, MARK_PAYLOAD};
 use crate::keyspace::{Keyspace, Keyspaces, Layout, Residency, get_inline_number};
 use crate::table::Entry;
@@ -43,6 +44,7 @@ pub struct SnapshotSink {
     /// `None` selects everything.
     selection: Option<Selection>,
     large_values: Vec<LargeValue>,
+    proposals: ProposalScan,
     inactive_groups: Vec<InactiveGroup>,
     payload: Vec<u8>,
     releaser: Releaser,
@@ -93,6 +95,7 @@ impl SnapshotSink {
     /// The writer tables are bounded, so they are encoded at once.
     pub fn new(
         writers: &Writers,
+        proposals: ProposalScan,
         inactive_groups: Vec<InactiveGroup>,
         stamp_epochs: Option<Vec<Epoch>>,
         selection: Option<Selection>,
@@ -115,6 +118,7 @@ impl SnapshotSink {
             stamp_epochs,
             selection,
             large_values,
+            proposals: if has_counters { proposals } else { ProposalScan::default() },
             inactive_groups,
             payload: Vec::new(),
             releaser: Releaser::default(),
@@ -131,6 +135,18 @@ impl SnapshotSink {
             records.retain(|record| selection.as_ref().is_none_or(|selection| selection.includes_name(&record.name)));
             encode_records(series, &records, &groups)
         });
+    }
+
+    /// Returns the cost of the next proposal, or `None` after the last.
+    fn put_next_proposal(&mut self) -> Option<usize> {
+        let mut proposals = std::mem::take(&mut self.proposals);
+        let payload_size = proposals.visit_next(|keyspace_index, epoch, name, payload| {
+            self.set_epoch(epoch);
+            put_marks(&mut self.writer, &self.inactive_groups, TableId::Keyspace(keyspace_index), name);
+            self.writer.put_record(TableId::Proposals, name, payload);
+        });
+        self.proposals = proposals;
+        Some(RECORD_COST + payload_size?)
     }
 
     /// With `is_finished`, also returns the last, incomplete chunk.
@@ -226,6 +242,9 @@ impl Sink for SnapshotSink {
     fn process_large_value(&mut self) -> Option<usize> {
         if self.releaser.poll() {
             return Some(RELEASE_COST);
+        }
+        if let Some(cost) = self.put_next_proposal() {
+            return Some(cost);
         }
         self.payload.clear();
         let is_finished = match self.large_values.last_mut()? {

@@ -102,6 +102,7 @@ pub enum Outcome {
     Added,
     Contained,
     Deferred,
+    AwaitsRuling,
     Forwarded(u8),
     Undecided(WriterOwner),
     Rejected(ErrorCode),
@@ -182,9 +183,10 @@ impl Replica {
             (batch, exceptions) if exceptions.is_empty() && batch.payload.is_empty() => Outcome::Contained,
             (_, exceptions) if exceptions.is_empty() => Outcome::Added,
             (batch, exceptions) => {
-                assert_eq!(batch.payload, []);
+                assert!(batch.payload.is_empty() || exceptions[0].1 == Exception::AwaitsRuling);
                 match &exceptions[0].1 {
                     Exception::Blocked => unreachable!("the request has no earlier update"),
+                    Exception::AwaitsRuling => Outcome::AwaitsRuling,
                     Exception::Deferred => Outcome::Deferred,
                     Exception::Forward(region) => Outcome::Forwarded(region.0),
                     Exception::Undecided(owner) => Outcome::Undecided(*owner),

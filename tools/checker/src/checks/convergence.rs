@@ -49,7 +49,10 @@ pub(super) fn check_convergence(shared_records: &[Record], mut busy_intervals: V
             Event::Fault { time_us, .. } => busy_intervals.push((time_us, next_heal_us)),
             _ => {}
         }
-        if matches!(record.event, Event::Heal { .. } | Event::Retirement(_) | Event::GroupAddition(_)) {
+        if matches!(
+            record.event,
+            Event::Heal { .. } | Event::Retirement(_) | Event::GroupAddition(_) | Event::KeyspaceSeal(_)
+        ) {
             busy_intervals.push(record.get_interval());
         }
     }

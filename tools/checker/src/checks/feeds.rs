@@ -32,6 +32,7 @@ pub(crate) struct Firing {
 pub(super) struct FiringDetector<'c, 'a> {
     claims: &'c [KeyClaim<'a>],
     may_have_conflict: bool,
+    may_have_keyspace_seal: bool,
     unfired_triggers: Vec<&'a Trigger>,
     firings: Vec<Firing>,
 }
@@ -39,19 +40,31 @@ pub(super) struct FiringDetector<'c, 'a> {
 impl<'c, 'a> FiringDetector<'c, 'a> {
     pub fn new(keyspace: &'a Keyspace, claims: &'c [KeyClaim<'a>], upper_bound: &KeyBound) -> Self {
         let unfired_triggers = keyspace.triggers.iter().collect();
-        FiringDetector { claims, may_have_conflict: upper_bound.has_disputed_slot(), unfired_triggers, firings: vec![] }
+        FiringDetector {
+            claims,
+            may_have_conflict: upper_bound.has_disputed_slot(),
+            may_have_keyspace_seal: upper_bound.has_keyspace_seal,
+            unfired_triggers,
+            firings: vec![],
+        }
     }
 
     pub fn detect_firings(&mut self, bound: &KeyBound, time_us: u64) {
+        // The seal of a keyspace fires no trigger for a key that was never written, or that has an empty slot.
+        let is_closed = bound.is_closed() && bound.is_complete() && (bound.is_written || !self.may_have_keyspace_seal);
+        let is_sealed = is_closed && (bound.is_sealed_outcome || !self.may_have_conflict);
         let has_fired = |trigger: &mut &Trigger| match &trigger.condition {
             TriggerCondition::Threshold(threshold) => bound.satisfies_threshold(&trigger.path, threshold),
-            TriggerCondition::Sealed => bound.is_sealed_outcome || bound.is_closed() && !self.may_have_conflict,
-            TriggerCondition::Conflict => bound.is_conflict_outcome || bound.is_closed() && bound.has_disputed_slot(),
+            TriggerCondition::Sealed => is_sealed,
+            TriggerCondition::Decided => is_sealed || bound.round.is_decided,
+            TriggerCondition::Disputed => bound.has_disputed_slot(),
+            TriggerCondition::Conflict => bound.is_conflict_outcome || is_closed && bound.has_disputed_slot(),
         };
         for trigger in self.unfired_triggers.extract_if(.., has_fired) {
             let (first_update_us, last_update_us) = find_update_interval(self.claims);
             // An outcome fires when its key is final, which can be long after it is closed.
-            let is_visible = matches!(trigger.condition, TriggerCondition::Threshold(_))
+            let is_visible = matches!(trigger.condition, TriggerCondition::Threshold(_) | TriggerCondition::Disputed)
+                || bound.round.is_decided
                 || bound.is_sealed_outcome
                 || bound.is_conflict_outcome;
             self.firings.extend(trigger.groups.iter().map(|group| Firing {
@@ -179,7 +192,7 @@ impl<'a> Feeds<'a> {
     pub fn check_event_ids(&self, report: &mut Report) {
         let (mut ids_by_key, mut keys_by_id) = (HashMap::new(), HashMap::new());
         for page @ &Page { record, trigger, group, .. } in &self.pages {
-            for FeedEvent { key, event_id } in page.get_events() {
+            for FeedEvent { key, event_id, .. } in page.get_events() {
                 report.count_observation_if(
                     Check::FeedEventIdsAreStable,
                     ids_by_key.contains_key(&(trigger, group, key)),

@@ -5,10 +5,11 @@
 
 use super::compound::{EVER_YES, FINAL_READ_FLAGS, KnownFlags, SESSION_FLAGS, set_flags};
 use super::feeds::{Firing, FiringDetector};
+use super::rulings::check_rulings;
 use super::sweep::{MAX_VIOLATIONS_PER_SWEEP, Sweep, build_timeline, find_deciding_fact};
 use super::upper_bound::may_take_effect;
 use crate::claim::{Claim, KeyClaim};
-use crate::history::{Event, Outcome};
+use crate::history::{Event, Operation, Outcome, Update};
 use crate::model::KeyBound;
 use crate::schema::Keyspace;
 use crate::{Check, Report};
@@ -38,7 +39,8 @@ pub(super) fn check_all_sessions<'a>(keyspace: &'a Keyspace, claims: &[KeyClaim<
     let get_session_id = |claim: &KeyClaim| claim.record.get_session().map(|session| session.id);
     // The token of a `FEEDACK` is not documented to cover the firing that it implies.
     let is_write_or_read = |claim: &KeyClaim| {
-        matches!(claim.claim, Claim::Write { .. } | Claim::LateUpdate) || matches!(claim.record.event, Event::Query(_))
+        matches!(claim.claim, Claim::Write { .. })
+            || !matches!(claim.record.event, Event::Update(Update { operation: Operation::FeedAck { .. }, .. }))
     };
     let by_session = build_timeline(claims, |claim| get_session_id(claim).filter(|_| is_write_or_read(claim)));
     for session in by_session.chunk_by(|left, right| left.0 == right.0).filter(|session| session.len() > 1) {
@@ -96,6 +98,7 @@ pub(super) fn check_whole_history<'a>(
             knowledge.check_read(claim, OUTCOME_PROMISES, report);
         }
     }
+    check_rulings(claims, &knowledge.bound, report);
     detector.into_firings()
 }
 

@@ -9,8 +9,11 @@ mod compound;
 mod convergence;
 mod feeds;
 mod key;
+mod keyspace_seal;
 mod lower_bound;
+mod races;
 mod retirement;
+mod rulings;
 mod sweep;
 mod upper_bound;
 
@@ -23,6 +26,7 @@ use crate::{CheckError, Report, Schema};
 use backfill::AddedGroups;
 use compound::CompoundQueries;
 use feeds::{Feeds, Firing};
+use races::Winners;
 use retirement::Retirements;
 
 /// Checks `events`, which may be in any order and whose times come from one clock.
@@ -45,6 +49,7 @@ pub fn check_events(schema: &Schema, events: &[Event]) -> Result<Report, CheckEr
 pub(crate) struct Findings {
     report: Report,
     firings: Vec<Firing>,
+    winners: Winners,
     /// The intervals of the updates that can postpone a convergence deadline.
     update_intervals: Vec<(u64, u64)>,
 }
@@ -87,7 +92,9 @@ impl<'a> Checker<'a> {
             self.retirements.check_record(record, collector.report);
         }
 
+        keyspace_seal::add_keyspace_seals(self.shared_records, &mut collector);
         let mut claims = collector.claims;
+        findings.winners.add_acknowledged_keys(self.schema, &claims);
         claims.sort_by_key(|claim| (claim.key, claim.record.get_start_us()));
         for key_claims in claims.chunk_by_mut(|left, right| left.key == right.key) {
             if let Some(keyspace) = self.schema.find_keyspace_of(key_claims[0].key) {
@@ -100,10 +107,11 @@ impl<'a> Checker<'a> {
     }
 
     pub fn finish_report(&self, mut report: Report, partitions: Vec<Findings>) -> Report {
-        let (mut firings, mut update_intervals) = (Vec::new(), Vec::new());
+        let (mut firings, mut update_intervals, mut winners) = (Vec::new(), Vec::new(), Winners::default());
         for findings in partitions {
             report.merge(findings.report);
             firings.extend(findings.firings);
+            winners.merge(findings.winners);
             update_intervals.extend(findings.update_intervals);
         }
         report.event_count += self.shared_records.len() as u64;
@@ -114,7 +122,8 @@ impl<'a> Checker<'a> {
         self.feeds.check_event_ids(&mut report);
         let added_groups = AddedGroups::new(self.shared_records);
         self.feeds.check_old_events(&firings, &added_groups, &mut report);
-        firings.retain(|firing| added_groups.is_required(firing));
+        winners.check_positions(self.schema, self.shared_records, &mut report);
+        firings.retain(|firing| added_groups.is_required(firing) && !winners.may_have_lost(self.schema, firing));
         firings.iter().for_each(|firing| self.retirements.check_firing(firing, &mut report));
         firings.retain(|firing| !self.retirements.may_be_retired(&firing.key));
         self.feeds.check_completeness(&firings, &mut report);

@@ -47,7 +47,7 @@ pub(super) fn may_take_effect(claim: &KeyClaim) -> bool {
 }
 
 fn needs_closure(answer: &KeyClaim) -> bool {
-    answer.claim.is_outcome() || matches!(answer.claim, Claim::LateUpdate)
+    answer.claim.is_outcome() || matches!(answer.claim, Claim::LateUpdate { .. })
 }
 
 fn get_justification_check(answer: &KeyClaim) -> Check {

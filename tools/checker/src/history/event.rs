@@ -32,6 +32,7 @@ pub enum Event {
     Query(Query),
     Retirement(Retirement),
     GroupAddition(GroupAddition),
+    KeyspaceSeal(KeyspaceSeal),
     /// A fault begins. Convergence is not expected until the next `Heal`.
     Fault {
         time_us: u64,
@@ -79,6 +80,16 @@ pub struct Retirement {
     /// Whether the request must fail while a group has an unacknowledged event.
     #[serde(default)]
     pub preserves_events: bool,
+    pub invoke_us: u64,
+    pub complete_us: u64,
+    pub outcome: Outcome,
+}
+
+/// A request to seal every key of a keyspace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyspaceSeal {
+    pub keyspace: String,
     pub invoke_us: u64,
     pub complete_us: u64,
     pub outcome: Outcome,

@@ -54,6 +54,10 @@ pub enum Request {
     },
     /// Answered by `Conflicts` or `Pending`.
     Conflicts { key: String },
+    /// Answered by `Disputed`.
+    Disputed { key: String },
+    /// Answered by `Final` or `Pending`. For a round with an empty slot, it gets `Never`, as `Final` and `Conflicts` do.
+    Outcome { key: String },
     /// One page, answered by `Feed`.
     ///
     /// The pages with one `scan_id` (unique across files) form a scan: each shard starts without a cursor and then
@@ -108,6 +112,7 @@ pub enum Answer {
     /// Each member with a lower bound of its score.
     Reached(Vec<(String, i64)>),
     Filled(Vec<u32>),
+    Disputed(Vec<u32>),
     Final(FinalValue),
     /// The error `CONFLICT`.
     Conflict,
@@ -153,4 +158,7 @@ pub enum FinalValue {
 pub struct FeedEvent {
     pub key: String,
     pub event_id: String,
+    /// Present for a trigger with `first`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub position: Option<u32>,
 }

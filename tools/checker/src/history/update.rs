@@ -56,6 +56,10 @@ pub enum Operation {
         value: String,
     },
     Seal,
+    /// Slot indexes in ascending order, with their values.
+    Rule {
+        slots: Vec<(u32, String)>,
+    },
     FeedAck {
         trigger: String,
         group: String,

@@ -6,9 +6,10 @@ use hashbrown::{HashMap, HashSet};
 
 use super::bound::{Bound, Contribution, dominates};
 use super::final_value::{find_position, is_bottom};
+use super::round::{RoundBound, RoundClaim};
 use super::standings::has_ranked_scores;
 use crate::claim::{Claim, KeyClaim, Position, get_progress_cap};
-use crate::history::{FinalValue, Operation, Threshold};
+use crate::history::{Event, FinalValue, Operation, Threshold};
 use crate::schema::{Keyspace, Type};
 
 /// An upper bound, built with `join_write`, or a lower bound, built with `join_claim`.
@@ -17,10 +18,16 @@ pub(crate) struct KeyBound<'a> {
     keyspace: &'a Keyspace,
     root: Bound<'a>,
     /// The values of each filled slot. The set is empty if only `FILLED` revealed the slot.
-    slots: BTreeMap<u32, BTreeSet<&'a str>>,
+    pub(super) slots: BTreeMap<u32, BTreeSet<&'a str>>,
+    pub round: RoundBound<'a>,
     /// The highest score that `TOP` or `ABOVE` revealed at each rank.
     ranked_scores: Vec<i64>,
     has_seal: bool,
+    pub has_keyspace_seal: bool,
+    /// Whether an update has given the key a value.
+    pub is_written: bool,
+    /// Whether an answer revealed that no slot is empty.
+    is_revealed_complete: bool,
     /// The acknowledged feed events, as trigger and group.
     feed_acks: HashSet<(&'a str, &'a str)>,
     /// Whether an answer revealed that the key is final, that it is sealed, and that it has a conflict.
@@ -40,7 +47,11 @@ impl<'a> KeyBound<'a> {
             root: Bound::default(),
             slots: BTreeMap::new(),
             ranked_scores: Vec::new(),
+            round: RoundBound::default(),
             has_seal: false,
+            has_keyspace_seal: false,
+            is_written: false,
+            is_revealed_complete: false,
             feed_acks: HashSet::new(),
             is_final: false,
             is_sealed_outcome: false,
@@ -51,12 +62,18 @@ impl<'a> KeyBound<'a> {
     }
 
     pub fn is_closed(&self) -> bool {
-        let is_full = matches!(self.keyspace.value_type, Type::Slots(count) if self.slots.len() == count as usize);
-        self.has_seal || self.is_final || is_full
+        let needs_seal = self.keyspace.requires_seal || !matches!(self.keyspace.value_type, Type::Slots(_));
+        self.is_final || self.has_keyspace_seal || self.is_complete() && (self.has_seal || !needs_seal)
+    }
+
+    /// Whether the key has no empty slot.
+    pub fn is_complete(&self) -> bool {
+        self.is_revealed_complete
+            || !matches!(self.keyspace.value_type, Type::Slots(count) if self.slots.len() < count as usize)
     }
 
     pub fn has_disputed_slot(&self) -> bool {
-        self.slots.values().any(|values| values.len() > 1)
+        self.round.has_dispute || self.slots.values().any(|values| values.len() > 1)
     }
 
     pub fn satisfies_threshold(&self, path: &[String], threshold: &Threshold) -> bool {
@@ -71,6 +88,7 @@ impl<'a> KeyBound<'a> {
         if is_zero_amount(operation) {
             return;
         }
+        self.is_written |= !matches!(operation, Operation::Seal | Operation::Rule { .. } | Operation::FeedAck { .. });
         let target = self.root.insert_descendant(source.path);
         match operation {
             Operation::Tally { amount, .. } | Operation::Increment { amount, .. } => {
@@ -81,7 +99,9 @@ impl<'a> KeyBound<'a> {
             Operation::Add { member } => _ = target.insert_member(member),
             Operation::Score { member, score } => target.insert_member(member).join_value(&Type::Max, *score),
             Operation::Fill { index, value } => _ = self.slots.entry(*index).or_default().insert(value),
+            Operation::Seal if matches!(source.record.event, Event::KeyspaceSeal(_)) => self.has_keyspace_seal = true,
             Operation::Seal => self.has_seal = true,
+            Operation::Rule { .. } => {}
             Operation::FeedAck { trigger, group } => _ = self.feed_acks.insert((trigger, group)),
         }
     }
@@ -91,6 +111,7 @@ impl<'a> KeyBound<'a> {
         let KeyClaim { path, value_type, claim, .. } = *source;
         let arrival_us = source.record.get_end_us();
         self.is_final |= claim.is_outcome();
+        self.is_revealed_complete |= implies_complete_key(claim);
         match claim {
             Claim::Write { .. } => self.join_write(source, true),
             Claim::Yes(threshold) if Bound::default().satisfies_threshold(value_type, threshold) => {}
@@ -135,7 +156,8 @@ impl<'a> KeyBound<'a> {
             Claim::Standings(standings) => {
                 standings.join_into(self.keyspace, &mut self.root, &mut self.ranked_scores, arrival_us);
             }
-            Claim::LateUpdate => self.is_final = true,
+            Claim::LateUpdate { .. } => self.is_final = true,
+            Claim::Round(claim) => self.join_round_claim(claim),
             Claim::Never(_) => {}
             Claim::Undecided(_) | Claim::NotFinal | Claim::Unacknowledged { .. } | Claim::Operand { .. } => {}
         }
@@ -146,11 +168,12 @@ impl<'a> KeyBound<'a> {
         let value_type = source.value_type;
         let has_value =
             |index: u32, value: &String| self.slots.get(&index).is_some_and(|values| values.contains(&value[..]));
-        if source.claim.is_outcome() && !self.is_closed() {
+        if source.claim.is_outcome() && !self.is_closed() || implies_complete_key(source.claim) && !self.is_complete() {
             return false;
         }
         match source.claim {
-            Claim::LateUpdate => self.is_closed(),
+            Claim::LateUpdate { .. } => self.is_closed(),
+            Claim::Round(claim) => self.permits_round_claim(claim),
             Claim::Yes(threshold) => self.satisfies_threshold(source.path, threshold),
             Claim::Progress(value) => self.satisfies_threshold(source.path, &Threshold::AtLeast(value)),
             Claim::Filled(indexes) => indexes.iter().all(|index| self.slots.contains_key(index)),
@@ -181,18 +204,21 @@ impl<'a> KeyBound<'a> {
         match claim {
             Claim::Undecided(threshold) => !self.is_final && !self.satisfies_threshold(path, threshold),
             Claim::NotFinal => !self.is_final,
+            Claim::Round(claim) => self.is_reflected_by_round_claim(claim),
             Claim::Never(threshold) => !self.satisfies_threshold(path, threshold),
             Claim::Progress(value) => {
                 let number = self.inspect_path(source.path, |bound| bound.get_number(value_type));
                 Some(value) >= number.min(get_progress_cap(self.keyspace, value_type))
             }
             Claim::Filled(indexes) => match *value_type {
-                Type::Slots(slot_count) if self.is_final => indexes.len() == slot_count as usize,
+                Type::Slots(slot_count) if self.is_complete() => indexes.len() == slot_count as usize,
                 _ => self.slots.keys().all(|index| indexes.binary_search(index).is_ok()),
             },
             Claim::Unacknowledged { trigger, group } => !self.feed_acks.contains(&(trigger, group)),
             Claim::Final(FinalValue::List(values)) if matches!(value_type, Type::Slots(_)) => {
-                !self.is_conflict_outcome && (0..).zip(values.chunks(1)).all(|(index, value)| has_only(index, value))
+                !self.is_conflict_outcome
+                    && !self.has_disputed_slot()
+                    && (0..).zip(values.chunks(1)).all(|(index, value)| has_only(index, value))
             }
             Claim::Final(value) => {
                 self.inspect_path(path, |bound| bound.is_included_in(value_type, value))
@@ -208,7 +234,9 @@ impl<'a> KeyBound<'a> {
                     Ok(position) => has_only(index, &slots[position].1),
                     Err(_) => values.len() <= 1,
                 };
-                !self.is_sealed_outcome && self.slots.iter().all(is_accounted_for)
+                !self.is_sealed_outcome
+                    && self.slots.iter().all(is_accounted_for)
+                    && self.iter_disputed_indexes().all(|index| slots.iter().any(|(listed, _)| *listed == index))
             }
             Claim::Rank { member, position } => self.is_reflected_by_rank(source, member, position),
             _ => true,
@@ -235,7 +263,7 @@ impl<'a> KeyBound<'a> {
                     self.slots.get(index).is_none_or(|values| !values.contains(&value[..]))
                 }
                 Operation::Seal => !self.has_seal,
-                Operation::FeedAck { .. } => false,
+                Operation::Rule { .. } | Operation::FeedAck { .. } => false,
             }
         })
     }
@@ -281,6 +309,15 @@ impl<'a> KeyBound<'a> {
     /// Calls `inspect` with the bound at `path`, or with bottom.
     fn inspect_path<T>(&self, path: &[String], inspect: impl FnOnce(&Bound) -> T) -> T {
         inspect(self.root.find_descendant(path).unwrap_or(&Bound::default()))
+    }
+}
+
+/// Whether `claim` reveals that its key has no empty slot.
+fn implies_complete_key(claim: Claim) -> bool {
+    match claim {
+        Claim::LateUpdate { may_have_empty_slot } => !may_have_empty_slot,
+        Claim::Round(RoundClaim::Incomplete) => false,
+        _ => claim.is_outcome(),
     }
 }
 

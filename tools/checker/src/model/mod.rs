@@ -5,9 +5,11 @@
 mod bound;
 mod final_value;
 mod key_bound;
+mod round;
 mod standings;
 
 pub(crate) use bound::Contribution;
 pub(crate) use final_value::is_well_formed;
 pub(crate) use key_bound::KeyBound;
+pub(crate) use round::{RoundClaim, Ruling};
 pub(crate) use standings::Standings;

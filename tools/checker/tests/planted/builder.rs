@@ -14,6 +14,14 @@ type = "slots(2)"
 triggers.round_sealed = { outcome = "sealed", groups = ["brackets"] }
 triggers.round_disputed = { outcome = "conflict", groups = ["referee"] }
 
+[keyspaces.matches]
+type = "slots(2)"
+requires_seal = true
+
+[keyspaces.laps]
+type = "tally"
+triggers.race = { at_least = 1, first = 2, groups = ["payer"] }
+
 [keyspaces.shots]
 type = "counter"
 sealable = true

@@ -8,7 +8,8 @@ const PAYER: (&str, &str) = ("prize", "payer");
 fn add_shard_page(history: &History, feed: (&str, &str), shard: (u32, u32), events: &[(&str, &str)]) -> History {
     let (trigger, group) = (feed.0.into(), feed.1.into());
     let request = Request::Feed { trigger, group, shard_index: shard.0, shard_count: shard.1, scan_id: 1 };
-    let events = events.iter().map(|&(key, event_id)| FeedEvent { key: key.into(), event_id: event_id.into() });
+    let events =
+        events.iter().map(|&(key, event_id)| FeedEvent { key: key.into(), event_id: event_id.into(), position: None });
     history.add_query(request, Answer::Feed(events.collect()))
 }
 

@@ -6,6 +6,7 @@ mod convergence;
 mod feeds;
 mod files;
 mod outcomes;
+mod rounds;
 mod sessions;
 mod standings;
 mod thresholds;

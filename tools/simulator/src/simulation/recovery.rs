@@ -21,7 +21,8 @@ type Obstacle = Option<Violation>;
 
 fn has_incomplete_schema_change(replica: &Replica) -> bool {
     let schema = replica.get_schema();
-    !schema.list_inactive_groups().is_empty() || schema.get_keyspaces().iter().any(|keyspace| keyspace.is_retiring)
+    !schema.list_inactive_groups().is_empty()
+        || schema.get_keyspaces().iter().any(|keyspace| keyspace.is_retiring || keyspace.is_sealing())
 }
 
 impl Simulation {
@@ -71,7 +72,10 @@ impl Simulation {
                     status.seal_blockers
                 ))
             } else if has_all_members && has_incomplete_schema_change(replica) {
-                Some(violation!("schema_change_stalled", "{name} has an inactive group or a retiring keyspace"))
+                Some(violation!(
+                    "schema_change_stalled",
+                    "{name} has an inactive group, or an unfinished retirement or seal"
+                ))
             } else if status.is_repairing {
                 Some(violation!("still_repairing", "{name} is repairing"))
             } else {

@@ -12,6 +12,7 @@ use latchdb_replica::RequestId;
 use super::dots::interpret_outcome;
 use super::generator::{Generator, UpdateItem};
 use super::keyspaces::{ADDED_FEED_GROUP, FEED_GROUP, Keyspace, PROBE_KEYSPACE};
+use super::referee::{RefereeAction, choose_referee_action};
 use super::translate::{convert_answer, pack_queries, pack_updates};
 use crate::cluster::{Cluster, NodeIndex, Reply, Timer};
 use crate::random::Random;
@@ -155,7 +156,7 @@ impl Clients {
         self.history.retain_mut(|event| match event {
             Event::Query(query) if period.contains(&query.complete_us) => query.answer == history::Answer::Yes,
             Event::Update(update) if period.contains(&update.complete_us) => {
-                if let Operation::FeedAck { .. } = update.operation {
+                if let Operation::FeedAck { .. } | Operation::Rule { .. } = update.operation {
                     update.outcome = Outcome::Unknown("LOST".to_owned());
                 }
                 !matches!(&update.outcome, Outcome::Refused(code) if code == ErrorCode::Sealed.as_str())
@@ -171,6 +172,7 @@ impl Clients {
         self.history.retain_mut(|event| match event {
             Event::Update(history::Update { complete_us, outcome, .. })
             | Event::Retirement(history::Retirement { complete_us, outcome, .. })
+            | Event::KeyspaceSeal(history::KeyspaceSeal { complete_us, outcome, .. })
                 if *complete_us >= time =>
             {
                 !matches!(std::mem::replace(outcome, Outcome::Unknown("LOST".to_owned())), Outcome::Refused(_))
@@ -428,6 +430,9 @@ impl Clients {
                 let results = self.interpret_query_response(attempt.client, call, sent_token.as_deref(), response)?;
                 self.record_queries(cluster, &attempt, session, call, &results);
                 self.follow_queries(cluster, &attempt, call, &results);
+                if self.is_running() {
+                    self.referee_rounds(cluster, attempt.client, call, &results);
+                }
             }
             (Purpose::Queries { .. }, _) => {}
         }
@@ -519,6 +524,9 @@ impl Clients {
                     retried_items.push(item.clone())
                 }
                 None if matches!(item.operation, Operation::FeedAck { .. }) => {}
+                None | Some(ErrorCode::Sealed) if matches!(item.operation, Operation::Rule { .. }) => {
+                    call.requests.push(item.derive_query())
+                }
                 None if item.keyspace.is_closable() && self.random.draw_percent(50) => {
                     call.requests.push(item.derive_final_query());
                     call.wait_ms = 2_000;
@@ -585,6 +593,30 @@ impl Clients {
         }
     }
 
+    fn referee_rounds(
+        &mut self,
+        cluster: &mut Cluster,
+        client: usize,
+        call: &QueryCall,
+        results: &[Result<Answer, CommandError>],
+    ) {
+        for (request, result) in call.requests.iter().zip(results) {
+            match choose_referee_action(&mut self.random, request, result) {
+                Some(RefereeAction::Query(request)) => {
+                    self.send_queries(cluster, client, QueryCall { requests: vec![request], ..QueryCall::default() });
+                }
+                Some(RefereeAction::Rule { key, rulings }) => {
+                    for ruling in rulings {
+                        if let Some(item) = self.generator.add_update(&key, ruling) {
+                            self.send_updates(cluster, client, vec![item], 1);
+                        }
+                    }
+                }
+                None => {}
+            }
+        }
+    }
+
     /// Continues a feed scan and acknowledges some of its events, or repeats the queries at another replica.
     fn follow_queries(
         &mut self,
@@ -623,7 +655,7 @@ fn classify_result(result: &Result<Answer, CommandError>) -> &'static str {
     match result {
         Ok(Answer::Pending) => "answer.pending",
         Ok(Answer::Yes) => "answer.yes",
-        Ok(Answer::Progress(_) | Answer::Filled(_)) => "answer.lower_bound",
+        Ok(Answer::Progress(_) | Answer::Filled(_) | Answer::Disputed(_)) => "answer.lower_bound",
         Ok(Answer::Feed { events, .. }) if events.is_empty() => "answer.empty_feed",
         Ok(Answer::Feed { .. }) => "answer.feed_events",
         Ok(_) => "answer.final",

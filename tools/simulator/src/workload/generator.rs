@@ -35,7 +35,11 @@ impl UpdateItem {
             &Operation::Max(value) => Threshold::AtLeast(value),
             &Operation::Min(value) => Threshold::AtMost(value),
             Operation::Add { member } => Threshold::Contains(member.clone()),
-            Operation::Score { .. } | Operation::Fill { .. } | Operation::Seal | Operation::FeedAck { .. } => {
+            Operation::Score { .. }
+            | Operation::Fill { .. }
+            | Operation::Seal
+            | Operation::Rule { .. }
+            | Operation::FeedAck { .. } => {
                 return None;
             }
         }))
@@ -48,6 +52,7 @@ impl UpdateItem {
         match &self.operation {
             Operation::Fill { .. } => Request::Filled { key },
             Operation::Seal => self.derive_final_query(),
+            Operation::Rule { .. } => Request::Outcome { key },
             _ if has_progress => Request::Progress { key, path: self.path.clone() },
             _ => self.derive_condition().map_or_else(|| self.derive_final_query(), Request::Condition),
         }
@@ -61,7 +66,7 @@ impl UpdateItem {
 
 struct ActiveKeyspace {
     keyspace: &'static Keyspace,
-    /// In a closable keyspace, updates go to this key and to the previous one, which may be closing.
+    /// In a closable keyspace or a race, updates go to this key and to the previous one, which may be closing.
     current_key_number: u64,
 }
 
@@ -106,12 +111,18 @@ impl Generator {
         &self.items
     }
 
+    /// Records an update that the caller has drawn for `key`, so that later queries read it back.
+    pub fn add_update(&mut self, key: &str, operation: Operation) -> Option<UpdateItem> {
+        let earlier = self.items.iter().rfind(|item| item.key == key)?;
+        Some(self.items.push_mut(UpdateItem { operation, ..earlier.clone() }).clone())
+    }
+
     /// An increment gets a dot of the writer of `next_dot`.
     pub fn generate_update(&mut self, next_dot: &mut Dot) -> UpdateItem {
         let random = &mut self.random;
         let active = &mut self.keyspaces[random.choose_weighted(&self.weights)];
         let keyspace = active.keyspace;
-        let key_number = if keyspace.is_closable() {
+        let key_number = if keyspace.is_closable() || keyspace.has_race() {
             active.current_key_number += u64::from(random.draw_percent(18));
             active.current_key_number - u64::from(random.draw_percent(20))
         } else {
@@ -142,6 +153,8 @@ impl Generator {
         let key = item.key.clone();
         Some(match (random.draw_range(0..=9), &item.operation) {
             (0, Operation::Fill { .. }) => Request::Conflicts { key },
+            (1, Operation::Fill { .. }) => Request::Outcome { key },
+            (6, Operation::Fill { .. }) => Request::Disputed { key },
             (0..=1, Operation::Score { member, .. }) => Request::Rank { key, path: Vec::new(), member: member.clone() },
             (0..=3, _) if item.keyspace.is_closable() => item.derive_final_query(),
             (4..=5, _) => match generate_condition(random, recent_items, 2) {

@@ -65,7 +65,11 @@ const STATISTICS: &[(&[&str], Leaf)] = &[
 ];
 
 pub const ROUNDS_KEYSPACE: &Keyspace = &Keyspace {
-    triggers: &[("round_sealed", "outcome = \"sealed\""), ("round_disputed", "outcome = \"conflict\"")],
+    triggers: &[
+        ("round_sealed", "outcome = \"sealed\""),
+        ("round_disputed", "outcome = \"conflict\""),
+        ("round_decided", "outcome = \"decided\""),
+    ],
     ..define_keyspace("rounds", "slots(2)", &[(&[], Leaf::Slots { slot_count: 2 })])
 };
 
@@ -110,6 +114,29 @@ pub const KEYSPACES: &[(&Keyspace, u32)] = &[
     (ROUNDS_KEYSPACE, 4),
     (
         &Keyspace {
+            is_sealable: true,
+            triggers: &[("match_disputed", "disputed = true"), ("match_decided", "outcome = \"decided\"")],
+            ..define_keyspace("matches", "slots(2)", &[(&[], Leaf::Slots { slot_count: 2 })])
+        },
+        3,
+    ),
+    (
+        &Keyspace {
+            triggers: &[("race", "at_least = 2, first = 8")],
+            ..define_keyspace("laps", "tally(5)", &[(&[], Leaf::Tally { cap: Some(5) })])
+        },
+        3,
+    ),
+    (
+        &Keyspace {
+            has_home_region: true,
+            triggers: &[("home_race", "at_least = 1, first = 5")],
+            ..define_keyspace("home_laps", "max", &[(&[], Leaf::Max)])
+        },
+        1,
+    ),
+    (
+        &Keyspace {
             has_home_region: true,
             ..define_keyspace("home_rounds", "slots(2)", &[(&[], Leaf::Slots { slot_count: 2 })])
         },
@@ -151,6 +178,11 @@ impl Keyspace {
         self.is_sealable || matches!(self.leaves[0].1, Leaf::Slots { .. })
     }
 
+    /// Whether a trigger has `first`.
+    pub fn has_race(&self) -> bool {
+        self.triggers.iter().any(|(_, condition)| condition.contains("first"))
+    }
+
     /// Returns the definition with `ADDED_FEED_GROUP`.
     pub fn format_extended_toml(&self, home_region: &str) -> String {
         self.format_toml(home_region).replace("groups = [", &format!("groups = [{ADDED_FEED_GROUP:?}, "))
@@ -159,7 +191,8 @@ impl Keyspace {
     pub fn format_toml(&self, home_region: &str) -> String {
         let mut text = format!("[keyspaces.{}]\ntype = \"{}\"\n", self.name, self.type_text);
         if self.is_sealable {
-            text += "sealable = true\n";
+            let is_round = matches!(self.leaves[0].1, Leaf::Slots { .. });
+            text += if is_round { "requires_seal = true\n" } else { "sealable = true\n" };
         }
         if self.has_home_region {
             text += &format!("home_region = \"{home_region}\"\n");

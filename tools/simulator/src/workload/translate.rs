@@ -3,7 +3,7 @@
 use latchdb_checker::history;
 use latchdb_command::{
     Answer, CommandError, Condition, Dot, FinalValue, Operation, PackedQueries, PackedUpdates, Path, Query,
-    QueryPacker, StandingsQuery, Threshold, Update, UpdatePacker, WriterId,
+    QueryPacker, Ruling, StandingsQuery, Threshold, Update, UpdatePacker, WriterId,
 };
 
 use super::generator::UpdateItem;
@@ -12,16 +12,20 @@ use super::generator::UpdateItem;
 const FEED_PAGE_EVENT_COUNT: u32 = 3;
 
 pub fn pack_updates(items: &[UpdateItem]) -> PackedUpdates {
-    let (mut packer, mut buffer) = (UpdatePacker::default(), Vec::new());
+    let (mut packer, mut buffer, mut ruling_buffer) = (UpdatePacker::default(), Vec::new(), Vec::new());
     for item in items {
         let path = Path::pack(&item.path, &mut buffer);
-        let update = Update { key: item.key.as_bytes(), path, operation: convert_operation(&item.operation) };
+        let update = Update {
+            key: item.key.as_bytes(),
+            path,
+            operation: convert_operation(&item.operation, &mut ruling_buffer),
+        };
         packer.push(&update).expect("generated updates are within the limits");
     }
     packer.finish()
 }
 
-fn convert_operation(operation: &history::Operation) -> Operation<'_> {
+fn convert_operation<'a>(operation: &'a history::Operation, ruling_buffer: &'a mut Vec<u8>) -> Operation<'a> {
     match *operation {
         history::Operation::Tally { ref event_id, amount } => {
             Operation::Tally { event_id: event_id.as_bytes(), amount }
@@ -36,6 +40,7 @@ fn convert_operation(operation: &history::Operation) -> Operation<'_> {
         history::Operation::Score { ref member, score } => Operation::Score { member: member.as_bytes(), score },
         history::Operation::Fill { index, ref value } => Operation::Fill { index, value: value.as_bytes() },
         history::Operation::Seal => Operation::Seal,
+        history::Operation::Rule { ref slots } => Operation::Rule(Ruling::pack(slots.clone(), ruling_buffer)),
         history::Operation::FeedAck { ref trigger, ref group } => Operation::FeedAck { trigger, group },
     }
 }
@@ -78,6 +83,8 @@ fn convert_request<'a>(request: &'a history::Request, cursor: &'a [u8], buffers:
             Query::Standings { key: key.as_bytes(), query: convert_standings_query(*query) }
         }
         history::Request::Filled { key } => Query::Filled { key: key.as_bytes() },
+        history::Request::Disputed { key } => Query::Disputed { key: key.as_bytes() },
+        history::Request::Outcome { key } => Query::Outcome { key: key.as_bytes(), cursor: None, count: None },
         history::Request::Final { key, path } => {
             Query::Final { key: key.as_bytes(), path: pack_path(path, buffers), cursor: None, count: None }
         }
@@ -135,6 +142,7 @@ pub fn convert_answer(result: &Result<Answer, CommandError>) -> history::Answer 
             history::Answer::Reached(members.iter().map(|(member, score)| (decode_text(member), *score)).collect())
         }
         Ok(Answer::Filled(indexes)) => history::Answer::Filled(indexes.clone()),
+        Ok(Answer::Disputed(indexes)) => history::Answer::Disputed(indexes.clone()),
         Ok(Answer::Final(value)) => history::Answer::Final(convert_final_value(value)),
         Ok(Answer::FinalPage { .. }) => unreachable!("every generated value fits one page"),
         &Ok(Answer::Rank { rank, score }) => history::Answer::Rank { rank, score },
@@ -143,7 +151,11 @@ pub fn convert_answer(result: &Result<Answer, CommandError>) -> history::Answer 
         }
         Ok(Answer::Feed { events, .. }) => history::Answer::Feed(
             (events.iter())
-                .map(|event| history::FeedEvent { key: decode_text(&event.key), event_id: event.event_id.clone() })
+                .map(|event| history::FeedEvent {
+                    key: decode_text(&event.key),
+                    event_id: event.event_id.clone(),
+                    position: event.position,
+                })
                 .collect(),
         ),
     }

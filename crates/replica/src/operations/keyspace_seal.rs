@@ -1,0 +1,73 @@
+//! Seals every key of a keyspace, written or not.
+//!
+//! A request only proposes `BeginSeal`, under which no origin accepts a change to the keyspace. The member that runs
+//! `Completion` then waits on a barrier, and proposes `FinishSeal` with its own frontier. Each replica applies that
+//! change once it has reached the frontier, so a session token covers it. See `journal/keyspace-seal.md`.
+
+use latchdb_command::{CommandError, ErrorCode};
+use latchdb_schema::{Schema, SchemaChange, SealState};
+
+use super::completion::Completion;
+use super::{CatalogOperation, Step, convert_schema_error};
+use crate::catalog::CatalogChange;
+use crate::outbox::Outbox;
+use crate::state::ReplicatedState;
+
+/// Whether acknowledged updates may be missing, and can still be replayed.
+fn is_finality_held(state: &ReplicatedState) -> bool {
+    state.get_store().get_hold_release_key().is_some() || state.list_unaccepted_losses().next().is_some()
+}
+
+impl CatalogOperation {
+    pub(super) fn plan_seal(
+        &mut self,
+        state: &ReplicatedState,
+        outbox: &mut Outbox,
+        keyspace: String,
+    ) -> Result<Step, CommandError> {
+        let seal_state = state.get_store().get_schema().find_seal_state(&keyspace).map_err(convert_schema_error)?;
+        if seal_state == SealState::Sealed {
+            return Ok(Step::Done);
+        }
+        if is_finality_held(state) {
+            let code = if seal_state == SealState::Open { ErrorCode::Malformed } else { ErrorCode::Unknown };
+            let message =
+                format!("keyspace {keyspace:?} cannot become final until `replica accept-loss`: run that first");
+            return Err(CommandError::new(code, message));
+        }
+        self.awaited_changes = vec![SchemaChange::FinishSeal { keyspace: keyspace.clone() }];
+        Ok(match seal_state {
+            SealState::Open => {
+                Step::Propose(CatalogChange::Schema(vec![SchemaChange::BeginSeal { keyspace }]), Vec::new())
+            }
+            _ => self.await_completion(state, outbox, "the keyspace refuses updates, and its seal"),
+        })
+    }
+}
+
+impl Completion<'_> {
+    pub(super) fn plan_seals(&mut self) -> Option<CatalogChange> {
+        let keyspaces = self.state.get_store().list_sealing_keyspaces();
+        if keyspaces.is_empty()
+            || is_finality_held(self.state)
+            || self.task.poll_barrier(self.state, self.outbox, None).is_some()
+        {
+            return None;
+        }
+        let changes =
+            keyspaces.into_iter().map(|keyspace| SchemaChange::FinishSeal { keyspace: keyspace.name.clone() });
+        Some(CatalogChange::Activate { changes: changes.collect(), frontier: self.state.get_table().get_frontier() })
+    }
+}
+
+/// Returns `change` as a backup records it. A restored cluster has other streams, so it cannot wait for the frontier of
+/// a `FinishSeal`. That change therefore takes effect at once if it has in `schema`, and is dropped otherwise.
+pub(crate) fn resolve_deferred_seals(change: &CatalogChange, schema: &Schema) -> CatalogChange {
+    let is_applied = |change: &&SchemaChange| matches!(change, SchemaChange::FinishSeal { keyspace } if schema.find_seal_state(keyspace) == Ok(SealState::Sealed));
+    match change {
+        CatalogChange::Activate { changes, .. } if matches!(changes[..], [SchemaChange::FinishSeal { .. }, ..]) => {
+            CatalogChange::Schema(changes.iter().filter(is_applied).cloned().collect())
+        }
+        other => other.clone(),
+    }
+}

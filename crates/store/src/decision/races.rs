@@ -1,0 +1,139 @@
+//! Triggers with `first`, which fire only for the first keys to meet their condition.
+//!
+//! The updates themselves carry no order, and any stream accepts them. Every admitted origin logs a *claim* for each key
+//! that meets the condition and has none, until `first` keys have one. The keys with the lowest claims win.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use latchdb_command::{Path, RegionId, Timestamp};
+use latchdb_schema::Trigger;
+
+use super::{Contest, Decisions, Proposal};
+use crate::Store;
+use crate::codec::payload::{Change, PayloadBuilder};
+use crate::keyspace::{Keyspace, Keyspaces};
+
+/// Keeps a batch of claims below 1 MiB, and its join below a millisecond.
+const MAX_BATCH_CLAIM_COUNT: u16 = 1000;
+/// The memory of one candidate with a short name.
+const CANDIDATE_BYTES: usize = 128;
+
+/// The keys that need a claim, in the order in which they met the condition here. With the keys that have a claim, they
+/// are at most `first`: any further key could only lose.
+#[derive(Default)]
+pub(super) struct Candidates {
+    names: BTreeMap<u64, Arc<[u8]>>,
+    sequences: BTreeMap<Arc<[u8]>, u64>,
+}
+
+impl Candidates {
+    pub fn iter_names(&self) -> impl Iterator<Item = &[u8]> {
+        self.names.values().map(|name| &**name)
+    }
+
+    pub fn get_key_count(&self) -> usize {
+        self.names.len()
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.names.len() * CANDIDATE_BYTES
+    }
+
+    /// Returns whether there was a candidate.
+    pub fn remove_last(&mut self) -> bool {
+        self.names.pop_last().and_then(|(_, name)| self.sequences.remove(&name)).is_some()
+    }
+}
+
+impl Contest {
+    fn count_entrants(&self) -> usize {
+        self.proposals.get_key_count() + self.candidates.names.len()
+    }
+
+    /// Call it after a claim for `name` is joined.
+    pub(super) fn remove_candidate(&mut self, name: &[u8], winner_count: u32) {
+        if let Some(sequence) = self.candidates.sequences.remove(name) {
+            self.candidates.names.remove(&sequence);
+        } else if self.count_entrants() > winner_count as usize {
+            self.candidates.remove_last();
+        }
+    }
+}
+
+fn get_subject(trigger: &Trigger) -> super::Subject {
+    (Keyspaces::convert_schema_index(trigger.keyspace_index) as u32, Some(trigger.index))
+}
+
+impl Decisions {
+    /// Records that the key `name` meets the condition of `trigger`, and returns whether it has won.
+    #[inline(never)]
+    pub fn enter_race(&mut self, trigger: &Trigger, winner_count: u32, name: &[u8]) -> bool {
+        let contest = self.contests.entry(get_subject(trigger)).or_default();
+        if contest.count_entrants() < winner_count as usize
+            && contest.proposals.find_proposal(name).is_none()
+            && !contest.candidates.sequences.contains_key(name)
+        {
+            let Candidates { names, sequences } = &mut contest.candidates;
+            let (sequence, name) = (names.last_key_value().map_or(0, |(last, _)| last + 1), Arc::from(name));
+            sequences.insert(Arc::clone(&name), sequence);
+            names.insert(sequence, name);
+        }
+        self.find_position(trigger, name).is_some()
+    }
+
+    /// Returns the position of the key `name`, from 1, if it has won the race of `trigger`.
+    pub fn find_position(&self, trigger: &Trigger, name: &[u8]) -> Option<u32> {
+        let winner_count = trigger.winner_count?;
+        let position = self.contests.get(&get_subject(trigger))?.proposals.find_position(name);
+        position.filter(|&position| position <= winner_count)
+    }
+
+    /// Whether other keys than `name` have won every position in the race of `trigger`.
+    pub fn has_lost_race(&self, trigger: &Trigger, name: &[u8]) -> bool {
+        let race = self.contests.get(&get_subject(trigger)).zip(trigger.winner_count);
+        race.is_some_and(|(contest, winner_count)| contest.proposals.get_decided_count() >= winner_count)
+            && self.find_position(trigger, name).is_none()
+    }
+}
+
+impl Store {
+    /// Yields the claims that an origin may log, each as a keyspace, a trigger index and a name. `is_admitted` tells
+    /// whether its stream may carry sealable updates to the keyspaces with a given home region, or with none.
+    fn iter_due_claims(
+        &self,
+        is_admitted: impl Fn(Option<RegionId>) -> bool,
+    ) -> impl Iterator<Item = (&Keyspace, Option<u32>, &[u8])> {
+        (self.observers.decisions.contests.iter())
+            .filter(|(_, contest)| !contest.candidates.names.is_empty())
+            .map(|(&(index, trigger_index), contest)| (&self.keyspaces[index as usize], trigger_index, contest))
+            .filter(move |(keyspace, ..)| keyspace.accepts_claims() && is_admitted(keyspace.home_region))
+            .flat_map(|(keyspace, trigger_index, contest)| {
+                contest.candidates.iter_names().map(move |name| (keyspace, trigger_index, name))
+            })
+    }
+
+    /// Whether `prepare_claims` would add a claim.
+    pub fn has_due_claims(&self, is_admitted: impl Fn(Option<RegionId>) -> bool) -> bool {
+        self.iter_due_claims(is_admitted).next().is_some()
+    }
+
+    /// Adds claims to `builder`. It adds the same ones again until their batch is applied.
+    pub fn prepare_claims(&self, is_admitted: impl Fn(Option<RegionId>) -> bool, builder: &mut PayloadBuilder) {
+        for (index, (keyspace, trigger_index, name)) in
+            (0..MAX_BATCH_CLAIM_COUNT).zip(self.iter_due_claims(is_admitted))
+        {
+            let claim = Proposal { trigger_index, timestamp: 0, content: &index.to_be_bytes() };
+            builder.put_record(keyspace.index, name, Path::ROOT, &Change::Proposal(claim), None);
+            builder.mark_sealable();
+        }
+    }
+}
+
+impl Keyspace {
+    /// The watermark of a destroyed home region is infinite, so each claim would be decided as soon as it is applied.
+    fn accepts_claims(&self) -> bool {
+        let has_known_scope = self.home_region.is_some() == self.definition.home_region.is_some();
+        has_known_scope && !self.is_retired() && !self.is_moving && self.watermark != Timestamp::MAX
+    }
+}

@@ -1,0 +1,68 @@
+//! `DISPUTED` and `OUTCOME`, and the values of a final round.
+
+use latchdb_command::{Answer, CommandError, ErrorCode, Ruling};
+use latchdb_lattice::Slots;
+
+use super::final_value::convert_page;
+use super::{ELEMENT_BYTES, Evaluation, get_watch};
+use crate::keyspace::Target;
+use crate::outcome::{RoundOutcome, build_incomplete_round_error, get_slots, iter_disputed_indexes};
+use crate::store::build_key_error;
+
+/// What a query answers for a round that is final in conflict.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum OnConflict {
+    Fail,
+    ApplyRuling,
+}
+
+impl Evaluation<'_> {
+    pub(super) fn evaluate_disputed(&mut self, key: &[u8], target: Target<'_>) -> Result<Answer, CommandError> {
+        let cell = self.get_slots_keyspace(key, target, "DISPUTED")?.read_key(&target);
+        self.check_reply_size()?;
+        let slots = get_slots(&cell).filter(|slots| slots.has_conflict());
+        // Every slot is inspected, so this also bounds the work of a request.
+        self.reply_bytes += slots.map_or(0, Slots::get_filled_count) as usize * ELEMENT_BYTES;
+        Ok(Answer::Disputed(iter_disputed_indexes(&cell).collect()))
+    }
+
+    /// Answers `OUTCOME`, or `FINAL` of a round.
+    pub(super) fn evaluate_round(
+        &mut self,
+        key: &[u8],
+        target: Target<'_>,
+        on_conflict: OnConflict,
+        cursor: Option<u64>,
+        count: Option<u32>,
+    ) -> Result<Answer, CommandError> {
+        let keyspace = self.get_slots_keyspace(key, target, "OUTCOME")?;
+        let cell = keyspace.read_key(&target);
+        let ruling = match keyspace.find_outcome(&cell) {
+            Some(RoundOutcome::Sealed) => None,
+            Some(RoundOutcome::Incomplete) => return Err(build_incomplete_round_error(key)),
+            Some(RoundOutcome::Conflict) if on_conflict == OnConflict::Fail => {
+                return Err(build_key_error(ErrorCode::Conflict, key, "has a slot with two values: use CONFLICTS"));
+            }
+            Some(RoundOutcome::Conflict)
+                if let Some(ruling) = self.store.observers.decisions.find_winning_ruling(keyspace, target.key.name) =>
+            {
+                Some(ruling)
+            }
+            Some(RoundOutcome::Conflict) | None => {
+                self.add_watch(get_watch(target));
+                return Ok(Answer::Pending);
+            }
+        };
+        self.check_reply_size()?;
+        let mut slots = get_slots(&cell).map_or(Vec::new(), Slots::list_candidates);
+        slots.pop_if(|(index, _)| Some(*index) == keyspace.definition.get_slot_count());
+        for (index, value) in ruling.into_iter().flat_map(Ruling::iter) {
+            slots.get_mut(index as usize).into_iter().for_each(|(_, candidates)| candidates[0] = value);
+        }
+        self.reply_bytes += slots.len() * ELEMENT_BYTES;
+        let start = usize::try_from(cursor.unwrap_or(0)).unwrap_or(usize::MAX);
+        let items = slots.iter().skip(start).map(|(_, candidates)| (candidates[0], None, None));
+        let count = count.map_or(usize::MAX, |count| count as usize);
+        self.build_page(key, keyspace.get_type(), items, start, count).map(|page| convert_page(page, cursor))
+    }
+}

@@ -1,0 +1,102 @@
+//! The seal of a whole keyspace.
+
+use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Query, Threshold};
+use latchdb_schema::SchemaChange;
+use latchdb_store::Exception;
+
+use crate::harness::{
+    Outcome, Replica, create_fill, create_final_query, create_increment, create_tally, create_threshold, create_update,
+};
+use crate::rulings::{create_list_answer, create_ruling};
+
+fn begin_seal(replica: &mut Replica, keyspace: &str) {
+    replica.apply_schema_change(&SchemaChange::BeginSeal { keyspace: keyspace.to_owned() }).unwrap();
+}
+
+fn finish_seal(replica: &mut Replica, keyspace: &str) {
+    replica.apply_schema_change(&SchemaChange::FinishSeal { keyspace: keyspace.to_owned() }).unwrap();
+}
+
+#[test]
+fn seal_closes_and_then_finalizes_written_and_unwritten_keys_of_every_layout() {
+    for (keyspace, accepted, late, unwritten_value) in [
+        ("wins", create_tally("1"), create_tally("2"), FinalValue::Integer(0)),
+        ("shots", create_increment(0, 1, 1), create_increment(0, 2, 1), FinalValue::Integer(0)),
+        ("best", Operation::Max(1), Operation::Max(2), FinalValue::Empty),
+    ] {
+        let (mut replica, [key, unwritten_key]) =
+            (Replica::new(0), ["a", "b"].map(|name| format!("{keyspace}:{name}")));
+        let (batch, _) = replica.prepare_batch(&[create_update(&key, accepted)], 1);
+        let updates = [(&key, accepted), (&key, late), (&unwritten_key, late)];
+        let validate_updates = |replica: &mut Replica| {
+            updates.map(|(key, operation)| replica.validate_update(create_update(key, operation)))
+        };
+        let build_expected = |code| [Outcome::Contained, Outcome::Rejected(code), Outcome::Rejected(code)];
+        begin_seal(&mut replica, keyspace);
+        replica.finalize_keys(100);
+        replica.apply_batches([&batch]);
+        assert_eq!(validate_updates(&mut replica), build_expected(ErrorCode::Refused));
+        assert_eq!(replica.run_query(&create_final_query(&key)), Ok(Answer::Pending));
+        let (answer, watches) = replica.watch_query(&Query::Condition(create_threshold(&key, Threshold::AtLeast(2))));
+        assert_eq!(answer, Ok(Answer::Pending));
+
+        finish_seal(&mut replica, keyspace);
+        assert_eq!(replica.take_triggered_watches(), watches);
+        assert_eq!(validate_updates(&mut replica), build_expected(ErrorCode::Sealed));
+        assert_eq!([1, 2].map(|bound| replica.check_at_least(&key, bound)), [Ok(Answer::Yes), Err(ErrorCode::Never)]);
+        assert_eq!(replica.check_at_least(&unwritten_key, 1), Err(ErrorCode::Never));
+        assert_eq!(replica.run_query(&create_final_query(&key)), Ok(Answer::Final(FinalValue::Integer(1))));
+        assert_eq!(replica.run_query(&create_final_query(&unwritten_key)), Ok(Answer::Final(unwritten_value)));
+    }
+}
+
+#[test]
+fn seal_replaces_the_seal_of_a_full_round_and_a_ruling_still_waits_for_the_watermark() {
+    let mut replica = Replica::new(0);
+    let trigger = "triggers.result = { outcome = 'decided', groups = ['brackets'] }";
+    replica.extend_schema(&format!("[keyspaces.matches]\ntype = 'slots(2)'\nrequires_seal = true\n{trigger}"), None);
+    let [first, second, rival] = [create_fill(0, "ada"), create_fill(1, "bob"), create_fill(0, "cy")];
+    for (key, operations) in [
+        ("matches:full", &[first, second][..]),
+        ("matches:disputed", &[first, second, rival]),
+        ("matches:incomplete", &[first, rival, Operation::Seal]),
+    ] {
+        operations.iter().for_each(|&operation| _ = replica.commit_update(key, operation, 1));
+    }
+    begin_seal(&mut replica, "matches");
+    finish_seal(&mut replica, "matches");
+    replica.finish_maintenance();
+    let build_outcome_query = |key: &'static str| Query::Outcome { key: key.as_bytes(), cursor: None, count: None };
+    assert_eq!(replica.run_query(&create_final_query("matches:full")), create_list_answer(&["ada", "bob"]));
+    assert_eq!(replica.read_feed("result", "brackets"), ["matches:full"]);
+    for key in ["matches:incomplete", "matches:unwritten"] {
+        for query in [create_final_query(key), build_outcome_query(key), Query::Conflicts { key: key.as_bytes() }] {
+            assert_eq!(replica.run_query(&query), Err(ErrorCode::Never), "{query:?}");
+        }
+        let ruling = create_update(key, create_ruling(&[(0, "cy")]));
+        assert_eq!(replica.validate_update(ruling), Outcome::Rejected(ErrorCode::Never));
+    }
+
+    let (batch, exceptions) =
+        replica.prepare_batch(&[create_update("matches:disputed", create_ruling(&[(0, "cy")]))], 5);
+    assert_eq!(exceptions, [(0, Exception::AwaitsRuling)]);
+    replica.apply_batches([&batch]);
+    assert_eq!(replica.run_query(&build_outcome_query("matches:disputed")), Ok(Answer::Pending));
+    replica.finalize_keys(5);
+    assert_eq!(replica.run_query(&build_outcome_query("matches:disputed")), create_list_answer(&["cy", "bob"]));
+    replica.commit_update("matches:full", Operation::FeedAck { trigger: "result", group: "brackets" }, 6);
+    assert_eq!(replica.read_feed("result", "brackets"), ["matches:disputed"]);
+}
+
+#[test]
+fn unfinished_seal_accepts_replayed_updates_after_a_restore() {
+    let mut replica = Replica::new(0);
+    begin_seal(&mut replica, "wins");
+    replica.hold_finality(1, Vec::new());
+    assert_eq!(replica.validate_update(create_update("wins:a", create_tally("1"))), Outcome::Added);
+    replica.context.is_admitted_globally = false;
+    assert_eq!(
+        replica.validate_update(create_update("wins:a", create_tally("1"))),
+        Outcome::Rejected(ErrorCode::Refused)
+    );
+}
