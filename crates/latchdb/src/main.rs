@@ -1,5 +1,8 @@
 //! The `latchdb` command line. Each subcommand is one module with an `Arguments` type and a `run_command` function.
 
+#[macro_use]
+mod printing;
+
 mod allocator;
 mod backup;
 mod bench;
@@ -14,6 +17,7 @@ mod explain;
 mod export;
 mod import;
 mod init;
+mod log_queue;
 mod output_file;
 mod replica;
 mod restore;

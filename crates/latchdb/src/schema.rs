@@ -3,10 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use latchdb_command::ErrorCode;
 use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_schema::Schema;
 
 use crate::confirmation::require_confirmation;
 use crate::connection::{ConnectionArguments, build_response_error, retry_until_timeout};
@@ -67,7 +68,11 @@ enum Action {
 }
 
 pub fn read_schema_file(path: &Path) -> anyhow::Result<String> {
-    std::fs::read_to_string(path).with_context(|| format!("cannot read the schema {path:?}"))
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read the schema {path:?}"))?;
+    // Other errors depend on the cluster's regions and schema, so the user of `text` reports them.
+    let is_empty = Schema::parse_formatted(&text).is_ok_and(|schema| schema == Schema::default());
+    ensure!(!is_empty, "the schema {path:?} defines no keyspace: add a table such as [keyspaces.wins] with a type");
+    Ok(text)
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {

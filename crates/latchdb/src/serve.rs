@@ -1,6 +1,6 @@
 //! `latchdb serve`: runs one replica.
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -8,6 +8,8 @@ use latchdb_replica::StartError;
 use latchdb_server::{Config, ServeOptions, ServerError, run_server};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
+
+use crate::log_queue::LogQueue;
 
 /// `RestartPreventExitStatus` in `deploy/latchdb.service`.
 const REMOVED_EXIT_STATUS: u8 = 3;
@@ -34,23 +36,25 @@ enum LogFormat {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let options = ServeOptions { allow_insecure: arguments.allow_insecure, ..ServeOptions::default() };
     crate::allocator::configure_for_replica(options.expected_repair_bytes.clone())?;
-    install_logger(arguments.log_format);
-    install_panic_hook();
-    match run_server(&Config::load(&arguments.config)?, options) {
-        Ok(()) => Ok(ExitCode::SUCCESS),
-        Err(ServerError::Replica(StartError::Removed(reason))) => {
-            eprintln!("error: {reason}");
-            Ok(ExitCode::from(REMOVED_EXIT_STATUS))
-        }
-        Err(error) => Err(error.into()),
+    let mut log = LogQueue::start()?;
+    install_logger(arguments.log_format, log.clone());
+    install_panic_hook(log.clone());
+    let result = Config::load(&arguments.config).and_then(|config| run_server(&config, options));
+    let exit_code = match &result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(ServerError::Replica(StartError::Removed(_))) => ExitCode::from(REMOVED_EXIT_STATUS),
+        Err(_) => ExitCode::FAILURE,
+    };
+    if let Err(error) = result {
+        log.write_all(format!("error: {:#}\n", anyhow::Error::from(error)).as_bytes())?;
     }
+    log.wait_until_written();
+    Ok(exit_code)
 }
 
-fn install_logger(format: LogFormat) {
+fn install_logger(format: LogFormat, log: LogQueue) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-    // Reporting a failed write would panic, so a full disk or a closed pipe would stop the replica.
-    let builder =
-        tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(std::io::stderr);
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(move || log.clone());
     match format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),
@@ -58,10 +62,11 @@ fn install_logger(format: LogFormat) {
 }
 
 /// A replica with a dead thread or a broken invariant must stop: its peers recover from a crash, not from a wrong answer.
-fn install_panic_hook() {
-    std::panic::set_hook(Box::new(|panic| {
+fn install_panic_hook(log: LogQueue) {
+    std::panic::set_hook(Box::new(move |panic| {
         let backtrace = std::backtrace::Backtrace::force_capture();
         tracing::error!(thread = std::thread::current().name(), %backtrace, "{panic}");
+        log.wait_until_written();
         std::process::abort();
     }));
 }

@@ -110,6 +110,20 @@ async fn gives_a_joining_replica_a_proxy_listener() {
     assert_contains(&cluster.allocate_replica(placement).await.unwrap_err().to_string(), "in use");
 }
 
+#[tokio::test]
+async fn resumes_a_cluster_only_with_the_same_overrides() {
+    let (_slot, directory) = (acquire_test_slot().await, WorkingDirectory::create());
+    let start_cluster = |interval_ms| {
+        directory.run_cluster_command(&format!(
+            "start --schema schema.toml --set settings.checkpoint_interval_ms={interval_ms}"
+        ))
+    };
+    start_cluster(1000).unwrap();
+    directory.run_cluster_command("stop").unwrap();
+    assert_contains(&start_cluster(2000).unwrap_err(), "whose set cannot be changed");
+    start_cluster(1000).unwrap();
+}
+
 #[test]
 fn rejects_invalid_start_arguments_without_creating_a_cluster() {
     let directory = WorkingDirectory::create();
@@ -119,6 +133,7 @@ fn rejects_invalid_start_arguments_without_creating_a_cluster() {
     for (arguments, expected) in [
         ("--schema absent.toml", "absent.toml"),
         ("--schema invalid.toml", "register"),
+        ("--schema /dev/null", "defines no keyspace"),
         ("--schema schema.toml --replicas-per-region 2", "replicas_per_region is 2"),
         ("--schema schema.toml --regions eu,eu", "lists \"eu\" twice"),
         ("--schema schema.toml --regions ../eu", "../eu"),

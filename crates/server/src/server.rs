@@ -53,7 +53,15 @@ pub fn run_server(config: &Config, options: ServeOptions) -> Result<(), ServerEr
     // Tasks run in order of arrival, so on a shared runtime each peer message would wait for every runnable client.
     let peer_runtime = start_runtime("peer", thread_count.div_ceil(2))?;
     let result = client_runtime.block_on(async {
-        Server::start(config, peer_runtime.handle(), options.expected_repair_bytes)?.run_until_signal(config).await
+        // The first process of a container has no default action for a signal. Exiting is safe at any time.
+        let (signals, mut startup_signals) = (Signals::register()?, Signals::register()?);
+        let exit_on_signal = tokio::spawn(async move {
+            startup_signals.wait_for_termination().await;
+            std::process::exit(0)
+        });
+        let server = Server::start(config, peer_runtime.handle(), options.expected_repair_bytes)?;
+        exit_on_signal.abort();
+        server.run_until_signal(config, signals).await
     });
     // The engine thread may still spawn tasks, and a name lookup may block, so the runtimes must not be waited for.
     client_runtime.shutdown_background();
@@ -75,7 +83,6 @@ struct Server {
     gateway: Arc<Gateway>,
     transport: Arc<Transport>,
     client_listeners: [JoinHandle<()>; 2],
-    signals: Signals,
     data_directory: Arc<DataDirectory>,
 }
 
@@ -85,6 +92,11 @@ struct Signals {
 }
 
 impl Signals {
+    fn register() -> Result<Signals, ServerError> {
+        let [terminate, interrupt] = [SignalKind::terminate(), SignalKind::interrupt()].map(register_signal);
+        Ok(Signals { terminate: terminate?, interrupt: interrupt? })
+    }
+
     async fn wait_for_termination(&mut self) {
         tokio::select! {
             _ = self.terminate.recv() => {}
@@ -98,7 +110,7 @@ fn register_signal(kind: SignalKind) -> Result<Signal, ServerError> {
 }
 
 impl Server {
-    /// Blocks while the replica loads. Until then SIGTERM has its default action, which is safe at any time.
+    /// Blocks while the replica loads.
     fn start(
         config: &Config,
         peer_runtime: &Handle,
@@ -139,10 +151,6 @@ impl Server {
         // The data directory has recorded the permit, and the replica has not voted yet.
         permit.iter().try_for_each(Permit::remove_file)?;
         let data_directory = parts.2.get_directory();
-        let signals = Signals {
-            terminate: register_signal(SignalKind::terminate())?,
-            interrupt: register_signal(SignalKind::interrupt())?,
-        };
 
         let local_id = parts.0.get_id();
         let (engine, metrics) = (Arc::new(EngineHandle::new()), Arc::new(Metrics::new()));
@@ -185,17 +193,11 @@ impl Server {
             load_ms = started_at.elapsed().as_millis() as u64,
             "replica started"
         );
-        Ok(Server { gateway, transport, client_listeners, signals, data_directory })
+        Ok(Server { gateway, transport, client_listeners, data_directory })
     }
 
-    async fn run_until_signal(self, config: &Config) -> Result<(), ServerError> {
-        let Server {
-            gateway,
-            transport,
-            client_listeners: [resp_listener, http_listener],
-            mut signals,
-            data_directory,
-        } = self;
+    async fn run_until_signal(self, config: &Config, mut signals: Signals) -> Result<(), ServerError> {
+        let Server { gateway, transport, client_listeners: [resp_listener, http_listener], data_directory } = self;
         tokio::select! {
             () = signals.wait_for_termination() => {}
             error = wait_for_file_loss(data_directory.clone()) => {

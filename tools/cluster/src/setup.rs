@@ -7,7 +7,7 @@
 
 use std::path::{Path, PathBuf};
 
-use latchdb_server::{ClusterDirectory, InitOptions, Topology, initialize_cluster};
+use latchdb_server::{ClusterDirectory, Config, InitOptions, Topology, initialize_cluster};
 
 use crate::error::{ClusterError, Context, Result};
 use crate::manifest::FormatVersion;
@@ -51,6 +51,12 @@ impl ClusterOptions {
             config_overrides: Vec::new(),
             backup_file: None,
         }
+    }
+
+    /// Returns a topology without replicas.
+    fn parse_overrides(&self) -> Result<Topology> {
+        let overrides = format!("{}\nreplicas = []", self.config_overrides.join("\n"));
+        toml::from_str(&overrides).with_operation("apply the configuration overrides")
     }
 
     fn list_placements(&self) -> Result<Vec<Placement>> {
@@ -129,8 +135,7 @@ pub(crate) fn create_files(directory: &Path, options: &ClusterOptions) -> Result
     let control_address = ports.allocate_address()?;
     options.conditions.validate(&replicas)?;
 
-    let overrides = format!("replicas = []\n{}", options.config_overrides.join("\n"));
-    let mut topology: Topology = toml::from_str(&overrides).with_operation("apply the configuration overrides")?;
+    let mut topology = options.parse_overrides()?;
     topology.replicas = replicas.iter().map(LocalReplica::to_topology_replica).collect();
     let init_options = InitOptions {
         topology,
@@ -159,6 +164,10 @@ pub(crate) fn reuse_files(directory: &Path, options: &ClusterOptions) -> Result<
     let deployment = ClusterDirectory::open(&get_deployment_path(directory))?;
     let genesis = deployment.get_genesis();
     let placements = options.list_placements()?;
+    let Topology { limits, settings, .. } = options.parse_overrides()?;
+    let has_overrides = |replica: &LocalReplica| {
+        Config::load(&replica.config_file).is_ok_and(|config| config.limits == limits && config.settings == settings)
+    };
     Manifest::update(directory, |manifest| {
         let first_port = manifest.replicas.first().map(|replica| replica.resp_address.port());
         let comparisons = [
@@ -171,7 +180,7 @@ pub(crate) fn reuse_files(directory: &Path, options: &ClusterOptions) -> Result<
             ("tls", manifest.ca_file.is_some() == options.is_secure),
             ("no_proxy", manifest.replicas.iter().all(|replica| replica.is_proxied() == options.has_proxy)),
             ("restore", options.backup_file.is_none()),
-            ("set", options.config_overrides.is_empty()),
+            ("set", options.config_overrides.is_empty() || manifest.replicas.first().is_some_and(has_overrides)),
         ];
         if let Some((parameter, _)) = comparisons.iter().find(|(_, is_equal)| !is_equal) {
             return Err(ClusterError::InvalidArgument(format!(

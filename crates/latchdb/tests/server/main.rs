@@ -14,6 +14,7 @@ mod outcomes;
 mod resp;
 mod security;
 mod status_page;
+mod surroundings;
 
 use latchdb_cluster::{ClusterOptions, TestCluster};
 
