@@ -1,6 +1,6 @@
 //! Committed entries that wait for their turn to be applied.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{Frontier, RegionId, RegionSet, StreamId};
 use latchdb_stream::{Close, Entry, HeldStreams, StreamMap};
@@ -75,8 +75,8 @@ pub(crate) struct Inbox {
     queues: StreamMap<StreamQueue>,
     /// Streams whose next entry may be available, in round-robin order.
     scheduled: VecDeque<StreamId>,
-    /// Streams whose next entry waits for the `Close` of another stream.
-    blocked: BTreeSet<StreamId>,
+    /// Streams whose next entry waits for the `Close` of another stream, with that stream.
+    blocked: BTreeMap<StreamId, StreamId>,
     queued_bytes: QueuedBytes,
     pause: Pause,
     /// By how many bytes broadcast has outpaced applying. Fetched entries do not raise it, and applying them lowers it,
@@ -177,7 +177,7 @@ impl Inbox {
     pub fn insert_entry(&mut self, view: &ClusterView, entry: Entry) {
         let (stream, sequence) = (entry.get_stream(), entry.get_sequence());
         let applied = view.table.get_sequence(stream);
-        if sequence <= applied || view.table.get_close(stream).is_some() {
+        if sequence <= applied || view.table.is_closed(stream) {
             return;
         }
         let region = view.membership.get_stream_region(stream);
@@ -233,6 +233,10 @@ impl Inbox {
         !self.blocked.is_empty()
     }
 
+    pub fn list_missing_dependencies(&self) -> impl Iterator<Item = StreamId> {
+        self.blocked.values().copied()
+    }
+
     /// Removes and returns an entry that is next in its stream. The caller applies it before calling again.
     pub fn pop_applicable_entry(&mut self, view: &ClusterView, held: &HeldStreams) -> Option<Entry> {
         while let Some(stream) = self.scheduled.pop_front() {
@@ -242,7 +246,7 @@ impl Inbox {
             };
             self.scheduled.push_back(stream);
             if matches!(entry, Entry::Close(_)) {
-                std::mem::take(&mut self.blocked).into_iter().for_each(|blocked| self.schedule_stream(blocked));
+                std::mem::take(&mut self.blocked).into_keys().for_each(|blocked| self.schedule_stream(blocked));
             }
             return Some(entry);
         }
@@ -252,7 +256,7 @@ impl Inbox {
     fn take_next_entry(&mut self, view: &ClusterView, held: &HeldStreams, stream: StreamId) -> Option<Entry> {
         let state = view.table.get_stream(stream);
         let sequence = state.map_or(0, |state| state.sequence) + 1;
-        let is_closed = state.is_some_and(|state| state.close.is_some());
+        let is_closed = state.map_or_else(|| view.table.is_forgotten(stream), |state| state.close.is_some());
         let (queue, region) = (self.queues.get_mut(&stream)?, view.membership.get_stream_region(stream));
         while let Some(stale) = queue.entries.pop_front_if(|first| is_closed || first.get_sequence() < sequence) {
             self.queued_bytes.remove_entry(region, &stale);
@@ -267,8 +271,8 @@ impl Inbox {
         // The log comes first: after a forced close it holds the `Close` at a sequence that a lost batch also had.
         let logged = held.get_committed_entry(stream, sequence);
         let entry = logged.as_ref().or(queue.entries.front().filter(|first| first.get_sequence() == sequence))?;
-        if view.table.find_missing_dependency(entry).is_some() {
-            self.blocked.insert(stream);
+        if let Some(dependency) = view.table.find_missing_dependency(entry) {
+            self.blocked.insert(stream, dependency);
             return None;
         }
         let queued = queue.entries.pop_front_if(|first| first.get_sequence() == sequence);

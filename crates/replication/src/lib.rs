@@ -30,6 +30,7 @@ mod demotion;
 mod detector;
 mod disk;
 mod entry_list;
+mod forgetter;
 mod frame_queue;
 mod gossip;
 mod grace;

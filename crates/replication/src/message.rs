@@ -119,11 +119,15 @@ pub enum Message {
         round: u64,
         is_urgent: bool,
     },
-    /// The frontier of the sender's checkpoint, over the streams of its region.
+    /// The frontier of the sender's checkpoint.
     ReportCheckpoint {
         round: u64,
         frontier: Frontier,
     },
+    /// Asks which of these streams the receiver has forgotten.
+    QueryForgotten(Vec<StreamId>),
+    /// Also answers a `Fetch`.
+    ReportForgotten(Vec<StreamId>),
 
     QueryDisk {
         audit_id: u64,
@@ -183,6 +187,9 @@ impl Message {
                     && descriptor.is_none_or(|descriptor| membership.is_valid_descriptor(&descriptor))
             }
             Message::ReportCheckpoint { frontier, .. } => membership.is_valid_frontier(frontier),
+            Message::QueryForgotten(streams) | Message::ReportForgotten(streams) => {
+                streams.iter().all(|&stream| membership.is_valid_stream(stream))
+            }
             Message::ReportDisk { report, .. } => membership.is_valid_frontier(&report.checkpoint),
             Message::RequestCopy(copy) => membership.is_valid_copy(copy),
             Message::ReadLog { descriptor, .. } => membership.is_valid_descriptor(descriptor),

@@ -72,6 +72,8 @@ pub(crate) struct Origin {
     current: Option<Sender>,
     /// This replica appends to none of its streams of a lower generation.
     active_generation: u64,
+    /// Consecutive IDs take one range once they are forgotten. It is 0 until the first is drawn.
+    next_stream_number: u64,
     pub clock: HybridClock,
     /// The highest watermarks that a batch of this region has announced. A replica whose own are lower announces these
     /// instead, so that seals do not wait for it.
@@ -92,6 +94,7 @@ impl Origin {
         Origin {
             current: None,
             active_generation: 0,
+            next_stream_number: 0,
             clock,
             peer_watermarks: [0; 2],
             is_behind: false,
@@ -160,11 +163,13 @@ impl Origin {
         let known = view.table.list_active_streams().map(|state| state.descriptor.generation).max().unwrap_or(0);
         let generation = (known.max(minimum_generation) + 1).max(self.active_generation);
         let stream = loop {
-            let stream = StreamId::new(view.replica, random.random_range(1..(1 << 52) - 2));
-            if view.table.is_unused_id(stream) {
+            let stream = StreamId::new(view.replica, self.next_stream_number);
+            if self.next_stream_number > 0 && view.table.is_unused_id(stream) {
                 break stream;
             }
+            self.next_stream_number = random.random_range(1..1 << 51);
         };
+        self.next_stream_number += 1;
         let [first, second] = select_mirrors(view);
         let descriptor = Descriptor { stream, generation, holders: [view.get_identity(), first, second] };
         tracing::debug!(?descriptor, "opened a stream");

@@ -10,6 +10,7 @@ use latchdb_stream::{CheckpointRound, HeldStreams, Truncation};
 use rand::RngExt;
 
 use crate::clock::{Micros, SECOND};
+use crate::forgetter::{Forgetter, MAX_STEP_STREAM_COUNT};
 use crate::message::Message;
 use crate::outbox::{Outbox, Output};
 use crate::view::{ClusterView, Random};
@@ -45,6 +46,7 @@ impl Truncator {
         outbox: &mut Outbox,
         random: &mut Random,
         held: &mut HeldStreams,
+        forgetter: &mut Forgetter,
         checkpoint: &Frontier,
     ) {
         let unchanged =
@@ -58,7 +60,8 @@ impl Truncator {
         if view.has_unreachable_region() {
             self.retained_until = view.now + RETENTION_PERIOD;
         }
-        let is_urgent = is_log_filling(view, held);
+        let is_table_filling = forgetter.get_local_streams().len() == MAX_STEP_STREAM_COUNT;
+        let is_urgent = is_table_filling || is_log_filling(view, held);
         let is_retained =
             view.now < self.retained_until && !is_urgent && held.get_byte_count(|_| true) < MAX_RETAINED_BYTES;
         let reports = &std::mem::take(&mut self.reports);
@@ -68,17 +71,19 @@ impl Truncator {
             table: &view.table,
             reports,
             is_urgent,
-            forgettable_streams: &[],
+            forgettable_streams: forgetter.get_local_streams(),
         };
         if !is_retained && let Some(frontier) = self.truncation.finish_round(&round, held) {
+            forgetter.handle_truncation(view, |stream| frontier.get_sequence(stream) == u64::MAX);
             outbox.push_output(Output::Truncate { frontier });
         }
         let members = view.membership.get_region_members(view.region).to_vec();
         self.round = random.random();
         self.round_ends_at = view.now + view.get_round_interval();
-        let is_urgent = is_log_filling(view, held);
+        let is_urgent = is_table_filling || is_log_filling(view, held);
         self.oldest_reports = if is_urgent { select_oldest_reports(view, held, reports) } else { BTreeMap::new() };
         if is_urgent
+            || !forgetter.get_local_streams().is_empty()
             || held.has_truncatable_records(&view.table, &view.table.expand_frontier(checkpoint, held.list_streams()))
         {
             let is_urgent = is_log_nearly_full(view, held);

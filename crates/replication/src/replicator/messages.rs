@@ -18,7 +18,7 @@ impl Replicator {
             tracing::warn!(source = source.0, "dropped an invalid peer message");
         } else if self.may_copy_from(source)
             || (self.view.membership.is_member(source)
-                && !matches!(message, Message::Frame { .. } | Message::Fetched { .. }))
+                && !matches!(message, Message::Frame { .. } | Message::Fetched { .. } | Message::ReportForgotten(_)))
         {
             self.dispatch_message(source, message);
             self.deliver_loopback();
@@ -78,6 +78,7 @@ impl Replicator {
             }
             Message::Gossip(gossip) => self.handle_gossip(source, *gossip),
             Message::Fetch { stream, first, last, committed, max_bytes } => {
+                self.report_forgotten_streams(source, vec![stream]);
                 self.handle_fetch(source, FetchRange { stream, first, last, committed, max_bytes });
             }
             Message::Fetched { stream, first, entries, applied, descriptor } => {
@@ -99,6 +100,8 @@ impl Replicator {
                 }
             }
             Message::ReportCheckpoint { round, frontier } => self.truncator.handle_report(source, round, frontier),
+            Message::QueryForgotten(streams) => self.report_forgotten_streams(source, streams),
+            Message::ReportForgotten(streams) => self.forgetter.handle_report(view, streams),
             Message::QueryDisk { audit_id } => self.report_disk(source, audit_id),
             Message::ReportDisk { audit_id, report } => self.redundancy.handle_report(source, audit_id, report),
             Message::RequestCopy(copy) => self.write_copy(copy),

@@ -6,6 +6,7 @@ mod append;
 mod apply;
 mod copies;
 mod durability;
+mod forgetting;
 mod holding;
 mod messages;
 mod roles;
@@ -27,6 +28,7 @@ use crate::clock::{HybridClock, Micros};
 use crate::closer::Closer;
 use crate::detector::FailureDetector;
 use crate::disk::DiskState;
+use crate::forgetter::Forgetter;
 use crate::gossip::Gossiper;
 use crate::growth::GrowthMeter;
 use crate::health::{Health, HealthMeter, LagMeter, PeerStatus};
@@ -82,6 +84,7 @@ pub struct Replicator {
     repairer: Repairer,
     catch_up: CatchUp,
     truncator: Truncator,
+    forgetter: Forgetter,
     redundancy: RedundancyMonitor,
     refiller: LogRefiller,
     /// Heartbeats may exceed the log limit, so that seals continue, but only by half. The mirrors then close the stream.
@@ -149,6 +152,7 @@ impl Replicator {
             repairer: Repairer::default(),
             catch_up: CatchUp::new(now),
             truncator: Truncator::default(),
+            forgetter: Forgetter::default(),
             redundancy: RedundancyMonitor::default(),
             refiller: LogRefiller::default(),
             is_log_overfull: false,

@@ -19,7 +19,8 @@ impl Replicator {
     /// One source can supply them all; further regions may need another.
     pub fn find_lagging_regions(&self, cost: StateDeltaCost, excluded: RegionSet) -> RegionSet {
         let peers = self.list_peer_progress().map(|progress| &progress.region_bytes[..]);
-        let evicted = self.repairer.find_evicted_regions(&self.view);
+        let evicted =
+            self.repairer.find_evicted_regions(&self.view).union(self.forgetter.find_evicted_regions(&self.view));
         self.build_lag_rule(cost).find_lagging_regions(peers, evicted, excluded)
     }
 

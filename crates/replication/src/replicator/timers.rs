@@ -55,6 +55,7 @@ impl Replicator {
         self.send_probes(&relays);
         self.view.local_stream_count = self.view.table.list_open_streams(self.view.region).count();
         self.broadcaster.run_timers(&self.view, self.catch_up.has_learned_removals(&self.view));
+        self.run_forgetter();
         self.maintain_streams();
 
         let (view, outbox, random) = (&self.view, &mut self.outbox, &mut self.random);
@@ -62,7 +63,14 @@ impl Replicator {
         self.repairer.run_timers(view, outbox, &mut self.inbox, &self.held);
         let has_unclosed_streams = self.closer.list_open_streams().any(|open| !view.is_running(open.holders[0]));
         self.catch_up.run_timers(view, outbox, &relays, has_unclosed_streams);
-        self.truncator.run_timers(view, outbox, random, &mut self.held, self.disk.get_checkpoint());
+        self.truncator.run_timers(
+            view,
+            outbox,
+            random,
+            &mut self.held,
+            &mut self.forgetter,
+            self.disk.get_checkpoint(),
+        );
         self.redundancy.run_timers(view, outbox, random, self.catch_up.is_caught_up());
         self.view.status.has_two_copies = self.get_redundancy() == Redundancy::TwoCopies;
     }
