@@ -31,6 +31,9 @@ struct ShareProgress {
     chunk_count: Option<u32>,
     /// One more than the greatest index that has arrived.
     produced_count: u32,
+    scan_id: Option<(u64, u64)>,
+    received_count: u32,
+    has_last_group: bool,
     /// The owners that hold every chunk that this replica has requested from them, and those that were asked to say so.
     complete_owners: BTreeSet<ReplicaId>,
     queried_owners: BTreeSet<ReplicaId>,
@@ -40,6 +43,12 @@ struct ShareProgress {
 }
 
 impl ShareProgress {
+    fn record_end(&mut self, chunk_count: u32, owners: &[ReplicaId]) {
+        self.chunk_count = Some(chunk_count);
+        let queried = self.outstanding.split_off(&chunk_count).into_values();
+        self.queried_owners.extend(queried.filter(|owner| owners.contains(owner)));
+    }
+
     fn is_fully_requested(&self) -> bool {
         self.chunk_count.is_some_and(|chunk_count| self.next_index >= chunk_count)
     }
@@ -81,7 +90,7 @@ impl Download {
 
     /// Whether chunks of the share `id` have yet to arrive.
     pub fn is_waiting_for(&self, id: DeltaId) -> bool {
-        self.shares.get(&id).is_some_and(|share| !share.is_fully_requested() || !share.outstanding.is_empty())
+        self.shares.get(&id).is_some_and(|share| !share.has_last_group || share.received_count < share.produced_count)
     }
 
     /// Returns whether the download can wait, since it has not begun and this replica owns no stripe.
@@ -174,12 +183,19 @@ impl Download {
     /// Returns the size of `group`, or 0 if it is a duplicate.
     pub fn handle_data(&mut self, now: Micros, id: DeltaId, index: u32, group: ChunkGroup) -> u64 {
         let Some(share) = self.shares.get_mut(&id) else { return 0 };
-        if share.outstanding.remove(&index).is_none() {
+        if *share.scan_id.get_or_insert(group.bounds.scan_id) != group.bounds.scan_id
+            || share.outstanding.remove(&index).is_none()
+        {
             return 0;
         }
         let byte_count = group.get_size() as u64;
         (self.byte_count, self.progressed_at, self.stall_count) = (self.byte_count + byte_count, now, 0);
         share.produced_count = share.produced_count.max(index + 1);
+        share.received_count += 1;
+        if group.is_last {
+            share.has_last_group = true;
+            share.record_end(index + 1, &self.owners);
+        }
         if group.section == SnapshotSection::Acknowledgements {
             share.acknowledgement_count += 1;
             self.install_queue.push_group(group);
@@ -194,9 +210,7 @@ impl Download {
     /// `supplier` has no chunk from `chunk_count` on. If it is an owner, it holds the earlier ones that it was asked for.
     pub fn handle_end(&mut self, supplier: ReplicaId, id: DeltaId, chunk_count: u32) {
         let Some(share) = self.shares.get_mut(&id) else { return };
-        share.chunk_count = Some(chunk_count);
-        let queried = share.outstanding.split_off(&chunk_count).into_values();
-        share.queried_owners.extend(queried.filter(|owner| self.owners.contains(owner)));
+        share.record_end(chunk_count, &self.owners);
         share.complete_owners.extend(Some(supplier).filter(|&supplier| supplier != id.source));
     }
 }

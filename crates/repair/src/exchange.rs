@@ -48,6 +48,11 @@ impl DeltaExchange {
         self.receiver.is_active()
     }
 
+    /// Whether a download, an installation or a scan for another region needs all of this replica's spare time.
+    pub fn has_priority(&self, now: Micros) -> bool {
+        self.receiver.has_offer() || self.has_urgent_scan(now)
+    }
+
     pub fn is_idle(&self) -> bool {
         !self.is_receiving() && !self.source.shares.is_scanning()
     }
@@ -138,6 +143,6 @@ impl DeltaExchange {
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
-        (self.source.shares.is_scanning() || self.receiver.has_installable_chunks()).then_some(0)
+        if self.receiver.has_installable_chunks() { Some(0) } else { self.source.shares.get_deadline() }
     }
 }

@@ -2,8 +2,6 @@
 
 use crate::host::Host;
 
-/// A delta and the growth of the store that it causes are about this many times the batches that one side has applied.
-const BYTES_PER_APPLIED_BYTE: u64 = 2;
 /// A delta of every key is about a quarter of the store.
 const STORE_DIVISOR: u64 = 4;
 
@@ -24,6 +22,7 @@ impl RepairForecast {
         }
         let backlog_bytes = applied_bytes.saturating_sub(*self.connected_bytes.get_or_insert(applied_bytes));
         let max_bytes = host.get_store().get_statistics().memory_bytes / STORE_DIVISOR;
-        self.expected_bytes = backlog_bytes.saturating_mul(BYTES_PER_APPLIED_BYTE).min(max_bytes);
+        // A packed delta and the growth of the store are about as large as the batches that one region has applied.
+        self.expected_bytes = backlog_bytes.min(max_bytes);
     }
 }

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::host::Host;
 
+/// A delta repeats the changes of up to this long, which is little for any backlog that needs one.
 const SAMPLE_INTERVAL: Micros = SECOND / 2;
+/// A checkpoint names the sample of each key in one byte.
 const MAX_SAMPLE_COUNT: usize = 128;
 
 struct Sample {

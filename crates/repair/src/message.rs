@@ -87,6 +87,8 @@ pub struct ShardAssignment {
 pub struct ShareBounds {
     pub(crate) base: Frontier,
     pub(crate) visible: Frontier,
+    /// The incarnation and the `ScanId`. A repeated assignment can start a second scan, whose groups do not fit the first's.
+    pub(crate) scan_id: (u64, u64),
 }
 
 /// The unit of a transfer, which an index names.
@@ -94,6 +96,7 @@ pub struct ShareBounds {
 pub struct ChunkGroup {
     pub(crate) bounds: Arc<ShareBounds>,
     pub(crate) section: SnapshotSection,
+    pub(crate) is_last: bool,
     /// The number of groups of acknowledgements in the share, up to this one.
     pub(crate) acknowledgement_count: u32,
     /// The store's chunks, each with its first keyspace.

@@ -13,7 +13,7 @@ use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaReque
 use crate::selection::{ATTEMPTS_PER_REGION, select_owners, select_source};
 use crate::timing::{RESPONSE_TIMEOUT, ROUND_TRIP};
 
-/// How long the size of an installed delta predicts that of the next.
+/// How long the size of an installed delta predicts that of the next. The backlog of its transfer is replayed by then.
 const PREDICTION_PERIOD: Micros = 60 * SECOND;
 
 enum Phase {
@@ -111,6 +111,10 @@ impl DeltaReceiver {
 
     pub fn is_active(&self) -> bool {
         !self.transfers.is_empty()
+    }
+
+    pub fn has_offer(&self) -> bool {
+        self.transfers.iter().any(|transfer| transfer.get_offer().is_some())
     }
 
     pub fn has_installable_chunks(&self) -> bool {

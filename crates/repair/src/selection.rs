@@ -40,8 +40,10 @@ pub(crate) fn select_source(
     let local: Vec<ReplicaId> =
         nearly_current.map(|progress| progress.peer).filter(|&peer| host.is_local(peer)).collect();
     let attempt = failure_count % ATTEMPTS_PER_REGION;
-    let candidates = if !local.is_empty() && attempt < SHARED_SOURCE_COUNT {
-        if failure_count == 0 { select_fittest(host, local) } else { local }
+    let candidates = if !local.is_empty() && failure_count == 0 {
+        return select_local_sources(host, local);
+    } else if !local.is_empty() && attempt < SHARED_SOURCE_COUNT {
+        local
     } else if region != host.get_region()
         && attempt < SHARED_SOURCE_COUNT
         && let Some(shared) = find_shared_source(membership, region, host.get_region(), attempt)
@@ -52,14 +54,22 @@ pub(crate) fn select_source(
         ahead.iter().map(|progress| progress.peer).collect()
     };
     let source = *candidates.choose(random)?;
-    if !host.is_local(source) {
-        return Some((source, list_servers(membership, membership.get_region(source), host.get_region())));
-    }
-    // Members that return together divide the sources among themselves.
-    let is_absent = |member: &&ReplicaId| host.get_replicator().rate_source(**member) >= Health::Congested;
-    let requester_count = host.get_local_members().iter().filter(is_absent).count().max(1);
-    let others = Vec::from_iter(candidates.iter().copied().filter(|&peer| peer != source));
-    Some((source, others.sample(random, (candidates.len() / requester_count).saturating_sub(1)).copied().collect()))
+    let servers = list_servers(membership, membership.get_region(source), host.get_region());
+    Some((source, if host.is_local(source) { Vec::new() } else { servers }))
+}
+
+/// Members that return together divide the fittest of `peers` among themselves, so that none serves two while another
+/// serves none. The last members are used last, since they carry the broadcast.
+fn select_local_sources(host: &impl Host, peers: Vec<ReplicaId>) -> Option<(ReplicaId, Vec<ReplicaId>)> {
+    let is_requester = |member: &ReplicaId| {
+        *member == host.get_id() || host.get_replicator().rate_source(*member) >= Health::Congested
+    };
+    let requesters = Vec::from_iter(host.get_local_members().iter().copied().filter(is_requester));
+    let rank = requesters.iter().position(|&member| member == host.get_id())?;
+    let mut fittest = select_fittest(host, peers);
+    fittest.sort_unstable();
+    let mut sources = fittest.iter().copied().skip(rank % fittest.len()).step_by(requesters.len());
+    Some((sources.next()?, sources.collect()))
 }
 
 /// Returns the member of `source_region` to which every member of `receiver_region` sends its request number `attempt`.

@@ -12,12 +12,16 @@ use crate::history::EpochHistory;
 use crate::host::Host;
 use crate::message::{ChunkContent, ChunkGroup, DeltaId, DeltaMessage, ShardAssignment, ShareBounds};
 use crate::selection::MAX_ASSISTANT_COUNT;
-use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT};
+use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
 /// Each message costs every member a wakeup and a partly filled packet.
 pub(crate) const GROUP_BYTES: usize = 256 << 10;
 /// A millisecond or two of scanning or installing, by which a turn delays requests.
 pub(crate) const CHUNKS_PER_TURN: usize = 4;
+
+/// While updates arrive, a scan for one replica takes one step in this interval. That leaves two thirds of the engine
+/// thread to clients, and about matches the rate at which the receiver installs.
+const PACED_STEP_INTERVAL: Micros = MILLISECOND;
 
 /// Returns how many groups a receiver requests or queues, and how many a source keeps on each side of the requests. With
 /// cold keys, a delta can be several times the memory.
@@ -70,9 +74,14 @@ impl Share {
     fn begin_scan(&mut self, host: &mut impl Host, (epoch, base): (Epoch, Frontier), share: SnapshotShare) {
         let wait_ms = (host.get_time() - self.created_at) / MILLISECOND;
         tracing::info!(?share, epoch, wait_ms, "taking a snapshot for a state delta");
+        let sections = host.begin_snapshot(epoch, share);
         self.phase = Phase::Scanning(RunningScan {
-            bounds: Arc::new(ShareBounds { base, visible: host.get_snapshot_position().visible }),
-            sections: host.begin_snapshot(epoch, share).into(),
+            bounds: Arc::new(ShareBounds {
+                base,
+                visible: host.get_snapshot_position().visible,
+                scan_id: (host.get_replicator().get_incarnation(), sections[0].1.0),
+            }),
+            sections: sections.into(),
             encoder: ChunkEncoder::default(),
             open_chunks: Vec::new(),
             acknowledgement_count: 0,
@@ -94,8 +103,7 @@ impl Share {
             }
             SnapshotStep::Finished => {
                 scan.sections.pop_front();
-                // Even an empty share has a group, whose base the receivers must check.
-                !scan.open_chunks.is_empty() || (scan.sections.is_empty() && self.produced_count == 0)
+                !scan.open_chunks.is_empty() || scan.sections.is_empty()
             }
         };
         if is_group_complete {
@@ -103,6 +111,7 @@ impl Share {
             let group = ChunkGroup {
                 bounds: scan.bounds.clone(),
                 section,
+                is_last: scan.sections.is_empty(),
                 acknowledgement_count: scan.acknowledgement_count,
                 chunks: std::mem::take(&mut scan.open_chunks),
             };
@@ -143,6 +152,9 @@ impl Share {
 pub(crate) struct ShareServer {
     shares: BTreeMap<DeltaId, Share>,
     buffer_length: u32,
+    /// The version of the stream table at the last step, and when it was first seen.
+    table_version: (u64, Micros),
+    next_step_at: Micros,
 }
 
 impl ShareServer {
@@ -218,6 +230,10 @@ impl ShareServer {
         self.shares.values().any(|share| share.has_work(self.buffer_length))
     }
 
+    pub fn get_deadline(&self) -> Option<Micros> {
+        self.is_scanning().then_some(self.next_step_at)
+    }
+
     /// Whether a whole region waits for a scan, which then goes before this replica's own joins and installation.
     pub fn has_urgent_scan(&self, now: Micros) -> bool {
         self.shares.values().any(|share| share.has_work(self.buffer_length) && share.is_urgent(now))
@@ -225,8 +241,17 @@ impl ShareServer {
 
     pub fn produce_chunks(&mut self, host: &mut impl Host) {
         self.buffer_length = get_buffer_length(host) as u32;
+        let (now, version) = (host.get_time(), host.get_table().get_version());
+        if version != self.table_version.0 {
+            self.table_version = (version, now);
+        }
+        let is_paced = now < self.table_version.1 + ROUND_TRIP && !self.has_urgent_scan(now);
+        if is_paced && now < self.next_step_at {
+            return;
+        }
+        let step_count = if is_paced { 1 } else { CHUNKS_PER_TURN };
+        self.next_step_at = now + if is_paced { PACED_STEP_INTERVAL } else { 0 };
         for (&id, share) in self.shares.iter_mut().filter(|(_, share)| share.has_work(self.buffer_length)) {
-            let step_count = if share.is_urgent(host.get_time()) || !host.is_busy() { CHUNKS_PER_TURN } else { 1 };
             (0..step_count).for_each(|_| share.advance_scan(host));
             share.send_available_groups(host, id);
         }

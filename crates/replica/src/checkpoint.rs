@@ -146,8 +146,10 @@ impl Checkpointer {
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, deltas: &DeltaExchange) {
+        if deltas.has_priority(state.get_time()) {
+            return self.cancel_for_state_delta(state);
+        }
         if self.running.is_some()
-            || state.is_installing()
             || state.get_time() < self.retry_at
             || (self.checkpointed_version == state.get_table().get_version()
                 && self.retired_keyspace_count == state.get_store().get_schema().count_retired_keyspaces())
@@ -227,9 +229,8 @@ impl Checkpointer {
 
     /// A running scan makes an installation encode the old state of each key, and use one thread. The next checkpoint
     /// is not cancelled, so that a series of state deltas cannot prevent them all.
-    fn cancel_for_installation(&mut self, state: &mut ReplicatedState) {
-        if state.is_installing()
-            && !self.was_cancelled
+    fn cancel_for_state_delta(&mut self, state: &mut ReplicatedState) {
+        if !self.was_cancelled
             && let Some(running) = &mut self.running
             && let Some(scan) = running.scan.take()
         {
@@ -240,7 +241,6 @@ impl Checkpointer {
     }
 
     pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
-        self.cancel_for_installation(state);
         if self.get_deadline().is_some_and(|deadline| deadline <= state.get_time())
             && let Some(running) = &mut self.running
             && let Some(scan) = running.scan

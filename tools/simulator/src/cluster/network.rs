@@ -92,6 +92,12 @@ impl Network {
         }
     }
 
+    /// Delays the messages of one lane until `end`, as a long queue does.
+    #[cfg(test)]
+    pub fn stall_lane(&mut self, (source, destination): Link, lane: Lane, end: Micros) {
+        self.links[source * self.capacity + destination].connections[lane as usize].order_arrival(end);
+    }
+
     pub fn is_cut(&self, (source, destination): Link) -> bool {
         self.links[source * self.capacity + destination].cut_count > 0
     }

@@ -1,15 +1,13 @@
 //! State deltas that several replicas scan, and that are installed during their download.
 
-use std::cell::Cell;
-
 use latchdb_command::admin::{AdminRequest, Binary};
 use latchdb_command::{Operation, Path, Query, QueryPacker, Request, ResponseBody, Update, UpdatePacker};
-use latchdb_replica::Settings;
+use latchdb_replica::{Lane, Settings};
 
 use super::repair::{build_delta_settings, write_backlog};
 use super::script::{Script, run_scripts};
 use crate::cluster::{Conditions, NodeIndex};
-use crate::time::{MILLISECOND, Micros, SECOND};
+use crate::time::{MILLISECOND, SECOND};
 
 const SOURCES: [NodeIndex; 3] = [0, 1, 2];
 const RECEIVERS: [NodeIndex; 3] = [3, 4, 5];
@@ -42,20 +40,21 @@ fn run_partition(script: &mut Script) {
     script.cut(&SOURCES, &RECEIVERS);
     submit_completed_events(script, 0, 2000);
     script.run_for(3 * SECOND);
-    script.cluster.network.conditions = REORDERING;
     script.heal(&SOURCES, &RECEIVERS);
 }
 
-/// Runs for at most `timeout`, and returns the first receiver that has keys of a delta and still downloads it.
-fn find_early_installation(script: &mut Script, timeout: Micros) -> Option<NodeIndex> {
-    let initial = RECEIVERS.map(|node| (node, script.get_status(node).key_count));
-    (0..timeout / MILLISECOND).find_map(|_| {
-        script.run_for(MILLISECOND);
-        let is_partial = |&(node, key_count): &(NodeIndex, u64)| {
-            (key_count + 1..script.key_count as u64).contains(&script.get_status(node).key_count)
-        };
-        initial.into_iter().find(is_partial).map(|(node, _)| node)
-    })
+/// Returns a receiver that has installed keys of a delta, and waits for the rest from a peer.
+fn reach_early_installation(script: &mut Script) -> NodeIndex {
+    let initial_count = script.key_count as u64;
+    run_partition(script);
+    let end = script.cluster.get_time() + SECOND;
+    [(3, 4), (4, 5), (5, 3)].into_iter().for_each(|link| script.cluster.network.stall_lane(link, Lane::Repair, end));
+    let find_receiver = |script: &Script| {
+        let partial_counts = initial_count + 1..script.key_count as u64;
+        RECEIVERS.into_iter().find(|&node| partial_counts.contains(&script.get_status(node).key_count))
+    };
+    script.wait_until(|script| find_receiver(script).is_some());
+    find_receiver(script).unwrap()
 }
 
 fn assert_sessions_continue(script: &mut Script) {
@@ -77,6 +76,7 @@ fn reordered_shares_of_changing_sources_lose_no_key_and_fire_no_completed_event(
         define_prizes(script);
         for _ in 0..6 {
             run_partition(script);
+            script.cluster.network.conditions = REORDERING;
             for step in 0..600 {
                 submit_completed_events(script, step % 3, usize::from(step % 4 == 0));
                 script.run_for(2 * MILLISECOND);
@@ -92,29 +92,24 @@ fn reordered_shares_of_changing_sources_lose_no_key_and_fire_no_completed_event(
 
 #[test]
 fn replicas_converge_after_a_crash_or_a_second_cut_during_an_early_installation() {
-    let fault_counts = [const { Cell::new(0) }; 4];
-    run_scripts(&[3, 3], &Settings { checkpoint_interval_ms: 100, ..build_delta_settings() }, |script| {
+    run_scripts(&[3, 3], &Settings { checkpoint_interval_ms: 500, ..build_delta_settings() }, |script| {
         define_prizes(script);
-        for fault_index in (0..fault_counts.len()).cycle().take(8) {
-            run_partition(script);
-            if let Some(node) = find_early_installation(script, 2 * SECOND) {
-                fault_counts[fault_index].update(|count| count + 1);
-                match fault_index {
-                    0 => script.restart_node(node),
-                    1 => RECEIVERS.iter().filter(|&&owner| owner != node).for_each(|&owner| script.restart_node(owner)),
-                    2 => SOURCES.into_iter().for_each(|source| script.restart_node(source)),
-                    _ => {
-                        script.cut(&SOURCES, &RECEIVERS);
-                        assert_sessions_continue(script);
-                        script.heal(&SOURCES, &RECEIVERS);
-                    }
+        for fault_index in 0..4 {
+            let node = reach_early_installation(script);
+            match fault_index {
+                0 => script.restart_node(node),
+                1 => RECEIVERS.iter().filter(|&&owner| owner != node).for_each(|&owner| script.restart_node(owner)),
+                2 => SOURCES.into_iter().for_each(|source| script.restart_node(source)),
+                _ => {
+                    script.cut(&SOURCES, &RECEIVERS);
+                    assert_sessions_continue(script);
+                    script.heal(&SOURCES, &RECEIVERS);
                 }
             }
             script.wait_for_keys();
             script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
         }
     });
-    assert!(fault_counts.iter().all(|count| count.get() > 0), "{fault_counts:?}");
 }
 
 #[test]
