@@ -101,8 +101,7 @@ impl TlsOptions {
         if roots.is_empty() {
             return Err(build_error(&"no PEM certificate found"));
         }
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds without cmake")]
-        let provider = rustls::crypto::ring::default_provider();
+        let provider = rustls::crypto::aws_lc_rs::default_provider();
         let builder = rustls::ClientConfig::builder_with_provider(Arc::new(provider))
             .with_safe_default_protocol_versions()
             .map_err(|error| build_error(&error))?;

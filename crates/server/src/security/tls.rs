@@ -122,8 +122,7 @@ pub(super) fn load_client_tls(config: &ClientTlsConfig) -> Result<(Arc<ServerCon
 
 /// Prefers AES-128-GCM, the cheapest suite on a processor with AES instructions.
 pub(crate) fn create_provider() -> Arc<CryptoProvider> {
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]
-    let mut provider = rustls::crypto::ring::default_provider();
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 }
