@@ -7,6 +7,7 @@
   readers    clients that request large pages and read nothing
   shards     events while many consumers of other shards wait
   rejoin     a wiped replica, without triggers and with three that have fired
+  operations schema changes, digests, a move and an export of many keys
   standings  TOP, REACHED and ABOVE on a leaderboard under load
 
 It needs the Python client: run it with .venv/bin/python after scripts/setup-python.
@@ -297,6 +298,45 @@ def measure_rejoin(replica: Replica) -> None:
         run_command(replica.binary, "schema", "retire", keyspace, "--yes", "--discard-events", address)
 
 
+def measure_operations(replica: Replica) -> None:
+    writer = replica.open_connection()
+    with measure_step(replica, "growth to 5M keys"):
+        writer.write_updates(b"MAX best:%d 3" % index for index in range(5_000_000))
+    with measure_step(replica, "growth to 2M members"):
+        fill_board(replica, b"board:a", 2_000_000)
+
+    def format_triggers(keyspace: str, names: Iterable[object]) -> str:
+        triggers = "".join(f'triggers.{name} = {{ at_least = 1, groups = ["payer"] }}\n' for name in names)
+        return f'[keyspaces.{keyspace}]\ntype = "max"\n{triggers}'
+
+    standings = '{ type = "map(max)", progress_cap = 9, progress_top = 9 }'
+    for label, command, schema in [
+        ("digest", "status", ""),
+        ("export", "export --keyspace board --output-file FILE.csv", ""),
+        ("trigger with backfill", "schema apply FILE --backfill", format_triggers("best", ["first"])),
+        ("trigger without backfill", "schema apply FILE --no-backfill", format_triggers("best", ["second"])),
+        (
+            "move",
+            "schema move board moved --schema FILE --yes",
+            'keyspaces.moved = { type = "map(max)", sealable = true }',
+        ),
+        ("retirement", "schema retire best --yes --discard-events", ""),
+        ("4000 triggers", "schema apply FILE", format_triggers("quests", range(4000))),
+        (
+            "4000 keyspaces",
+            "schema apply FILE",
+            "".join(f"keyspaces.k{index} = {standings}\n" for index in range(4000)),
+        ),
+        ("status", "status", ""),
+    ]:
+        path = replica.directory / "change.toml"
+        path.write_text(schema)
+        arguments = [argument.replace("FILE", str(path)) for argument in command.split()]
+        with measure_step(replica, f"{label}, and 1 s after it"):
+            run_command(replica.binary, *arguments, f"--address={replica.get_field('resp_address')}")
+            time.sleep(1)
+
+
 def run_board_load(pipe: Pipe, replica: Replica, key: bytes, member_count: int) -> None:
     """Nearly every update raises a score. Replies are discarded, so the rate does not depend on their latency."""
     connection, start_time = replica.open_connection(), time.monotonic()
@@ -360,6 +400,7 @@ SCENARIOS = {
     "readers": measure_readers,
     "shards": measure_shards,
     "rejoin": measure_rejoin,
+    "operations": measure_operations,
     "standings": measure_standings,
 }
 

@@ -28,11 +28,26 @@ fn convert_to_words(bytes: &[u8; INLINE_CAPACITY], length: u8) -> (u128, u64) {
 
 impl Member {
     /// Returns words that compare like the member, except that they are equal for long members with a common prefix.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get_prefix_words(&self) -> (u128, u64) {
         match &self.0 {
             Storage::Inline { length, bytes } => convert_to_words(bytes, *length),
             Storage::Shared(bytes) => convert_to_words(bytes.first_chunk().expect("a shared member is long"), u8::MAX),
+        }
+    }
+
+    /// Does what `sorted.binary_search(self)` does, with fewer branches.
+    #[inline]
+    pub(crate) fn search_slice(&self, sorted: &[Member]) -> Result<usize, usize> {
+        let words = self.get_prefix_words();
+        let index = sorted.partition_point(|other| {
+            let (first, last) = other.get_prefix_words();
+            (first < words.0) | (first == words.0) & (last < words.1)
+        });
+        match sorted.get(index).filter(|other| other.get_prefix_words() == words) {
+            None => Err(index),
+            Some(other) if other == self => Ok(index),
+            Some(_) => sorted.binary_search(self),
         }
     }
 

@@ -27,13 +27,13 @@ struct Node {
 
 impl Node {
     fn find_child_index(&self, member: &Member) -> usize {
-        self.members[1..].partition_point(|lowest| lowest <= member)
+        member.search_slice(&self.members[1..]).map_or_else(|index| index, |index| index + 1)
     }
 
     /// Sets the score of `member`, and returns its previous one. `self` must not be full, and may become full.
     fn raise_score(&mut self, member: &Member, score: i64, node_count: &mut usize) -> Option<i64> {
         if self.children.is_empty() {
-            return match self.members.binary_search(member) {
+            return match member.search_slice(&self.members) {
                 Ok(index) => Some(std::mem::replace(&mut self.scores[index], score)),
                 Err(index) => {
                     self.members.insert(index, member.clone());

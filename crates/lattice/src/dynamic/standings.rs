@@ -118,7 +118,7 @@ mod tests {
             let lattice_type: LatticeType = "map(max)".parse().unwrap();
             let (mut value, mut model, mut clones) = (Value::default(), BTreeMap::new(), Vec::new());
             for (index, (number, score)) in updates.into_iter().enumerate() {
-                let (member, old_member_count) = (number.to_string().into_bytes(), value.count_members());
+                let (member, old_member_count) = (format!("{}{number}", "5".repeat(number as usize % 3 * 20)).into_bytes(), value.count_members());
                 if index % 3 == 0 {
                     let (mut delta, mut encoding) = (Value::default(), Vec::new());
                     delta.apply_update(&lattice_type, [&member[..]], &Update::Max(score)).unwrap();
