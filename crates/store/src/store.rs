@@ -113,21 +113,26 @@ impl Store {
     /// Names the next `RegionId`, for keyspaces with a home region.
     pub fn add_region(&mut self, name: &str) {
         self.region_names.push(name.to_owned());
-        self.resolve_home_regions();
+        self.resolve_home_regions(0);
     }
 
-    fn resolve_home_regions(&mut self) {
-        self.keyspaces.modify_resident(|keyspace| {
+    /// Applies to the keyspaces from `first_index` on.
+    fn resolve_home_regions(&mut self, first_index: usize) {
+        self.keyspaces.modify_resident_from(first_index, |keyspace| {
             let is_home = |name: &String| keyspace.definition.home_region.as_ref() == Some(name);
             keyspace.home_region = self.region_names.iter().position(is_home).map(|index| RegionId(index as u8));
         });
-        self.assign_watermarks();
+        self.assign_watermarks_from(first_index);
     }
 
     /// Gives each keyspace the finality watermark of its scope, unless a move or a hold limits it.
     pub(crate) fn assign_watermarks(&mut self) {
         self.release_hold_if_final();
-        self.keyspaces.modify_resident(|keyspace| {
+        self.assign_watermarks_from(0);
+    }
+
+    fn assign_watermarks_from(&mut self, first_index: usize) {
+        self.keyspaces.modify_resident_from(first_index, |keyspace| {
             let regional = keyspace.home_region.and_then(|region| self.regional_watermarks.get(usize::from(region.0)));
             // The copy is in globally counted streams, so it is applied once their watermark has passed it.
             let lacks_keys =
@@ -173,13 +178,17 @@ impl Store {
                 self.refresh_definitions();
                 self.announce_seal(keyspace);
             }
+            // One file can have thousands of these changes, so they must not visit every keyspace.
+            SchemaChange::RequireSeal { keyspace }
+            | SchemaChange::AddProgressCap { keyspace, .. }
+            | SchemaChange::AddProgressTop { keyspace, .. } => {
+                let definition = self.schema.find_keyspace(keyspace.as_bytes()).expect("the keyspace was changed");
+                self.keyspaces[Keyspaces::convert_schema_index(definition.index)].definition.clone_from(definition);
+            }
             SchemaChange::BeginRetirement { .. }
-            | SchemaChange::RequireSeal { .. }
             | SchemaChange::BeginSeal { .. }
             | SchemaChange::CancelRetirement { .. }
             | SchemaChange::RetireKeyspace { .. }
-            | SchemaChange::AddProgressCap { .. }
-            | SchemaChange::AddProgressTop { .. }
             | SchemaChange::FinishMove { .. }
             | SchemaChange::CancelMove { .. } => self.refresh_definitions(),
         }
@@ -190,7 +199,7 @@ impl Store {
     fn add_definitions(&mut self, trigger_count: usize) {
         if let Some(definition) = self.schema.get_keyspaces().get(self.keyspaces.len() - 1) {
             self.keyspaces.add_keyspace(definition.clone());
-            self.resolve_home_regions();
+            self.resolve_home_regions(self.keyspaces.len() - 1);
         }
         for trigger in &self.schema.get_triggers()[trigger_count..] {
             self.observers.feeds.add_trigger(Keyspaces::convert_schema_index(trigger.keyspace_index));
@@ -219,8 +228,10 @@ impl Store {
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
         let keyspace = &mut self.keyspaces[Keyspaces::convert_schema_index(trigger.keyspace_index)];
         keyspace.definition = self.schema.get_keyspaces()[trigger.keyspace_index as usize].clone();
-        let triggers = self.schema.iter_triggers(&keyspace.definition);
-        keyspace.triggers = triggers.filter(|trigger| !trigger.group_indexes.is_empty()).cloned().collect();
+        match keyspace.triggers.binary_search_by_key(&trigger.index, |other| other.index) {
+            Ok(index) => keyspace.triggers[index].clone_from(trigger),
+            Err(index) => keyspace.triggers.insert(index, trigger.clone()),
+        }
         self.observers.feeds.add_group(trigger.index);
         if trigger.group_indexes.len() == 1 && keyspace.table.get_key_count() > 0 {
             self.maintenance.add_backfill(trigger.index);

@@ -113,8 +113,13 @@ impl Keyspaces {
         self.iter_resident().filter(|keyspace| keyspace.cold.has_files() && !keyspace.is_retired())
     }
 
-    pub fn modify_resident(&mut self, mut modify_keyspace: impl FnMut(&mut Keyspace)) {
-        self.resident_indexes.iter().for_each(|&index| modify_keyspace(&mut self.keyspaces[index]));
+    pub fn modify_resident(&mut self, modify_keyspace: impl FnMut(&mut Keyspace)) {
+        self.modify_resident_from(0, modify_keyspace);
+    }
+
+    pub fn modify_resident_from(&mut self, first_index: usize, mut modify_keyspace: impl FnMut(&mut Keyspace)) {
+        let start = self.resident_indexes.partition_point(|&index| index < first_index);
+        self.resident_indexes[start..].iter().for_each(|&index| modify_keyspace(&mut self.keyspaces[index]));
     }
 
     /// Replaces a retired keyspace with one that has only its definition, and returns it.
