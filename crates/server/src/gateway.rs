@@ -29,7 +29,7 @@ pub(crate) struct Gateway {
     pub security: Arc<Security>,
     pub metrics: Arc<Metrics>,
     pub client_buffers: Arc<ByteBudget>,
-    /// Bounds the large HTTP replies that are being built, which are not in `client_buffers` yet.
+    /// Bounds the large HTTP replies that are being built at once.
     pub large_reply_permits: Semaphore,
     /// Cancelled when the replica starts to hand over its streams. It still serves.
     pub shutdown_started: CancellationToken,

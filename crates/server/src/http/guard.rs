@@ -162,7 +162,7 @@ impl AsRef<[u8]> for ReservedBody {
 pub(super) fn build_reserved_response(gateway: &Gateway, reply: &impl Serialize) -> Result<Response, ApiError> {
     let json = serde_json::to_vec(reply).expect("a reply is serializable");
     let mut reservation = Reservation::new(&gateway.client_buffers);
-    if !reservation.try_resize(json.len().saturating_sub(SMALL_BODY_BYTES)) {
+    if !reservation.try_resize(json.capacity().saturating_sub(SMALL_BODY_BYTES)) {
         return Err(build_buffer_budget_error().into());
     }
     let body = Bytes::from_owner(ReservedBody { json, _reservation: reservation });

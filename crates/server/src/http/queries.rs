@@ -23,7 +23,7 @@ use crate::security::{Identity, Rights};
 
 /// Converting more elements to JSON would delay the other connections of a network thread by milliseconds.
 const MAX_INLINE_ELEMENT_COUNT: u32 = 1 << 14;
-/// Estimates of the memory of results that wait for their conversion: for each element, and for the largest reply.
+/// Estimates of the memory of results until they are converted to JSON: for each element, and for the largest reply.
 const RESULT_ELEMENT_BYTES: usize = 96;
 const MAX_RESULT_BYTES: usize = 48 << 20;
 
@@ -408,15 +408,16 @@ pub(super) async fn answer_queries(
     let result_bytes = MAX_RESULT_BYTES.min(queries.get_page_element_count() as usize * RESULT_ELEMENT_BYTES);
     let acquire_permit =
         async |is_needed| if is_needed { gateway.large_reply_permits.acquire().await.ok() } else { None };
-    // A permit must not be held during a wait.
-    let _early_permit = acquire_permit(is_large && wait_ms == 0).await;
-    let (results, token) = execute_queries(&gateway, &identity.rights, queries, after, wait_ms).await?;
     let mut reservation = Reservation::new(&gateway.client_buffers);
-    if is_large && wait_ms > 0 && !reservation.try_resize(result_bytes) {
-        return Err(build_buffer_budget_error().into());
-    }
+    let mut reserve_results = |is_needed: bool| {
+        (!is_needed || reservation.try_resize(result_bytes)).then_some(()).ok_or_else(build_buffer_budget_error)
+    };
+    // Neither a permit nor a reservation may be held during a wait.
+    let _early_permit = acquire_permit(is_large && wait_ms == 0).await;
+    reserve_results(is_large && wait_ms == 0)?;
+    let (results, token) = execute_queries(&gateway, &identity.rights, queries, after, wait_ms).await?;
+    reserve_results(is_large)?;
     let _late_permit = acquire_permit(is_large && wait_ms > 0).await;
-    drop(reservation);
     let gateway = gateway.clone();
     let build_response = move || {
         let results = results.into_iter().map(QueryResult::from).collect();
