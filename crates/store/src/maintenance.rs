@@ -189,7 +189,7 @@ impl Store {
     /// Frees the tables of a keyspace that eviction has nearly emptied, unless a cursor refers to their entries.
     pub(crate) fn rebuild_sparse_tables(&mut self, keyspace_index: usize) {
         let (hash_seed, keyspace) = (self.keyspaces.get_hash_seed(), &mut self.keyspaces[keyspace_index]);
-        if self.observers.scans.is_walking()
+        if self.observers.scans.is_walking(keyspace)
             || !self.maintenance.backfills.is_empty()
             || keyspace.definition.moved_to.is_some()
         {

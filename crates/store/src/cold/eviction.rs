@@ -95,7 +95,7 @@ impl Store {
 
     /// A scan reads the files that existed at its start, so it would miss a key that left memory during its walk.
     fn is_release_blocked(&self) -> bool {
-        self.observers.scans.is_walking()
+        self.observers.scans.is_walking(&self.keyspaces[self.cold.eviction.keyspace_index])
     }
 
     fn pause_eviction(&mut self) {
@@ -158,6 +158,8 @@ impl Store {
             _ if residency == Residency::Unknown => false,
             // An increment is not a join, so it needs the whole value.
             lattice_type if is_closed => cell.is_final(keyspace.watermark) || !lattice_type.has_counter(),
+            // A key that had to be loaded first would enter the race later than the others.
+            _ if self.has_undecided_race(keyspace) => false,
             // As a stub, a key costs no read in a digest or at a start.
             LatticeType::Tally { .. } => {
                 residency == Residency::Stored || freed_bytes >= if self.cold.is_urgent() { 1 } else { MIN_TALLY_BYTES }
@@ -189,6 +191,12 @@ impl Store {
         }
         let (name, stamp) = (entry.name.to_vec(), self.cold.stamps.convert_epoch(epoch));
         Some((Victim { hash: key.hash, name, stamp, cell: cell.clone(), group_indexes }, freed_bytes))
+    }
+
+    fn has_undecided_race(&self, keyspace: &Keyspace) -> bool {
+        // No key has an empty name.
+        let mut races = keyspace.triggers.iter().filter(|trigger| trigger.winner_count.is_some());
+        races.any(|trigger| !self.observers.decisions.has_lost_race(trigger, &[]))
     }
 
     /// A checkpoint has the marks of only those keys that have an entry.

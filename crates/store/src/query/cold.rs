@@ -20,7 +20,9 @@ impl Evaluation<'_> {
         let requirement = match query {
             Query::Condition(condition) => return self.check_operands(condition, target),
             Query::Progress { .. } => Requirement::Total,
-            Query::Final { .. } | Query::Rank { .. } | Query::Conflicts { .. } => Requirement::FinalValue,
+            Query::Final { .. } | Query::Outcome { .. } | Query::Rank { .. } | Query::Conflicts { .. } => {
+                Requirement::FinalValue
+            }
             _ => Requirement::Value,
         };
         self.check_key(get_single_key(query).unwrap_or_default(), target, requirement)

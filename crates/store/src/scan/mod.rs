@@ -142,6 +142,11 @@ fn walk_cells(keyspace: &Keyspace, walk: &mut Walk, sink: &mut impl Sink, budget
 }
 
 impl<S: Sink> Scan<S> {
+    fn is_walking(&self, keyspace: &Keyspace) -> bool {
+        self.walk.ordinal != END_ORDINAL
+            && (self.sink.includes_keyspace(keyspace) || self.sink.includes_acknowledgements(keyspace))
+    }
+
     /// Does one step. Returns whether the sink has received and processed everything.
     fn advance(&mut self, keyspaces: &Keyspaces, feeds: &Feeds) -> bool {
         let mut budget = STEP_BUDGET;
@@ -236,9 +241,10 @@ impl Scans {
         self.digests.iter_mut().for_each(|scan| scan.preserve_entry(keyspace, id, entry));
     }
 
-    /// Whether some scan has not reached the end of the tables.
-    pub fn is_walking(&self) -> bool {
-        self.iter_walks().any(|walk| walk.ordinal != END_ORDINAL)
+    /// Whether a scan of the keys or the acknowledgements of `keyspace` has not reached the end of the tables.
+    pub fn is_walking(&self, keyspace: &Keyspace) -> bool {
+        self.snapshots.iter().any(|scan| scan.is_walking(keyspace))
+            || self.digests.iter().any(|scan| scan.is_walking(keyspace))
     }
 
     pub fn is_keyspace_needed(&self, keyspace: &Keyspace) -> bool {
