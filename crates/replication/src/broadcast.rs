@@ -87,13 +87,17 @@ impl Broadcaster {
         let relay_pairs =
             Vec::from_iter(self.relay_candidates.iter().map(|candidates| select_roots(view, candidates, rate_carrier)));
         let is_origin = |peer| view.get_live_status(peer).is_some_and(|status| status.role.is_origin);
-        let rate_forwarder = |peer| (rate_carrier(peer), is_origin(peer));
+        let rate_forwarder = |peer| (rate_carrier(peer), is_origin(peer) || hubs.contains(&peer));
         let select_trees = |source| [0, 1].map(|hub_index| grid.select_forwarders(source, hub_index, rate_forwarder));
         let round_trip = hubs.first().and_then(|&hub| view.detector.get_last_round_trip(hub));
         Routes {
             relays: [0, 1].map(|hub_index| relay_pairs.iter().map(|pair| pair[hub_index]).collect()),
             forwarders: view.membership.list_regions().filter(|_| grid.has_forwarders()).map(select_trees).collect(),
-            column_peers: grid.list_column_peers(view.replica),
+            column_peers: view
+                .membership
+                .list_regions()
+                .map(|source| grid.list_column_peers(source, view.replica))
+                .collect(),
             second_hub: hubs.get(1).copied(),
             // One late probe must not move the phase far.
             first_hub_delay: (round_trip.unwrap_or(0) / 2).min(hub_tick / 8),

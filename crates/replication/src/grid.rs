@@ -7,6 +7,8 @@
 //! Each hub of the cluster has its own tree in every region. Its **root** is that hub in the hub's region, and a **relay**
 //! elsewhere. Roles are taken from the end of each failure group, because origins are taken from its start.
 
+use std::collections::BTreeMap;
+
 use latchdb_command::{RegionId, ReplicaId};
 use latchdb_stream::Membership;
 
@@ -18,47 +20,22 @@ pub(crate) const HUB_COUNT: usize = 2;
 /// origins of a region send to every member.
 const MAX_FAN_OUT: usize = 12;
 
+/// A column for the frames of one source region.
 struct Column {
     /// Hubs and origins come last.
     members: Vec<ReplicaId>,
     /// The number of members that are neither.
     free_count: usize,
-    /// The preferred forwarder of each hub, by region.
-    forwarders: Vec<[Option<ReplicaId>; HUB_COUNT]>,
-}
-
-impl Column {
-    /// A relay forwards for its own column. Every other tree gets the least loaded member that is not in the tree of the
-    /// other hub. `roots` are indexed by region.
-    fn new(mut members: Vec<ReplicaId>, origins: &[ReplicaId], hubs: &[ReplicaId], roots: &[Vec<ReplicaId>]) -> Column {
-        let rank_role = |member: ReplicaId| (origins.contains(&member), hubs.contains(&member));
-        members.sort_by_key(|&member| rank_role(member));
-        let free_count = members.partition_point(|&member| rank_role(member) == (false, false));
-        // In a column that has both roots, only they are sure to be in different failure groups.
-        let find_relays = |pair: &Vec<ReplicaId>| {
-            let count = if pair.iter().all(|root| members.contains(root)) { members.len() } else { free_count };
-            [0, 1].map(|hub_index| pair.get(hub_index).copied().filter(|root| members[..count].contains(root)))
-        };
-        let mut forwarders = Vec::from_iter(roots.iter().map(find_relays));
-        for (source, hub_index) in (0..roots.len()).flat_map(|source| [(source, 0), (source, 1)]) {
-            let other_tree = [forwarders[source][1 - hub_index], roots[source].get(1 - hub_index).copied()];
-            let rank_member = |&member: &ReplicaId| {
-                let tree_count = forwarders.iter().filter(|pair| pair.contains(&Some(member))).count();
-                let root_count = roots.iter().filter(|pair| pair.contains(&member)).count();
-                (other_tree.contains(&Some(member)), rank_role(member), tree_count + root_count)
-            };
-            forwarders[source][hub_index] =
-                forwarders[source][hub_index].or(members.iter().copied().min_by_key(rank_member));
-        }
-        Column { members, free_count, forwarders }
-    }
+    /// The preferred forwarder of each hub.
+    forwarders: [ReplicaId; HUB_COUNT],
 }
 
 #[derive(Default)]
 pub(crate) struct Grid {
     /// The members of each failure group, last first.
     groups: Vec<Vec<ReplicaId>>,
-    columns: Vec<Column>,
+    /// By source region.
+    columns: Vec<Vec<Column>>,
     /// This many members at the start of each failure group are its preferred origins.
     pub origin_quota: usize,
     member_count: usize,
@@ -76,12 +53,75 @@ impl Grid {
         groups.iter_mut().for_each(|group| group.reverse());
         let (region_index, region_count) = (usize::from(region.0), membership.get_region_count());
         let mut grid = Grid { groups, origin_quota, member_count, region_index, region_count, ..Grid::default() };
-        let list_roots = |source| grid.rank_roots(source).into_iter().take(HUB_COUNT).collect();
-        let roots: Vec<Vec<ReplicaId>> = membership.list_regions().map(list_roots).collect();
-        let build_column = |members| Column::new(members, &origins, &roots[region_index], &roots);
-        grid.columns =
-            split_into_columns(&grid.groups, HUB_COUNT * region_count).into_iter().map(build_column).collect();
+        if member_count > 0 {
+            grid.columns = grid.assign_forwarders(membership, &origins);
+        }
         grid
+    }
+
+    /// A relay forwards for its own column. Every other column gets its least loaded member that is not in the tree of the
+    /// other hub.
+    ///
+    /// A load is a number of half frames a tick: a root sends whole frames, and a forwarder normally half of each. A hub
+    /// also receives from every origin, and an origin counts like a hub, so that both forward only in a small region.
+    fn assign_forwarders(&self, membership: &Membership, origins: &[ReplicaId]) -> Vec<Vec<Column>> {
+        let find_roots = |source| [0, 1].map(|hub_index| self.rank_roots(source)[hub_index % self.member_count]);
+        let roots = Vec::from_iter(membership.list_regions().map(find_roots));
+        let partitions = Vec::from_iter((0..self.region_count).map(|source| self.split_into_columns(source)));
+        let hubs = roots[self.region_index];
+        let hub_load = HUB_COUNT * (self.region_count - 1 + partitions[self.region_index].len()) + origins.len();
+        let mut loads = BTreeMap::from_iter(self.groups.concat().into_iter().map(|member| {
+            let is_relay = |&source: &usize| source != self.region_index && roots[source].contains(&member);
+            let relay_load: usize =
+                (0..self.region_count).filter(is_relay).map(|source| partitions[source].len() - 1).sum();
+            let role_count = usize::from(origins.contains(&member)) + usize::from(hubs.contains(&member));
+            (member, HUB_COUNT * relay_load + hub_load * role_count)
+        }));
+        let mut columns = Vec::from_iter((0..self.region_count).map(|_| Vec::new()));
+        let rank_role = |member: &ReplicaId| (origins.contains(member), hubs.contains(member));
+        let mut vacancies = Vec::new();
+        for (source, partition) in partitions.into_iter().enumerate() {
+            for (column_index, mut members) in partition.into_iter().enumerate() {
+                members.sort_by_key(rank_role);
+                let free_count = members.partition_point(|member| rank_role(member) == (false, false));
+                // In a column that spans failure groups, only the roots are sure to be in different ones.
+                let eligible_count = if members.len() == self.member_count { members.len() } else { free_count };
+                for (hub_index, root) in roots[source].into_iter().enumerate() {
+                    if members[..eligible_count].contains(&root) {
+                        loads.entry(root).and_modify(|load| *load += members.len());
+                    } else {
+                        vacancies.push((members.len(), source, column_index, hub_index));
+                    }
+                }
+                columns[source].push(Column { members, free_count, forwarders: roots[source] });
+            }
+        }
+        vacancies.sort_by_key(|vacancy| std::cmp::Reverse(vacancy.0));
+        for (added_load, source, column_index, hub_index) in vacancies {
+            let column: &mut Column = &mut columns[source][column_index];
+            let other_tree = [column.forwarders[1 - hub_index], roots[source][1 - hub_index]];
+            let candidates = column.members.iter().copied();
+            let forwarder = candidates.min_by_key(|member| (other_tree.contains(member), loads[member]));
+            column.forwarders[hub_index] = forwarder.expect("a column has a member");
+            loads.entry(column.forwarders[hub_index]).and_modify(|load| *load += added_load);
+        }
+        columns
+    }
+
+    /// Columns have about the square root of the number of members. Those for the region's own frames are larger if its
+    /// hubs also send to other regions.
+    fn split_into_columns(&self, source: usize) -> Vec<Vec<ReplicaId>> {
+        if !self.has_forwarders() {
+            return vec![self.groups.concat()];
+        }
+        let is_root_busy = source == self.region_index && self.region_count > 1;
+        let size = (self.member_count.isqrt() + 1).max(if is_root_busy { MAX_FAN_OUT } else { 0 });
+        let mut columns = Vec::new();
+        for group in &self.groups {
+            let count = ((group.len() + size / 2) / size).max(1);
+            columns.extend((0..count).map(|index| group.iter().copied().skip(index).step_by(count).collect()));
+        }
+        columns
     }
 
     /// Whether the region's own batches pass its hubs too.
@@ -94,10 +134,19 @@ impl Grid {
         (if self.has_forwarders() { 2 * self.member_count.isqrt() } else { self.member_count }).saturating_sub(1)
     }
 
-    /// Returns the other members of the column of `replica`. Origins come first, because seals wait for them.
-    pub fn list_column_peers(&self, replica: ReplicaId) -> Vec<ReplicaId> {
-        let columns = self.columns.iter().filter(|column| column.members.contains(&replica));
-        columns.flat_map(|column| column.members.iter().rev().copied()).filter(|&peer| peer != replica).collect()
+    /// Returns the other members of the column of `replica` for the frames of `source`. Its forwarders come first, so that
+    /// they send no duplicate, and then its origins, because seals wait for them.
+    pub fn list_column_peers(&self, source: RegionId, replica: ReplicaId) -> Vec<ReplicaId> {
+        let Some(column) = self.list_columns(source).find(|column| column.members.contains(&replica)) else {
+            return Vec::new();
+        };
+        let mut peers = Vec::from_iter(column.members.iter().rev().copied().filter(|&peer| peer != replica));
+        peers.sort_by_key(|peer| !column.forwarders.contains(peer));
+        peers
+    }
+
+    fn list_columns(&self, source: RegionId) -> impl Iterator<Item = &Column> {
+        self.columns.get(usize::from(source.0)).into_iter().flatten()
     }
 
     /// Numbers the trees in this region, from 0 for that of its own first hub.
@@ -132,9 +181,10 @@ impl Grid {
         (0..depth).flat_map(|index| groups.iter().filter_map(move |group| group.get(index).copied())).collect()
     }
 
-    /// Returns one member of every column for a hub of `source`: the preferred one, unless another has a lower rating.
-    /// The other hub's forwarder is the last substitute. No rating is lower than the default. `rate_peer` also says whether
-    /// a member is an origin.
+    /// Returns one member of every column for a hub of `source`: the preferred one, unless another has a lower rating, or it
+    /// has since become an origin or a hub. The other hub's forwarder is the last substitute.
+    ///
+    /// `rate_peer` returns a rating that is at least the default, and whether the member is an origin or a hub now.
     pub fn select_forwarders<R: Ord + Default>(
         &self,
         source: RegionId,
@@ -142,47 +192,32 @@ impl Grid {
         rate_peer: impl Fn(ReplicaId) -> (R, bool),
     ) -> Vec<ReplicaId> {
         let tree_index = self.get_first_tree_index(source) + hub_index;
-        let select_forwarder = |column: &Column| {
-            let pair = column.forwarders[usize::from(source.0)];
-            if pair[0] != pair[1] && pair[hub_index].is_some_and(|preferred| rate_peer(preferred) == Default::default())
-            {
-                return pair[hub_index];
+        let select_forwarder = |Column { members, free_count, forwarders }: &Column| {
+            let (preferred, free) = (forwarders[hub_index], &members[..*free_count]);
+            let rank_candidate = |&candidate: &ReplicaId| {
+                let (rating, has_role) = rate_peer(candidate);
+                let is_role_planned = candidate == preferred && !free.contains(&candidate);
+                (rating, candidate == forwarders[1 - hub_index], has_role && !is_role_planned)
+            };
+            if rank_candidate(&preferred) == Default::default() {
+                return Some(preferred);
             }
             // The trees of a failed forwarder go to different substitutes.
-            let substitutes = &column.members[tree_index % column.free_count.max(1)..column.free_count];
-            let candidates = pair[hub_index].iter().chain(substitutes).chain(&column.members).copied();
-            candidates.min_by_key(|&candidate| {
-                let (rating, is_origin) = rate_peer(candidate);
-                (rating, Some(candidate) == pair[1 - hub_index], is_origin)
-            })
+            let substitutes = &free[tree_index % free.len().max(1)..];
+            [preferred].iter().chain(substitutes).chain(members).copied().min_by_key(rank_candidate)
         };
-        self.columns.iter().filter_map(select_forwarder).collect()
+        self.list_columns(source).filter_map(select_forwarder).collect()
     }
-}
-
-/// A region in which every second member is one of the `root_count` roots is one column. Forwarders would add a hop and
-/// whole copies of each frame, and have nobody to spread them over.
-fn split_into_columns(groups: &[Vec<ReplicaId>], root_count: usize) -> Vec<Vec<ReplicaId>> {
-    let members = groups.concat();
-    if members.len() <= MAX_FAN_OUT.max(2 * root_count) {
-        return vec![members];
-    }
-    let mut columns = Vec::new();
-    for group in groups {
-        let count = ((group.len() + MAX_FAN_OUT / 2) / MAX_FAN_OUT).max(1);
-        columns.extend((0..count).map(|index| group.iter().copied().skip(index).step_by(count).collect()));
-    }
-    columns
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::{BTreeMap, BTreeSet};
+    use std::collections::BTreeSet;
 
     use super::*;
 
     const REGION: RegionId = RegionId(0);
-    const GROUP_SIZES: [&[usize]; 6] = [&[7, 7, 7], &[14, 13, 13], &[9; 5], &[1; 30], &[20, 2, 1], &[67, 67, 66]];
+    const GROUP_SIZES: [&[usize]; 6] = [&[5, 4, 4], &[14, 13, 13], &[9; 5], &[1; 30], &[20, 2, 1], &[67, 67, 66]];
 
     /// Returns five regions. The members of a failure group are consecutive.
     fn build_membership(group_sizes: &[usize]) -> Membership {
@@ -206,7 +241,7 @@ mod tests {
                 let mut reached = grid.select_forwarders(source, hub_index, |member| (is_dead(member), false));
                 reached.retain(|&forwarder| !is_dead(forwarder));
                 for forwarder in reached.clone() {
-                    let leaves = grid.list_column_peers(forwarder);
+                    let leaves = grid.list_column_peers(source, forwarder);
                     assert!(leaves.iter().all(|&leaf| membership.is_same_failure_group(leaf, forwarder)));
                     reached.extend(leaves.into_iter().filter(|&leaf| !is_dead(leaf)));
                 }
@@ -252,7 +287,7 @@ mod tests {
         assert_eq!(grid.rank_roots(REGION)[..HUB_COUNT], [ReplicaId(13), ReplicaId(26)]);
         let unused = Vec::from_iter((0..40).filter(|member| !tree_counts.contains_key(member)));
         assert_eq!(unused, [0, 1, 2, 3, 13, 14, 15, 16, 17, 26, 27, 28, 29, 30]);
-        assert_eq!(tree_counts.values().max(), Some(&2));
+        assert_eq!(tree_counts.values().max(), Some(&3));
     }
 
     /// Returns the number of trees in which each member is a forwarder.
@@ -267,12 +302,13 @@ mod tests {
     }
 
     #[test]
-    fn roots_of_a_small_region_send_to_every_member_and_its_hubs_are_no_relays() {
+    fn origins_of_a_small_region_forward_too_and_its_hubs_are_no_relays() {
         let membership = build_membership(&[5, 4, 4]);
         let grid = Grid::new(&membership, REGION, &Default::default());
-        assert_eq!(grid.list_column_peers(ReplicaId(2)).len(), 12);
-        let expected = [(2, 1), (3, 2), (4, 1), (7, 2), (8, 1), (11, 1), (12, 2)];
-        assert_eq!(count_trees(&membership, &grid), BTreeMap::from(expected));
+        let tree_counts = count_trees(&membership, &grid);
+        assert!(tree_counts.len() > 7 && tree_counts.values().all(|&count| count <= 5), "{tree_counts:?}");
+        let roots = Vec::from_iter(membership.list_regions().flat_map(|source| grid.rank_roots(source)[..2].to_vec()));
+        assert!(roots[HUB_COUNT..].iter().all(|relay| !roots[..HUB_COUNT].contains(relay)));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use latchdb_command::{Frontier, ReplicaId, StreamId, Timestamp};
+use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId, Timestamp};
 use latchdb_stream::{Batch, Descriptor, DiskReport, Entry, Membership, MissingCopy, Reply, Request, are_in_range};
 use serde::{Deserialize, Serialize};
 
@@ -31,8 +31,8 @@ pub enum Hop {
     HubTick,
     /// It sends a frame of another region to the forwarders of its own.
     Relay(u8),
-    /// It sends the frame down its column.
-    Forwarder,
+    /// It sends a frame from a hub of this region down its column.
+    Forwarder(RegionId),
     /// Its whole column gets the frame.
     Leaf,
     /// It only applies the entries.

@@ -25,7 +25,8 @@ pub(crate) struct Routes {
     pub relays: [Vec<ReplicaId>; HUB_COUNT],
     /// By source region and hub index. It is empty in a region of one column.
     pub forwarders: Vec<[Vec<ReplicaId>; HUB_COUNT]>,
-    pub column_peers: Vec<ReplicaId>,
+    /// By source region.
+    pub column_peers: Vec<Vec<ReplicaId>>,
     pub second_hub: Option<ReplicaId>,
     /// The one-way delay from the first hub.
     pub first_hub_delay: Micros,
@@ -66,8 +67,8 @@ pub(crate) struct Router {
     /// The peers that have been sent a frame to pass on since the engine last took them.
     pub neighbors: BTreeSet<ReplicaId>,
     hub: HubQueues,
-    /// Entries that this replica has received as a forwarder since the last `take_due_frames`, one list for each frame.
-    unforwarded: Vec<Vec<Entry>>,
+    /// Entries that this replica has received as a forwarder since the last `take_due_frames`, by frame and source.
+    unforwarded: Vec<(RegionId, Vec<Entry>)>,
     /// What this replica's column has been sent, by any of its members.
     fanned_out: StreamMap<SequenceWindow>,
     outgoing: Vec<Multicast>,
@@ -89,7 +90,7 @@ impl Router {
             Hop::Relay(hub_index) => {
                 self.relay_entries(self.membership.get_region(source), hub_index.into(), entries.to_vec());
             }
-            Hop::Forwarder => self.unforwarded.push(entries.to_vec()),
+            Hop::Forwarder(region) => self.unforwarded.push((region, entries.to_vec())),
             Hop::Leaf => entries.iter().for_each(|entry| _ = self.mark_fanned_out(entry)),
             Hop::Direct => {}
         }
@@ -98,7 +99,7 @@ impl Router {
     /// Sends `entries` down this region's tree for the hub `hub_index` of the region `source`.
     fn relay_entries(&mut self, source: RegionId, hub_index: usize, entries: Vec<Entry>) {
         let Some(trees) = self.routes.forwarders.get(usize::from(source.0)) else {
-            return self.unforwarded.push(entries);
+            return self.unforwarded.push((source, entries));
         };
         // After a retransmission, a round trip's frames arrive at once, long after the other tree has delivered them.
         let is_overtaken = |entry: &Entry| {
@@ -109,9 +110,9 @@ impl Router {
         }
         let mut forwarders = trees[hub_index].clone();
         if forwarders.extract_if(.., |forwarder| *forwarder == self.replica).count() > 0 {
-            self.unforwarded.push(entries.clone());
+            self.unforwarded.push((source, entries.clone()));
         }
-        self.send_to_neighbors(forwarders, Hop::Forwarder, entries);
+        self.send_to_neighbors(forwarders, Hop::Forwarder(source), entries);
     }
 
     /// Returns whether `entry` is new to this replica's column.
@@ -158,11 +159,15 @@ impl Router {
     /// The two hubs use different forwarders, and each is a leaf of the other. While both are prompt, each therefore sends
     /// half of the entries. When one is late or dead, the other sends all, without having to detect that.
     fn flush_column_frames(&mut self) {
-        for mut entries in std::mem::take(&mut self.unforwarded) {
+        for (source, mut entries) in std::mem::take(&mut self.unforwarded) {
             entries.retain(|entry| self.mark_fanned_out(entry));
-            if !entries.is_empty() && !self.routes.column_peers.is_empty() {
-                let frame = Message::Frame { hop: Hop::Leaf, entries, commit: None };
-                self.outgoing.push((self.routes.column_peers.clone(), frame));
+            if let Some(peers) = self
+                .routes
+                .column_peers
+                .get(usize::from(source.0))
+                .filter(|peers| !peers.is_empty() && !entries.is_empty())
+            {
+                self.outgoing.push((peers.clone(), Message::Frame { hop: Hop::Leaf, entries, commit: None }));
             }
         }
     }

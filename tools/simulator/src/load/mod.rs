@@ -12,7 +12,7 @@ use latchdb_replica::{Genesis, RequestId, Settings};
 
 pub use options::LoadOptions;
 pub use report::LoadReport;
-use report::{MISS, Outcomes, list_totals};
+use report::{MISS, Outcomes, count_learner_connections, list_totals};
 
 use crate::cluster::{Cluster, NodeIndex, Notice, ProcessorModel, Reply, StopKind, TcpLoss, list_two_way_links};
 use crate::random::Random;
@@ -104,6 +104,7 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
         run.cluster.get_node_mut(node).process.iter_mut().for_each(|process| process.usage.cost_percent *= 2);
     }
     let survivors = run.nodes.clone();
+    let started_at = run.cluster.get_time();
     let initial_totals = list_totals(&run.cluster, &survivors);
     let (first_region, others): (Vec<_>, Vec<_>) =
         run.cluster.list_nodes().partition(|&node| run.cluster.get_region(node) == 0);
@@ -120,9 +121,12 @@ pub fn run_load(options: &LoadOptions) -> Result<LoadReport, Violation> {
         }
         run.cluster.network.restore_links(links);
     }
-    let totals = list_totals(&run.cluster, &survivors).into_iter().zip(initial_totals);
-    run.report.rates =
-        totals.map(|((name, last), (_, first))| (name, (last - first) / options.duration_s as f64)).collect();
+    for ((name, last), (_, first)) in list_totals(&run.cluster, &survivors).into_iter().zip(initial_totals) {
+        let increases = Vec::from_iter(last.into_iter().zip(first).map(|(last, first)| last - first));
+        let mean = increases.iter().sum::<u64>() as f64 / (options.duration_s * increases.len() as u64) as f64;
+        run.report.rates.push((name, mean, increases.into_iter().max().unwrap_or(0) / options.duration_s));
+    }
+    run.report.learner_connection_counts = count_learner_connections(&mut run.cluster, &survivors, started_at);
     // Every request gets a reply, at the latest at its timeout.
     while !run.pending.is_empty() {
         run.run_step(None)?;
@@ -250,6 +254,9 @@ impl LoadRun<'_> {
         let end = self.cluster.get_time() + duration;
         while let Some(notice) = self.cluster.advance_to_notice(end)? {
             let Notice::Reply { id, reply } = notice else { continue };
+            if let (true, Reply::Response(response)) = (self.pending_fills.contains_key(&id), &reply) {
+                self.report.token_bytes = self.report.token_bytes.max(response.token.format_text().len());
+            }
             if let Some(key) = self.pending_fills.remove(&id).filter(|_| !is_success(&reply)) {
                 let origin = self.random.choose_item(&self.nodes);
                 self.submit_fill(origin, key);

@@ -2,14 +2,16 @@
 
 use std::fmt;
 
-use crate::cluster::{Cluster, NodeIndex};
+use latchdb_replica::Lane;
+
+use crate::cluster::{Cluster, NodeIndex, list_two_way_links};
 use crate::time::{MILLISECOND, Micros};
 
 /// Stands for a refusal or a timeout among latencies.
 pub const MISS: Micros = Micros::MAX;
 
-/// The name of each total, and its value since the start of the cluster, as a mean over `nodes`.
-pub fn list_totals(cluster: &Cluster, nodes: &[NodeIndex]) -> Vec<(&'static str, f64)> {
+/// The name of each total, and its value since the start of the cluster, at each of `nodes`.
+pub fn list_totals(cluster: &Cluster, nodes: &[NodeIndex]) -> Vec<(&'static str, Vec<u64>)> {
     let processes = nodes.iter().filter_map(|&node| cluster.get_node(node).process.as_ref());
     let rows = Vec::from_iter(processes.map(|process| {
         let counters = process.replica.get_status(None).counters;
@@ -25,8 +27,21 @@ pub fn list_totals(cluster: &Cluster, nodes: &[NodeIndex]) -> Vec<(&'static str,
             ("closed streams", counters.closed_streams),
         ]
     }));
-    let compute_mean = |index: usize| rows.iter().map(|row| row[index].1 as f64).sum::<f64>() / rows.len() as f64;
-    rows[0].iter().enumerate().map(|(index, total)| (total.0, compute_mean(index))).collect()
+    rows[0].iter().enumerate().map(|(index, total)| (total.0, rows.iter().map(|row| row[index].1).collect())).collect()
+}
+
+/// Returns, for each learner, the connections to and from it that have carried a message after `time`.
+pub fn count_learner_connections(cluster: &mut Cluster, nodes: &[NodeIndex], time: Micros) -> Vec<u64> {
+    let is_learner =
+        |&node: &NodeIndex| cluster.get_replica(node).is_some_and(|replica| !replica.get_replicator().is_origin());
+    let learners = Vec::from_iter(nodes.iter().copied().filter(is_learner));
+    let count_connections = |learner| {
+        let links = list_two_way_links(&[learner], nodes).into_iter();
+        let connections =
+            links.flat_map(|link| [Lane::Control, Lane::Broadcast, Lane::Repair].map(|lane| (link, lane)));
+        connections.filter(|&(link, lane)| cluster.network.get_departure_time(link, lane) > time).count() as u64
+    };
+    learners.into_iter().map(count_connections).collect()
 }
 
 /// The outcomes of the requests that were submitted in some period.
@@ -50,15 +65,22 @@ impl Outcomes {
 #[derive(Debug, Default, PartialEq)]
 pub struct LoadReport {
     pub outcomes_by_second: Vec<Outcomes>,
-    /// The increase per second of each total of a replica.
-    pub rates: Vec<(&'static str, f64)>,
+    /// The increase per second of each total: its mean over the replicas, and its maximum.
+    pub rates: Vec<(&'static str, f64, u64)>,
+    pub learner_connection_counts: Vec<u64>,
+    /// The length of the longest session token, as text.
+    pub token_bytes: usize,
+}
+
+fn find_quantile(values: &[u64], per_mille: usize) -> Option<u64> {
+    let mut sorted = values.to_vec();
+    sorted.sort_unstable();
+    sorted.get(sorted.len().saturating_sub(1) * per_mille / 1000).copied()
 }
 
 fn format_quantile(latencies: &[Micros], per_mille: usize) -> String {
-    let mut sorted = latencies.to_vec();
-    sorted.sort_unstable();
-    match sorted.get(sorted.len().saturating_sub(1) * per_mille / 1000) {
-        None | Some(&MISS) => "miss".to_owned(),
+    match find_quantile(latencies, per_mille) {
+        None | Some(MISS) => "miss".to_owned(),
         Some(latency) => (latency / MILLISECOND).to_string(),
     }
 }
@@ -88,7 +110,13 @@ impl fmt::Display for LoadReport {
             let miss_count = latencies.iter().filter(|&&latency| latency == MISS).count();
             writeln!(formatter, "  {name}: {}; {miss_count} of {} missed", quantiles.join(" / "), latencies.len())?;
         }
-        writeln!(formatter, "for each replica and second:")?;
-        self.rates.iter().try_for_each(|(name, rate)| writeln!(formatter, "  {name}: {rate:.1}"))
+        if let [Some(median), Some(p90), Some(maximum)] =
+            [500, 900, 1000].map(|per_mille| find_quantile(&self.learner_connection_counts, per_mille))
+        {
+            writeln!(formatter, "connections of a learner at p50 / p90 / maximum: {median} / {p90} / {maximum}")?;
+        }
+        writeln!(formatter, "the longest token had {} bytes", self.token_bytes)?;
+        writeln!(formatter, "for each replica and second, as mean / maximum:")?;
+        self.rates.iter().try_for_each(|(name, mean, maximum)| writeln!(formatter, "  {name}: {mean:.1} / {maximum}"))
     }
 }
