@@ -22,6 +22,8 @@ pub struct DeltaExchange {
     stripes: StripeCache,
     forecast: RepairForecast,
     keepalives: KeepaliveSender,
+    /// Whether installation waits for eviction, whose progress causes turns.
+    is_memory_short: bool,
 }
 
 impl DeltaExchange {
@@ -32,6 +34,7 @@ impl DeltaExchange {
             stripes: StripeCache::default(),
             forecast: RepairForecast::default(),
             keepalives: KeepaliveSender::default(),
+            is_memory_short: false,
         }
     }
 
@@ -136,13 +139,18 @@ impl DeltaExchange {
         let messages =
             requests.map(|((supplier, id), indexes)| (vec![supplier], DeltaMessage::RequestChunks { id, indexes }));
         self.deliver_messages(host, messages.collect());
-        if !is_scanning && self.receiver.install_chunks(host) {
+        self.is_memory_short = host.get_store().is_eviction_behind();
+        if !is_scanning && !self.is_memory_short && self.receiver.install_chunks(host) {
             // A peer that has installed the same snapshot must not be sent its keys again.
             self.source.history.take_sample(host);
         }
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
-        if self.receiver.has_installable_chunks() { Some(0) } else { self.source.shares.get_deadline() }
+        if self.receiver.has_installable_chunks() && !self.is_memory_short {
+            Some(0)
+        } else {
+            self.source.shares.get_deadline()
+        }
     }
 }

@@ -53,6 +53,8 @@ struct Share {
     produced_count: u32,
     /// One more than the greatest requested index.
     requested_count: u32,
+    /// Whether the scan waits for a read of a cold file, whose end causes a turn.
+    is_reading_disk: bool,
     /// Requests for groups that are not produced yet.
     waiting: BTreeSet<(u32, ReplicaId)>,
     created_at: Micros,
@@ -64,7 +66,13 @@ struct Share {
 impl Share {
     fn has_work(&self, buffer_length: u32) -> bool {
         matches!(self.phase, Phase::Scanning(_))
+            && !self.is_reading_disk
             && self.produced_count < self.requested_count.saturating_add(buffer_length)
+    }
+
+    fn update_disk_wait(&mut self, host: &impl Host) {
+        self.is_reading_disk =
+            matches!(&self.phase, Phase::Scanning(scan) if host.get_store().is_scan_waiting(scan.sections[0].1));
     }
 
     fn is_urgent(&self, now: Micros) -> bool {
@@ -178,6 +186,7 @@ impl ShareServer {
             groups: BTreeMap::new(),
             produced_count: 0,
             requested_count: 0,
+            is_reading_disk: false,
             waiting: BTreeSet::new(),
             created_at: now,
             used_at: now,
@@ -241,6 +250,7 @@ impl ShareServer {
 
     pub fn produce_chunks(&mut self, host: &mut impl Host) {
         self.buffer_length = get_buffer_length(host) as u32;
+        self.shares.values_mut().for_each(|share| share.update_disk_wait(host));
         let (now, version) = (host.get_time(), host.get_table().get_version());
         if version != self.table_version.0 {
             self.table_version = (version, now);
@@ -262,7 +272,8 @@ impl ShareServer {
         let now = host.get_time();
         let expired = self.shares.extract_if(.., |_, share| match share.phase {
             Phase::Waiting(_) => now >= share.created_at + RESPONSE_TIMEOUT,
-            _ => share.waiting.is_empty() && now >= share.used_at + idle_timeout,
+            // The read of a damaged block never ends.
+            _ => (share.waiting.is_empty() || share.is_reading_disk) && now >= share.used_at + idle_timeout,
         });
         for (id, mut share) in expired {
             share.answer_all_requests(host, id, ChunkContent::Gone);

@@ -7,6 +7,7 @@ use latchdb_replication::Micros;
 
 use crate::host::Host;
 use crate::message::{ChunkContent, ChunkGroup, DeltaId, DeltaMessage};
+use crate::share::get_buffer_length;
 use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT};
 
 /// A message with its destinations, among which this replica may be.
@@ -103,6 +104,11 @@ impl StripeCache {
     }
 
     pub fn expire_chunks(&mut self, host: &impl Host) {
+        for Stripe { chunks, .. } in self.stripes.values_mut() {
+            while chunks.len() > get_buffer_length(host) {
+                chunks.pop_first();
+            }
+        }
         self.stripes.retain(|_, stripe| host.get_time() < stripe.used_at.max(stripe.received_at) + REPAIR_PERIOD);
     }
 }
