@@ -143,7 +143,9 @@ impl Replica {
     /// Whether other replicas of this region probably have updates long before this one.
     pub fn is_stale(&self) -> bool {
         let replicator = self.state.get_replicator();
-        replicator.is_in_minority() || replicator.is_backlogged() && !replicator.is_region_backlogged()
+        replicator.is_in_minority()
+            || replicator.is_lagging()
+            || replicator.is_backlogged() && !replicator.is_region_backlogged()
     }
 
     /// Returns every member ever added, indexed by `ReplicaId`.
@@ -173,6 +175,11 @@ impl Replica {
     /// A fault for tests: bulk sections stay queued while `is_paused`, as behind a long backlog.
     pub fn pause_bulk_joins(&mut self, is_paused: bool) {
         self.state.pause_bulk_joins(is_paused);
+    }
+
+    /// Returns how many updates this process has validated, repetitions included.
+    pub fn get_validated_update_count(&self) -> u64 {
+        self.updates.validated_update_count
     }
 
     /// Scans the whole state in one call.

@@ -77,7 +77,10 @@ pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Sta
         region: member.region.clone(),
         failure_group: member.failure_group.clone(),
         is_serving: replicator.is_serving(),
-        is_ready: refusal.is_none() && replicator.accepts_sealable_updates() && !replicator.is_backlogged(),
+        is_ready: refusal.is_none()
+            && replicator.accepts_sealable_updates()
+            && !replicator.is_backlogged()
+            && !replicator.is_lagging(),
         is_origin: replicator.is_origin(),
         refusal_reason: refusal.map(|refusal| refusal.to_string()),
         restart_blocker: describe_restart_blocker(state),

@@ -1,6 +1,7 @@
 //! Queues update requests, validates them into batches, and follows each batch to its outcome. A learner forwards them
 //! instead, in the order of the queue.
 
+mod deferred;
 mod writer_issuer;
 mod writer_routing;
 
@@ -8,13 +9,14 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, RegionId, ReplicaId, StreamId};
+use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, RegionId, ReplicaId, StreamId, Timestamp};
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
 use latchdb_store::{Exception, MemoryPressure, WriterOwner};
 use latchdb_stream::{BatchOutcome, Scope};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use self::deferred::DeferredParts;
 use self::writer_issuer::WriterIssuer;
 pub(crate) use self::writer_issuer::WriterRequester;
 use self::writer_routing::{IncrementRoute, MAX_HOP_COUNT, OWNER_TIMEOUT, route_increments};
@@ -44,6 +46,10 @@ const NOT_ON_TWO_DISKS: CommandError = CommandError {
     code: ErrorCode::Unknown,
     message: Cow::Borrowed("the update has not reached two disks yet; retry the same update"),
 };
+const NOT_FINAL: CommandError = CommandError {
+    code: ErrorCode::Unknown,
+    message: Cow::Borrowed("the key is closed and not yet final; retry the same update"),
+};
 
 /// The parts in a batch that is not yet applied.
 struct PendingBatch {
@@ -61,7 +67,7 @@ pub(crate) struct UpdatePipeline {
     queue_bytes: usize,
     overload: OverloadDetector,
     pending: Vec<PendingBatch>,
-    deferred: Vec<Part>,
+    deferred: DeferredParts,
     rulings: AwaitedRulings,
     /// Increments that are retried like `deferred` until their writer has an available owner, with their timeout error.
     undecided: Vec<(Part, CommandError)>,
@@ -69,6 +75,8 @@ pub(crate) struct UpdatePipeline {
     next_retry_at: Micros,
     behind_watermark_since: Option<Micros>,
     retried_version: u64,
+    /// An update counts again each time that it is retried.
+    pub validated_update_count: u64,
     pub memory_pressure: MemoryPressure,
     max_queue_bytes: usize,
     /// Replaces `QUEUE_TIMEOUT` under sustained overload.
@@ -88,13 +96,14 @@ impl UpdatePipeline {
             queue_bytes: 0,
             overload: OverloadDetector::default(),
             pending: Vec::new(),
-            deferred: Vec::new(),
+            deferred: DeferredParts::default(),
             rulings: AwaitedRulings::default(),
             undecided: Vec::new(),
             writer_issuer: WriterIssuer::new(ChaCha8Rng::from_rng(&mut random)),
             next_retry_at: 0,
             behind_watermark_since: None,
             retried_version: 0,
+            validated_update_count: 0,
             memory_pressure: MemoryPressure::Normal,
             forwarder: Forwarder::new(random),
             max_queue_bytes: settings.update_queue_bytes,
@@ -185,7 +194,7 @@ impl UpdatePipeline {
         if self.get_retry_time(state).is_some_and(|time| time <= state.get_time()) {
             self.next_retry_at = state.get_time() + DEFERRAL_RETRY_INTERVAL;
             self.retried_version = state.get_table().get_version();
-            std::mem::take(&mut self.deferred).into_iter().for_each(|part| self.enqueue_part(part));
+            self.deferred.take_retryable_parts(state).into_iter().for_each(|part| self.enqueue_part(part));
             self.expire_undecided_parts(state, outbox);
             std::mem::take(&mut self.undecided).into_iter().for_each(|(part, _)| self.enqueue_part(part));
         }
@@ -309,6 +318,7 @@ impl UpdatePipeline {
                 validated.push((batch.add_updates(&part.updates, permissions, part.after.as_deref()), part));
             }
         });
+        self.validated_update_count += u64::from(update_count);
         let mut parts = Vec::new();
         for (validation, mut part) in validated {
             if !validation.exceptions.is_empty() {
@@ -337,6 +347,8 @@ impl UpdatePipeline {
         let mut offsets_by_home: BTreeMap<Option<RegionId>, Vec<u32>> = BTreeMap::new();
         let mut offsets_by_owner: BTreeMap<WriterOwner, Vec<u32>> = BTreeMap::new();
         let (mut blocked_offsets, mut ruling_offsets) = (Vec::new(), Vec::new());
+        let mut loading_offsets = Vec::new();
+        let mut late_offsets_by_scope: [(Vec<u32>, Timestamp); 2] = Default::default();
         for (offset, exception) in exceptions {
             part.exclude_update(offset);
             match exception {
@@ -344,6 +356,13 @@ impl UpdatePipeline {
                 Exception::Undecided(owner) => offsets_by_owner.entry(owner).or_default().push(offset),
                 Exception::AwaitsRuling => ruling_offsets.push(offset),
                 Exception::Blocked => blocked_offsets.push(offset),
+                Exception::Loading => loading_offsets.push(offset),
+                Exception::Late { close_timestamp, has_home_region } => {
+                    let scope = if has_home_region { Scope::Regional } else { Scope::Global };
+                    let (offsets, latest) = &mut late_offsets_by_scope[scope.get_index()];
+                    offsets.push(offset);
+                    *latest = close_timestamp.max(*latest);
+                }
                 Exception::Deferred => offsets_by_home.entry(None).or_default().push(offset),
                 Exception::Forward(home) => offsets_by_home.entry(Some(home)).or_default().push(offset),
             }
@@ -354,6 +373,14 @@ impl UpdatePipeline {
         if !blocked_offsets.is_empty() {
             let blocked = self.open.select_updates(part, &blocked_offsets);
             self.open.block_part(blocked);
+        }
+        if !loading_offsets.is_empty() {
+            self.deferred.insert_loading_part(self.open.select_updates(part, &loading_offsets));
+        }
+        for (scope, (offsets, close_timestamp)) in Scope::BOTH.into_iter().zip(late_offsets_by_scope) {
+            if !offsets.is_empty() {
+                self.deferred.insert_late_part(self.open.select_updates(part, &offsets), scope, close_timestamp);
+            }
         }
         for (owner, offsets) in offsets_by_owner {
             match route_increments(state, owner, &self.open, part) {
@@ -370,7 +397,7 @@ impl UpdatePipeline {
         for (home, offsets) in offsets_by_home {
             let selected = self.open.select_updates(part, &offsets);
             match home {
-                None => self.deferred.push(selected),
+                None => self.deferred.insert_unadmitted_part(state, selected),
                 Some(home) => self.forwarder.forward_part(state, outbox, &mut self.open, selected, home),
             }
         }
@@ -394,7 +421,7 @@ impl UpdatePipeline {
         } else if is_admitted || self.behind_watermark_since.is_some() {
             (
                 REQUEST_TIMEOUT,
-                CommandError::new(ErrorCode::Unknown, "the key is closed and not yet final; retry the same update"),
+                CommandError::new(ErrorCode::Unknown, "the update cannot be validated yet; retry the same update"),
             )
         } else {
             (
@@ -402,8 +429,11 @@ impl UpdatePipeline {
                 CommandError::new(ErrorCode::Refused, "this replica does not yet accept updates to sealable keys"),
             )
         };
-        for part in self.deferred.extract_if(.., |part| now >= part.received_at + timeout) {
+        for part in self.deferred.take_expired_polled_parts(now, timeout) {
             self.open.fail_part(state, outbox, &part, &error);
+        }
+        while let Some(part) = self.deferred.pop_expired_late_part(now, REQUEST_TIMEOUT) {
+            self.open.fail_part(state, outbox, &part, &NOT_FINAL);
         }
         let is_cut_off = !self.pending.is_empty() && !state.get_replicator().is_mirror_available();
         for batch in &mut self.pending {

@@ -54,9 +54,15 @@ pub struct OriginContext<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Exception {
     Rejected(CommandError),
-    /// The key is closed but not final, or is being loaded, or the stream is not admitted. The caller submits the
-    /// update again later.
+    /// The stream is not admitted. The caller submits the update again later.
     Deferred,
+    /// The key is being loaded. The caller submits the update again later.
+    Loading,
+    /// The key is closed but not final. The caller submits the update again once finality has passed `close_timestamp`.
+    Late {
+        close_timestamp: Timestamp,
+        has_home_region: bool,
+    },
     /// The outcome depends on earlier updates of the request. The caller submits it again once those have theirs.
     Blocked,
     /// The keyspace has another home region, or a restore has moved the writer there.
@@ -203,13 +209,13 @@ impl Preparation<'_> {
             _ => Requirement::Value,
         };
         if keyspace.request_if_cold(target, requirement) {
-            return Err(Exception::Deferred);
+            return Err(Exception::Loading);
         }
         match self.prepare_update(update, target) {
-            Err(Exception::Rejected(_) | Exception::Deferred)
+            Err(Exception::Rejected(_) | Exception::Deferred | Exception::Late { .. })
                 if keyspace.request_if_cold(target, Requirement::Value) =>
             {
-                Err(Exception::Deferred)
+                Err(Exception::Loading)
             }
             result => result,
         }
@@ -414,7 +420,12 @@ impl Preparation<'_> {
             && (!is_admitted || cell.get_close_timestamp().is_some())
             && !(is_admitted && context.is_admitted_globally && self.store.accepts_replayed_updates(keyspace, cell))
         {
-            return Err(Exception::Deferred);
+            return Err(match cell.get_close_timestamp().filter(|_| is_admitted) {
+                Some(close_timestamp) => {
+                    Exception::Late { close_timestamp, has_home_region: keyspace.home_region.is_some() }
+                }
+                None => Exception::Deferred,
+            });
         }
         let is_growth_refused = match context.memory_pressure {
             MemoryPressure::Normal => false,

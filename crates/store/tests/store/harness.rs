@@ -187,7 +187,7 @@ impl Replica {
                 match &exceptions[0].1 {
                     Exception::Blocked => unreachable!("the request has no earlier update"),
                     Exception::AwaitsRuling => Outcome::AwaitsRuling,
-                    Exception::Deferred => Outcome::Deferred,
+                    Exception::Deferred | Exception::Loading | Exception::Late { .. } => Outcome::Deferred,
                     Exception::Forward(region) => Outcome::Forwarded(region.0),
                     Exception::Undecided(owner) => Outcome::Undecided(*owner),
                     Exception::Rejected(error) => Outcome::Rejected(error.code),

@@ -1,7 +1,7 @@
 //! What keeps working while a region or a failure group is gone.
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{Operation, Path, Request, Update, UpdatePacker};
+use latchdb_command::{ErrorCode, Operation, Path, Request, ResponseBody, Update, UpdatePacker};
 use latchdb_replica::{RequestId, Settings};
 
 use super::script::{Script, run_scripts};
@@ -16,6 +16,13 @@ fn submit_update(script: &mut Script, node: NodeIndex, key: &str, operation: Ope
 
 fn submit_fill(script: &mut Script, node: NodeIndex, key: &str, value: &[u8]) -> RequestId {
     submit_update(script, node, key, Operation::Fill { index: 0, value })
+}
+
+fn wait_for_error_code(script: &mut Script, id: RequestId) -> ErrorCode {
+    match script.wait_for_response(id).body {
+        ResponseBody::Updates { failures } => failures[0].1.code,
+        body => panic!("an update got {body:?}"),
+    }
 }
 
 fn add_keyspace(script: &mut Script, definition: &str) {
@@ -129,5 +136,27 @@ fn seal_takes_two_trips_between_regions_although_one_clock_is_ahead() {
         });
         println!("sealed after {duration} us");
         assert!(duration < 3 * delay);
+    });
+}
+
+#[test]
+fn late_update_is_validated_again_only_once_its_key_is_final() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let count_validations = |script: &Script| script.cluster.get_replica(0).unwrap().get_validated_update_count();
+        script.cut(&[0, 1, 2], &[3, 4, 5]);
+        let id = submit_fill(script, 0, "rounds:a", b"first");
+        script.wait_for_acknowledgement(id);
+        let initial_count = count_validations(script);
+        let id = submit_fill(script, 0, "rounds:a", b"late");
+        for _ in 0..100 {
+            script.submit_round(1);
+            script.run_for(10 * MILLISECOND);
+        }
+        assert_eq!(wait_for_error_code(script, id), ErrorCode::Unknown);
+        assert_eq!(count_validations(script), initial_count + 1);
+
+        let id = submit_fill(script, 0, "rounds:a", b"late");
+        script.heal(&[0, 1, 2], &[3, 4, 5]);
+        assert_eq!(wait_for_error_code(script, id), ErrorCode::Sealed);
     });
 }

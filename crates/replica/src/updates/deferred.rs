@@ -1,0 +1,86 @@
+//! Holds the parts that cannot be validated yet, until what they wait for has changed.
+//!
+//! An outage can keep every update to a key or a scope waiting until its timeout. Validating them again after each
+//! applied batch would then take the whole engine.
+
+use std::collections::VecDeque;
+
+use latchdb_command::Timestamp;
+use latchdb_replication::Micros;
+use latchdb_stream::Scope;
+
+use crate::open_requests::Part;
+use crate::state::ReplicatedState;
+
+/// By scope, whether this replica's stream is admitted.
+type Admission = [bool; 2];
+
+fn get_admission(state: &ReplicatedState) -> Admission {
+    Scope::BOTH.map(|scope| state.get_replicator().is_admitted(scope))
+}
+
+#[derive(Default)]
+pub(super) struct DeferredParts {
+    /// The parts that wait for admission, for their sender's frontier or for a cold key.
+    /// Each has the incomplete admission under which it would be deferred again, if that is known.
+    polled: Vec<(Part, Option<Admission>)>,
+    /// By scope, the updates to closed keys with their latest close timestamp, oldest part first.
+    late: [VecDeque<(Part, Timestamp)>; 2],
+    /// By scope, a lower bound on the close timestamps in `late`.
+    min_close_timestamps: [Timestamp; 2],
+}
+
+impl DeferredParts {
+    pub fn is_empty(&self) -> bool {
+        self.polled.is_empty() && self.late.iter().all(VecDeque::is_empty)
+    }
+
+    pub fn insert_unadmitted_part(&mut self, state: &ReplicatedState, part: Part) {
+        let is_behind_sender = part.after.as_ref().is_some_and(|after| !state.get_table().dominates(after));
+        let admission = Some(get_admission(state)).filter(|admission| admission.contains(&false) && !is_behind_sender);
+        self.polled.push((part, admission));
+    }
+
+    pub fn insert_loading_part(&mut self, part: Part) {
+        self.polled.push((part, None));
+    }
+
+    pub fn insert_late_part(&mut self, part: Part, scope: Scope, close_timestamp: Timestamp) {
+        let (parts, minimum) = (&mut self.late[scope.get_index()], &mut self.min_close_timestamps[scope.get_index()]);
+        *minimum = close_timestamp.min(*minimum);
+        parts
+            .insert(parts.partition_point(|(other, _)| other.received_at <= part.received_at), (part, close_timestamp));
+    }
+
+    /// Removes the parts whose validation may now have another result.
+    pub fn take_retryable_parts(&mut self, state: &ReplicatedState) -> Vec<Part> {
+        let replicator = state.get_replicator();
+        let is_appending = replicator.get_own_stream().is_some() && replicator.find_refusal().is_none();
+        let admission = Some(get_admission(state));
+        let polled = self.polled.extract_if(.., |(_, previous)| !is_appending || *previous != admission);
+        let mut parts = Vec::from_iter(polled.map(|(part, _)| part));
+        for ((scope, late), minimum) in Scope::BOTH.into_iter().zip(&mut self.late).zip(&mut self.min_close_timestamps)
+        {
+            let watermark = match is_appending {
+                true => state.get_table().get_finality_watermark(scope, state.get_region()),
+                false => Timestamp::MAX,
+            };
+            if watermark >= *minimum {
+                let (decided, remaining) = late.drain(..).partition::<VecDeque<_>, _>(|entry| entry.1 <= watermark);
+                parts.extend(decided.into_iter().map(|(part, _)| part));
+                *late = remaining;
+                *minimum = late.iter().map(|entry| entry.1).min().unwrap_or(Timestamp::MAX);
+            }
+        }
+        parts
+    }
+
+    pub fn take_expired_polled_parts(&mut self, now: Micros, timeout: Micros) -> impl Iterator<Item = Part> {
+        self.polled.extract_if(.., move |(part, _)| now >= part.received_at + timeout).map(|(part, _)| part)
+    }
+
+    pub fn pop_expired_late_part(&mut self, now: Micros, timeout: Micros) -> Option<Part> {
+        let is_expired = |(part, _): &mut (Part, Timestamp)| now >= part.received_at + timeout;
+        self.late.iter_mut().find_map(|late| late.pop_front_if(is_expired)).map(|(part, _)| part)
+    }
+}
