@@ -31,8 +31,10 @@ impl HashSums {
     pub fn add_event(&mut self, hash: u64) -> u64 {
         (self.last_sequence, self.last_sum) = (self.last_sequence + 1, self.last_sum.wrapping_add(hash));
         let (number, index) = split_sequence(self.last_sequence);
-        let page = self.pages.entry(number).or_insert_with(|| Box::new(Page { sums: [0; _], removed_count: 0 }));
-        page.sums[index] = self.last_sum;
+        if index == 0 {
+            self.pages.insert(number, Box::new(Page { sums: [0; _], removed_count: 0 }));
+        }
+        self.pages.last_entry().expect("a page is freed only when it is full").get_mut().sums[index] = self.last_sum;
         self.last_sequence
     }
 
