@@ -16,6 +16,8 @@ use crate::store::build_key_error;
 /// keyspace had a `progress_top`.
 pub type UnindexedKeys = BTreeSet<(u32, Vec<u8>)>;
 
+/// The work of indexing a small map, or of descending to the start of a page, counted in lookups.
+const SEARCH_COST: usize = 128;
 /// The cursor of the first page, and the next cursor of the last one.
 const END_CURSOR: &str = "0";
 
@@ -49,6 +51,7 @@ impl Evaluation<'_> {
                            progress_cap, on a map of max, counter or tally";
             return Err(keyspaces.reject_unknown_name(build_key_error(ErrorCode::WrongType, key, problem)));
         };
+        self.lookup_count += SEARCH_COST;
         let cell = keyspace.read_key(&target);
         let mut require_standings = || {
             cell.value.get_standings(top_count, cap as i64).ok_or_else(|| {
