@@ -28,8 +28,8 @@ const BACKLOG_FETCH_TIMEOUT: Micros = 1500 * MILLISECOND;
 const ADVERTISEMENT_TIMEOUT: Micros = 2 * BACKLOG_FETCH_TIMEOUT;
 /// A gap of more entries is a backlog, which a whole region may lack. It is fetched along the `ReplayTree`.
 const MAX_LOST_ENTRY_COUNT: u64 = 64;
-/// The size of the replies in flight, over all streams.
-const FETCH_WINDOW_BYTES: usize = 24 << 20;
+/// The size of the replies in flight, over all streams. More would wait at a busy parent until they time out.
+const FETCH_WINDOW_BYTES: usize = 12 << 20;
 /// Bounds the fetches that clients can cause.
 const CLIENT_FETCH_INTERVAL: Micros = 100 * MILLISECOND;
 const MIN_FETCH_BYTES: usize = 64 << 10;
@@ -142,15 +142,15 @@ impl Repairer {
         }
     }
 
-    /// Keeps the fetch of `source` for entries after `received` until they arrive, if they are a backlog and `source` is
-    /// a child of this replica. Returns whether it did.
+    /// Keeps the fetch of `source` for entries after `received` until they arrive, if they are committed and `source` may
+    /// be a child of this replica. Returns whether it did.
     pub fn defer_fetch(&mut self, view: &ClusterView, source: ReplicaId, range: FetchRange, received: u64) -> bool {
-        let is_backlog = range.committed.min(range.last) > received + MAX_LOST_ENTRY_COUNT
+        let is_expected = range.committed >= range.first
             || self.gaps.get(&range.stream).is_some_and(|gap| gap.route != Route::Direct);
-        let is_deferred = is_backlog
+        let is_deferred = is_expected
             && range.first > received
             && !view.is_local(range.stream.get_origin())
-            && build_tree(view, range.stream).find_parent(source) == Some(view.replica);
+            && build_tree(view, range.stream).may_be_parent(view.replica, source);
         if is_deferred {
             self.extend_gap(view, range.stream, range.committed);
             self.deferred.insert((range.stream, source), range);
@@ -200,9 +200,10 @@ impl Repairer {
         evicted.map(|(&stream, _)| view.membership.get_stream_region(stream)).collect()
     }
 
-    /// Whether the backlog of a stream of another region is being fetched.
-    pub fn is_replaying(&self) -> bool {
-        self.gaps.values().any(|gap| gap.route != Route::Direct && gap.is_fetching())
+    /// Whether the backlog of a stream of another region is arriving.
+    pub fn is_replaying(&self, now: Micros) -> bool {
+        let is_backlog = |gap: &&Gap| gap.route != Route::Direct && gap.target > gap.received + MAX_LOST_ENTRY_COUNT;
+        self.gaps.values().filter(is_backlog).any(|gap| now < gap.progressed_at + FETCH_TIMEOUT)
     }
 
     /// Whether some entry is overdue.
@@ -379,7 +380,9 @@ impl Gap {
         self.descriptor = self.descriptor.or(view.table.get_stream(stream).map(|state| state.descriptor));
         let first = received + 1;
         let last = inbox.find_next_sequence(stream, first).map_or(u64::MAX, |next| next - 1);
-        let is_backlog = last.min(self.target) - received > MAX_LOST_ENTRY_COUNT;
+        // A few entries that no member has supplied for this long are missing in the whole region too.
+        let is_backlog =
+            last.min(self.target) - received > MAX_LOST_ENTRY_COUNT || view.now >= self.progressed_at + RELAY_TIMEOUT;
         if self.route == Route::Direct && is_backlog && !view.is_local(stream.get_origin()) {
             (self.route, self.attempt_count) = (Route::Tree, 0);
         } else if self.attempt_count >= 2 {
@@ -419,11 +422,7 @@ impl Gap {
         let mut candidates: Vec<ReplicaId> = Vec::new();
         // Once a cache in the stream's region lacks the entry, the others probably do too.
         let remote = if self.evictions.has_home_peer && self.has_unheard_holder(view) { Vec::new() } else { remote };
-        // The relay has had the time to fetch the entries, and its gossip may not have arrived.
-        let relay = first_relay.filter(|_| {
-            self.route == Route::Direct && may_cross_regions && !is_importer && !view.is_local(stream.get_origin())
-        });
-        for peer in local.into_iter().chain(relay).chain(remote).chain(holders) {
+        for peer in local.into_iter().chain(remote).chain(holders) {
             let is_allowed = peer != view.replica && (view.is_local(peer) || may_cross_regions);
             if may_answer(view, peer) && is_allowed && !candidates.contains(&peer) {
                 candidates.push(peer);

@@ -12,6 +12,15 @@ use latchdb_stream::{Batch, BatchOutcome, StreamTable, get_urgent_alias};
 /// A queue of up to this length is joined within milliseconds. Claiming it keeps tokens at one position for each stream.
 const MAX_CLAIMED_LENGTH: usize = 16;
 
+/// Which sections may be joined.
+#[derive(Clone, Copy)]
+pub(super) enum Selection {
+    All,
+    /// The claimed ones, and all of this region.
+    ClaimedOr(RegionId),
+    None,
+}
+
 /// It is never empty.
 struct StreamQueue {
     region: RegionId,
@@ -90,9 +99,23 @@ impl BulkQueue {
         }
     }
 
+    pub fn has_section(&self, selection: Selection) -> bool {
+        self.find_schedule_index(selection).is_some()
+    }
+
+    fn find_schedule_index(&self, selection: Selection) -> Option<usize> {
+        self.schedule.iter().position(|stream| match selection {
+            Selection::All => true,
+            Selection::ClaimedOr(region) => {
+                self.queues[stream].claimed_count > 0 || self.queues[stream].region == region
+            }
+            Selection::None => false,
+        })
+    }
+
     /// The caller joins the bulk section of the returned batch.
-    pub fn pop_batch(&mut self) -> Option<(RegionId, Batch)> {
-        let stream = self.schedule.pop_front()?;
+    pub fn pop_batch(&mut self, selection: Selection) -> Option<(RegionId, Batch)> {
+        let stream = self.schedule.remove(self.find_schedule_index(selection)?)?;
         let queue = self.queues.get_mut(&stream).expect("a scheduled stream has a queue");
         let (region, batch) = (queue.region, queue.batches.pop_front().expect("a queue is never empty"));
         queue.claimed_count = queue.claimed_count.saturating_sub(1);

@@ -23,6 +23,7 @@ use latchdb_store::{Sections, UpdateBatch};
 use latchdb_stream::{Batch, Entry};
 
 use super::ReplicatedState;
+use super::bulk_queue::Selection;
 
 /// About half a millisecond of joins. A commit waits for five turns, at its origin and at its mirror.
 const APPLY_BYTES_PER_TURN: usize = 32 << 10;
@@ -58,9 +59,8 @@ impl ReplicatedState {
         let max_bytes = APPLY_BYTES_PER_TURN * if is_behind && !is_yielding { 4 } else { 1 };
         let mut joins = self.apply_urgent_sections(max_bytes);
         let remaining_bytes = max_bytes.saturating_sub(joins.iter().map(get_join_size).sum());
-        let bulk_bytes =
-            if self.are_bulk_joins_paused() { 0 } else { remaining_bytes.max(max_bytes / BULK_SHARE_DIVISOR) };
-        self.take_bulk_sections(bulk_bytes, &mut joins);
+        let bulk_bytes = remaining_bytes.max(max_bytes / BULK_SHARE_DIVISOR);
+        self.take_bulk_sections(self.select_joinable_sections(), bulk_bytes, &mut joins);
         if self.get_version() != version {
             self.join_sections(&joins);
         }
@@ -71,16 +71,16 @@ impl ReplicatedState {
         let is_queued = self.bulk.has_any_region(regions);
         if is_queued {
             let mut joins = Vec::new();
-            self.take_bulk_sections(APPLY_BYTES_PER_TURN, &mut joins);
+            self.take_bulk_sections(Selection::All, APPLY_BYTES_PER_TURN, &mut joins);
             self.join_sections(&joins);
         }
         is_queued
     }
 
-    fn take_bulk_sections(&mut self, max_bytes: usize, joins: &mut Vec<Join>) {
+    fn take_bulk_sections(&mut self, selection: Selection, max_bytes: usize, joins: &mut Vec<Join>) {
         let mut byte_count = 0;
         while byte_count < max_bytes
-            && let Some((region, batch)) = self.bulk.pop_batch()
+            && let Some((region, batch)) = self.bulk.pop_batch(selection)
         {
             byte_count +=
                 get_join_size(joins.push_mut((region, batch, |payload| Sections::split_payload(payload).bulk)));
@@ -137,12 +137,21 @@ impl ReplicatedState {
         self.deferral.is_paused = is_paused;
     }
 
-    fn are_bulk_joins_paused(&self) -> bool {
-        self.deferral.is_paused && !self.deferral.is_suspended
+    /// The transfer of a replay delays urgent sections, and costs about as much CPU as its joins. So it goes first.
+    fn select_joinable_sections(&self) -> Selection {
+        if self.deferral.is_suspended {
+            Selection::All
+        } else if self.deferral.is_paused {
+            Selection::None
+        } else if self.replicator.is_replaying() {
+            Selection::ClaimedOr(self.region)
+        } else {
+            Selection::All
+        }
     }
 
     pub fn has_joinable_sections(&self) -> bool {
-        !self.bulk.is_empty() && !self.are_bulk_joins_paused()
+        self.bulk.has_section(self.select_joinable_sections())
     }
 
     /// Whether the store has all of `stream` up to `sequence`, or up to a `Close` before it, and the streams that it implies.

@@ -1,11 +1,9 @@
 //! The tree along which a region shares the backlog of one stream of another region.
 //!
-//! Only the root fetches across regions. Each stream has another tree, which spreads a region's backlog over connections
+//! Only the root fetches across regions. Each origin has another tree, which spreads a region's backlog over connections
 //! and members. Replicas that disagree on the live members still agree on their order, so no fetch waits in a cycle.
 
 use latchdb_command::{ReplicaId, StreamId};
-use rand::rngs::Xoshiro256PlusPlus;
-use rand::{RngExt, SeedableRng};
 
 /// A member sends a stream this many times, and a region of 40 is three hops deep.
 const CHILD_COUNT: usize = 3;
@@ -18,16 +16,25 @@ pub(super) struct ReplayTree {
 impl ReplayTree {
     pub fn new(stream: StreamId, members: impl Iterator<Item = ReplicaId>) -> ReplayTree {
         let mut members = Vec::from_iter(members);
-        let compute_rank =
-            |member: ReplicaId| Xoshiro256PlusPlus::seed_from_u64(stream.0 ^ u64::from(member.0)).random::<u64>();
-        members.sort_by_cached_key(|&member| (compute_rank(member), member));
+        // Fibonacci hashing spreads consecutive IDs evenly over a circle, and the origin selects where the order starts.
+        // With a random order for each stream, some members would be parents much more often than others.
+        let origin = u32::from(stream.get_origin().0);
+        members.sort_by_cached_key(|member| (u32::from(member.0) + origin).wrapping_mul(0x9e37_79b9));
         ReplayTree { members }
+    }
+
+    fn find_index(&self, replica: ReplicaId) -> Option<usize> {
+        self.members.iter().position(|&member| member == replica)
     }
 
     /// Returns `None` for the root, and for a replica outside the tree.
     pub fn find_parent(&self, replica: ReplicaId) -> Option<ReplicaId> {
-        let index = self.members.iter().position(|&member| member == replica)?;
-        Some(self.members[index.checked_sub(1)? / CHILD_COUNT])
+        Some(self.members[self.find_index(replica)?.checked_sub(1)? / CHILD_COUNT])
+    }
+
+    /// Whether `member` is the parent of `child` for some set of live members.
+    pub fn may_be_parent(&self, member: ReplicaId, child: ReplicaId) -> bool {
+        self.find_index(member) < self.find_index(child)
     }
 
     /// Returns the parent of `member`. The root gets a child, because it may be the only member that lacks the backlog.

@@ -24,11 +24,16 @@ impl Replicator {
         self.bulk_backlog_bytes = byte_count;
         // Entries that move from the inbox to the bulk backlog are no growth, and neither is a replay.
         let total_bytes = byte_count + self.inbox.get_byte_count();
-        if byte_count == 0 || self.repairer.is_replaying() && !self.bulk_growth.is_growing() {
+        if byte_count == 0 || self.is_replaying() && !self.bulk_growth.is_growing() {
             self.bulk_growth.reset_baseline(self.view.now, total_bytes);
         } else {
             self.bulk_growth.add_sample(self.view.now, total_bytes);
         }
+    }
+
+    /// Whether the backlog of another region is arriving.
+    pub fn is_replaying(&self) -> bool {
+        self.repairer.is_replaying(self.view.now)
     }
 
     pub fn get_bulk_backlog_bytes(&self) -> usize {
