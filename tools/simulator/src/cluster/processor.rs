@@ -17,6 +17,7 @@ const BUSY_TURN_COST_NS: u64 = 250_000;
 /// A packet costs 140 us, half of it at each end.
 const PACKET_COST_NS: u64 = 70_000;
 const NETWORK_BYTES_PER_US: u64 = 156;
+const IDLE_SAMPLE_INTERVAL: Micros = 20_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ProcessorModel {
@@ -25,6 +26,8 @@ pub struct ProcessorModel {
     /// The costs of each machine are higher by up to this percentage, at random.
     pub cost_spread_percent: u64,
     pub packet_bytes: usize,
+    /// Whether packets also get the time that the engine has recently left idle.
+    pub are_cores_shared: bool,
 }
 
 #[derive(Default)]
@@ -39,6 +42,9 @@ pub struct ProcessorUsage {
     /// When the queued messages of the other lanes and of the repair lane are handled.
     network_busy_until: [Micros; 2],
     applied_bytes: u64,
+    /// When `engine_idle_percent` was last computed, and `engine_time` then.
+    idle_sample: (Micros, Micros),
+    engine_idle_percent: u64,
 }
 
 impl ProcessorUsage {
@@ -52,6 +58,12 @@ impl ProcessorUsage {
         let cost_ns =
             TURN_COST_NS + if byte_count > MAX_JOINED_BYTES_PER_TURN { 0 } else { byte_count * APPLIED_BYTE_COST_NS };
         let cost = self.scale_cost(if has_remaining_work { cost_ns.max(BUSY_TURN_COST_NS) } else { cost_ns });
+        let (sampled_at, sampled_time) = self.idle_sample;
+        if now >= sampled_at + IDLE_SAMPLE_INTERVAL {
+            self.engine_idle_percent =
+                100_u64.saturating_sub(100 * (self.engine_time - sampled_time) / (now - sampled_at));
+            self.idle_sample = (now, self.engine_time);
+        }
         self.engine_time += cost;
         self.engine_busy_until = now + cost;
     }
@@ -72,6 +84,7 @@ impl ProcessorUsage {
         let cost = self.scale_cost(packet_count * PACKET_COST_NS + byte_count as u64 * 1_000 / NETWORK_BYTES_PER_US);
         self.message_count += 1;
         self.network_time += cost;
+        let cost = if model.are_cores_shared { cost * 100 / (100 + self.engine_idle_percent) } else { cost };
         let queues = &mut self.network_busy_until[usize::from(lane == Lane::Repair)..];
         queues.iter_mut().for_each(|busy_until| *busy_until = now.max(*busy_until) + cost);
         queues[0]

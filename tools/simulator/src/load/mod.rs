@@ -148,6 +148,7 @@ fn start_cluster(options: &LoadOptions, random: Random) -> Result<Cluster, Viola
     cluster.max_turn_delay = 200;
     cluster.processor_model = Some(ProcessorModel {
         cost_percent: options.cost_percent.into(),
+        are_cores_shared: options.shared_cores,
         cost_spread_percent: options.cost_spread_percent.into(),
         packet_bytes: options.packet_bytes as usize,
     });

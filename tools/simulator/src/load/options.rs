@@ -47,6 +47,9 @@ pub struct LoadOptions {
     /// The costs of each machine are higher by up to this percentage.
     #[arg(long, default_value_t = 30)]
     pub cost_spread_percent: u32,
+    /// Packets also get the idle time of the engine's core.
+    #[arg(long)]
+    pub shared_cores: bool,
     /// Replaces `cache_bytes_per_region`, because all replicas share the memory of one machine.
     #[arg(long, default_value_t = 2)]
     pub cache_mib: u16,
