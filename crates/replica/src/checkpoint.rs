@@ -5,7 +5,7 @@ use latchdb_repair::{DeltaExchange, SavedHistory, SnapshotPosition};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_storage::{CheckpointError, CheckpointReader};
 use latchdb_store::{ScanId, SnapshotStep};
-use latchdb_stream::{Batch, StreamState, TableScan};
+use latchdb_stream::Batch;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
@@ -39,8 +39,7 @@ const REGION_LOSS_COPY_COUNT: usize = 2;
 /// be merged from two such states. If the logs of that region are then destroyed, only these batches reconcile them.
 const RECENT_BYTES_PER_REGION: usize = 2 << 20;
 
-/// Starts the first chunk of a checkpoint, in which the recent batches, the epoch history and a chunk count may follow.
-/// That many chunks of retired streams come next, and then the store's chunks.
+/// Starts the first chunk of a checkpoint, in which the recent batches and the epoch history may follow.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct CheckpointHeader {
     pub catalog: Vec<CatalogChange>,
@@ -49,21 +48,15 @@ pub(crate) struct CheckpointHeader {
 }
 
 impl CheckpointHeader {
-    /// Reads the chunks before those of the store. Returns the header with every stream, the recent batches and the epoch
-    /// history.
+    /// Reads the first chunk. Returns the header, the recent batches and the epoch history.
     pub fn read(
         reader: &mut CheckpointReader,
     ) -> Result<(CheckpointHeader, Vec<Batch>, SavedHistory), CheckpointError> {
         let chunk = reader.read_chunk()?.unwrap_or_default();
-        let (mut header, remainder) =
+        let (header, remainder) =
             postcard::take_from_bytes::<CheckpointHeader>(&chunk).map_err(build_mismatch_error)?;
         let (recent_batches, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
-        let (history, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
-        let (stream_chunk_count, _) = take_optional_section::<usize>(remainder).map_err(build_mismatch_error)?;
-        for _ in 0..stream_chunk_count {
-            let streams = postcard::from_bytes::<Vec<StreamState>>(&reader.read_chunk()?.unwrap_or_default());
-            header.position.streams.extend(streams.map_err(build_mismatch_error)?);
-        }
+        let (history, _) = take_optional_section(remainder).map_err(build_mismatch_error)?;
         Ok((header, recent_batches, history))
     }
 }
@@ -75,7 +68,6 @@ fn take_optional_section<'a, T: Default + Deserialize<'a>>(bytes: &'a [u8]) -> p
 struct RunningCheckpoint {
     /// `None` once the last chunk is issued, or after an error.
     scan: Option<ScanId>,
-    table_scan: TableScan,
     frontier: Frontier,
     table_version: u64,
     pending_command_count: usize,
@@ -199,7 +191,7 @@ impl Checkpointer {
             outbox.rotate_log_files(state.get_catalog());
         }
         let (epochs, history) = deltas.save_history(state.get_time());
-        let (scan, position, table_scan) = state.begin_stamped_snapshot(epochs);
+        let (scan, position) = state.begin_stamped_snapshot(epochs);
         let header = CheckpointHeader {
             catalog: state.get_catalog().get_changes().to_vec(),
             removed: state.get_membership().list_removed(),
@@ -209,7 +201,6 @@ impl Checkpointer {
         recent_batches.retain(|batch| batch.payload.is_empty() || batch.timestamp > self.retirement_timestamp);
         let running = self.running.insert(RunningCheckpoint {
             scan: Some(scan),
-            table_scan,
             frontier: state.get_table().get_frontier(),
             table_version: state.get_table().get_version(),
             pending_command_count: 0,
@@ -217,7 +208,7 @@ impl Checkpointer {
             is_failed: false,
         });
         running.issue_command(outbox, CheckpointAction::Begin);
-        let first_chunk = encode_value(&(header, recent_batches, history, running.table_scan.get_step_count()));
+        let first_chunk = encode_value(&(header, recent_batches, history));
         running.issue_command(outbox, CheckpointAction::Write(first_chunk.into()));
     }
 
@@ -248,9 +239,6 @@ impl Checkpointer {
                 || state.get_time() >= running.next_step_at + BUSY_STEP_INTERVAL)
         {
             running.next_step_at = state.get_time() + STEP_INTERVAL;
-            if let Some(streams) = running.table_scan.read_step(state.get_table()) {
-                return running.issue_command(outbox, CheckpointAction::Write(encode_value(&streams).into()));
-            }
             match state.poll_snapshot(scan) {
                 SnapshotStep::InProgress => {}
                 SnapshotStep::Chunk(chunk) => running.issue_command(outbox, CheckpointAction::Write(chunk)),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use latchdb_command::Frontier;
 use latchdb_storage::{CheckpointReader, FileSystem, Log, LogOptions};
-use latchdb_stream::Record;
+use latchdb_stream::{Record, StreamIdSet, StreamState};
 
 use crate::checkpoint::CheckpointHeader;
 use crate::disk::LogPayload;
@@ -21,9 +21,13 @@ pub fn read_log_records(file_system: Arc<dyn FileSystem>) -> std::io::Result<Vec
 }
 
 /// Returns the number of batches of each stream in the checkpoint, or `None` if it is absent or corrupt.
+/// That of a forgotten stream is `u64::MAX`.
 pub fn read_checkpointed_batch_counts(file_system: Arc<dyn FileSystem>) -> Option<Frontier> {
     let mut reader = CheckpointReader::open(file_system).ok()??;
     let (header, ..) = CheckpointHeader::read(&mut reader).ok()?;
     while reader.read_chunk().ok()?.is_some() {}
-    Some(header.position.streams.iter().map(|state| (state.descriptor.stream, state.get_batch_count())).collect())
+    let streams = header.position.streams.iter();
+    let forgotten = streams.clone().filter_map(StreamState::get_forgotten_ids).flat_map(StreamIdSet::list_streams);
+    let batch_counts = streams.map(|state| (state.descriptor.stream, state.get_batch_count()));
+    Some(batch_counts.chain(forgotten.map(|stream| (stream, u64::MAX))).collect())
 }

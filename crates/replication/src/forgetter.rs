@@ -81,6 +81,10 @@ impl Forgetter {
         missing.map(|&stream| view.membership.get_stream_region(stream)).collect()
     }
 
+    pub fn has_truncated_streams(&self) -> bool {
+        !self.truncated.is_empty()
+    }
+
     pub fn take_truncated_streams(&mut self) -> Option<(RegionId, BTreeSet<StreamId>)> {
         self.truncated.pop_first()
     }

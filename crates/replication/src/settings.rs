@@ -54,7 +54,7 @@ impl Default for ReplicationSettings {
             origins_per_failure_group: None,
             log_limit_bytes: 2 << 30,
             minority_backlog_bytes: 32 << 20,
-            retained_stream_count: 1 << 30,
+            retained_stream_count: 64,
         }
     }
 }

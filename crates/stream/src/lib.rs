@@ -42,7 +42,6 @@ mod proposal;
 mod record;
 mod stream_map;
 mod table;
-mod table_scan;
 mod truncation;
 mod validation;
 mod watermark;
@@ -60,7 +59,6 @@ pub use stream_map::StreamMap;
 pub use table::{
     BatchOutcome, BlockingStream, StreamIdSet, StreamState, StreamTable, are_valid_streams, get_urgent_alias,
 };
-pub use table_scan::TableScan;
 pub use truncation::{CheckpointRound, Truncation, may_report_checkpoint};
 pub use validation::are_in_range;
 pub use watermark::{Scope, StreamBounds};

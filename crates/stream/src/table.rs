@@ -127,12 +127,8 @@ impl StreamTable {
         &self.streams
     }
 
-    pub(crate) fn list_active_indexes(&self) -> impl Iterator<Item = usize> {
-        self.active.values().copied()
-    }
-
     pub fn list_active_streams(&self) -> impl Iterator<Item = &StreamState> {
-        self.list_active_indexes().map(|index| &self.streams[index])
+        self.active.values().map(|&index| &self.streams[index])
     }
 
     /// Returns a stream that must be applied through its `Close` before `entry`.

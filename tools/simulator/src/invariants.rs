@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, SessionToken, StreamId};
 use latchdb_replica::{LogCommand, Replica, Settings};
-use latchdb_stream::{Batch, BatchOutcome, Close, Record, Scope, StreamBounds, StreamState, StreamTable};
+use latchdb_stream::{Batch, BatchOutcome, Close, Record, Scope, StreamBounds, StreamMap, StreamState, StreamTable};
 
 use crate::cluster::{Node, NodeIndex};
 use crate::coverage::Coverage;
@@ -21,8 +21,7 @@ const LIMIT_SLACK_ENTRY_COUNT: usize = 64;
 #[derive(Default)]
 pub struct ProcessView {
     table_version: u64,
-    /// Indexed like `StreamTable::get_streams`.
-    sequences: Vec<u64>,
+    sequences: StreamMap<u64>,
     /// By scope.
     lowest_bounds: [StreamBounds; 2],
     digested_position: Option<Position>,
@@ -135,7 +134,12 @@ impl Invariants {
     /// Returns the last batch with updates that `table` has of each stream.
     pub fn get_updates_in_table(&self, table: &StreamTable) -> Frontier {
         let streams = self.streams.iter().filter_map(|(&stream, history)| {
-            Some((stream, history.find_last_update(table.get_stream(stream)?.get_batch_count())))
+            let batch_count = if table.is_forgotten(stream) {
+                history.applied_count
+            } else {
+                table.get_stream(stream)?.get_batch_count()
+            };
+            Some((stream, history.find_last_update(batch_count)))
         });
         streams.collect()
     }
@@ -163,6 +167,9 @@ impl Invariants {
         self.damaged_region = None;
         let region = self.lossy_region.take();
         for (&stream, history) in self.streams.iter_mut().filter(|(_, history)| region == Some(history.region)) {
+            if tables.iter().all(|table| table.is_forgotten(stream)) {
+                continue;
+            }
             let state = tables.iter().filter_map(|table| table.get_stream(stream)).max_by_key(|state| state.sequence);
             history.applied_count = state.map_or(0, StreamState::get_batch_count);
             history.close = state.and_then(|state| state.close);
@@ -185,9 +192,8 @@ impl Invariants {
         let replica = &nodes[node].process.as_ref().expect("the node has just run a turn").replica;
         let table = replica.get_replicator().get_table();
         view.table_version = table.get_version();
-        view.sequences.resize(table.get_streams().len(), 0);
-        for (state, sequence) in table.get_streams().iter().zip(&mut view.sequences) {
-            let previous = std::mem::replace(sequence, state.sequence);
+        for state in table.get_streams() {
+            let previous = view.sequences.insert(state.descriptor.stream, state.sequence).unwrap_or(0);
             ensure!(previous <= state.sequence, "frontier_regressed", "n{node} went from {previous} to {state:?}");
             if previous < state.sequence {
                 self.check_stream(nodes, node, state)?;

@@ -281,6 +281,9 @@ fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round],
     replication.state_delta_threshold_bytes = Some(shrink(0, 1 << 10, 16 << 10) as u64).filter(|&bytes| bytes > 0);
     replication.minority_backlog_bytes = shrink(replication.minority_backlog_bytes as usize, 1 << 10, 16 << 10) as u64;
     replication.log_limit_bytes = shrink(replication.log_limit_bytes, 16 << 10, 256 << 10);
+    if !is_timed && random.draw_percent(70) {
+        replication.retained_stream_count = random.choose_item(&[0, 0, 0, 1, 3]);
+    }
     if settings.log_segment_bytes.is_multiple_of(2) {
         // Regions of four or more replicas then have learners.
         settings.replication.origins_per_failure_group = Some(std::num::NonZeroUsize::MIN);

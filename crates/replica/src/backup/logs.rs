@@ -143,7 +143,7 @@ impl LogCollector {
         }
         let reported = self.reports.values().flat_map(|report| &report.descriptors);
         for descriptor in table.list_active_streams().map(|stream| &stream.descriptor).chain(reported) {
-            if !descriptor.is_genesis() && table.get_close(descriptor.stream).is_none() {
+            if !descriptor.is_genesis() && !table.is_closed(descriptor.stream) {
                 let needed_holders = self.list_needed_holders(descriptor).into_iter();
                 // The operator has given up the disk of a removed holder.
                 needed_members.extend(needed_holders.filter(|&holder| membership.is_member(holder)));

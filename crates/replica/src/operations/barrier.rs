@@ -96,7 +96,7 @@ fn build_report(state: &ReplicatedState, outbox: &mut Outbox) -> Option<StreamRe
         let held_streams = state.get_replicator().get_held_streams().list_streams();
         StreamReport {
             frontier: state.get_visible_frontier(),
-            held_streams: held_streams.filter(|&stream| state.get_table().get_close(stream).is_none()).collect(),
+            held_streams: held_streams.filter(|&stream| !state.get_table().is_closed(stream)).collect(),
             last_appended: state.get_replicator().get_last_appended(),
         }
     })

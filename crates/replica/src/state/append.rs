@@ -47,14 +47,12 @@ impl StreamSuccession for AppliedStreams<'_> {
         self.replicator.get_membership().get_genesis_descriptor(self.region).stream
     }
 
-    fn find_open_stream(&self, mut stream: StreamId) -> Option<StreamId> {
-        // A successor has a greater generation, so there is no cycle. A queued section may have dots of the writer.
-        while let Some(close) = self.replicator.get_table().get_close(stream)
-            && !self.bulk.has_section_through(stream, close.length)
-        {
-            stream = close.successor?.stream;
-        }
-        Some(stream)
+    fn find_open_stream(&self, stream: StreamId) -> Option<StreamId> {
+        let table = self.replicator.get_table();
+        // A queued section may have dots of the writer.
+        table
+            .list_successors(stream)
+            .find(|&stream| !table.is_closed(stream) || self.bulk.has_section_through(stream, u64::MAX))
     }
 }
 
@@ -101,6 +99,18 @@ impl ReplicatedState {
     pub fn configure_writers(&mut self, memory_limit_bytes: Option<u64>) {
         self.store.set_own_region(self.region);
         self.store.limit_writer_memory(memory_limit_bytes);
+    }
+
+    /// Forgets the retired streams that are due, once the store has all of their batches, and no writer names them.
+    pub(super) fn forget_streams(&mut self) {
+        if self.replicator.has_streams_to_forget()
+            && !self.is_installing
+            && !self.bulk.list_oldest_batches().any(|batch| self.get_table().is_closed(batch.stream))
+        {
+            self.replicator.forget_streams(|region, table| {
+                self.store.advance_writer_owners(region, |stream| table.find_open_successor(stream))
+            });
+        }
     }
 
     /// Appends the updates that `fill_batch` adds. Returns the position of their batch, or `None` if they need none.

@@ -6,7 +6,6 @@ use latchdb_command::{Answer, CommandError, Frontier, PackedQueries, PackedUpdat
 use latchdb_repair::SnapshotPosition;
 use latchdb_replication::Micros;
 use latchdb_store::{Epoch, QueryBudget, ScanId, SnapshotStep, Store, WatchId};
-use latchdb_stream::TableScan;
 
 use super::ReplicatedState;
 
@@ -63,6 +62,7 @@ impl ReplicatedState {
 
     /// Does a step of the store's deferred work, and returns whether more remains.
     pub fn run_maintenance(&mut self) -> bool {
+        self.forget_streams();
         self.store.run_maintenance()
     }
 
@@ -83,11 +83,11 @@ impl ReplicatedState {
         (self.get_installed_store().begin_snapshot(since), position)
     }
 
-    /// See `Store::begin_stamped_snapshot`. The position lacks the streams that the table scan returns.
-    pub fn begin_stamped_snapshot(&mut self, epochs: Vec<Epoch>) -> (ScanId, SnapshotPosition, TableScan) {
-        let (table_scan, streams) = TableScan::begin(self.get_table());
+    /// See `Store::begin_stamped_snapshot`.
+    pub fn begin_stamped_snapshot(&mut self, epochs: Vec<Epoch>) -> (ScanId, SnapshotPosition) {
+        let streams = self.get_table().get_streams().to_vec();
         let position = SnapshotPosition { streams, visible: self.get_session_frontier() };
-        (self.get_installed_store().begin_stamped_snapshot(epochs), position, table_scan)
+        (self.get_installed_store().begin_stamped_snapshot(epochs), position)
     }
 
     pub(super) fn get_installed_store(&mut self) -> &mut Store {

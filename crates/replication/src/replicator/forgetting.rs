@@ -8,6 +8,10 @@ use super::Replicator;
 use crate::message::Message;
 
 impl Replicator {
+    pub fn has_streams_to_forget(&self) -> bool {
+        self.forgetter.has_truncated_streams()
+    }
+
     /// Forgets the streams of one region that are due. Before that, `prepare` must advance every reference to a closed
     /// stream of that region from which successors are still followed.
     pub fn forget_streams(&mut self, prepare: impl FnOnce(RegionId, &StreamTable)) {

@@ -45,14 +45,15 @@ impl StreamTable {
         self.get_forgotten_streams(region)?.ids.list_streams().next()
     }
 
-    /// Follows the successors of applied `Close` entries from `stream` to a stream without one. Returns `None` if a
-    /// `Close` has no successor, or if that is forgotten.
-    pub fn find_open_successor(&self, mut stream: StreamId) -> Option<StreamId> {
+    /// Returns `stream` and the successors of applied `Close` entries after it. The last one is open, unless a `Close`
+    /// has no successor, or that is forgotten.
+    pub fn list_successors(&self, stream: StreamId) -> impl Iterator<Item = StreamId> {
         // A successor has a greater generation, so there is no cycle.
-        while self.is_closed(stream) {
-            stream = self.find_next_successor(stream)?;
-        }
-        Some(stream)
+        std::iter::successors(Some(stream), |&stream| self.find_next_successor(stream))
+    }
+
+    pub fn find_open_successor(&self, stream: StreamId) -> Option<StreamId> {
+        self.list_successors(stream).find(|&successor| !self.is_closed(successor))
     }
 
     fn find_next_successor(&self, stream: StreamId) -> Option<StreamId> {

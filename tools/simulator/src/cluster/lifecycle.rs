@@ -133,6 +133,10 @@ impl Cluster {
     /// Adds the totals of the process on `node` to the coverage. Call it once, at the end of the process.
     fn record_counters(&mut self, node: NodeIndex) {
         let counters = self.get_process(node).replica.get_status(None).counters;
+        let streams = self.get_process(node).replica.get_replicator().get_table().get_streams().iter();
+        let forgotten_count =
+            streams.filter_map(|state| state.get_forgotten_ids()).flat_map(|ids| ids.list_streams()).count();
+        self.coverage.add_count("protocol.forgotten_stream", forgotten_count as u64);
         self.coverage.add_count("protocol.checkpoint", counters.checkpoints);
         self.coverage.add_count("protocol.fetched_batch", counters.fetched_batches);
         self.coverage.add_count("protocol.state_delta", counters.state_deltas);

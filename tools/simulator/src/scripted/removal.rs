@@ -12,7 +12,7 @@ use crate::time::SECOND;
 const MAJORITY: [usize; 4] = [1, 2, 3, 5];
 
 /// Nodes 0 and 4 are cut off in turn, and then commit to a stream that `MAJORITY` does not know of.
-fn write_to_unknown_stream(script: &mut Script) {
+pub fn write_to_unknown_stream(script: &mut Script) {
     script.cut(&[0], &[4]);
     for node in [0, 4] {
         script.cut(&[node], &MAJORITY);

@@ -31,7 +31,8 @@ impl Simulation {
             return Some("stall.lost_genesis_close");
         }
 
-        let is_unknown = |&stream: &_| tables.iter().all(|table| table.get_stream(stream).is_none());
+        let is_unknown =
+            |&stream: &_| tables.iter().all(|table| table.get_stream(stream).is_none() && !table.is_forgotten(stream));
         if check == "schema_change_stalled" && invariants.list_applied_streams().any(is_unknown) {
             return Some("stall.lost_stream_of_activation");
         }

@@ -88,9 +88,8 @@ impl Simulation {
     /// Heartbeats keep the frontiers apart for a while after the last update, so this compares the last updates.
     fn find_lagging_replica(&self) -> Obstacle {
         let get_progress = |replica: &Replica| {
-            let streams = replica.get_replicator().get_table().get_streams().iter();
-            let update_timestamps = streams.fold(0u64, |sum, state| sum.wrapping_add(state.get_update_timestamp()));
-            (replica.get_catalog_version(), update_timestamps, replica.is_at_frontier())
+            let last_updates = self.cluster.get_invariants().get_updates_in_table(replica.get_replicator().get_table());
+            (replica.get_catalog_version(), last_updates, replica.is_at_frontier())
         };
         let first = self.list_replicas().next()?;
         let expected = (get_progress(first).0, get_progress(first).1, true);
@@ -210,6 +209,17 @@ impl Simulation {
         self.wait_until_converged()
     }
 
+    fn find_unforgotten_streams(&self) -> Obstacle {
+        let retained_count = self.scenario.settings.replication.retained_stream_count;
+        self.list_replicas().find_map(|replica| {
+            let table = replica.get_replicator().get_table();
+            let mut forgettable =
+                table.list_regions().map(|region| table.list_forgettable_streams(region, retained_count));
+            let streams = forgettable.find(|streams| streams.len() > retained_count)?;
+            Some(violation!("streams_not_forgotten", "{:?} still has {streams:?}", replica.get_id()))
+        })
+    }
+
     /// Checks that an idle cluster stops writing and repairing, reaches one frontier, and empties its logs.
     pub(super) fn run_idle_round(&mut self) -> Result<(), Violation> {
         let has_all_members = self.cluster.list_nodes().count() == self.cluster.get_node_count();
@@ -224,6 +234,7 @@ impl Simulation {
                     simulation.list_replicas().find(|replica| replica.get_replicator().get_held_bytes() > 0)?;
                 Some(violation!("log_not_truncated", "{:?} still holds batches", replica.get_id()))
             })?;
+            self.wait_until(QUIET_TIMEOUT + 4 * interval, |simulation| simulation.find_unforgotten_streams())?;
         }
         self.cluster.coverage.count_event("check.idle_cluster_is_quiet");
         Ok(())
