@@ -74,11 +74,11 @@ class CaseRunner:
             self._driver = self._stack.enter_context(open_driver(self._interface, endpoint, session))
         elif "cluster" in step:
             self._cluster.run_action(*step["cluster"])
-        elif "retire" in step:
+        elif "schema" in step:
             endpoint = build_endpoint(self._cluster, "eu-1")
             arguments = ["--address", endpoint.replica.resp_address, "--ca-file", endpoint.ca_file]
             arguments += ["--token-file", str(get_token_file(self._cluster, "admin"))]
-            self._cluster.run_command("schema", "retire", step["retire"], "--yes", *arguments)
+            self._cluster.run_command("schema", *step["schema"], "--yes", *arguments)
         elif "fill_window" in step:
             self._send_increments(range(*step["fill_window"]))
         elif "comment" not in step and self._interface not in step.get("inexpressible_in", []):
@@ -106,10 +106,10 @@ class CaseRunner:
                 return "ok"
             case {"cursor": cursor, "events": list(events)}:
                 self._variables["cursor"] = cursor
-                for key, event_id in events:
+                for key, event_id, _ in events:
                     assert self._event_ids.setdefault((step["trigger"], key), event_id) == event_id
                 assert len(set(self._event_ids.values())) == len(self._event_ids), "two events share an event_id"
-                return {"events": sorted(key for key, _ in events)}
+                return {"events": sorted(key if position is None else [position, key] for key, _, position in events)}
         return result
 
 

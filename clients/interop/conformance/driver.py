@@ -11,7 +11,7 @@ from latchdb.testing import Replica
 
 Step = dict[str, Any]
 
-UPDATE_COMMANDS = {"tally", "incrby", "max", "min", "sadd", "score", "fill", "seal", "feedack"}
+UPDATE_COMMANDS = {"tally", "incrby", "max", "min", "sadd", "score", "fill", "seal", "rule", "feedack"}
 BYTE_FIELDS = {"key", "event_id", "member", "at", "value"}
 """Each character of a string in these fields is one byte, as in Latin-1."""
 

@@ -57,8 +57,8 @@ def _convert_result(result: dict[str, Any]) -> object:
             page = [[_parse_bytes(entry["member"]), int(entry["lower_bound"])] for entry in result["members"]]
             is_paged = "next_cursor" in result
             return {"page": page, "next_cursor": int(result["next_cursor"])} if is_paged else {"reached": page}
-        case "filled":
-            return {"filled": result["indexes"]}
+        case "filled" | "disputed":
+            return {result["status"]: result["indexes"]}
         case "final" if "next_cursor" in result:
             return {"page": _convert_value(result["value"]), "next_cursor": int(result["next_cursor"])}
         case "final":
@@ -68,7 +68,9 @@ def _convert_result(result: dict[str, Any]) -> object:
         case "conflicts":
             return {"conflicts": [[slot["index"], _convert_value(slot["candidates"])] for slot in result["slots"]]}
         case "feed":
-            events = [[_parse_bytes(event["key"]), event["event_id"]] for event in result["events"]]
+            events = [
+                [_parse_bytes(event["key"]), event["event_id"], event.get("position")] for event in result["events"]
+            ]
             return {"cursor": result["cursor"], "events": events}
     return {"error": result["error"]["code"]}
 

@@ -30,6 +30,9 @@ _METHODS = {
     "final": "get_final",
     "rank": "get_rank",
     "conflicts": "get_conflicts",
+    "disputed": "get_disputed_slots",
+    "outcome": "get_outcome",
+    "rule": "submit_ruling",
 }
 _CONSTANT_RESULTS: dict[type, object] = {
     type(None): "ok",
@@ -77,7 +80,8 @@ def _convert_answer(command: str, answer: object) -> object:
         case latchdb.Rank():
             return {"rank": [answer.rank, answer.score]}
         case latchdb.FeedPage():
-            return {"cursor": answer.cursor, "events": [[event.key, event.event_id] for event in answer.events]}
+            events = [[event.key, event.event_id, event.position] for event in answer.events]
+            return {"cursor": answer.cursor, "events": events}
         case list() if command == "conflicts":
             return {"conflicts": [[slot.index, slot.candidates] for slot in answer]}
         case int() | list():
@@ -123,6 +127,8 @@ class _PythonDriver(Driver):
         if command == "incrby":
             dot = latchdb.Dot(self._writers[fields.pop("writer_id")], fields.pop("sequence"))
             return self._call_method("submit_update", update=latchdb.Increment(**fields, dot=dot))
+        if command == "rule":
+            fields["slots"] = {slot["index"]: slot["value"] for slot in fields["slots"]}
         if command == "feedack":
             return self._call_method("submit_update", update=latchdb.FeedAck(**fields))
         if command == "feed":

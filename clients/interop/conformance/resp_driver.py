@@ -29,6 +29,7 @@ def _list_arguments(step: Step) -> list[object]:
     arguments = [step["command"].upper(), *(step[name] for name in _POSITIONAL_FIELDS if name in step)]
     if step["command"] in ("reached", "above"):
         arguments = ["PROGRESS", step["key"], step["command"].upper(), step["score"]]
+    arguments += [slot[name] for slot in step.get("slots", []) for name in ("index", "value")]
     if "conditions" in step:
         arguments.append(len(step["conditions"]))
         arguments += [argument for condition in step["conditions"] for argument in _list_arguments(condition)]
@@ -46,12 +47,14 @@ def _convert_reply(step: Step, reply: Any) -> object:  # noqa: ANN401 (its shape
     if command in UPDATE_COMMANDS:
         return {0 if command == "sadd" else "OK": "ok"}[reply]
     if command == "feed":
-        return {"cursor": reply[0], "events": reply[1]}
+        return {"cursor": reply[0], "events": [[*event, None][:3] for event in reply[1]]}
+    if command == "outcome":
+        return {"final": reply}
     if command == "above":
         return {"progress": reply}
     if command in ("final", "reached") and "cursor" in step:
         return {"page": reply[1], "next_cursor": int(reply[0])}
-    if command in ("progress", "top", "reached", "filled", "final", "rank", "conflicts"):
+    if command in ("progress", "top", "reached", "filled", "disputed", "final", "rank", "conflicts"):
         return {command: reply}
     return {1: "yes"}[reply]
 

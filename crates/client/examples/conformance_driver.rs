@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use latchdb_client::{
     AdminRequest, AdminResponse, Answer, Client, ClientOptions, CommandError, Condition, ConnectError, Dot, FinalValue,
-    Finality, Operation, Outcome, Progress, Query, Target, Threshold, Update, Verdict, WriterId,
+    Finality, Operation, Outcome, Progress, Query, RoundResult, Target, Threshold, Update, Verdict, WriterId,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -49,6 +49,7 @@ struct Step {
     index: u32,
     threshold: i64,
     conditions: Vec<Step>,
+    slots: Vec<Step>,
     trigger: String,
     group: String,
     shard_index: u32,
@@ -134,6 +135,7 @@ async fn run_step(client: &Client, step: &Step) -> Result<Value, CommandError> {
         "score" => client.submit_score(target, &step.member.0, step.score).await,
         "fill" => client.fill_slot(key, step.index, parse_bytes(&step.value)).await,
         "seal" => client.seal_key(key).await,
+        "rule" => client.submit_ruling(key, step.slots.iter().map(|slot| (slot.index, parse_bytes(&slot.value)))).await,
         "incrby" => {
             let dot = Dot { writer_id: WriterId(step.writer_id), sequence: step.sequence };
             let operation = Operation::Increment { amount, dot };
@@ -167,6 +169,12 @@ async fn run_query(client: &Client, step: &Step) -> Result<Value, CommandError> 
             let next_cursor = page.next_cursor.map_or(0, |cursor| cursor.parse::<u64>().expect("a short member"));
             json!({"page": format_members(&page.members), "next_cursor": next_cursor})
         }
+        ("disputed", _) => json!({"disputed": client.get_disputed_slots(key).await?}),
+        ("outcome", _) => match client.get_outcome(key, wait).await? {
+            RoundResult::Decided(values) => json!({"final": format_value(&FinalValue::List(values))}),
+            RoundResult::NotYetKnown => json!("not_yet_known"),
+            RoundResult::Never => json!({"error": "NEVER"}),
+        },
         ("final", None) => format_finality(client.get_final(target, wait).await?, |outcome| {
             format_outcome(outcome, |value| json!({"final": value}))
         }),
@@ -198,7 +206,8 @@ async fn run_query(client: &Client, step: &Step) -> Result<Value, CommandError> 
             let Answer::Feed { cursor, events } = client.submit_query(&query, wait).await? else {
                 panic!("unexpected answer to FEED")
             };
-            let events: Value = events.iter().map(|event| json!([format_bytes(&event.key), event.event_id])).collect();
+            let events: Value =
+                events.iter().map(|event| json!([format_bytes(&event.key), event.event_id, event.position])).collect();
             json!({"cursor": format_bytes(&cursor), "events": events})
         }
         _ => match client.check_condition(step.build_condition(&mut step.list_targets().iter()), wait).await? {

@@ -9,6 +9,7 @@ mod client;
 mod feed;
 mod options;
 mod query;
+mod rounds;
 mod session;
 mod target;
 mod transport;
@@ -19,10 +20,11 @@ pub use feed::{FeedConsumer, FeedOptions};
 pub use latchdb_command::admin::{AdminRequest, AdminResponse};
 pub use latchdb_command::{
     Answer, CommandError, Condition, Dot, ErrorCode, FeedEvent, FinalValue, Operation, PackedQueries, PackedUpdates,
-    Path, Query, QueryPacker, StandingsQuery, Threshold, Update, WriterId,
+    Path, Query, QueryPacker, Ruling, StandingsQuery, Threshold, Update, WriterId,
 };
 pub use options::{ClientOptions, TlsOptions};
 pub use query::{DisputedSlot, FinalPage, Finality, Outcome, Progress, Rank, ReachedPage, Verdict};
+pub use rounds::RoundResult;
 pub use target::Target;
 pub use transport::{ConnectError, Statistics};
 pub use update::{BatchOutcome, UpdateBatch, UpdateFailure, UpdateOutcome};

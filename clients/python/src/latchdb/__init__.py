@@ -56,17 +56,19 @@ from .queries import (
     Condition,
     Conflicts,
     Contains,
+    Disputed,
     Feed,
     Filled,
     Final,
     FinalPage,
     FinalRank,
+    Outcome,
     Progress,
     Query,
     Reached,
     Top,
 )
-from .updates import Add, Dot, FeedAck, Fill, Increment, Max, Min, Retry, Score, Seal, Tally, Update, Writer
+from .updates import Add, Dot, FeedAck, Fill, Increment, Max, Min, Retry, Rule, Score, Seal, Tally, Update, Writer
 
 __all__ = [
     "CONFLICT",
@@ -90,6 +92,7 @@ __all__ = [
     "ConflictError",
     "Conflicts",
     "Contains",
+    "Disputed",
     "DisputedSlot",
     "Dot",
     "DuplicateError",
@@ -116,6 +119,7 @@ __all__ = [
     "NoPermissionError",
     "NotYetKnown",
     "NotYetKnownError",
+    "Outcome",
     "OverloadedError",
     "Page",
     "Progress",
@@ -127,6 +131,7 @@ __all__ = [
     "RefusedError",
     "RetiredError",
     "Retry",
+    "Rule",
     "Score",
     "Seal",
     "Sealed",

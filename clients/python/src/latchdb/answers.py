@@ -118,6 +118,8 @@ class FeedEvent:
 
     key: bytes
     event_id: str
+    position: int | None = None
+    """For a trigger with `first`, the key's position among the winners, from 1."""
 
 
 @dataclass(frozen=True)

@@ -44,6 +44,7 @@ _Answer_co = TypeVar("_Answer_co", covariant=True)
 
 _AT_LEAST, _AT_MOST, _CONTAINS, _ALL_OF, _ANY_OF, _PROGRESS, _FILLED, _FINAL, _RANK, _CONFLICTS, _FEED = range(11)
 _TOP, _REACHED, _ABOVE = range(11, 14)
+_DISPUTED, _OUTCOME = 14, 15
 _CURSOR_FLAG = 0x20
 _COUNT_FLAG = 0x40
 
@@ -237,6 +238,9 @@ class Final(Query[Sealed | Conflict | NotYetKnown]):
     def pack_item(self) -> bytes:
         return pack_target(_FINAL, self.key, self.at)
 
+    def build_page_query(self, cursor: int) -> FinalPage:
+        return FinalPage(self.key, cursor, at=self.at)
+
 
 @dataclass(frozen=True)
 class FinalPage(Query[Page | Conflict | NotYetKnown]):
@@ -284,6 +288,44 @@ class Conflicts(Query[list[DisputedSlot] | NotYetKnown]):
 
     def pack_item(self) -> bytes:
         return pack_target(_CONFLICTS, self.key)
+
+
+@dataclass(frozen=True)
+class Disputed(Query[list[int]]):
+    """The indexes of the slots that are known to hold two values."""
+
+    _answer_types = (list,)
+    key: Text
+
+    def pack_item(self) -> bytes:
+        return pack_target(_DISPUTED, self.key)
+
+
+@dataclass(frozen=True)
+class Outcome(Query[Sealed | Never | NotYetKnown]):
+    """The values of a round once it is final without a conflict, or a ruling has won.
+
+    The answer is `NEVER` if the keyspace was sealed while a slot was empty.
+    """
+
+    _answer_types = (Sealed, Never, NotYetKnown)
+    key: Text
+
+    def pack_item(self) -> bytes:
+        return pack_target(_OUTCOME, self.key)
+
+    def build_page_query(self, cursor: int) -> _OutcomePage:
+        return _OutcomePage(self.key, cursor)
+
+
+@dataclass(frozen=True)
+class _OutcomePage(Query[Page]):
+    _answer_types = (Page,)
+    key: Text
+    cursor: int
+
+    def pack_item(self) -> bytes:
+        return pack_target(_OUTCOME | _CURSOR_FLAG, self.key) + pack_unsigned("cursor", self.cursor)
 
 
 @dataclass(frozen=True)

@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
+from collections.abc import Mapping
 from dataclasses import KW_ONLY, dataclass
 
 from ._core.encoding import (
     MAX_INT64,
     MAX_NAME_BYTES,
+    MAX_RULING_BYTES,
     MAX_SLOT_VALUE_BYTES,
     MAX_UINT32,
     Path,
@@ -19,7 +21,7 @@ from ._core.encoding import (
     validate_range,
 )
 
-_TALLY, _INCREMENT, _MAX, _MIN, _ADD, _SCORE, _FILL, _SEAL, _FEED_ACK = 0, 1, 3, 4, 5, 6, 7, 8, 9
+_TALLY, _INCREMENT, _MAX, _MIN, _ADD, _SCORE, _FILL, _SEAL, _FEED_ACK, _RULE = 0, 1, 3, 4, 5, 6, 7, 8, 9, 10
 
 
 @dataclass(frozen=True, slots=True)
@@ -146,8 +148,23 @@ class Fill(Update):
     value: Text
 
     def pack_item(self) -> bytes:
-        index = pack_unsigned("index", self.index, maximum=MAX_UINT32)
-        return pack_target(_FILL, self.key) + index + pack_text("value", self.value, MAX_SLOT_VALUE_BYTES)
+        return pack_target(_FILL, self.key) + _pack_slot(self.index, self.value)
+
+
+def _pack_slot(index: int, value: Text) -> bytes:
+    return pack_unsigned("index", index, maximum=MAX_UINT32) + pack_text("value", value, MAX_SLOT_VALUE_BYTES)
+
+
+@dataclass(frozen=True, slots=True)
+class Rule(Update):
+    """Gives a value to each disputed slot of a key that is final in conflict. `slots` maps indexes to values."""
+
+    key: Text
+    slots: Mapping[int, Text]
+
+    def pack_item(self) -> bytes:
+        ruling = b"".join(_pack_slot(index, self.slots[index]) for index in sorted(self.slots))
+        return pack_target(_RULE, self.key) + pack_text("ruling", ruling, MAX_RULING_BYTES, min_length=1)
 
 
 @dataclass(frozen=True, slots=True)

@@ -22,6 +22,7 @@ impl Client {
             | Operation::Add { member: bytes }
             | Operation::Score { member: bytes, .. }
             | Operation::Fill { value: bytes, .. } => bytes.len(),
+            Operation::Rule(ruling) => ruling.as_bytes().len(),
             _ => 0,
         };
         self.submit_batched_update(update.key, operand_bytes, |batch| batch.push(update)).await

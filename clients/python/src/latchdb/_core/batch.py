@@ -18,6 +18,7 @@ _UPDATES, _QUERIES, _ADMIN, _FAILED = range(4)
 _NO_TOKEN, _NEW_SESSION, _UNCHANGED_TOKEN, _DELTA_TOKEN, _FULL_TOKEN = range(5)
 _PENDING, _YES, _ERROR, _PROGRESS, _FILLED, _FINAL, _FINAL_PAGE, _RANK, _CONFLICTS, _FEED = range(10)
 _SCORES, _REACHED = range(12, 14)
+_DISPUTED, _RACE_FEED = 10, 11
 _VALUE_EMPTY, _VALUE_INTEGER, _VALUE_LIST, _VALUE_ENTRIES = range(4)
 _MAX_VALUE_DEPTH = 32
 
@@ -198,7 +199,7 @@ def _read_query_result(reader: Reader) -> object:
         cursor = reader.read_text()
         members = dict(reader.read_list(lambda: (reader.read_bytes(), reader.read_signed())))
         return ReachedPage(members, None if cursor == "0" else cursor)
-    if tag == _FILLED:
+    if tag in (_FILLED, _DISPUTED):
         return reader.read_list(reader.read_varint)
     if tag == _FINAL:
         return Sealed(_read_final_value(reader))
@@ -209,11 +210,13 @@ def _read_query_result(reader: Reader) -> object:
         return Rank(reader.read_varint(), reader.read_signed())
     if tag == _CONFLICTS:
         return reader.read_list(lambda: DisputedSlot(reader.read_varint(), reader.read_list(reader.read_bytes)))
-    if tag == _FEED:
-        return FeedPage(
-            reader.read_bytes(), reader.read_list(lambda: FeedEvent(reader.read_bytes(), reader.read_text()))
-        )
+    if tag in (_FEED, _RACE_FEED):
+        return FeedPage(reader.read_bytes(), reader.read_list(lambda: _read_feed_event(reader, tag)))
     raise ProtocolError(f"result tag {tag} is unknown")
+
+
+def _read_feed_event(reader: Reader, tag: int) -> FeedEvent:
+    return FeedEvent(reader.read_bytes(), reader.read_text(), reader.read_varint() if tag == _RACE_FEED else None)
 
 
 def _read_final_value(reader: Reader, depth: int = 0) -> FinalValue:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import copy
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, TypeVar
 
 from .. import queries, updates
@@ -103,8 +103,12 @@ class Commands:
         await self.submit_update(updates.Fill(key, index, value))
 
     async def seal_key(self, key: Text) -> None:
-        """Closes a key of a sealable keyspace. Its value becomes final shortly afterwards."""
+        """Closes a key of a sealable keyspace, or lets a round with `requires_seal` close once it is full."""
         await self.submit_update(updates.Seal(key))
+
+    async def submit_ruling(self, key: Text, slots: Mapping[int, Text]) -> None:
+        """Decides the disputed slots of a final key. Returns once this ruling has won, or raises `SealedError`."""
+        await self.submit_update(updates.Rule(key, slots))
 
     async def create_writer(self) -> updates.Writer:
         """Returns a new writer, for an application that assigns and stores dots itself."""
@@ -160,6 +164,14 @@ class Commands:
     async def get_filled_slots(self, key: Text) -> list[int]:
         """Returns the indexes of the slots that are known to be filled. Others may be filled too."""
         return await self.submit_query(queries.Filled(key))
+
+    async def get_disputed_slots(self, key: Text) -> list[int]:
+        """Returns the indexes of the slots that are known to hold two values. Others may too."""
+        return await self.submit_query(queries.Disputed(key))
+
+    async def get_outcome(self, key: Text, *, wait_seconds: float = 0) -> Sealed | Never | NotYetKnown:
+        """Returns the values of a round once it is final without a conflict, or a ruling has won."""
+        return await self.submit_query(queries.Outcome(key), wait_seconds=wait_seconds)
 
     async def get_final(self, key: Text, *, at: Path = (), wait_seconds: float = 0) -> Sealed | Conflict | NotYetKnown:
         """Returns the whole value of a final key, reading as many pages as it has."""

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from ..answers import NOT_YET_KNOWN, FeedPage, Page, Sealed
 from ..errors import CommandError, InvalidRequestError, ProtocolError, RefusedError, UnknownOutcomeError
-from ..queries import Final, FinalPage, Query
+from ..queries import Final, Outcome, Query
 from .batch import AdminRequest, QueryRequest, split_into_chunks
 from .encoding import MAX_WAIT_SECONDS
 from .routing import Route, Router
@@ -120,17 +120,17 @@ async def run_queries(
         operation = _QueryOperation(router, session, items[chunk], wait_end)
         await operation.run_until_decided()
         for query, result in zip(queries[chunk], operation.results, strict=True):
-            if isinstance(query, Final) and isinstance(result, Page):
+            if isinstance(query, (Final, Outcome)) and isinstance(result, Page):
                 result = await _read_remaining_pages(router, session, query, result)
             answers.append(query.convert_result(result))
     return answers
 
 
-async def _read_remaining_pages(router: Router, session: Session, query: Final, page: Page) -> Sealed:
+async def _read_remaining_pages(router: Router, session: Session, query: Final | Outcome, page: Page) -> Sealed:
     """The session keeps the key final on any replica that serves a later page."""
     value = page.value
     while page.next_cursor is not None:
-        [next_page] = await run_queries(router, session, [FinalPage(query.key, page.next_cursor, at=query.at)], 0)
+        [next_page] = await run_queries(router, session, [query.build_page_query(page.next_cursor)], 0)
         if not isinstance(next_page, Page):
             raise ProtocolError(f"the page at cursor {page.next_cursor} of a sealed key is {next_page!r}")
         page = next_page
