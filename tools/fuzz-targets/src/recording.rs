@@ -154,6 +154,8 @@ fn list_requests(tick: u64) -> Vec<(u16, Step)> {
         5 => vec![(3, build_updates(&UPDATES[8..10]))],
         9 => (REGION_SIZE..REPLICA_COUNT).map(|index| (index, build_updates(&UPDATES[8..]))).collect(),
         10 => vec![(0, build_updates(&UPDATES))],
+        20 => vec![(4, Step::Admin(AdminRequest::SealKeyspace { keyspace: "matches".into() }))],
+        21 => vec![(4, build_updates(&["RULE rounds:1 0 forfeit"]))],
         43 => vec![(
             4,
             Step::Admin(AdminRequest::ApplySchema { schema: "keyspaces.later.type = 'max'".into(), backfill: None }),

@@ -13,12 +13,16 @@ lap = { type = "min" }
 friends = { type = "set" }
 podium = { type = "top(2)", sealable = true, home_region = "eu" }
 board = { type = "map(max)", sealable = true }
-rounds = { type = "slots(2)", triggers.disputed = { outcome = "conflict", groups = ["referee"] } }
+rounds.type = "slots(2)"
+rounds.triggers.disputed = { outcome = "conflict", groups = ["referee"] }
+rounds.triggers.result = { outcome = "decided", groups = ["brackets"] }
+matches = { type = "slots(1)", requires_seal = true, triggers.dispute = { disputed = true, groups = ["referee"] } }
+sprints = { type = "max", triggers.race = { at_least = 1, first = 2, groups = ["payer"] } }
 season = { type = "map(record(shots: counter, wins: tally, items: set))", sealable = true }
 "#;
 
 /// Replica 0, in `eu`, issued writer 1.
-pub(crate) const UPDATES: [&str; 20] = [
+pub(crate) const UPDATES: [&str; 25] = [
     "TALLY wins:ada match-1",
     "TALLY wins:ada match-2 1",
     "INCRBY shots:ada 5 DOT 1 1",
@@ -38,10 +42,15 @@ pub(crate) const UPDATES: [&str; 20] = [
     "TALLY season:1 match-1 AT ada AT wins",
     "SADD season:1 sword AT ada AT items",
     "SEAL board:1",
+    "FILL matches:1 0 ada",
+    "SEAL matches:1",
+    "RULE rounds:1 0 forfeit",
+    "MAX sprints:ada 1",
+    "MAX sprints:bob 1",
     "FEEDACK prize payer wins:ada",
 ];
 
-pub(crate) const QUERIES: [&str; 16] = [
+pub(crate) const QUERIES: [&str; 20] = [
     "ATLEAST wins:ada 2 WAIT 10",
     "ATMOST lap:ada 60",
     "CONTAINS friends:ada bob AFTER new",
@@ -56,6 +65,10 @@ pub(crate) const QUERIES: [&str; 16] = [
     "FINAL season:1 AT ada AT items",
     "RANK board:1 ada",
     "CONFLICTS rounds:1",
+    "DISPUTED rounds:1",
+    "OUTCOME rounds:1 CURSOR 0 COUNT 1",
+    "OUTCOME matches:1",
+    "FEED race payer",
     "FEED prize payer SHARD 0 2 COUNT 10",
     "FEED disputed referee",
 ];

@@ -48,6 +48,7 @@ pub(crate) fn prepare_payload(store: &mut Store, updates: &PackedUpdates) -> Vec
     };
     let mut builder = PayloadBuilder::default();
     store.prepare_updates(updates, &context, &mut builder, &mut Vec::new());
+    store.prepare_claims(|_| true, &mut builder);
     builder.finish()
 }
 
@@ -117,7 +118,9 @@ pub(crate) fn build_chunk_seeds() -> Vec<Vec<u8>> {
         store
     };
     let mut final_store = create_filled_store();
-    let seal = prepare_payload(&mut final_store, &pack_commands(&["SEAL season:1", "SEAL podium:1"]).0);
+    final_store.advance_finality(1, &[]);
+    let commands = ["SEAL season:1", "SEAL podium:1", "RULE rounds:1 0 forfeit"];
+    let seal = prepare_payload(&mut final_store, &pack_commands(&commands).0);
     assert!(try_join_payload(&mut final_store, &seal));
     verify_store(&mut final_store);
     let stores = build_payload_seeds().into_iter().map(build_store).chain([final_store]);

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::Interpretation;
 use super::mapping::Row;
-use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL, INCOMPLETE_STATE};
+use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL, INCOMPLETE_STATE, POSITION_STATE};
 
 /// Converts the rows of one pass over a file.
 pub struct Converter<'a> {
@@ -89,6 +89,11 @@ impl<'a> Converter<'a> {
             row.state.as_deref() != Some(INCOMPLETE_STATE),
             "the export is marked as incomplete, so a round could seal without one of its values"
         );
+        ensure!(
+            row.state.as_deref() != Some(POSITION_STATE),
+            "the winners of a trigger with first cannot be imported: use `latchdb schema move`, or a backup for \
+             another cluster"
+        );
         let (encoding, segments) = (row.encoding.take(), std::mem::take(&mut row.path));
         if let Some(encoding) = encoding.as_ref().filter(|encoding| *encoding != BASE64_ENCODING) {
             bail!("encoding is {encoding:?}: expected {BASE64_ENCODING:?} or none");
@@ -116,7 +121,8 @@ impl<'a> Converter<'a> {
             segments.into_iter().map(|segment| fields.decode_text("path", Some(segment))).collect::<Result<_, _>>()?;
         let mut path_buffer = Vec::new();
         let path = Path::pack(&segments, &mut path_buffer);
-        let leaf_type = keyspace.lattice_type.resolve_path(path.iter())?;
+        let declared_type = keyspace.requires_seal.then(|| keyspace.get_declared_type());
+        let leaf_type = declared_type.as_ref().unwrap_or(&keyspace.lattice_type).resolve_path(path.iter())?;
 
         let text;
         let operation = match leaf_type {
@@ -216,9 +222,10 @@ fn check_export_row(keyspace: &Keyspace) -> anyhow::Result<()> {
     bail!("keyspace {:?} {problem}: use `latchdb schema move`, or a backup for another cluster", keyspace.name)
 }
 
-/// Slots are never sealed without a value, and an empty `counter` is exported as 0.
+/// Slots are sealed without a value only with `requires_seal`, and an empty `counter` is exported as 0.
 fn may_be_exported_without_value(keyspace: &Keyspace) -> bool {
-    keyspace.is_sealable && !matches!(keyspace.lattice_type, LatticeType::Slots { .. } | LatticeType::Counter)
+    keyspace.requires_seal
+        || keyspace.is_sealable && !matches!(keyspace.lattice_type, LatticeType::Slots { .. } | LatticeType::Counter)
 }
 
 fn needs_several_rows(keyspace: &Keyspace, trigger: &Trigger) -> bool {

@@ -7,6 +7,7 @@ mod disputes;
 mod input;
 mod json_rows;
 mod mapping;
+mod rulings;
 mod template;
 mod upload;
 
@@ -23,9 +24,10 @@ use self::convert::Converter;
 use self::disputes::DisputedSlots;
 use self::input::Input;
 use self::mapping::Mapping;
+use self::rulings::Rulings;
 use self::upload::Upload;
 use crate::connection::{Connection, ConnectionArguments, build_response_error};
-use crate::row::Format;
+use crate::row::{Format, RULING_STATE};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -69,17 +71,22 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let schema = fetch_schema(&connection)?;
 
     let (mut converter, mut disputes) = (Converter::new(&schema, interpretation), DisputedSlots::default());
-    let (mut read_count, mut row_count) = (0, 0);
+    let (mut read_count, mut row_count, mut rulings) = (0, 0, Rulings::default());
     input
         .visit_rows(mapping, |line_number, row| {
             read_count += 1;
+            let is_ruling = row.state.as_deref() == Some(RULING_STATE);
             let record_update = |update: &Update<'_>| {
                 row_count += 1;
+                if is_ruling {
+                    return rulings.add_row(line_number, update);
+                }
                 disputes.record_update(update);
                 Ok(())
             };
             converter.convert_row(row, record_update).with_context(|| format!("line {line_number}"))
         })
+        .and_then(|()| rulings.validate_updates(&schema))
         .with_context(|| format!("nothing was imported from {input_file:?}"))?;
     ensure!(read_count > 0, "{input_file:?} has no rows");
     if read_count > row_count {
@@ -99,13 +106,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     converter = Converter::new(&schema, interpretation);
     let rejected_count = input
         .visit_rows(mapping, |line_number, row| {
-            let send_update = |update: &Update<'_>| match disputes.postpone_update(line_number, update)? {
+            let is_ruling = row.state.as_deref() == Some(RULING_STATE);
+            let send_update = |update: &Update<'_>| match is_ruling || disputes.postpone_update(line_number, update)? {
                 true => Ok(()),
                 false => upload.push_row(line_number, update),
             };
             converter.convert_row(row, send_update).with_context(|| format!("stopped at line {line_number}"))
         })
         .and_then(|()| disputes.into_batches().try_for_each(|rows| upload.push_inseparable_rows(rows)))
+        .and_then(|()| rulings.visit_updates(&schema, |line_number, update| upload.push_row(line_number, update)))
         .and_then(|()| upload.finish())
         .context("the import is incomplete, and is safe to repeat")?;
     ensure!(rejected_count == 0, "{rejected_count} of {row_count} rows were rejected; the others are imported");

@@ -19,5 +19,6 @@ mod recovery;
 mod removal;
 mod run;
 mod standings;
+mod tournament;
 mod transfer;
 mod two_copies;

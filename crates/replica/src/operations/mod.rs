@@ -186,7 +186,7 @@ impl CatalogOperation {
         match self.plan_step(state, outbox)? {
             Step::Done => {
                 self.task.report.extend(self.awaited_changes.iter().map(ToString::to_string));
-                if matches!(self.request, AdminRequest::ApplySchema { .. }) {
+                if matches!(self.request, AdminRequest::ApplySchema { .. } | AdminRequest::SealKeyspace { .. }) {
                     self.collector = Some(ReportCollector::new(random, |_| true));
                     self.deadline = self.deadline.min(state.get_time() + CONFIRMATION_TIMEOUT);
                 }

@@ -4,9 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{
-    Answer, ErrorCode, Operation, Path, Query, QueryPacker, Request, ResponseBody, Update, UpdatePacker,
-};
+use latchdb_command::{Answer, ErrorCode, Operation, Query};
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
@@ -27,44 +25,19 @@ fn build_retirement() -> AdminRequest {
     AdminRequest::RetireKeyspace { keyspace: "best".into(), discard_events: false }
 }
 
-/// Returns the error code of the update, if it is not acknowledged.
-fn run_update(script: &mut Script, node: NodeIndex, key: &str, operation: Operation<'_>) -> Option<ErrorCode> {
-    let mut packer = UpdatePacker::default();
-    packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).unwrap();
-    let id = script.cluster.submit_request(node, Request::Updates(packer.finish()));
-    match script.wait_for_response(id).body {
-        ResponseBody::Updates { failures } => failures.first().map(|(_, error)| error.code),
-        body => panic!("key {key} got {body:?}"),
-    }
-}
-
 fn list_events(script: &mut Script, group: &str) -> BTreeSet<String> {
-    let mut packer = QueryPacker::default();
     let query = Query::Feed { trigger: "scored", group, shard_index: 0, shard_count: 1, cursor: b"", count: 4096 };
-    packer.push(&query).unwrap();
-    let id = script.cluster.submit_request(0, Request::Queries { queries: packer.finish(), after: None, wait_ms: 0 });
-    match &script.wait_for_response(id).body {
-        ResponseBody::Queries(results) if let [Ok(Answer::Feed { events, .. })] = &results[..] => {
-            events.iter().map(|event| String::from_utf8(event.key.clone()).unwrap()).collect()
+    match script.run_query(0, &query) {
+        Ok(Answer::Feed { events, .. }) => {
+            events.into_iter().map(|event| String::from_utf8(event.key).unwrap()).collect()
         }
-        body => panic!("group {group} got {body:?}"),
+        result => panic!("group {group} got {result:?}"),
     }
 }
 
 /// Returns whether the group is active at `node`, or `None` if it is unknown there.
 fn find_activity(script: &Script, node: NodeIndex, group: &str) -> Option<bool> {
     script.cluster.get_replica(node)?.get_schema().find_group("scored", group).map(|group| group.is_active)
-}
-
-/// Cuts off a pair of replicas one at a time, so that the majority closes their streams, and seals do not wait for them.
-fn cut_off_minority(script: &mut Script) {
-    script.cut(&MINORITY[..1], &MINORITY[1..]);
-    for node in MINORITY {
-        script.cut(&MAJORITY, &[node]);
-        script.run_for(3 * SECOND);
-    }
-    script.heal(&MINORITY[..1], &MINORITY[1..]);
-    script.run_for(3 * SECOND);
 }
 
 #[test]
@@ -89,15 +62,15 @@ fn group_receives_exactly_the_new_events_after_a_minority_was_cut_off() {
     run_scripts(&[6], &Settings::default(), |script| {
         let update = script.submit_scores(0, 30_000);
         script.wait_for_acknowledgement(update);
-        cut_off_minority(script);
+        script.isolate_pair(MINORITY, &MAJORITY);
         ["best:old", "best:both"]
             .into_iter()
-            .for_each(|key| assert_eq!(run_update(script, 4, key, FIRING_UPDATE), None));
+            .for_each(|key| assert_eq!(script.run_update(4, key, FIRING_UPDATE), None));
         let error = script.run_admin_request(1, build_request("late")).unwrap_err();
         assert!(MINORITY.iter().all(|&node| error.message.contains(script.cluster.get_name(node))), "{error}");
         ["best:new", "best:both"]
             .into_iter()
-            .for_each(|key| assert_eq!(run_update(script, 2, key, Operation::Max(2)), None));
+            .for_each(|key| assert_eq!(script.run_update(2, key, Operation::Max(2)), None));
         script.restart_node(0);
         script.heal(&MAJORITY, &MINORITY);
         script.wait_until(|script| find_activity(script, 0, "late") == Some(true));
@@ -121,7 +94,7 @@ fn event_is_new_exactly_if_its_origin_knew_of_the_group_under_random_faults() {
                     script.cluster.submit_admin_request(node, build_request(&group));
                 }
                 let was_known = find_activity(script, node, &group).is_some();
-                if run_update(script, node, &key, FIRING_UPDATE).is_none() {
+                if script.run_update(node, &key, FIRING_UPDATE).is_none() {
                     match (was_known, find_activity(script, node, &group)) {
                         (true, _) => new_keys.insert(key),
                         (false, None) => old_keys.insert(key),
@@ -150,16 +123,16 @@ fn event_is_new_exactly_if_its_origin_knew_of_the_group_under_random_faults() {
 fn retirement_counts_the_events_of_a_cut_off_minority() {
     run_scripts(&[6], &Settings::default(), |script| {
         script.run_admin_request(0, build_request("payer")).unwrap();
-        cut_off_minority(script);
-        assert_eq!(run_update(script, 4, "best:ada", FIRING_UPDATE), None);
+        script.isolate_pair(MINORITY, &MAJORITY);
+        assert_eq!(script.run_update(4, "best:ada", FIRING_UPDATE), None);
         assert_eq!(script.run_admin_request(1, build_retirement()).unwrap_err().code, ErrorCode::Refused);
-        assert_eq!(run_update(script, 1, "best:bob", Operation::Max(0)), None);
+        assert_eq!(script.run_update(1, "best:bob", Operation::Max(0)), None);
         script.heal(&MAJORITY, &MINORITY);
         let error = script.run_admin_request(1, build_retirement()).unwrap_err();
         assert!(error.message.contains("1 for group \"payer\" of trigger \"scored\""), "{error}");
-        assert_eq!(run_update(script, 1, "best:ada", Operation::FeedAck { trigger: "scored", group: "payer" }), None);
+        assert_eq!(script.run_update(1, "best:ada", Operation::FeedAck { trigger: "scored", group: "payer" }), None);
         script.wait_until(|script| script.run_admin_request(5, build_retirement()).is_ok());
-        assert_eq!(run_update(script, 5, "best:bob", FIRING_UPDATE), Some(ErrorCode::Retired));
+        assert_eq!(script.run_update(5, "best:bob", FIRING_UPDATE), Some(ErrorCode::Retired));
     });
 }
 
@@ -170,10 +143,10 @@ fn retirement_and_concurrent_firing_do_not_both_succeed() {
             script.run_admin_request(0, build_request("payer")).unwrap();
             script.cluster.submit_admin_request(1, build_retirement());
             script.run_for(delay_ms * MILLISECOND);
-            let is_acknowledged = run_update(script, 4, "best:ada", FIRING_UPDATE).is_none();
+            let is_acknowledged = script.run_update(4, "best:ada", FIRING_UPDATE).is_none();
             script.run_for(4 * SECOND);
             let expected = (!is_acknowledged).then_some(ErrorCode::Retired);
-            assert_eq!(run_update(script, 4, "best:bob", FIRING_UPDATE), expected, "delay_ms {delay_ms}");
+            assert_eq!(script.run_update(4, "best:bob", FIRING_UPDATE), expected, "delay_ms {delay_ms}");
         });
     }
 }
@@ -190,10 +163,10 @@ fn move_is_cancelled_if_a_key_reaches_the_cap_of_the_destination_after_the_first
             script.cluster.submit_admin_request(1, AdminRequest::MoveKeyspace { source, destination, schema });
             script.run_for(delay_ms * MILLISECOND);
             let build_win = |event_id| Operation::Tally { event_id, amount: 9 };
-            let is_acknowledged = run_update(script, 4, "wins:ada", build_win(b"first")).is_none();
+            let is_acknowledged = script.run_update(4, "wins:ada", build_win(b"first")).is_none();
             script.run_for(4 * SECOND);
             let expected = (!is_acknowledged).then_some(ErrorCode::Retired);
-            assert_eq!(run_update(script, 4, "wins:ada", build_win(b"second")), expected, "delay_ms {delay_ms}");
+            assert_eq!(script.run_update(4, "wins:ada", build_win(b"second")), expected, "delay_ms {delay_ms}");
             let destination = script.cluster.get_replica(4).unwrap().get_schema().find_keyspace(b"moved");
             cancellation_count.update(|count| count + usize::from(destination.is_some_and(|moved| moved.is_retired)));
         });

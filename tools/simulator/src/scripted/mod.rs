@@ -17,4 +17,5 @@ mod repair;
 mod roles;
 mod script;
 mod sections;
+mod tournament;
 mod two_copies;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use latchdb_command::admin::{AdminRequest, Status};
 use latchdb_command::{
-    ClusterId, CommandError, Operation, Path, Query, QueryPacker, Request, Response, ResponseBody, SessionToken,
-    Update, UpdatePacker,
+    Answer, ClusterId, CommandError, ErrorCode, Operation, Path, Query, QueryPacker, Request, Response, ResponseBody,
+    SessionToken, Update, UpdatePacker,
 };
 use latchdb_replica::{Genesis, Replica, RequestId, Settings};
 use xxhash_rust::xxh3::xxh3_64;
@@ -98,6 +98,17 @@ impl Script {
         self.cluster.network.restore_links(&list_two_way_links(left, right));
     }
 
+    /// Cuts off `pair` one replica at a time, so that `others` close their streams, and seals do not wait for them.
+    pub fn isolate_pair(&mut self, pair: [NodeIndex; 2], others: &[NodeIndex]) {
+        self.cut(&pair[..1], &pair[1..]);
+        for node in pair {
+            self.cut(others, &[node]);
+            self.run_for(3 * SECOND);
+        }
+        self.heal(&pair[..1], &pair[1..]);
+        self.run_for(3 * SECOND);
+    }
+
     pub fn destroy_node(&mut self, node: NodeIndex) {
         self.cluster.stop_process(node, StopKind::PowerLoss).unwrap();
         self.cluster.lose_node(node);
@@ -123,6 +134,34 @@ impl Script {
             packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).unwrap();
         }
         self.cluster.submit_request(node, Request::Updates(packer.finish()))
+    }
+
+    pub fn submit_update(&mut self, node: NodeIndex, key: &str, operation: Operation<'_>) -> RequestId {
+        let mut packer = UpdatePacker::default();
+        packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).unwrap();
+        self.cluster.submit_request(node, Request::Updates(packer.finish()))
+    }
+
+    /// Returns the error code of the update, if it is not acknowledged.
+    pub fn run_update(&mut self, node: NodeIndex, key: &str, operation: Operation<'_>) -> Option<ErrorCode> {
+        let id = self.submit_update(node, key, operation);
+        match self.wait_for_response(id).body {
+            ResponseBody::Updates { failures } => failures.first().map(|(_, error)| error.code),
+            body => panic!("key {key} got {body:?}"),
+        }
+    }
+
+    /// Answers `query` in a new session.
+    pub fn run_query(&mut self, node: NodeIndex, query: &Query<'_>) -> Result<Answer, CommandError> {
+        let mut packer = QueryPacker::default();
+        packer.push(query).unwrap();
+        let id =
+            self.cluster.submit_request(node, Request::Queries { queries: packer.finish(), after: None, wait_ms: 0 });
+        match self.wait_for_response(id).body {
+            ResponseBody::Queries(mut results) => results.remove(0),
+            ResponseBody::Failed(error) => Err(error),
+            body => panic!("{query:?} got {body:?}"),
+        }
     }
 
     /// Creates `key_count` keys in one request.

@@ -1,0 +1,179 @@
+//! Rulings, races and the seal of a keyspace, while a pair of replicas commits updates on a stream that is not counted.
+
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Path, Query, Ruling};
+use latchdb_replica::Settings;
+
+use super::script::{Script, run_scripts};
+use crate::cluster::{NodeIndex, StopKind};
+use crate::time::{MILLISECOND, SECOND};
+
+const SCHEMA: &str = r#"
+    [keyspaces]
+    laps = { type = "tally", triggers.race = { at_least = 2, first = 3, groups = ["payer"] } }
+    matches = { type = "slots(1)", requires_seal = true }
+"#;
+const REGION_SIZES: [usize; 2] = [3, 6];
+const FIRST_REGION: [NodeIndex; 3] = [0, 1, 2];
+const SECOND_REGION: [NodeIndex; 6] = [3, 4, 5, 6, 7, 8];
+const MAJORITY: [NodeIndex; 7] = [0, 1, 2, 3, 4, 5, 6];
+const PAIR: [NodeIndex; 2] = [7, 8];
+const FINAL_LAP_COUNT: Query<'static> = Query::Final { key: b"laps:ada", path: Path::ROOT, cursor: None, count: None };
+
+fn run_tournaments(test: impl Fn(&mut Script)) {
+    run_scripts(&REGION_SIZES, &Settings::default(), |script| {
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema: SCHEMA.to_owned(), backfill: None }).unwrap();
+        test(script);
+    });
+}
+
+fn build_seal() -> AdminRequest {
+    AdminRequest::SealKeyspace { keyspace: "laps".to_owned() }
+}
+
+fn build_lap(event_id: &str) -> Operation<'_> {
+    Operation::Tally { event_id: event_id.as_bytes(), amount: 1 }
+}
+
+/// Raises the key of `name` to the threshold, with one lap at each of `nodes`.
+fn finish_race(script: &mut Script, name: &str, nodes: [NodeIndex; 2]) {
+    for (node, event_id) in nodes.into_iter().zip(["1", "2"]) {
+        assert_eq!(script.run_update(node, &format!("laps:{name}"), build_lap(event_id)), None);
+    }
+    script.run_for(SECOND);
+}
+
+/// Returns the position and the key of each event at `node`, or none if it does not answer.
+fn list_winners(script: &mut Script, node: NodeIndex) -> Vec<(u32, String)> {
+    let query = Query::Feed { trigger: "race", group: "payer", shard_index: 0, shard_count: 1, cursor: b"", count: 9 };
+    let Ok(Answer::Feed { mut events, .. }) = script.run_query(node, &query) else { return Vec::new() };
+    events.sort_by_key(|event| event.position);
+    events.into_iter().map(|event| (event.position.unwrap(), String::from_utf8(event.key).unwrap())).collect()
+}
+
+/// Waits until every node has three winners, and returns their keys. No node may ever report another one.
+fn wait_for_winners(script: &mut Script) -> Vec<String> {
+    let mut reported = Vec::new();
+    script.wait_until(|script| {
+        let winners = Vec::from_iter((0..9).flat_map(|node| list_winners(script, node)));
+        reported.extend_from_slice(&winners);
+        winners.len() >= 9 * 3
+    });
+    reported.sort();
+    reported.dedup();
+    assert!(reported.iter().map(|(position, _)| *position).eq(1..=3), "{reported:?}");
+    reported.into_iter().map(|(_, key)| key).collect()
+}
+
+/// Returns the number of nodes that answer `query` with a final value, which must be `expected`.
+fn count_final_answers(script: &mut Script, query: &Query<'_>, expected: &FinalValue) -> usize {
+    let answers = (0..9).map(|node| script.run_query(node, query));
+    let values = answers.filter_map(|answer| if let Ok(Answer::Final(value)) = answer { Some(value) } else { None });
+    values.inspect(|value| assert_eq!(value, expected)).count()
+}
+
+fn wait_for_final_value(script: &mut Script, query: &Query<'_>, expected: FinalValue) {
+    script.wait_until(|script| count_final_answers(script, query, &expected) == 9);
+}
+
+#[test]
+fn race_ranks_the_finishers_of_a_cut_off_region_by_their_claims() {
+    run_tournaments(|script| {
+        finish_race(script, "zed", [0, 4]);
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        for (name, node) in [("yan", 4), ("bob", 1), ("ada", 5), ("cy", 2)] {
+            finish_race(script, name, [node; 2]);
+        }
+        assert_eq!([0, 4].map(|node| list_winners(script, node).len()), [1, 1]);
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        assert_eq!(wait_for_winners(script), ["laps:zed", "laps:yan", "laps:bob"]);
+        (0..9).for_each(|node| script.restart_node(node));
+        assert_eq!(wait_for_winners(script), ["laps:zed", "laps:yan", "laps:bob"]);
+    });
+}
+
+#[test]
+fn finisher_on_an_uncounted_stream_displaces_no_winner() {
+    run_tournaments(|script| {
+        script.isolate_pair(PAIR, &MAJORITY);
+        for (name, node) in [("ada", 7), ("bob", 0), ("cy", 4)] {
+            finish_race(script, name, [node; 2]);
+        }
+        assert_eq!(list_winners(script, 0).len(), 2);
+        script.heal(&MAJORITY, &PAIR);
+        assert_eq!(wait_for_winners(script), ["laps:bob", "laps:cy", "laps:ada"]);
+    });
+}
+
+#[test]
+fn ruling_on_an_uncounted_stream_overturns_no_outcome() {
+    run_tournaments(|script| {
+        let [first, second] = [b"ada", b"bob"].map(|value| Operation::Fill { index: 0, value });
+        for operation in [first, second, Operation::Seal] {
+            assert_eq!(script.run_update(0, "matches:1", operation), None);
+        }
+        script.run_for(SECOND);
+        script.isolate_pair(PAIR, &MAJORITY);
+        let mut buffers = [Vec::new(), Vec::new()];
+        let [early_buffer, late_buffer] = &mut buffers;
+        let early = Operation::Rule(Ruling::pack([(0, "ada")], early_buffer));
+        let late = Operation::Rule(Ruling::pack([(0, "bob")], late_buffer));
+        assert_eq!(script.run_update(7, "matches:1", early), Some(ErrorCode::Refused));
+        assert_eq!(script.run_update(0, "matches:1", late), None);
+        script.heal(&MAJORITY, &PAIR);
+        let query = Query::Outcome { key: b"matches:1", cursor: None, count: None };
+        wait_for_final_value(script, &query, FinalValue::List(vec![b"bob".to_vec()]));
+        assert_eq!(script.run_update(7, "matches:1", early), Some(ErrorCode::Sealed));
+    });
+}
+
+#[test]
+fn seal_waits_for_a_cut_off_pair_and_includes_its_updates() {
+    run_tournaments(|script| {
+        script.isolate_pair(PAIR, &MAJORITY);
+        let error = script.run_admin_request(1, build_seal()).unwrap_err();
+        assert!(PAIR.iter().all(|&node| error.message.contains(script.cluster.get_name(node))), "{error}");
+        assert_eq!(script.run_update(1, "laps:ada", build_lap("1")), Some(ErrorCode::Refused));
+        assert_eq!(script.run_update(7, "laps:ada", build_lap("2")), None);
+        script.restart_node(0);
+        // The rest of the pair's region can learn that the seal is finished before it has the pair's update.
+        script.heal(&FIRST_REGION, &PAIR);
+        (0..30).for_each(|_| _ = count_final_answers(script, &FINAL_LAP_COUNT, &FinalValue::Integer(1)));
+        script.heal(&MAJORITY[3..], &PAIR);
+        wait_for_final_value(script, &FINAL_LAP_COUNT, FinalValue::Integer(1));
+        assert_eq!(script.run_update(1, "laps:bob", build_lap("1")), Some(ErrorCode::Sealed));
+    });
+}
+
+#[test]
+fn seal_waits_for_an_acknowledged_update_that_no_running_replica_has_applied() {
+    run_tournaments(|script| {
+        script.isolate_pair(PAIR, &MAJORITY);
+        let update = script.submit_update(7, "laps:ada", build_lap("1"));
+        while script.get_status(7).key_count == 0 {
+            script.run_for(MILLISECOND / 100);
+        }
+        script.cut(&[7], &[8]);
+        script.wait_for_acknowledgement(update);
+        script.cluster.stop_process(7, StopKind::PowerLoss).unwrap();
+        script.cluster.start_process(7, 0).unwrap();
+        script.heal(&FIRST_REGION, &PAIR);
+        assert_eq!(script.run_admin_request(1, build_seal()).map_err(|error| error.code), Err(ErrorCode::Unknown));
+        assert!(script.list_statuses().all(|status| status.key_count == 0));
+        script.heal(&[7], &[8]);
+        script.heal(&MAJORITY[3..], &PAIR);
+        wait_for_final_value(script, &FINAL_LAP_COUNT, FinalValue::Integer(1));
+    });
+}
+
+#[test]
+fn pair_that_restarts_in_isolation_after_a_seal_accepts_no_update() {
+    run_tournaments(|script| {
+        script.run_admin_request(0, build_seal()).unwrap();
+        script.cut(&MAJORITY, &PAIR);
+        PAIR.iter().for_each(|&node| script.cluster.stop_process(node, StopKind::PowerLoss).unwrap());
+        PAIR.iter().for_each(|&node| script.cluster.start_process(node, 0).unwrap());
+        script.wait_until(|script| script.run_update(7, "best:ada", Operation::Max(1)).is_none());
+        assert!(script.run_update(7, "laps:ada", build_lap("1")).is_some());
+    });
+}
