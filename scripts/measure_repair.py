@@ -130,20 +130,28 @@ def print_result(cluster: Cluster, description: str) -> None:
     print(f"{description}; totals since the start: {totals}", flush=True)
 
 
+def sum_cpu_time(replicas: list[JsonObject]) -> float:
+    """Returns the user and system time of all processes, in seconds."""
+    rows = [Path(f"/proc/{replica['pid']}/stat").read_text().rpartition(")")[2].split() for replica in replicas]
+    return sum(int(row[11]) + int(row[12]) for row in rows) / os.sysconf("SC_CLK_TCK")
+
+
 def measure_convergence(replicas: list[JsonObject]) -> float:
-    """Returns the time until the last replica last changed or repaired."""
+    """Returns the time until the last replica last changed or repaired, and prints their CPU time until then."""
+    start_cpu_s = change_cpu_s = sum_cpu_time(replicas)
     start_time = change_time = time.monotonic()
     progress: list[tuple[int, int]] = []
 
     def is_quiet() -> bool:
-        nonlocal change_time, progress
+        nonlocal change_time, change_cpu_s, progress
         statuses = [fetch_status(replica) for replica in replicas]
         current = [(status["counters"]["applied_updates"], status["counters"]["state_deltas"]) for status in statuses]
         if current != progress or any(status["is_repairing"] for status in statuses):
-            change_time, progress = time.monotonic(), current
+            change_time, change_cpu_s, progress = time.monotonic(), sum_cpu_time(replicas), current
         return time.monotonic() > change_time + QUIET_PERIOD_S
 
     wait_until(is_quiet)
+    print(f"{(change_cpu_s - start_cpu_s) / len(replicas):.2f} s of CPU for each replica")
     return change_time - start_time
 
 
