@@ -1,12 +1,11 @@
 //! Orders the downloaded chunks of a snapshot, and installs them on up to two threads.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use latchdb_command::{Frontier, RegionSet};
 use latchdb_store::SnapshotSection::{self, Acknowledgements, BulkLattices, Counters};
 
-use crate::compression::EncodedChunk;
 use crate::host::Host;
 use crate::message::ChunkGroup;
 use crate::share::{CHUNKS_PER_TURN, GROUP_BYTES, get_buffer_length};
@@ -17,7 +16,7 @@ type QueueKey = (SnapshotSection, Option<u32>);
 /// The chunks that are not installed yet. No key enters it before the acknowledgements of its share.
 #[derive(Default)]
 pub(crate) struct InstallQueue {
-    queues: BTreeMap<QueueKey, VecDeque<EncodedChunk>>,
+    queues: BTreeMap<QueueKey, VecDeque<Bytes>>,
     /// What the queued chunks may contain, and session tokens do not cover yet.
     uncovered: Frontier,
     byte_count: usize,
@@ -27,7 +26,7 @@ impl InstallQueue {
     pub fn push_group(&mut self, group: ChunkGroup) {
         self.uncovered.join(&group.bounds.visible);
         for (keyspace_index, chunk) in group.chunks {
-            self.byte_count += chunk.get_size();
+            self.byte_count += chunk.len();
             self.queues.entry((group.section, keyspace_index)).or_default().push_back(chunk);
         }
     }
@@ -56,10 +55,10 @@ impl InstallQueue {
         })
     }
 
-    fn take_chunks(&mut self, key: QueueKey, count: usize) -> Vec<EncodedChunk> {
+    fn take_chunks(&mut self, key: QueueKey, count: usize) -> Vec<Bytes> {
         let chunks = self.queues.entry(key).or_default();
         let taken = Vec::from_iter(chunks.drain(..count.min(chunks.len())));
-        self.byte_count -= taken.iter().map(EncodedChunk::get_size).sum::<usize>();
+        self.byte_count -= taken.iter().map(Bytes::len).sum::<usize>();
         if chunks.is_empty() {
             self.queues.remove(&key);
         }
@@ -86,8 +85,7 @@ impl InstallQueue {
         let count = if host.is_busy() { 1 } else { CHUNKS_PER_TURN };
         let chunks =
             [Some(first_key), second_key].map(|key| key.map_or(Vec::new(), |key| self.take_chunks(key, count)));
-        let decoded = chunks.each_ref().map(|chunks| Vec::from_iter(chunks.iter().map(decode_chunk)));
-        let slices = decoded.each_ref().map(|chunks| Vec::from_iter(chunks.iter().map(Cow::as_ref)));
+        let slices = chunks.each_ref().map(|chunks| Vec::from_iter(chunks.iter().map(Bytes::as_ref)));
         let adopted = adopted.unwrap_or(RegionSet::EMPTY);
         let outcome = match second {
             Some((_, keyspace_index)) => host.install_in_parallel(&slices[0], keyspace_index, &slices[1], adopted),
@@ -96,8 +94,4 @@ impl InstallQueue {
         // Some columns may be raised already, so the only way back from a malformed chunk is the checkpoint.
         outcome.expect("a state delta chunk is malformed");
     }
-}
-
-fn decode_chunk(chunk: &EncodedChunk) -> Cow<'_, [u8]> {
-    chunk.decode().expect("a state delta chunk is not valid LZ4")
 }

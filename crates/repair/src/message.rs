@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_store::SnapshotSection;
 use latchdb_stream::{Membership, StreamState, are_valid_streams};
 use serde::{Deserialize, Serialize};
-
-use crate::compression::EncodedChunk;
 
 /// Where a snapshot stands in every stream. Checkpoints store it too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,12 +99,12 @@ pub struct ChunkGroup {
     /// The number of groups of acknowledgements in the share, up to this one.
     pub(crate) acknowledgement_count: u32,
     /// The store's chunks, each with its first keyspace.
-    pub(crate) chunks: Vec<(Option<u32>, EncodedChunk)>,
+    pub(crate) chunks: Vec<(Option<u32>, Bytes)>,
 }
 
 impl ChunkGroup {
     pub(crate) fn get_size(&self) -> usize {
-        self.chunks.iter().map(|(_, chunk)| chunk.get_size()).sum()
+        self.chunks.iter().map(|(_, chunk)| chunk.len()).sum()
     }
 }
 

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use latchdb_command::{Frontier, ReplicaId};
 use latchdb_replication::{MILLISECOND, Micros};
-use latchdb_store::{Epoch, ScanId, Shard, SnapshotSection, SnapshotShare, SnapshotStep, find_chunk_keyspace};
+use latchdb_store::{
+    ChunkPacker, Epoch, ScanId, Shard, SnapshotSection, SnapshotShare, SnapshotStep, find_chunk_keyspace,
+};
 
-use crate::compression::ChunkEncoder;
 use crate::history::EpochHistory;
 use crate::host::Host;
 use crate::message::{ChunkContent, ChunkGroup, DeltaId, DeltaMessage, ShardAssignment, ShareBounds};
@@ -33,8 +35,8 @@ pub(crate) fn get_buffer_length(host: &impl Host) -> usize {
 struct RunningScan {
     bounds: Arc<ShareBounds>,
     sections: VecDeque<(SnapshotSection, ScanId)>,
-    encoder: ChunkEncoder,
-    open_chunks: Vec<(Option<u32>, crate::compression::EncodedChunk)>,
+    packer: ChunkPacker,
+    open_chunks: Vec<(Option<u32>, Bytes)>,
     acknowledgement_count: u32,
     byte_count: usize,
     started_at: Micros,
@@ -90,7 +92,7 @@ impl Share {
                 scan_id: (host.get_replicator().get_incarnation(), sections[0].1.0),
             }),
             sections: sections.into(),
-            encoder: ChunkEncoder::default(),
+            packer: ChunkPacker::default(),
             open_chunks: Vec::new(),
             acknowledgement_count: 0,
             byte_count: 0,
@@ -104,9 +106,12 @@ impl Share {
         let is_group_complete = match host.poll_snapshot(scan_id) {
             SnapshotStep::InProgress => false,
             SnapshotStep::Chunk(chunk) => {
-                scan.open_chunks.push((find_chunk_keyspace(&chunk), scan.encoder.encode_chunk(chunk)));
+                let keyspace_index = find_chunk_keyspace(&chunk);
+                // Packing costs more than sending once, so it pays only for a whole region.
+                let chunk = if self.is_remote { scan.packer.pack_chunk(chunk) } else { chunk };
+                scan.open_chunks.push((keyspace_index, chunk.into()));
                 // Chunks that compress well must not delay their group for long.
-                scan.open_chunks.iter().map(|(_, chunk)| chunk.get_size().max(GROUP_BYTES / 16)).sum::<usize>()
+                scan.open_chunks.iter().map(|(_, chunk)| chunk.len().max(GROUP_BYTES / 16)).sum::<usize>()
                     >= GROUP_BYTES
             }
             SnapshotStep::Finished => {

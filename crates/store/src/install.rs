@@ -6,6 +6,7 @@ use latchdb_command::RegionSet;
 use crate::codec::DecodeError;
 use crate::codec::chunk::{ChunkReader, ChunkRecord, ChunkWriter, Stamp};
 use crate::codec::name::NameDecoder;
+use crate::codec::packing::unpack_chunk;
 use crate::feed::MARK_PAYLOAD;
 use crate::keyspace::{Access, Observers, Target};
 use crate::table::PrefetchQueue;
@@ -26,7 +27,8 @@ pub(crate) fn visit_record_groups(
     deferred: &mut ChunkWriter,
     mut visit: impl FnMut(&[ChunkRecord<'_>], &NameDecoder) -> Result<(), DecodeError>,
 ) -> Result<(), DecodeError> {
-    let mut reader = ChunkReader::new(chunk)?;
+    let chunk = unpack_chunk(chunk)?;
+    let mut reader = ChunkReader::new(&chunk)?;
     while !reader.is_empty() {
         names.begin_group();
         let mut records = ArrayVec::<_, GROUP_LENGTH>::new();

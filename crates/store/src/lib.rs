@@ -41,6 +41,7 @@ mod watch;
 mod writers;
 
 pub use codec::DecodeError;
+pub use codec::packing::ChunkPacker;
 pub use codec::payload::{PayloadBuilder, UpdateBatch};
 pub use codec::sections::Sections;
 pub use cold::{ColdDamage, ColdJob, ColdLane, ColdManifest, ColdStatistics};

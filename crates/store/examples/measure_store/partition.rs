@@ -1,7 +1,7 @@
 //! The exchange of state deltas after a partition that separated the last region from the others.
 
 use latchdb_command::Timestamp;
-use latchdb_store::{PayloadBuilder, Store, UpdateBatch};
+use latchdb_store::{ChunkPacker, PayloadBuilder, Store, UpdateBatch, find_chunk_keyspace};
 use rand::RngExt;
 
 use crate::timer::Timer;
@@ -61,6 +61,21 @@ fn print_memory(side: &str, store: &Store) {
     println!("{side:<22}{:>7} MB", store.get_statistics().memory_bytes / 1_000_000);
 }
 
+/// Times are per byte.
+fn measure_packing(chunks: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
+    let (mut packer, mut packed) = (ChunkPacker::default(), Vec::new());
+    let count_bytes = |chunks: &[Vec<u8>]| chunks.iter().map(Vec::len).sum::<usize>();
+    for run in chunks.chunk_by(|left, right| find_chunk_keyspace(left) == find_chunk_keyspace(right)) {
+        let (mut timer, start) = (Timer::default(), packed.len());
+        packed.extend(run.iter().map(|chunk| timer.time_call(|| packer.pack_chunk(chunk.clone()))));
+        let [size, packed_size] = [run, &packed[start..]].map(|chunks| count_bytes(chunks) as f64 / 1e6);
+        if let Some(index) = find_chunk_keyspace(&run[0]) {
+            timer.print_report(&format!("pack {index}: {size:.1} to {packed_size:.1} MB"), count_bytes(run));
+        }
+    }
+    packed
+}
+
 /// Leaves `majority` with the updates of both sides. Every figure is per key of the store.
 pub fn measure_repair(majority: &mut Store, workload: &mut Workload, partition_s: u64) {
     let (mut minority, key_count) = (create_store(), majority.get_key_count());
@@ -76,8 +91,8 @@ pub fn measure_repair(majority: &mut Store, workload: &mut Workload, partition_s
     let Partition { majority, mut minority, timestamp, .. } = partition;
     print_memory("majority", majority);
     print_memory("minority", &minority);
-    let majority_chunks = measure_scan(majority, epochs[0], "scan of majority");
-    let minority_chunks = measure_scan(&mut minority, epochs[1], "scan of minority");
+    let majority_chunks = measure_packing(measure_scan(majority, epochs[0], "scan of majority"));
+    let minority_chunks = measure_packing(measure_scan(&mut minority, epochs[1], "scan of minority"));
     let key_count = majority.get_key_count();
     measure_install(&mut minority, majority_chunks, key_count, "install at minority");
     measure_install(majority, minority_chunks, key_count, "install at majority");

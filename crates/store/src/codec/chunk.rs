@@ -2,8 +2,7 @@
 //!
 //! A record is a varint (its payload length times 2, plus 1 if a table ordinal follows), the ordinal, a front-coded
 //! name, and a payload whose format depends on the table. A large value spans several records, each of which can be
-//! joined alone. In a stamped chunk, a [`Stamp`] follows each payload. The log and the transport add checksums and
-//! compression.
+//! joined alone. In a stamped chunk, a [`Stamp`] follows each payload. Files and the transport add checksums.
 
 use std::collections::VecDeque;
 use std::num::NonZeroU8;
@@ -15,7 +14,7 @@ use super::name::{NameDecoder, NameEncoder, NameSpan};
 use crate::table::{CACHE_LINE_BYTES, prefetch_address};
 use crate::table_id::TableId;
 
-const CHUNK_VERSION: u8 = 1;
+pub(super) const CHUNK_VERSION: u8 = 1;
 const STAMPED_CHUNK_VERSION: u8 = 2;
 
 /// The epoch that a record gets when it is installed.

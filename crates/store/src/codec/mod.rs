@@ -2,6 +2,7 @@
 
 pub mod chunk;
 pub mod name;
+pub mod packing;
 pub mod payload;
 pub mod sections;
 

@@ -140,6 +140,21 @@ impl NameEncoder {
     }
 }
 
+/// Returns how many bytes of `input` belong to the name whose first byte, `lengths`, precedes them.
+#[inline(always)]
+pub fn measure_name_suffix(lengths: u8, input: &[u8]) -> Option<usize> {
+    let mut reader = Reader::new(input);
+    if usize::from(lengths >> 4) == ESCAPE {
+        reader.read_u32()?;
+    }
+    let size = match usize::from(lengths & 0xf) {
+        ESCAPE => reader.read_u32()? as usize,
+        UUID_SUFFIX => 16,
+        digit_count => digit_count.div_ceil(2),
+    };
+    Some(input.len() - reader.get_remainder().len() + size)
+}
+
 /// The position of a decoded name in its [`NameDecoder`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NameSpan {

@@ -57,6 +57,11 @@ fn reach_early_installation(script: &mut Script) -> NodeIndex {
     find_receiver(script).unwrap()
 }
 
+fn assert_no_event_is_pending(script: &Script) {
+    let backlogs = Vec::from_iter(script.list_statuses().flat_map(|status| status.feed_backlogs));
+    assert!(backlogs.iter().all(|backlog| backlog.event_count == 0), "{backlogs:?}");
+}
+
 fn assert_sessions_continue(script: &mut Script) {
     for node in RECEIVERS {
         let mut packer = QueryPacker::default();
@@ -80,8 +85,7 @@ fn reordered_shares_of_changing_sources_lose_no_key_and_fire_no_completed_event(
             for step in 0..600 {
                 submit_completed_events(script, step % 3, usize::from(step % 4 == 0));
                 script.run_for(2 * MILLISECOND);
-                let backlogs = Vec::from_iter(script.list_statuses().flat_map(|status| status.feed_backlogs));
-                assert!(backlogs.iter().all(|backlog| backlog.event_count == 0), "{backlogs:?}");
+                assert_no_event_is_pending(script);
             }
             script.wait_for_keys();
         }
@@ -96,6 +100,8 @@ fn replicas_converge_after_a_crash_or_a_second_cut_during_an_early_installation(
         define_prizes(script);
         for fault_index in 0..4 {
             let node = reach_early_installation(script);
+            assert!(!script.cluster.get_replica(node).unwrap().is_at_frontier(), "tokens do not cover the keys");
+            assert_no_event_is_pending(script);
             match fault_index {
                 0 => script.restart_node(node),
                 1 => RECEIVERS.iter().filter(|&&owner| owner != node).for_each(|&owner| script.restart_node(owner)),
