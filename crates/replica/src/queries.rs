@@ -14,7 +14,7 @@ use latchdb_command::{Answer, CommandError, ErrorCode, PackedQueries, Response, 
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{QueryBudget, WatchId};
 
-use self::lagging::{LaggingQueries, LaggingQuery};
+use self::lagging::{LaggingQueries, LaggingQuery, has_outdated_result};
 use self::pass::Pass;
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
@@ -349,6 +349,12 @@ impl QueryPipeline {
         let find_undecided = || results.iter().position(|result| result.as_ref().is_ok_and(Answer::is_undecided));
         let Some(index) = lagging_index.into_iter().chain(is_waiting.then(find_undecided).flatten()).min() else {
             request.watches.clear();
+            if has_outdated_result(state, queries, &results) {
+                self.open.remove(&id);
+                let message = "this replica is seconds behind its region: retry, or try another replica";
+                outbox.send_response(state, id, ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, message)));
+                return ControlFlow::Break(());
+            }
             if let Some(results) = request.pass.add_results(&request.queries, results, budget.reply_bytes) {
                 let token = state.get_token_covering(&request.unjoined_tokens);
                 self.open.remove(&id);

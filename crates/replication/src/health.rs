@@ -90,21 +90,26 @@ impl HealthMeter {
 pub(crate) struct LagMeter {
     /// What is being waited for, and since when.
     target: Option<(u64, Micros)>,
-    is_lagging: bool,
+    lag: Micros,
 }
 
 impl LagMeter {
-    pub fn is_lagging(&self) -> bool {
-        self.is_lagging
+    /// Returns the last measurement, or the duration of the current one if that is longer.
+    pub fn get_lag(&self) -> Micros {
+        self.lag
     }
 
-    pub fn add_sample(&mut self, now: Micros, joined_bytes: u64, peer_bytes: Vec<u64>, timeout: Micros) {
+    pub fn add_sample(&mut self, now: Micros, joined_bytes: u64, peer_bytes: Vec<u64>) {
         let expected_bytes = find_quantile(peer_bytes, 33);
         let (target_bytes, since) = self.target.unwrap_or((expected_bytes, now));
-        // The peers that had the target may have restarted without it.
-        self.target = Some((target_bytes, since)).filter(|_| joined_bytes < target_bytes.min(expected_bytes));
-        self.is_lagging =
-            joined_bytes < expected_bytes && (now > since + timeout || (self.is_lagging && self.target.is_some()));
+        // The first case also ends a wait for peers that have restarted without the target.
+        (self.target, self.lag) = if joined_bytes >= expected_bytes {
+            (None, 0)
+        } else if joined_bytes >= target_bytes {
+            (None, now - since)
+        } else {
+            (Some((target_bytes, since)), self.lag.max(now - since))
+        };
     }
 }
 

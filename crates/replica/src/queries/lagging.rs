@@ -3,14 +3,32 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use latchdb_command::{SessionToken, StreamId};
+use latchdb_command::{Answer, CommandError, PackedQueries, SessionToken, StreamId};
 use latchdb_replication::{MILLISECOND, Micros};
 
 use super::{QueueEntry, REQUESTS_PER_TURN};
 use crate::state::ReplicatedState;
+use crate::timing::REQUEST_TIMEOUT;
 
 /// A batch that a session has waited this long for is no longer on its way by broadcast.
 const FETCH_DELAY: Micros = 300 * MILLISECOND;
+
+/// Whether one of the `results` of `queries` could be changed by updates that most of the region has had for longer than any
+/// request may take.
+pub(super) fn has_outdated_result(
+    state: &ReplicatedState,
+    queries: &PackedQueries,
+    results: &[Result<Answer, CommandError>],
+) -> bool {
+    let is_provisional = |answer: &Answer| {
+        use Answer::{Disputed, Filled, Progress, Reached, Scores};
+        answer.is_undecided() || matches!(answer, Progress(_) | Scores(_) | Reached { .. } | Filled(_) | Disputed(_))
+    };
+    let replicator = state.get_replicator();
+    replicator.get_lag() > REQUEST_TIMEOUT
+        && results.iter().flatten().any(is_provisional)
+        && (replicator.get_bulk_backlog_bytes() == 0 || state.find_changeable_result(queries, results).is_some())
+}
 
 /// A request whose token is not covered yet.
 pub(super) struct LaggingQuery {

@@ -93,10 +93,15 @@ impl Replicator {
         (accepts_updates, self.is_working_origin(replica))
     }
 
-    /// Whether most of the region has had updates for over the failure timeout that this replica has not joined. Unlike a
-    /// backlog, that includes batches that have not arrived, and a replay that is gaining.
+    /// Returns how far this replica trails most of its region. Unlike a backlog, that includes batches that have not
+    /// arrived, and a replay that is gaining.
+    pub fn get_lag(&self) -> Micros {
+        self.lag.get_lag()
+    }
+
+    /// Whether clients are better off at another replica of the region.
     pub fn is_lagging(&self) -> bool {
-        self.lag.is_lagging()
+        self.get_lag() > self.view.get_failure_timeout()
     }
 
     fn update_lag(&mut self) {
@@ -105,7 +110,7 @@ impl Replicator {
         let joined_bytes = applied_bytes.saturating_sub(self.bulk_backlog_bytes as u64);
         let statuses = view.list_local_peers().filter_map(|peer| view.get_live_status(peer));
         let peer_bytes = statuses.map(|status| status.joined_bytes).collect();
-        self.lag.add_sample(view.now, joined_bytes, peer_bytes, view.get_failure_timeout());
+        self.lag.add_sample(view.now, joined_bytes, peer_bytes);
         // Clients gain nothing by moving to a replica that has a backlog too.
         if self.bulk_backlog_bytes == 0 {
             self.view.status.joined_bytes = joined_bytes;

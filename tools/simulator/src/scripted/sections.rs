@@ -148,3 +148,27 @@ fn queue_that_never_empties_delays_a_checkpoint_only_until_its_timeout() {
         assert_eq!(script.get_status(2).key_count, 1);
     });
 }
+
+#[test]
+fn replica_that_trails_its_region_does_not_serve_as_if_current() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let list_readiness = |script: &Script| Vec::from_iter(script.list_statuses().map(|status| status.is_ready));
+        let token = commit_score(script, 0, 1);
+        run_query(script, 2, &build_threshold(1), Some(token));
+        // The backlog does not grow, so only a comparison with the peers shows it.
+        script.cluster.pause_bulk_joins(2, true);
+        commit_score(script, 0, 2);
+        script.run_for(2 * SECOND);
+        assert!(script.cluster.get_replica(2).unwrap().is_stale());
+        assert_eq!(list_readiness(script), [true, true, false]);
+
+        script.run_for(3 * SECOND);
+        assert_lagging(&run_query(script, 2, &build_threshold(2), None));
+        assert_answer(&run_query(script, 2, &build_threshold(1), None), Answer::Yes);
+        assert_answer(&run_query(script, 2, &FILLED, None), Answer::Filled(Vec::new()));
+
+        script.cluster.pause_bulk_joins(2, false);
+        script.wait_until(|script| list_readiness(script) == [true; 3]);
+        assert_answer(&run_query(script, 2, &build_threshold(3), None), Answer::Pending);
+    });
+}
