@@ -89,6 +89,8 @@ pub(crate) struct Checkpointer {
     retry_at: Micros,
     /// Since when the state has had entries of an unreachable region that the last checkpoint lacks.
     unsaved_since: Option<Micros>,
+    /// Whether that region refuses connections, which a short partition does not cause.
+    is_region_stopped: bool,
     checkpointed_version: u64,
     /// The number of keyspaces that were retired when the last checkpoint began.
     retired_keyspace_count: usize,
@@ -111,6 +113,7 @@ impl Checkpointer {
             due_at: None,
             retry_at: 0,
             unsaved_since: None,
+            is_region_stopped: false,
             checkpointed_version: 0,
             retired_keyspace_count: 0,
             retirement_timestamp: 0,
@@ -129,6 +132,10 @@ impl Checkpointer {
 
     pub fn record_log_write(&mut self, written_bytes: u64) {
         self.log_growth += written_bytes;
+    }
+
+    pub fn handle_disconnect(&mut self, state: &ReplicatedState, peer: ReplicaId) {
+        self.is_region_stopped |= state.list_reachable_members(state.get_membership().get_region(peer)).is_empty();
     }
 
     /// Schedules a checkpoint soon, because the state holds data that this replica's disk does not.
@@ -156,7 +163,9 @@ impl Checkpointer {
                 interval_count * self.checkpoint_interval_ms * MILLISECOND,
             ));
         }
-        if self.poll_region_loss(state) || state.get_replicator().is_checkpoint_urgent() {
+        if self.poll_region_loss(state) {
+            self.due_at = Some(state.get_time());
+        } else if state.get_replicator().is_checkpoint_urgent() {
             self.request_checkpoint(state.get_time());
         }
         let is_due = self.due_at <= Some(state.get_time()) || self.log_growth >= self.checkpoint_log_bytes;
@@ -166,12 +175,15 @@ impl Checkpointer {
     }
 
     /// Returns whether this replica should now save the entries of an unreachable region, whose disks may be destroyed.
+    /// Without them, this region could accept no sealable update after a restart: it has announced watermarks past them.
     fn poll_region_loss(&mut self, state: &ReplicatedState) -> bool {
         let (replicator, now) = (state.get_replicator(), state.get_time());
         self.unsaved_since =
             replicator.has_unsaved_entries_of_unreachable_region().then(|| self.unsaved_since.unwrap_or(now));
+        self.is_region_stopped &= self.unsaved_since.is_some();
         let Some(unsaved_since) = self.unsaved_since else { return false };
-        let writer_count = REGION_LOSS_COPY_COUNT.min(((now - unsaved_since) / REGION_LOSS_DELAY) as usize);
+        let delay = if self.is_region_stopped { URGENT_DELAY } else { REGION_LOSS_DELAY };
+        let writer_count = REGION_LOSS_COPY_COUNT.min(((now - unsaved_since) / delay) as usize);
         let groups = state.get_membership().list_failure_groups(state.get_region());
         let writers = groups
             .iter()

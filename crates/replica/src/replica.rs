@@ -248,7 +248,10 @@ impl Replica {
                 self.count_received_bytes(source, byte_count);
             }
             Input::Message { .. } | Input::RoutedMessage { .. } => {}
-            Input::PeerDisconnected { peer } => state.handle_disconnect(peer),
+            Input::PeerDisconnected { peer } => {
+                state.handle_disconnect(peer);
+                self.checkpointer.handle_disconnect(state, peer);
+            }
             Input::Disk(event) => self.handle_disk_event(event),
             Input::BeginShutdown => {
                 self.is_shutting_down = true;

@@ -160,3 +160,22 @@ fn late_update_is_validated_again_only_once_its_key_is_final() {
         assert_eq!(wait_for_error_code(script, id), ErrorCode::Sealed);
     });
 }
+
+#[test]
+fn region_that_restarts_while_another_is_down_keeps_its_final_keys_and_accepts_rounds() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        // The checkpoints that follow a start are written first.
+        script.run_for(2 * SECOND);
+        script.time_seal(3);
+        script.time_seal(0);
+        kill_nodes(script, 3..6);
+        script.run_for(3 * SECOND);
+        kill_nodes(script, 0..3);
+        (0..3).for_each(|node| script.cluster.start_process(node, 0).unwrap());
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        script.wait_for_keys();
+        assert!(script.list_statuses().all(|status| status.closed_key_count == 0));
+        let id = script.submit_round(2);
+        script.wait_for_acknowledgement(id);
+    });
+}
