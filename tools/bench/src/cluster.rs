@@ -1,6 +1,6 @@
 //! The replicas under test, and each generator's share of them.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -73,25 +73,28 @@ impl Cluster {
         &self.regions[lane.region][lane.index]
     }
 
-    /// Returns the replica of `lane`, followed by others of its region, with the failure groups taking turns.
+    /// Returns the replica of `lane`, followed by others of its region, with the failure groups taking turns. Each group
+    /// starts at the lane's index in its own group, so that lanes fail over to different replicas.
     pub fn list_failover_replicas(&self, lane: Lane) -> Vec<&Replica> {
-        let (earlier, later) = self.regions[lane.region].split_at(lane.index);
-        let mut group_sizes: HashMap<&str, usize> = HashMap::new();
-        let mut replicas = Vec::new();
-        for replica in later.iter().chain(earlier) {
-            let group_size = group_sizes.entry(&replica.failure_group).or_default();
-            replicas.push((*group_size, replica));
-            *group_size += 1;
+        let own = self.get_replica(lane);
+        let mut groups: BTreeMap<(bool, &str), Vec<&Replica>> = BTreeMap::new();
+        for replica in &self.regions[lane.region] {
+            groups
+                .entry((replica.failure_group < own.failure_group, &replica.failure_group))
+                .or_default()
+                .push(replica);
         }
-        replicas.sort_by_key(|&(index_in_group, _)| index_in_group);
-        let is_preferred_origin = |replica: &Replica| {
-            let group = self.regions[lane.region].iter().filter(|other| other.failure_group == replica.failure_group);
-            group.take(ORIGIN_CANDIDATE_COUNT).any(|other| other == replica)
+        let own_index = groups.values().flatten().position(|replica| *replica == own).expect("its group is the first");
+        let mut replicas = Vec::new();
+        for group in groups.values() {
+            let rotated = group.iter().enumerate().cycle().skip(own_index).take(group.len());
+            replicas.extend(rotated.enumerate().map(|(turn, (index, replica))| (turn, index, *replica)));
+        }
+        replicas.sort_by_key(|&(turn, ..)| turn);
+        let select_replica = |(rank, (_, index, replica))| {
+            (rank < MAX_FAILOVER_REPLICA_COUNT || index < ORIGIN_CANDIDATE_COUNT).then_some(replica)
         };
-        let replicas = replicas.into_iter().map(|(_, replica)| replica).enumerate();
-        let selected =
-            replicas.filter(|&(index, replica)| index < MAX_FAILOVER_REPLICA_COUNT || is_preferred_origin(replica));
-        selected.map(|(_, replica)| replica).collect()
+        replicas.into_iter().enumerate().filter_map(select_replica).collect()
     }
 
     /// Returns this generator's lanes. Every generator of `group` must call it.
@@ -134,8 +137,10 @@ mod tests {
             resp_address: String::new(),
         };
         let cluster = Cluster { regions: vec!["aabbcc".chars().enumerate().map(create_replica).collect()] };
-        let replicas = cluster.list_failover_replicas(cluster.list_lanes()[2]);
-        assert_eq!(String::from_iter(replicas.iter().map(|replica| replica.name.as_str())), "240351");
+        for (index, expected) in [(2, "240351"), (3, "351240")] {
+            let replicas = cluster.list_failover_replicas(cluster.list_lanes()[index]);
+            assert_eq!(String::from_iter(replicas.iter().map(|replica| replica.name.as_str())), expected);
+        }
     }
 
     #[test]
