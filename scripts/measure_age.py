@@ -30,7 +30,7 @@ SCHEMA = '[keyspaces.best]\ntype = "max"\n[keyspaces.wins]\ntype = "counter"\n[k
 SHORT_TIMEOUTS = "\n[settings.replication]\nfailure_timeout_ms = 4\nprobe_interval_ms = 6\ntimer_interval_ms = 1\n"
 PIPELINE_LENGTH = 10_000
 # The number of members or keyspaces in one change of the catalog.
-CHANGE_SIZE = 50
+CHANGE_SIZE = 250
 SAMPLE_COUNT = 200
 DEFAULT_COUNTS = {"streams": 1_000_000, "writers": 100_000_000, "members": 10_000, "keyspaces": 10_000}
 
@@ -133,6 +133,10 @@ def measure_ms(action: Callable[[], object]) -> float:
     return 1000 * (time.monotonic() - start_time)
 
 
+def read_resident_mib(replica: Any) -> float:
+    return int(re.findall(r"VmRSS:\s*(\d+)", Path(f"/proc/{replica['pid']}/status").read_text())[0]) / 1024
+
+
 def measure_cluster(cluster: Cluster) -> dict[str, float]:
     client, [first, _, last] = cluster.connect_client(), cluster.read_replicas()
     client.execute_command("SESSION", "NEW")
@@ -148,7 +152,7 @@ def measure_cluster(cluster: Cluster) -> dict[str, float]:
     results = {
         "write p50, ms": statistics.median(measure_ms(write_key) for _ in range(SAMPLE_COUNT)),
         "seal p50, ms": statistics.median(measure_ms(seal_key) for _ in range(SAMPLE_COUNT)),
-        "resident, MiB": int(re.findall(r"VmRSS:\s*(\d+)", Path(f"/proc/{first['pid']}/status").read_text())[0]) / 1024,
+        "resident, MiB": read_resident_mib(first),
         "checkpoint, MiB": (Path(first["data_directory"]) / "checkpoint").stat().st_size / 2**20,
     }
     cluster.run_command("kill", last["name"])
@@ -157,6 +161,7 @@ def measure_cluster(cluster: Cluster) -> dict[str, float]:
     results["rejoin, ms"] = measure_ms(lambda: cluster.run_command("restart", last["name"]))
     while any(cluster.read_status(index)["redundancy"] != "two_copies" for index in range(3)):
         time.sleep(0.1)
+    results["resident after the rejoin, MiB"] = read_resident_mib(cluster.read_replicas()[-1])
     return results
 
 

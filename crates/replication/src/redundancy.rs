@@ -38,6 +38,8 @@ pub(crate) struct RedundancyMonitor {
     verified: RegionSet,
     /// Whether the last audit found a batch without two copies, in a region for which this one is responsible.
     has_single_copy: bool,
+    /// The number of removed members, and when it last rose.
+    last_removal: (usize, Micros),
     audit: Option<Audit>,
     next_audit_at: Micros,
 }
@@ -55,7 +57,7 @@ impl RedundancyMonitor {
 
     /// Whether the applied entries of every region are known to have two copies, and those up to `unapplied` too.
     pub fn covers_state(&self, view: &ClusterView, unapplied: &Frontier) -> bool {
-        let delegated = list_delegated_regions(view);
+        let delegated = list_delegated_regions(view, self.last_removal.1);
         let is_delegated =
             |&(stream, _): &(StreamId, u64)| delegated.contains(view.membership.get_stream_region(stream));
         view.membership.list_regions().all(|region| self.verified.union(delegated).contains(region))
@@ -95,6 +97,9 @@ impl RedundancyMonitor {
 
     /// A new process may have an old or an empty disk, and a removed member has none.
     pub fn observe_processes(&mut self, view: &ClusterView) {
+        if self.last_removal.0 != view.membership.get_removed_count() {
+            self.last_removal = (view.membership.get_removed_count(), view.now);
+        }
         let members =
             view.membership.get_region_members(view.region).iter().filter(|&&member| self.is_counted(view, member));
         let processes = members.map(|&replica| Holder { replica, incarnation: view.get_last_incarnation(replica) });
@@ -123,7 +128,7 @@ impl RedundancyMonitor {
             self.finish_audit(view, outbox, audit);
         }
         let regions = RegionSet::from_iter(view.membership.list_regions())
-            .difference(self.verified.union(list_delegated_regions(view)));
+            .difference(self.verified.union(list_delegated_regions(view, self.last_removal.1)));
         if is_due && is_caught_up && !regions.is_empty() {
             let (id, frontier) = (random.random(), view.table.get_frontier());
             self.audit = Some(Audit { id, regions, current_regions: regions, frontier, reports: BTreeMap::new() });
@@ -161,11 +166,14 @@ fn list_owned_regions(view: &ClusterView) -> RegionSet {
     view.membership.list_regions().filter(is_owned).collect()
 }
 
-/// Returns the other regions in which a replica that answers its probes on time reports two copies.
-fn list_delegated_regions(view: &ClusterView) -> RegionSet {
+/// Returns the other regions in which a replica that answers its probes on time reports two copies, in reply
+/// to a probe from after `since`.
+fn list_delegated_regions(view: &ClusterView, since: Micros) -> RegionSet {
     let reports_two_copies = |&member: &ReplicaId| {
         view.get_live_status(member).is_some_and(|status| status.has_two_copies)
             && !view.detector.is_silent(member, view.now)
+            && view.detector.is_confirmed_since(member, since)
+            && !view.membership.has_single_failure_group(member)
     };
     let remote_regions = view.membership.list_regions().filter(|&region| region != view.region);
     remote_regions.filter(|&region| view.membership.get_region_members(region).iter().any(reports_two_copies)).collect()

@@ -2,7 +2,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::entry::Control;
+use crate::{Ballot, Control, DiskReport, Effect, HeldStreams, HolderState, RegionDisks, Request};
 use latchdb_command::{Frontier, RegionSet};
 
 fn build_membership() -> Membership {
@@ -228,5 +228,63 @@ fn rejects_a_snapshot_whose_numbers_could_overflow() {
         StreamState::new_restored(&membership, RegionId(0), u64::MAX),
     ] {
         assert!(!are_valid_streams(&[state], &membership));
+    }
+}
+
+/// Returns a table in which each of `stream_count` streams of one process has succeeded and retired the previous one.
+fn build_aged_table(membership: &Membership, stream_count: u64) -> StreamTable {
+    let (mut table, mut previous) = (StreamTable::new(membership, 1), membership.get_genesis_descriptor(RegionId(0)));
+    for number in 1..=stream_count {
+        let next = Descriptor { stream: StreamId(number), generation: number, ..previous };
+        let length = table.get_sequence(previous.stream);
+        let close = Close { descriptor: previous, length, successor: Some(next), loss: None };
+        let control = Control { descriptor: Some(next), retired: vec![previous.stream], ..Control::default() };
+        let batch = Batch {
+            stream: next.stream,
+            sequence: 1,
+            timestamp: number,
+            watermark_lags: [0; 2],
+            has_sealable_update: false,
+            control: Some(control.into()),
+            payload: Default::default(),
+        };
+        [Entry::Close(close.into()), Entry::Batch(batch)].iter().for_each(|entry| table.apply_entry(entry, membership));
+        if number % 100 == 0 {
+            table.forget_streams(RegionId(0), &table.get_full_frontier().list_streams().collect());
+        }
+        previous = next;
+    }
+    table
+}
+
+#[test]
+fn million_forgotten_streams_of_one_process_take_one_range() {
+    let table = build_aged_table(&build_membership(), 1_000_000);
+    let [genesis, open] = table.get_streams() else { panic!("{} streams remain", table.get_streams().len()) };
+    let forgotten = genesis.forgotten.as_ref().unwrap();
+    assert_eq!([forgotten.ids.get_range_count(), forgotten.roots.len(), forgotten.successors.len()], [1; 3]);
+    assert_eq!(open.retirements.len(), 2);
+    assert_eq!(table.find_open_successor(genesis.descriptor.stream), Some(open.descriptor.stream));
+}
+
+#[test]
+fn forgotten_stream_gets_no_vote_and_needs_two_checkpoints() {
+    let membership = build_membership();
+    let table = &build_aged_table(&membership, 100);
+    let genesis = membership.get_genesis_descriptor(RegionId(0));
+    let (descriptor, identity) = (Descriptor { stream: StreamId(5), generation: 5, ..genesis }, genesis.holders[0]);
+    let old_checkpoint = Frontier::from(vec![(genesis.stream, 1)]);
+    let state = HolderState { identity, is_log_working: true, is_log_full: false, table, checkpoint: &old_checkpoint };
+    let ballot = Ballot { round: 1, proposer: identity };
+    let prepare = Request::Prepare { descriptor, ballot, forced: None, is_last_vote: false };
+    assert_eq!(HeldStreams::new(false).handle_request(state, prepare), Effect::None);
+
+    // Every log has the one batch of the open stream.
+    let logged = crate::LoggedEntries { batches: std::iter::once(1..2).collect(), has_close: false };
+    for (checkpoint, has_two_copies) in [(old_checkpoint.clone(), false), (table.get_frontier(), true)] {
+        let report = DiskReport { checkpoint, is_voter: true, log: [(StreamId(100), logged.clone())].into() };
+        let reports = membership.list_members().map(|member| (member, report.clone())).collect();
+        let disks = RegionDisks::new(&membership, table, RegionId(0), reports);
+        assert_eq!(disks.find_missing_copies(RegionId(0), &table.get_frontier()).is_empty(), has_two_copies);
     }
 }
