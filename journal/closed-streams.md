@@ -35,19 +35,32 @@ in the log. Raising the limit to 1 GiB seemed a cheap way to let such a replica 
 source, which copies the table three times and encodes it twice. That was reverted, but a source still does this work before
 the message is dropped. Retired streams should instead travel as chunks of the delta, from the checkpoint's `TableScan`.
 
-## A candidate rule for forgetting, not checked
+## Forgetting
 
-Each region has a **horizon**, a generation that a batch raises once every stream below it is retired, every member has
-checkpointed that, and no log has a record of one. Streams below it are forgotten. The rule needs all of these:
+The table is now small, so `TableScan` is deleted. `stream/src/table/forgetting.rs` has the rules. These came first, on paper:
 
-- A stream ID must show its generation. Otherwise a forgotten stream in an old session token or an old disk's frontier
-  cannot be told from one that has not arrived yet. Stored IDs are random, so they would stay as 16-byte tombstones.
-- Holders refuse appends and ballots below the horizon, and origins admit no such stream. A replica that was cut off can
-  open one there, and commit on it before it counts, so raising the horizon needs a barrier over all members.
-- Each remaining stream keeps the bounds that it inherited, as a root of the counted streams.
-- Genesis streams and lossy `Close` records stay. So does the newest descriptor for each pair of logs, which shows that one
-  has caught up with the other.
-- Writer tables first advance the streams that they name, at a point that is a function of the frontier.
+| Option | Why not |
+|---|---|
+| A **horizon**: a batch declares every generation below it dead | A cut-off pair can acknowledge updates on a stream below it, so it needs a barrier over all members. One blocked disk both closes streams by the thousand and blocks that barrier. IDs would have to show their generation, in 36 bits. |
+| A batch lists the streams to forget | Two such batches can be applied in either order, so each needs a dependency on a frontier. A double loss could then strand one more kind of batch. |
+| Contract the graph of counted streams through a forgotten one | Exact for known edges. An admission or a `Close` that names it can arrive later, and lowers what its successors inherit. Ignoring that lets a key become final early. |
+| Send such late edges to one node that stands for all forgotten streams | Safe, but the watermark then depends on the order of application, so a session could read a final key as pending. |
+| Let a late `Close` lose its successor, and expire its writers | The successor of the genesis stream owns every alias of a home region, which would be refused for good. |
+
+The chosen rule is local, and changes nothing that can be observed. The set of forgotten IDs is exact, so it needs no barrier. Its
+price is one range for each process that ever owned a stream: 200 replicas that restart weekly add at most 100 KB a year to a
+checkpoint. Merging those ranges would need the horizon's barrier.
+
+| Check | Size | Result |
+|---|---|---|
+| Model, four streams and four entries | 118,751 states | No violation |
+| Three regions, partial adoption, against a table that forgets nothing | 300 runs of 150 entries | Equal watermarks |
+| Schedules, most with `retained_stream_count` of 0 to 3 | 4,000; 84,007 forgotten streams, summed over processes | No failure |
+| One process, at the table alone | 1,000,000 streams | Two streams and one range remain |
+
+Two wrong guesses. A forgotten stream first had a huge sequence in gossip; a receiver takes an advertised sequence as committed,
+and would have applied the discarded tail of its own log. And a scripted test expected forgetting while two of six replicas were cut
+off and a third kept restarting, which leaves no majority of checkpoints.
 
 ## Removed members
 
