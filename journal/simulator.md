@@ -134,3 +134,12 @@ per byte and per packet. One run each, with a region cut off for 6 s, before urg
 
 The refusals come 2 to 5 s after the heal, as the paused batches are replayed. The 30 s of slow answers on real machines do not
 appear. I chose 140% after seeing these runs; it matches the measured use of the cores.
+
+## Five failures in 26,738 schedules
+
+| Seed at `9c6fad5` | Cause | Fix |
+|---|---|---|
+| 101777 | An origin confirmed a forwarded retry. The learner waited 2 s for that frontier, meanwhile learned that both copies were destroyed, and then acknowledged. | A forwarded update that is in flight during a removal gets `UNKNOWN`. |
+| 117202 | Truncation rounds reported only the own region, so the votes of a forced close elsewhere stayed for good. | They report every region. A destroyed region's records stay until all its streams are closed and checkpointed. |
+| 124536 | The simulated operator retried a refused removal in the next round, which still expected that replica. | The simulator drops such retries. |
+| 113913, 125340 | The simulator kept the scheduled start of a node across a restore to a smaller cluster. | It drops its actions at the end of a phase. |

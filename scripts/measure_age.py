@@ -27,7 +27,7 @@ import redis
 from pinned_cluster import DEFAULT_BINARY, run_command
 
 SCHEMA = '[keyspaces.best]\ntype = "max"\n[keyspaces.wins]\ntype = "counter"\n[keyspaces.rounds]\ntype = "slots(1)"\n'
-SHORT_TIMEOUTS = "failure_timeout_ms = 4\nprobe_interval_ms = 6\ntimer_interval_ms = 1\n"
+SHORT_TIMEOUTS = {"failure_timeout_ms": 4, "probe_interval_ms": 6, "timer_interval_ms": 1}
 PIPELINE_LENGTH = 10_000
 # The number of members or keyspaces in one change of the catalog.
 CHANGE_SIZE = 250
@@ -84,9 +84,12 @@ def start_cluster(options: argparse.Namespace, directory: Path, port_offset: int
 
 
 def close_streams(cluster: Cluster, options: argparse.Namespace) -> None:
+    def shorten_timeout(setting: re.Match[str]) -> str:
+        return f"{setting[1]} = {SHORT_TIMEOUTS.get(setting[1], setting[2])}"
+
     configurations = {(path := Path(replica["config_file"])): path.read_text() for replica in cluster.read_replicas()}
     for path, text in configurations.items():
-        path.write_text(text.replace("[settings.replication]\n", "[settings.replication]\n" + SHORT_TIMEOUTS))
+        path.write_text(re.sub(r"(\w+) = (\d+)", shorten_timeout, text))
     cluster.run_command("restart", "local")
     while cluster.read_status()["counters"]["closed_streams"] < options.count:
         time.sleep(1)
