@@ -150,6 +150,16 @@ pub struct Status {
     pub memory_bytes: u64,
     /// The value of `memory_bytes` at which updates that allocate are refused.
     pub memory_limit_bytes: Option<u64>,
+    /// The part of `key_count` that is only on disk.
+    #[serde(default)]
+    pub cold_key_count: u64,
+    #[serde(default)]
+    pub cold_file_count: u64,
+    #[serde(default)]
+    pub cold_file_bytes: u64,
+    /// The part of `memory_bytes` that the filters and indexes of the cold files take.
+    #[serde(default)]
+    pub cold_index_bytes: u64,
     pub log_bytes: u64,
     pub catalog_version: u32,
     /// Keys that are closed and not yet final, or that await the decision of a ruling or a race.
@@ -220,6 +230,14 @@ pub struct Counters {
     pub peer_bytes_received: u64,
     pub cross_region_bytes_received: u64,
     pub log_bytes_written: u64,
+    /// Keys that were looked up in cold files.
+    #[serde(default)]
+    pub cold_loads: u64,
+    /// The size of the cold files that evictions have written, and of those that merges have written.
+    #[serde(default)]
+    pub cold_flushed_bytes: u64,
+    #[serde(default)]
+    pub cold_merged_bytes: u64,
     pub checkpoints: u64,
     pub closed_streams: u64,
     pub fetched_batches: u64,

@@ -55,6 +55,7 @@ fn format_status(status: &Status) -> String {
         ("closed_key_count", Some(status.closed_key_count.to_string())),
         ("memory", Some(format_bytes(status.memory_bytes))),
         ("memory_limit", status.memory_limit_bytes.map(format_bytes)),
+        ("cold_files", (status.cold_file_count > 0).then(|| format_bytes(status.cold_file_bytes))),
         ("log", Some(format_bytes(status.log_bytes))),
         ("updates", Some(update_counts)),
     ];

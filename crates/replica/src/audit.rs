@@ -76,8 +76,10 @@ impl Auditor {
         self.mismatch_count
     }
 
-    pub fn has_work(&self) -> bool {
-        self.running.is_some() || !self.queued_requests.is_empty()
+    pub fn has_work(&self, state: &ReplicatedState) -> bool {
+        self.running
+            .as_ref()
+            .map_or(!self.queued_requests.is_empty(), |running| !state.get_store().is_scan_waiting(running.scan))
     }
 
     /// Returns a finished digest and the requests for it.

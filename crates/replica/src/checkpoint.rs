@@ -4,7 +4,7 @@ use latchdb_command::{Frontier, ReplicaId, Timestamp};
 use latchdb_repair::{DeltaExchange, SavedHistory, SnapshotPosition};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_storage::{CheckpointError, CheckpointReader};
-use latchdb_store::{ScanId, SnapshotStep};
+use latchdb_store::{ColdManifest, ScanId, SnapshotStep};
 use latchdb_stream::Batch;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,6 @@ use crate::settings::Settings;
 use crate::startup::build_mismatch_error;
 use crate::state::ReplicatedState;
 use crate::timing::draw_deadline;
-use crate::wire::encode_value;
 
 /// Holds the scan to about a third of the engine thread.
 pub(crate) const STEP_INTERVAL: Micros = 900;
@@ -47,17 +46,19 @@ pub(crate) struct CheckpointHeader {
     pub position: SnapshotPosition,
 }
 
+/// The sections of the first chunk. They take up to 10 MB, so the checkpoint thread encodes them.
+pub(crate) type FirstChunk = (CheckpointHeader, Vec<Batch>, SavedHistory, ColdManifest);
+
 impl CheckpointHeader {
-    /// Reads the first chunk. Returns the header, the recent batches and the epoch history.
-    pub fn read(
-        reader: &mut CheckpointReader,
-    ) -> Result<(CheckpointHeader, Vec<Batch>, SavedHistory), CheckpointError> {
+    /// Reads the first chunk. Returns the header, the recent batches, the epoch history and the cold manifest.
+    pub fn read(reader: &mut CheckpointReader) -> Result<FirstChunk, CheckpointError> {
         let chunk = reader.read_chunk()?.unwrap_or_default();
         let (header, remainder) =
             postcard::take_from_bytes::<CheckpointHeader>(&chunk).map_err(build_mismatch_error)?;
         let (recent_batches, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
-        let (history, _) = take_optional_section(remainder).map_err(build_mismatch_error)?;
-        Ok((header, recent_batches, history))
+        let (history, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;
+        let (cold_manifest, _) = take_optional_section(remainder).map_err(build_mismatch_error)?;
+        Ok((header, recent_batches, history, cold_manifest))
     }
 }
 
@@ -69,6 +70,7 @@ struct RunningCheckpoint {
     /// `None` once the last chunk is issued, or after an error.
     scan: Option<ScanId>,
     frontier: Frontier,
+    cold_manifest: ColdManifest,
     table_version: u64,
     pending_command_count: usize,
     next_step_at: Micros,
@@ -151,12 +153,13 @@ impl Checkpointer {
         if self.running.is_some()
             || state.get_time() < self.retry_at
             || (self.checkpointed_version == state.get_table().get_version()
-                && self.retired_keyspace_count == state.get_store().get_schema().count_retired_keyspaces())
+                && self.retired_keyspace_count == state.get_store().get_schema().count_retired_keyspaces()
+                && !state.get_store().has_obsolete_cold_files())
         {
             return;
         }
         if self.due_at.is_none() {
-            let interval_count = 1 + state.get_store().get_statistics().key_count / KEYS_PER_INTERVAL;
+            let interval_count = 1 + state.get_store().get_key_count() / KEYS_PER_INTERVAL;
             self.due_at = Some(draw_deadline(
                 &mut self.random,
                 state.get_time(),
@@ -203,6 +206,7 @@ impl Checkpointer {
             outbox.rotate_log_files(state.get_catalog());
         }
         let (epochs, history) = deltas.save_history(state.get_time());
+        let cold_manifest = state.create_cold_manifest(&epochs);
         let (scan, position) = state.begin_stamped_snapshot(epochs);
         let header = CheckpointHeader {
             catalog: state.get_catalog().get_changes().to_vec(),
@@ -211,17 +215,18 @@ impl Checkpointer {
         };
         let mut recent_batches = state.get_replicator().list_recent_batches(RECENT_BYTES_PER_REGION);
         recent_batches.retain(|batch| batch.payload.is_empty() || batch.timestamp > self.retirement_timestamp);
+        let recent_batches = Vec::from_iter(recent_batches.into_iter().cloned());
+        let first_chunk = Box::new((header, recent_batches, history, cold_manifest.clone()));
         let running = self.running.insert(RunningCheckpoint {
             scan: Some(scan),
+            cold_manifest,
             frontier: state.get_table().get_frontier(),
             table_version: state.get_table().get_version(),
             pending_command_count: 0,
             next_step_at: state.get_time(),
             is_failed: false,
         });
-        running.issue_command(outbox, CheckpointAction::Begin);
-        let first_chunk = encode_value(&(header, recent_batches, history));
-        running.issue_command(outbox, CheckpointAction::Write(first_chunk.into()));
+        running.issue_command(outbox, CheckpointAction::Begin(first_chunk));
     }
 
     pub fn get_deadline(&self) -> Option<Micros> {
@@ -292,6 +297,7 @@ impl Checkpointer {
         self.checkpoint_count += 1;
         self.was_cancelled = false;
         self.checkpointed_version = finished.table_version;
+        state.confirm_cold_manifest(&finished.cold_manifest);
         state.handle_checkpoint(finished.frontier);
         outbox.compact_catalog_records(state.get_catalog());
     }

@@ -11,6 +11,7 @@ use latchdb_stream::Record;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::CatalogChange;
+use crate::checkpoint::FirstChunk;
 use crate::wire::encode_value;
 
 /// Groups the catalog records of the log. Their sequence is the catalog version.
@@ -74,12 +75,10 @@ impl LogCommand {
     }
 }
 
-#[derive(Debug)]
 pub struct CheckpointCommand(pub(crate) CheckpointAction);
 
-#[derive(Debug)]
 pub(crate) enum CheckpointAction {
-    Begin,
+    Begin(Box<FirstChunk>),
     Write(Vec<u8>),
     Finish,
 }
@@ -209,9 +208,11 @@ impl CheckpointWorker {
     fn execute_action(&mut self, action: CheckpointAction) -> io::Result<()> {
         let writer = self.writer.take().ok_or_else(|| io::Error::other("an earlier write of the checkpoint failed"));
         self.writer = match action {
-            CheckpointAction::Begin => {
+            CheckpointAction::Begin(first_chunk) => {
                 drop(writer);
-                Some(CheckpointWriter::create(self.directory.clone())?)
+                let mut writer = CheckpointWriter::create(self.directory.clone())?;
+                writer.write_chunk(&encode_value(&*first_chunk))?;
+                Some(writer)
             }
             CheckpointAction::Write(chunk) => {
                 let mut writer = writer?;

@@ -1,7 +1,7 @@
 //! One replica as a deterministic state machine: replication, store and requests.
 //!
 //! The driver (the server or the simulator) repeats: `handle_input` for every available input, `run_turn`,
-//! `poll_output` until `None`, then wait for an input or for `get_next_deadline`.
+//! `poll_output` until `None`, `take_cold_jobs`, then wait for an input or for `get_next_deadline`.
 
 mod alarms;
 mod audit;
@@ -9,6 +9,7 @@ mod awaited_rulings;
 mod backup;
 mod catalog;
 mod checkpoint;
+mod cold_monitor;
 mod disk;
 mod disk_losses;
 mod forward;
@@ -49,6 +50,7 @@ pub use identity::{derive_owner, initialize_data_directory};
 pub use inspection::{read_checkpointed_batch_counts, read_log_records};
 pub use interface::{Input, Output, RequestId};
 pub use latchdb_replication::{Lane, MILLISECOND, Micros, ReplicationSettings, SECOND};
+pub use latchdb_store::{ColdJob, ColdLane};
 pub use removal_marker::{describe_removal, write_removal_marker};
 pub use replica::Replica;
 pub use settings::Settings;

@@ -18,9 +18,9 @@ pub(crate) fn check_memory(
     alarms: &mut Alarms,
     memory_limit_bytes: Option<u64>,
 ) -> MemoryPressure {
-    let Some(limit) = memory_limit_bytes else { return MemoryPressure::Normal };
     // Rankings can be rebuilt, so they give way to data and never cause a refusal.
-    let data_bytes = state.get_store().get_statistics().memory_bytes - state.get_store().get_ranking_bytes();
+    let data_bytes = state.measure_memory();
+    let Some(limit) = memory_limit_bytes else { return MemoryPressure::Normal };
     let percent = data_bytes * 100 / limit.max(1);
     state.limit_ranking_memory(limit / 100 * 100u64.saturating_sub(percent).max(MIN_RANKING_PERCENT));
     let (pressure, description) = match percent {

@@ -10,6 +10,7 @@ use latchdb_repair::DeltaExchange;
 use latchdb_replication::{MILLISECOND, Micros, Refusal, Replicator};
 use latchdb_schema::Schema;
 use latchdb_storage::FileSystem;
+use latchdb_store::ColdJob;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -17,6 +18,7 @@ use crate::alarms::Alarms;
 use crate::audit::Auditor;
 use crate::backup::BackupSource;
 use crate::checkpoint::Checkpointer;
+use crate::cold_monitor::ColdMonitor;
 use crate::disk::{CheckpointWorker, DiskEvent, DiskOutcome, LogWorker};
 use crate::forward::NOT_CONFIRMED;
 use crate::frame_router::FrameRouter;
@@ -67,6 +69,7 @@ pub struct Replica {
     removals: Removals,
     backups: BackupSource,
     checkpointer: Checkpointer,
+    cold_monitor: ColdMonitor,
     deltas: DeltaExchange,
     auditor: Auditor,
     postponed: PostponedMessages,
@@ -104,6 +107,7 @@ impl Replica {
             removals: Removals::new(ChaCha8Rng::from_rng(&mut random)),
             backups: BackupSource::new(options.genesis, ChaCha8Rng::from_rng(&mut random)),
             checkpointer: Checkpointer::new(&options.settings, ChaCha8Rng::from_rng(&mut random)),
+            cold_monitor: ColdMonitor::new(directory.clone()),
             deltas: DeltaExchange::new(now, history, &mut random),
             auditor: Auditor::new(ChaCha8Rng::from_rng(&mut random)),
             postponed: PostponedMessages::default(),
@@ -182,12 +186,17 @@ impl Replica {
         self.updates.validated_update_count
     }
 
-    /// Scans the whole state in one call.
-    pub fn compute_digest(&mut self) -> u128 {
+    /// Scans the whole state in one call, with blocking I/O. Returns `None` if that meets a damaged cold file.
+    pub fn compute_digest(&mut self) -> Option<u128> {
         let scan = self.state.begin_digest();
         loop {
             if let Some(digest) = self.state.poll_digest(scan) {
-                return digest;
+                return Some(digest);
+            }
+            self.state.take_cold_jobs().into_iter().for_each(ColdJob::execute);
+            if self.state.get_store().is_scan_waiting(scan) {
+                self.state.cancel_scan(scan);
+                return None;
             }
         }
     }
@@ -207,6 +216,7 @@ impl Replica {
     fn collect_counters(&self) -> Counters {
         let (updates, deltas) = (self.updates.open.get_counters(), self.deltas.get_counters());
         let replication = self.state.get_replicator().get_counters();
+        let cold = self.state.get_store().get_cold_statistics();
         Counters {
             acknowledged_updates: updates.acknowledged_updates,
             refused_updates: updates.refused_updates,
@@ -220,6 +230,9 @@ impl Replica {
             checkpoints: self.checkpointer.get_checkpoint_count(),
             digest_mismatches: self.auditor.get_mismatch_count(),
             log_bytes_written: self.log_bytes_written,
+            cold_loads: cold.load_count,
+            cold_flushed_bytes: cold.flushed_bytes,
+            cold_merged_bytes: cold.merged_bytes,
             peer_bytes_sent: self.outbox.get_peer_bytes_sent(),
             peer_bytes_received: self.peer_bytes_received,
             cross_region_bytes_received: self.cross_region_bytes_received,
@@ -475,6 +488,7 @@ impl Replica {
         self.removals.run_timers(state, outbox);
         self.backups.run_timers(state, outbox);
         self.updates.memory_pressure = check_memory(state, alarms, self.settings.memory_limit_bytes);
+        self.cold_monitor.run_timers(state, alarms, &self.settings);
         check_region_start(state, alarms);
         self.deltas.run_timers(&mut RepairHost { state, outbox });
         self.auditor.run_timers(state, outbox, self.deltas.is_idle());
@@ -509,6 +523,11 @@ impl Replica {
         self.outbox.poll_output()
     }
 
+    /// Returns disk work that the driver executes in any order, on other threads. It runs a turn after each job.
+    pub fn take_cold_jobs(&mut self) -> impl Iterator<Item = ColdJob> + use<> {
+        self.state.take_cold_jobs().into_iter().chain(self.cold_monitor.take_job())
+    }
+
     /// Returns when `run_turn` is next due. It is not in the future while work remains.
     pub fn get_next_deadline(&self) -> Micros {
         let deadlines = [
@@ -518,7 +537,8 @@ impl Replica {
             self.checkpointer.get_deadline(),
             self.backups.get_deadline(),
             self.deltas.get_deadline(),
-            (self.state.has_joinable_sections() || self.has_store_maintenance || self.auditor.has_work()).then_some(0),
+            (self.state.has_joinable_sections() || self.has_store_maintenance || self.auditor.has_work(&self.state))
+                .then_some(0),
         ];
         deadlines.into_iter().flatten().fold(self.next_timer_at, Micros::min).max(self.state.get_time())
     }

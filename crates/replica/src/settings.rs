@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 pub struct Settings {
     /// At this size of the store, updates that allocate are refused. The server derives a default from the machine.
     pub memory_limit_bytes: Option<u64>,
+    /// At this size of the store, cold data moves to disk. The default and the maximum are 70% of `memory_limit_bytes`.
+    pub eviction_threshold_bytes: Option<u64>,
     /// A changed state is checkpointed after between one and two times this interval, which is longer by
-    /// its own length for every 6 million keys.
+    /// its own length for every 6 million keys in memory.
     pub checkpoint_interval_ms: u64,
     /// A checkpoint also starts when the log has grown by this much since the last one.
     pub checkpoint_log_bytes: u64,
@@ -24,10 +26,23 @@ pub struct Settings {
     pub replication: ReplicationSettings,
 }
 
+impl Settings {
+    pub(crate) fn get_eviction_threshold(&self) -> u64 {
+        let highest = self.memory_limit_bytes.map_or(u64::MAX, |limit| limit / 10 * 7);
+        self.eviction_threshold_bytes.map_or(highest, |threshold| threshold.min(highest))
+    }
+
+    /// Returns the free disk space that cold files leave for the next checkpoint and for the log.
+    pub(crate) fn get_disk_reserve(&self) -> u64 {
+        self.memory_limit_bytes.map_or(0, |_| self.get_eviction_threshold() / 2)
+    }
+}
+
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
             memory_limit_bytes: None,
+            eviction_threshold_bytes: None,
             checkpoint_interval_ms: 60_000,
             checkpoint_log_bytes: 256 << 20,
             log_segment_bytes: latchdb_storage::LogOptions::default().segment_bytes,

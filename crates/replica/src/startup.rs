@@ -7,7 +7,8 @@ use latchdb_command::{RegionSet, ReplicaId};
 use latchdb_repair::SavedHistory;
 use latchdb_replication::{Micros, ReplicatorOptions};
 use latchdb_storage::{
-    CheckpointError, CheckpointReader, DataDirectory, FileSystem, Log, LogOptions, Migration, Owner, discard_checkpoint,
+    CheckpointError, CheckpointReader, ColdError, DataDirectory, FileSystem, Log, LogOptions, Migration, Owner,
+    discard_checkpoint, remove_other_cold_files,
 };
 use latchdb_stream::{LogId, Record};
 use rand::{RngExt, SeedableRng};
@@ -43,6 +44,8 @@ pub struct StartOptions {
 /// Everything that a process needs before it loads the checkpoint.
 struct Loader<'a> {
     options: &'a StartOptions,
+    /// `None` while a checkpoint of storage version 1 is checked, which must change no file.
+    directory: Option<Arc<DataDirectory>>,
     may_vote_on_genesis: bool,
     log_id: LogId,
     /// The longest catalog in the join file and the log.
@@ -75,7 +78,19 @@ impl Loader<'_> {
             wall_clock: options.wall_clock,
         };
         let issuer = random.random_range(1..=u64::MAX);
-        Ok(ReplicatedState::new(replicator_options, catalog, store, options.genesis.cluster_id, issuer, self.now))
+        let mut state =
+            ReplicatedState::new(replicator_options, catalog, store, options.genesis.cluster_id, issuer, self.now);
+        self.directory.iter().for_each(|directory| state.enable_eviction(directory.clone(), &options.settings));
+        Ok(state)
+    }
+
+    fn remove_other_cold_files(&self, kept_numbers: &[u64]) -> std::io::Result<()> {
+        self.directory.iter().try_for_each(|directory| remove_other_cold_files(&**directory, kept_numbers))
+    }
+
+    fn create_empty_state(&self) -> Result<(ReplicatedState, SavedHistory), StartError> {
+        self.remove_other_cold_files(&[])?;
+        Ok((self.create_state(&[])?, SavedHistory::default()))
     }
 
     /// Returns a state only if the whole checkpoint is intact, so that no part of a corrupt one is ever served.
@@ -84,15 +99,26 @@ impl Loader<'_> {
         file_system: Arc<dyn FileSystem>,
     ) -> Result<Option<(ReplicatedState, SavedHistory)>, CheckpointError> {
         let Some(mut reader) = CheckpointReader::open(file_system)? else { return Ok(None) };
-        let (header, recent_batches, history) = CheckpointHeader::read(&mut reader)?;
+        let (header, recent_batches, history, cold_manifest) = CheckpointHeader::read(&mut reader)?;
         let mut state = self.create_state(&header.catalog).map_err(std::io::Error::other)?;
         if !header.position.is_valid(state.get_membership()) {
             return Err(build_mismatch_error("it names unknown replicas or streams"));
         }
         state.remove_members(&header.removed);
+        let cold_numbers = cold_manifest.list_file_numbers();
+        state.open_cold_files(&cold_manifest).map_err(|error| match error {
+            ColdError::Io(error) => CheckpointError::Io(error),
+            damage => CheckpointError::Corrupt(damage.to_string()),
+        })?;
+        self.remove_other_cold_files(&cold_numbers)?;
         state.begin_install(&header.position);
         while let Some(chunk) = reader.read_chunk()? {
             state.install_chunk(&chunk, RegionSet::ALL).map_err(build_mismatch_error)?;
+            // A restored backup can exceed the memory limit. A checkpoint with cold files was in memory before, and none
+            // of its keys may be loaded before its marks are installed.
+            if cold_numbers.is_empty() {
+                state.finish_cold_work();
+            }
         }
         state.finish_install(&header.position, RegionSet::ALL);
         state.load_recent_batches(&recent_batches);
@@ -114,7 +140,14 @@ fn migrate_directory(
 ) -> Result<(), StartError> {
     let Some(migration) = Migration::find(&**file_system, owner)? else { return Ok(()) };
     read_identity(&**file_system, owner)?;
-    let loader = Loader { options, may_vote_on_genesis: false, log_id: LogId::UNKNOWN, catalog: Vec::new(), now: 0 };
+    let loader = Loader {
+        options,
+        directory: None,
+        may_vote_on_genesis: false,
+        log_id: LogId::UNKNOWN,
+        catalog: Vec::new(),
+        now: 0,
+    };
     if migration.includes_checkpoint()
         && let Err(CheckpointError::Io(error)) = loader.load_checkpoint(file_system.clone())
     {
@@ -162,10 +195,10 @@ pub(crate) fn load_state(
     let has_lost_records = !damage.is_empty() || !corruptions.is_empty();
     let new_log_id = LogId::from_random_bits(xxh3_64(&options.seed));
     let log_id = update_log_id(&directory, new_log_id, records.is_empty(), has_lost_records)?;
-    let loader = Loader { options, may_vote_on_genesis, log_id, catalog, now };
+    let loader = Loader { options, directory: Some(directory.clone()), may_vote_on_genesis, log_id, catalog, now };
     let (mut state, history) = match loader.load_checkpoint(directory.clone()) {
         Ok(Some(loaded)) => loaded,
-        Ok(None) => (loader.create_state(&[])?, SavedHistory::default()),
+        Ok(None) => loader.create_empty_state()?,
         Err(CheckpointError::Io(error)) => return Err(error.into()),
         Err(CheckpointError::Corrupt(description)) => {
             discard_checkpoint(&*directory)?;
@@ -173,7 +206,7 @@ pub(crate) fn load_state(
                 "checkpoint_corrupt",
                 format!("discarded a corrupt checkpoint and repaired from peers: {description}"),
             );
-            (loader.create_state(&[])?, SavedHistory::default())
+            loader.create_empty_state()?
         }
     };
     if removed.contains(&state.get_id()) {

@@ -66,7 +66,7 @@ fn list_member_statuses(state: &ReplicatedState) -> Vec<MemberStatus> {
 pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Status {
     let (replicator, table) = (&state.get_replicator(), state.get_table());
     let member = state.get_catalog().get_member(state.get_id());
-    let statistics = state.get_store().get_statistics();
+    let (statistics, cold) = (state.get_store().get_statistics(), state.get_store().get_cold_statistics());
     let refusal = replicator.find_refusal();
     let blocked_timestamp =
         table.get_sealable_timestamp().min(table.get_max_timestamp().saturating_sub(SEAL_BLOCKER_LAG));
@@ -88,6 +88,10 @@ pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Sta
         digest: digest.map(|digest| format!("{digest:032x}")),
         key_count: statistics.key_count,
         memory_bytes: statistics.memory_bytes,
+        cold_key_count: cold.key_count,
+        cold_file_count: cold.file_count,
+        cold_file_bytes: cold.file_bytes,
+        cold_index_bytes: cold.index_bytes,
         catalog_version: state.get_catalog().get_version(),
         closed_key_count: statistics.closed_key_count,
         writer_count: statistics.writer_count,

@@ -48,7 +48,7 @@ const NOT_ON_TWO_DISKS: CommandError = CommandError {
 };
 const NOT_FINAL: CommandError = CommandError {
     code: ErrorCode::Unknown,
-    message: Cow::Borrowed("the key is closed and not yet final; retry the same update"),
+    message: Cow::Borrowed("the key is closed and not yet final, or not yet read from disk; retry the same update"),
 };
 
 /// The parts in a batch that is not yet applied.
@@ -71,7 +71,7 @@ pub(crate) struct UpdatePipeline {
     rulings: AwaitedRulings,
     /// Increments that are retried like `deferred` until their writer has an available owner, with their timeout error.
     undecided: Vec<(Part, CommandError)>,
-    /// The time of the next retry of `deferred`, and the table version of the last.
+    /// The time of the next retry of `deferred`, and the `compute_retry_version` of the last.
     next_retry_at: Micros,
     behind_watermark_since: Option<Micros>,
     retried_version: u64,
@@ -86,6 +86,11 @@ pub(crate) struct UpdatePipeline {
 fn describe_refusal(refusal: Refusal) -> CommandError {
     let code = if refusal == Refusal::LogFull { ErrorCode::Overloaded } else { ErrorCode::Refused };
     CommandError::new(code, refusal.to_string())
+}
+
+/// Returns a number that increases with everything that a deferred update can be waiting for.
+fn compute_retry_version(state: &ReplicatedState) -> u64 {
+    state.get_table().get_version() + state.get_store().get_load_count()
 }
 
 impl UpdatePipeline {
@@ -193,7 +198,7 @@ impl UpdatePipeline {
         self.resume_unblocked_parts(state, outbox);
         if self.get_retry_time(state).is_some_and(|time| time <= state.get_time()) {
             self.next_retry_at = state.get_time() + DEFERRAL_RETRY_INTERVAL;
-            self.retried_version = state.get_table().get_version();
+            self.retried_version = compute_retry_version(state);
             self.deferred.take_retryable_parts(state).into_iter().for_each(|part| self.enqueue_part(part));
             self.expire_undecided_parts(state, outbox);
             std::mem::take(&mut self.undecided).into_iter().for_each(|(part, _)| self.enqueue_part(part));
@@ -259,7 +264,7 @@ impl UpdatePipeline {
 
     fn get_retry_time(&self, state: &ReplicatedState) -> Option<Micros> {
         let is_waiting = !self.deferred.is_empty() || !self.undecided.is_empty();
-        (is_waiting && self.retried_version != state.get_table().get_version()).then_some(self.next_retry_at)
+        (is_waiting && self.retried_version != compute_retry_version(state)).then_some(self.next_retry_at)
     }
 
     pub fn get_deadline(&self, state: &ReplicatedState) -> Option<Micros> {

@@ -27,6 +27,7 @@ pub(crate) struct Metrics {
     pub request_seconds: [Histogram; RequestKind::ALL.len()],
     pub engine_turn_seconds: Histogram,
     pub log_sync_seconds: Histogram,
+    pub cold_read_seconds: Histogram,
     /// Indexed by `Listener`.
     pub client_connections: [Gauge; 2],
     pub rejected_client_connections: Counter,
@@ -59,6 +60,8 @@ impl Metrics {
         let (engine_turn_seconds, log_sync_seconds) = (create_histogram(), create_histogram());
         registry.register("engine_turn_duration_seconds", "Busy time of each engine turn", engine_turn_seconds.clone());
         registry.register("log_sync_duration_seconds", "Time to write and sync one group", log_sync_seconds.clone());
+        let cold_read_seconds = create_histogram();
+        registry.register("cold_read_duration_seconds", "Time to read a group of cold keys", cold_read_seconds.clone());
         let mut register_counter = |name: &str, help: &str| {
             let counter = Counter::default();
             registry.register(name, help, counter.clone());
@@ -69,6 +72,7 @@ impl Metrics {
             request_seconds: RequestKind::ALL.map(|kind| requests.get_or_create_owned(&[("kind", kind.get_name())])),
             engine_turn_seconds,
             log_sync_seconds,
+            cold_read_seconds,
             client_connections: ["resp", "http"].map(|name| connections.get_or_create_owned(&[("listener", name)])),
             rejected_client_connections: register_counter("rejected_client_connections", "Connections over the limit"),
             failed_authentications: register_counter("failed_authentications", "Access tokens that were not valid"),
@@ -115,6 +119,10 @@ fn build_status_registry(status: &Status, engine: &EngineHandle) -> Registry {
             "memory_limit_bytes, or 0 without a limit",
             status.memory_limit_bytes.unwrap_or(0),
         ),
+        ("cold_keys", "Keys that are only on disk", status.cold_key_count),
+        ("cold_files", "Cold files in use", status.cold_file_count),
+        ("cold_file_bytes", "Size of the cold files in use", status.cold_file_bytes),
+        ("cold_index_bytes", "Memory used by the filters and indexes of cold files", status.cold_index_bytes),
         ("log_bytes", "Size of the log", status.log_bytes),
         ("catalog_version", "Applied schema and membership changes", status.catalog_version.into()),
         ("waiting_requests", "Queries that wait for an answer or a session token", status.waiting_request_count),

@@ -269,8 +269,10 @@ impl Invariants {
         for (node, position) in &positions {
             if positions.iter().any(|other| other.0 != *node && other.1 == *position) {
                 let process = nodes[*node].process.as_mut().expect("the node has a position");
-                if process.view.digested_position.replace(position.clone()).as_ref() != Some(position) {
-                    self.check_digest(*node, position, process.replica.compute_digest())?;
+                if process.view.digested_position.replace(position.clone()).as_ref() != Some(position)
+                    && let Some(digest) = process.replica.compute_digest()
+                {
+                    self.check_digest(*node, position, digest)?;
                     coverage.count_event("check.digest_at_equal_frontiers");
                 }
             }

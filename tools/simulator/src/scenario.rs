@@ -288,5 +288,9 @@ fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round],
         // Regions of four or more replicas then have learners.
         settings.replication.origins_per_failure_group = Some(std::num::NonZeroUsize::MIN);
     }
+    if settings.log_segment_bytes.is_multiple_of(3) {
+        // Every key is then evicted as soon as possible.
+        settings.eviction_threshold_bytes = Some(0);
+    }
     settings
 }

@@ -214,6 +214,8 @@ impl Transfer {
         let backlog_limit = MIN_BACKLOG_LIMIT_BYTES.max(state.get_store().get_statistics().memory_bytes / 8);
         let reason = if self.read.is_none() && state.get_time() >= self.active_at + IDLE_TIMEOUT {
             "its client stopped reading"
+        } else if state.get_store().get_cold_damage().is_some() {
+            "a cold file of this replica is damaged"
         } else if state.get_snapshot_backlog(self.scan) as u64 > backlog_limit {
             "keys change faster than its client reads them"
         } else {

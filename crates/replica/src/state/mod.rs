@@ -10,6 +10,7 @@
 //! | `advance` | Every other change to the table: snapshots and catalog changes |
 //! | `append` | Validates updates and appends their batch, in one step |
 //! | `claims` | Logs the claims of triggers with `first` |
+//! | `cold` | Eviction to disk |
 //! | `loss` | Holds finality back after a detected loss of logs |
 //! | `read` | Session tokens, queries and scans |
 //! | `protocol` | The inputs of the replication protocol that do not move the frontier |
@@ -18,6 +19,7 @@ mod advance;
 mod append;
 mod bulk_queue;
 mod claims;
+mod cold;
 mod loss;
 mod protocol;
 mod read;

@@ -11,6 +11,7 @@ use latchdb_replica::{
     CheckpointCommand, CheckpointWorker, Input, LogCommand, LogWorker, Micros, Output, Replica, RequestId,
 };
 
+use super::cold::ColdWorkers;
 use super::handle::{Route, TriggerIndex};
 use super::{Completion, EngineHandle, Event, disk};
 use crate::ServerError;
@@ -33,6 +34,7 @@ pub(super) struct Driver {
     peers: PeerSender,
     log: Sender<Vec<LogCommand>>,
     checkpoint: Sender<CheckpointCommand>,
+    cold_workers: ColdWorkers,
     /// A hash table would move every route in the turn in which it grows.
     routes: BTreeMap<RequestId, Route>,
     cancellations: VecDeque<RequestId>,
@@ -45,7 +47,7 @@ pub(super) struct Driver {
     wake_time: Micros,
 }
 
-/// Starts the three threads, which run until the process exits. On return `peers` knows the members.
+/// Starts the engine and disk threads, which run until the process exits. On return `peers` knows the members.
 ///
 /// The replica must have started at time 0.
 pub(crate) fn start_engine(
@@ -59,6 +61,7 @@ pub(crate) fn start_engine(
     let mut driver = Driver {
         log: disk::start_log_thread(log_worker, handle.clone(), metrics.clone())?,
         checkpoint: disk::start_checkpoint_thread(checkpoint_worker, handle.clone())?,
+        cold_workers: ColdWorkers::start_threads(&handle, &metrics)?,
         replica,
         handle: handle.clone(),
         metrics,
@@ -204,6 +207,7 @@ impl Driver {
         if !log_commands.is_empty() {
             self.log.send(log_commands).expect("the log thread is running");
         }
+        self.replica.take_cold_jobs().for_each(|job| self.cold_workers.submit_job(job));
         self.peers.wake_writers();
         self.publish_triggers();
         self.deliver_completions();

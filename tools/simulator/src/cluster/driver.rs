@@ -1,4 +1,4 @@
-//! Does for each simulated process what the server's engine, log and checkpoint threads do.
+//! Does for each simulated process what the server's engine and disk threads do.
 
 use std::hash::Hasher;
 
@@ -100,6 +100,12 @@ impl Cluster {
                 self.read_disk(node)?;
                 self.schedule_disk_event(node, ProcessEvent::CheckpointWritten(input));
             }
+            ProcessEvent::ExecuteColdJob => {
+                process.busy_turn_count = 0;
+                self.execute_cold_job(node);
+                self.read_disk(node)?;
+                self.schedule_turn(node, 0);
+            }
             ProcessEvent::LogWritten(input) => {
                 process.is_log_busy = false;
                 self.deliver_input(node, input);
@@ -125,6 +131,13 @@ impl Cluster {
         self.trace_event(node, || format!("log {written:?}: {event:?}"));
         self.read_disk(node)?;
         Ok(Input::Disk(event))
+    }
+
+    /// Executes a random one of the queued jobs.
+    pub(super) fn execute_cold_job(&mut self, node: NodeIndex) {
+        let job_count = self.get_process(node).cold_jobs.len();
+        let index = self.random.draw_index(job_count);
+        self.get_process(node).cold_jobs.remove(index).execute();
     }
 
     /// A write becomes durable at some point within its latency, so each half is scheduled by itself.
@@ -159,6 +172,10 @@ impl Cluster {
             self.handle_output(node, output)?;
         }
         self.start_disk_work(node);
+        for job in self.get_process(node).replica.take_cold_jobs() {
+            self.get_process(node).cold_jobs.push(job);
+            self.schedule_disk_event(node, ProcessEvent::ExecuteColdJob);
+        }
         let event_count = self.queue.get_event_count();
         ensure!(
             event_count < MAX_EVENT_COUNT_PER_NODE * self.nodes.len().max(MAX_NODE_COUNT),

@@ -111,6 +111,12 @@ impl Cluster {
             if let Some(command) = process.checkpoint_queue.pop_front() {
                 process.checkpoint_worker.execute(command);
             }
+            if !self.get_process(node).cold_jobs.is_empty() {
+                // Writing a cold file takes up to 8 operations.
+                disk.crash_after_operations(Some(self.random.draw_range(0..=8)));
+                self.execute_cold_job(node);
+                self.coverage.count_event("disk.interrupted_cold_job");
+            }
             // A destructor must not reach the disk, since a killed process runs none.
             disk.crash_after_operations(Some(0));
             for id in
@@ -137,6 +143,9 @@ impl Cluster {
         let forgotten_count =
             streams.filter_map(|state| state.get_forgotten_ids()).flat_map(|ids| ids.list_streams()).count();
         self.coverage.add_count("protocol.forgotten_stream", forgotten_count as u64);
+        self.coverage.add_count("cold.load", counters.cold_loads);
+        self.coverage.add_count("cold.flushed_bytes", counters.cold_flushed_bytes);
+        self.coverage.add_count("cold.merged_bytes", counters.cold_merged_bytes);
         self.coverage.add_count("protocol.checkpoint", counters.checkpoints);
         self.coverage.add_count("protocol.fetched_batch", counters.fetched_batches);
         self.coverage.add_count("protocol.state_delta", counters.state_deltas);

@@ -98,6 +98,7 @@ enum ProcessEvent {
     Turn,
     WriteLog,
     WriteCheckpoint,
+    ExecuteColdJob,
     Received(Input),
     LogWritten(Input),
     CheckpointWritten(Input),

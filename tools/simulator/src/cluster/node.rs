@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use latchdb_command::admin::MemberDefinition;
-use latchdb_replica::{CheckpointCommand, CheckpointWorker, Input, LogCommand, LogWorker, Replica, RequestId};
+use latchdb_replica::{CheckpointCommand, CheckpointWorker, ColdJob, Input, LogCommand, LogWorker, Replica, RequestId};
 use latchdb_storage::MemoryFileSystem;
 
 use super::{NodeIndex, ProcessorUsage};
@@ -68,6 +68,8 @@ pub struct Process {
     pub checkpoint_worker: CheckpointWorker,
     pub checkpoint_queue: VecDeque<CheckpointCommand>,
     pub is_checkpoint_busy: bool,
+    /// Each has one scheduled event, which executes any of them.
+    pub cold_jobs: Vec<ColdJob>,
 
     /// The unanswered requests, each with the reading of `clock` by which it must be answered.
     pub request_deadlines: BTreeMap<RequestId, Micros>,
@@ -93,6 +95,7 @@ impl Process {
             checkpoint_worker,
             checkpoint_queue: VecDeque::new(),
             is_checkpoint_busy: false,
+            cold_jobs: Vec::new(),
             request_deadlines: BTreeMap::new(),
             usage: ProcessorUsage::default(),
         }

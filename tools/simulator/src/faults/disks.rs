@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use latchdb_replica::{Replica, initialize_data_directory};
-use latchdb_storage::{FileSystem, MemoryFileSystem};
+use latchdb_storage::{COLD_FILE_PREFIX, FileSystem, MemoryFileSystem};
 
 use super::{Action, FaultInjector, FaultKind};
 use crate::cluster::{Cluster, NodeIndex};
@@ -82,7 +82,13 @@ impl FaultInjector {
             _ => self.stop_node(cluster, node, duration)?,
         }
         cluster.damage_disk(node, |disk| match kind {
-            FaultKind::BitFlip => drop(disk.flip_random_bit(self.random.choose_item(&["log-", "checkpoint", ""]))),
+            FaultKind::BitFlip => {
+                let name = disk.flip_random_bit(self.random.choose_item(&["log-", "checkpoint", ""]));
+                // A start reads no block of a cold file, so this skips ahead to when the replica has discarded it.
+                if let Some(name) = name.filter(|name| name.starts_with(COLD_FILE_PREFIX)) {
+                    disk.remove_file(&name).and_then(|()| disk.sync_directory()).expect("the disk has no faults");
+                }
+            }
             FaultKind::DiskRollback => {
                 let copies = &self.disk_copies[&node];
                 *disk = Arc::new(copies[self.random.draw_index(copies.len())].clone_disk());

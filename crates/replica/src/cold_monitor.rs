@@ -1,0 +1,69 @@
+//! Raises the alarms of cold data, and starts the repair of a damaged file.
+
+use std::sync::Arc;
+
+use latchdb_replication::{Micros, SECOND};
+use latchdb_storage::DataDirectory;
+use latchdb_store::{ColdJob, ColdLane};
+
+use crate::alarms::Alarms;
+use crate::settings::Settings;
+use crate::state::ReplicatedState;
+
+const DISK_ALARM: &str = "cold_disk";
+const DISCARD_RETRY_INTERVAL: Micros = SECOND;
+
+pub(crate) struct ColdMonitor {
+    directory: Arc<DataDirectory>,
+    discard_job: Option<ColdJob>,
+    next_discard_at: Micros,
+}
+
+impl ColdMonitor {
+    pub fn new(directory: Arc<DataDirectory>) -> ColdMonitor {
+        ColdMonitor { directory, discard_job: None, next_discard_at: 0 }
+    }
+
+    pub fn take_job(&mut self) -> Option<ColdJob> {
+        self.discard_job.take()
+    }
+
+    /// Discarding a damaged file stops the process. The next start discards the checkpoint, and copies a peer's state.
+    pub fn run_timers(&mut self, state: &ReplicatedState, alarms: &mut Alarms, settings: &Settings) {
+        check_disk(state, alarms, settings.get_disk_reserve());
+        let Some(damage) = state.get_store().get_cold_damage() else { return };
+        let consequence = "the keys in that block are unavailable here. Once every other replica of the region is \
+                           running and has caught up, this one stops, and its next start repairs it";
+        alarms.raise_alarm("cold_file_damaged", format!("{}: {consequence}", damage.description));
+        if state.get_time() >= self.next_discard_at && can_discard_state(state) {
+            self.next_discard_at = state.get_time() + DISCARD_RETRY_INTERVAL;
+            let (directory, name) = (self.directory.clone(), damage.file_name.clone());
+            self.discard_job = Some(ColdJob::new(ColdLane::Background, move || {
+                if let Err(error) = directory.discard_damaged_file(&name) {
+                    tracing::warn!(%error, name, "cannot discard a damaged file");
+                }
+            }));
+        }
+    }
+}
+
+/// A repair reads all files of its source. If that finds more damage, the source must keep what it still has.
+fn can_discard_state(state: &ReplicatedState) -> bool {
+    let (replicator, members) = (state.get_replicator(), state.get_membership().get_region_members(state.get_region()));
+    members.iter().all(|&member| replicator.is_reachable(member) == Some(true))
+        && !replicator.has_single_failure_group()
+        && replicator.find_unverified_member().is_none()
+}
+
+fn check_disk(state: &ReplicatedState, alarms: &mut Alarms, reserve_bytes: u64) {
+    let (store, warning_bytes) = (state.get_store(), reserve_bytes.saturating_mul(2));
+    if let Some(error) = store.get_eviction_error() {
+        alarms.raise_alarm(DISK_ALARM, format!("cannot move cold data to disk, so memory will fill: {error}"));
+    } else if store.get_available_disk_bytes().is_some_and(|available_bytes| available_bytes < warning_bytes) {
+        let description =
+            format!("the disk has less than {warning_bytes} free bytes: eviction stops at {reserve_bytes}");
+        alarms.raise_alarm(DISK_ALARM, description);
+    } else {
+        alarms.clear_alarm(DISK_ALARM);
+    }
+}

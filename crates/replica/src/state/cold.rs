@@ -1,0 +1,39 @@
+//! The store's cold data. Where a key is kept changes no value.
+
+use std::sync::Arc;
+
+use latchdb_storage::{ColdError, FileSystem};
+use latchdb_store::{ColdJob, ColdManifest, Epoch};
+
+use super::ReplicatedState;
+use crate::settings::Settings;
+
+impl ReplicatedState {
+    pub fn enable_eviction(&mut self, file_system: Arc<dyn FileSystem>, settings: &Settings) {
+        self.store.enable_eviction(file_system, settings.get_eviction_threshold(), settings.get_disk_reserve());
+    }
+
+    pub fn open_cold_files(&mut self, manifest: &ColdManifest) -> Result<(), ColdError> {
+        self.store.open_cold_files(manifest)
+    }
+
+    pub fn create_cold_manifest(&mut self, epochs: &[Epoch]) -> ColdManifest {
+        self.store.create_cold_manifest(epochs)
+    }
+
+    pub fn confirm_cold_manifest(&mut self, manifest: &ColdManifest) {
+        self.store.confirm_cold_manifest(manifest);
+    }
+
+    pub fn measure_memory(&mut self) -> u64 {
+        self.store.measure_memory()
+    }
+
+    pub fn take_cold_jobs(&mut self) -> Vec<ColdJob> {
+        self.store.take_cold_jobs()
+    }
+
+    pub fn finish_cold_work(&mut self) {
+        self.store.finish_cold_work();
+    }
+}

@@ -1,0 +1,58 @@
+//! The threads that read and write cold files. The store limits how many jobs it has outstanding.
+
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use latchdb_replica::{ColdJob, ColdLane};
+
+use super::{EngineHandle, Event};
+use crate::ServerError;
+use crate::metrics::Metrics;
+use crate::system::{lower_thread_priority, spawn_thread};
+
+/// The threads of each lane mostly wait for the disk.
+const THREADS_PER_LANE: usize = 4;
+
+pub(super) struct ColdWorkers {
+    read: Sender<ColdJob>,
+    background: Sender<ColdJob>,
+}
+
+impl ColdWorkers {
+    pub fn start_threads(engine: &Arc<EngineHandle>, metrics: &Arc<Metrics>) -> Result<ColdWorkers, ServerError> {
+        let [read, background] = [ColdLane::Read, ColdLane::Background].map(|lane| start_lane(lane, engine, metrics));
+        Ok(ColdWorkers { read: read?, background: background? })
+    }
+
+    pub fn submit_job(&self, job: ColdJob) {
+        let sender = if job.lane == ColdLane::Read { &self.read } else { &self.background };
+        sender.send(job).expect("the cold threads are running");
+    }
+}
+
+fn start_lane(
+    lane: ColdLane,
+    engine: &Arc<EngineHandle>,
+    metrics: &Arc<Metrics>,
+) -> Result<Sender<ColdJob>, ServerError> {
+    let (sender, receiver) = mpsc::channel::<ColdJob>();
+    let receiver = Arc::new(Mutex::new(receiver));
+    for _ in 0..THREADS_PER_LANE {
+        let (receiver, engine, metrics) = (receiver.clone(), engine.clone(), metrics.clone());
+        spawn_thread(if lane == ColdLane::Read { "cold-read" } else { "cold-write" }, move || {
+            if lane == ColdLane::Background {
+                lower_thread_priority();
+            }
+            for job in std::iter::from_fn(|| receiver.lock().unwrap().recv().ok()) {
+                let started_at = Instant::now();
+                job.execute();
+                engine.push_event(Event::Wake);
+                if lane == ColdLane::Read {
+                    metrics.cold_read_seconds.observe(started_at.elapsed().as_secs_f64());
+                }
+            }
+        })?;
+    }
+    Ok(sender)
+}
