@@ -1,6 +1,7 @@
 //! Queues update requests, validates them into batches, and follows each batch to its outcome. A learner forwards them
 //! instead, in the order of the queue.
 
+mod batch_limit;
 mod deferred;
 mod writer_issuer;
 mod writer_routing;
@@ -308,9 +309,10 @@ impl UpdatePipeline {
 
     fn append_batch(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let (mut validated, mut update_count, mut writer_ids) = (Vec::new(), 0, Vec::new());
+        let part_count = self.limit_next_batch(state, outbox);
         let position = state.append_batch(|batch| {
             writer_ids = self.writer_issuer.register_writers(batch);
-            while update_count < MAX_BATCH_UPDATE_COUNT
+            while validated.len() < part_count
                 && batch.get_size() < MAX_BATCH_BYTES
                 && let Some(part) = self.dequeue_part(|_| true)
             {

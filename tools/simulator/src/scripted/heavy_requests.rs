@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use latchdb_command::admin::AdminRequest;
 use latchdb_command::{
     Answer, Condition, Frontier, Operation, Path, Query, QueryPacker, Request, ResponseBody, SessionToken, StreamId,
     Threshold, Update, UpdatePacker,
@@ -104,4 +105,25 @@ fn large_wait_ends_with_every_result_once_all_are_decided_or_at_its_timeout() {
         raise_keys(script, &["best:b"], 1);
         assert!(script.wait_for_response(long_wait).body == ResponseBody::Queries(vec![Ok(Answer::Yes); keys.len()]));
     });
+}
+
+#[test]
+fn request_with_much_work_is_divided_into_batches() {
+    for (trigger_count, key_count) in [(0, 1 << 16), (100, 3000)] {
+        run_scripts(&[3], &Settings::default(), |script| {
+            let triggers =
+                (0..trigger_count).map(|index| format!("triggers.t{index} = {{ at_least = 9, groups = ['g'] }}\n"));
+            let schema = format!("[keyspaces.best]\ntype = 'max'\n{}", String::from_iter(triggers));
+            script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: Some(true) }).unwrap();
+            script.run_for(2 * SECOND);
+            let [before, after] = [1, key_count].map(|key_count| {
+                let id = script.submit_scores(0, key_count);
+                script.wait_for_acknowledgement(id);
+                let replicator = script.cluster.get_replica(0).unwrap().get_replicator();
+                replicator.get_table().get_sequence(replicator.get_own_stream().unwrap())
+            });
+            assert!(after - before >= 4, "{key_count} updates took {} batches", after - before);
+            script.wait_for_keys();
+        });
+    }
 }
