@@ -136,6 +136,8 @@ class _PythonDriver(Driver):
             return self._call_method("submit_query", query=latchdb.Feed(**fields, cursor=cursor), **wait)
         if command in ("allof", "anyof"):
             return self._call_method("submit_query", query=_build_condition(command, fields), **wait)
+        if command == "reached" and "cursor" in fields:
+            fields["cursor"] = str(fields["cursor"])
         return self._call_method(f"get_{command}_page" if "cursor" in fields else _METHODS[command], **fields, **wait)
 
     def _call_method(self, name: str, **arguments: Any) -> object:  # noqa: ANN401
