@@ -223,15 +223,18 @@ impl Store {
     }
 
     /// Turns the retired keyspaces that no scan needs into garbage.
-    fn collect_retired_keyspaces(&mut self) {
+    pub(crate) fn collect_retired_keyspaces(&mut self) {
         self.maintenance.retired_keyspaces.retain(|&keyspace_index| {
             if self.observers.scans.is_keyspace_needed(&self.keyspaces[keyspace_index]) {
                 return true;
             }
             let Keyspace { table, cells, triggers, cold, .. } = self.keyspaces.evict_keyspace(keyspace_index);
             self.cold.discard_files(cold.files);
-            let events = triggers.iter().map(|trigger| self.observers.feeds.take_events(trigger.index)).collect();
-            self.maintenance.garbage.push(Garbage { table, cells, events });
+            let events: Vec<_> =
+                triggers.iter().map(|trigger| self.observers.feeds.take_events(trigger.index)).collect();
+            if events.iter().map(Events::get_table).chain([&table]).any(|table| table.get_key_count() > 0) {
+                self.maintenance.garbage.push(Garbage { table, cells, events });
+            }
             false
         });
     }

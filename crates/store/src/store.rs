@@ -219,6 +219,8 @@ impl Store {
             }
         });
         retired_indexes.into_iter().for_each(|index| self.retire_keyspace(index));
+        // A replay of the catalog runs no maintenance, and would visit every retired keyspace for each change.
+        self.collect_retired_keyspaces();
         self.assign_watermarks();
     }
 
