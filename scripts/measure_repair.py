@@ -158,13 +158,14 @@ def measure_convergence(replicas: list[JsonObject]) -> float:
 def measure_heal(cluster: Cluster, fault_s: float) -> None:
     regions = REGION_NAMES[: cluster.options.regions]
     sides = regions if cluster.options.cut_all else [",".join(regions[:-1]), regions[-1]]
-    with run_load(cluster, fault_s + 1):
+    recovery_s = cluster.options.recovery_s
+    with run_load(cluster, 1 + fault_s + recovery_s):
         time.sleep(1)
         cluster.run_cluster_command("partition", *sides)
         time.sleep(fault_s)
         cluster.run_cluster_command("heal")
         heal_time = time.strftime("%T", time.gmtime()) + f"{time.time() % 1:.3f}"[1:]
-        convergence_s = measure_convergence(cluster.replicas)
+        convergence_s = (measure_catch_up if recovery_s > 0 else measure_convergence)(cluster.replicas)
     print_result(cluster, f"cut for {fault_s} s until {heal_time}: converged after {convergence_s:.2f} s")
 
 
@@ -262,11 +263,15 @@ def main() -> None:
     parser.add_argument("--keys", type=int, default=3_000_000)
     parser.add_argument("--rate", type=int, default=200_000)
     parser.add_argument("--fault-s", type=float, nargs="+", default=[7], help="one measurement for each duration")
-    parser.add_argument("--recovery-s", type=float, default=20, help="how long the load outlasts the fault")
+    parser.add_argument(
+        "--recovery-s", type=float, help="how long the load outlasts the fault; default: 0 for heal, else 20"
+    )
     parser.add_argument("--lead-s", type=float, default=0, help="how long the load precedes a kill")
     parser.add_argument("--cut-all", action="store_true")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE")
     options, bench_arguments = parser.parse_known_args()
+    if options.recovery_s is None:
+        options.recovery_s = 0 if options.scenario == "heal" else 20
     with start_cluster(options, bench_arguments) as cluster:
         for fault_s in options.fault_s:
             scenarios[options.scenario](cluster, fault_s)
