@@ -3,6 +3,7 @@
 //! The request, the offer and the first request for chunks would otherwise each open a connection in turn, for two
 //! round trips each. These connections all open at the heal, together with the one whose gossip reports it.
 
+use latchdb_command::{RegionId, ReplicaId};
 use latchdb_replication::Micros;
 
 use crate::host::Host;
@@ -24,14 +25,15 @@ impl KeepaliveSender {
         self.next_send_at = host.get_time() + ROUND_TRIP;
         let (membership, own_region) = (host.get_membership(), host.get_region());
         let (mut sources, mut receivers) = (Vec::new(), Vec::new());
-        for region in membership.list_regions().filter(|&region| region != own_region) {
-            let members = membership.get_region_members(region);
-            if members.iter().any(|&member| host.get_replicator().is_reachable(member) == Some(true)) {
-                continue;
-            }
+        let is_reachable = |member: &ReplicaId| host.get_replicator().is_reachable(*member) == Some(true);
+        let is_cut_off = |region: &RegionId| {
+            *region != own_region && !membership.get_region_members(*region).iter().any(is_reachable)
+        };
+        let regions = Vec::from_iter(membership.list_regions().filter(is_cut_off));
+        for &region in &regions {
             sources.extend(find_shared_source(membership, region, own_region, 0));
-            if predict_sources(host, region).contains(&host.get_id()) {
-                receivers.extend(members);
+            if predict_sources(host, region, regions.len()).contains(&host.get_id()) {
+                receivers.extend(membership.get_region_members(region));
             }
         }
         host.multicast_message(sources, DeltaMessage::Keepalive { is_bulk: false });

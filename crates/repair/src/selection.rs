@@ -110,29 +110,38 @@ pub(crate) fn select_delegate(host: &impl Host, addressee: ReplicaId, region: Re
     select_fittest(host, [addressee].into_iter().chain(candidates).collect())[0]
 }
 
-/// Returns the first few of `candidates` that are healthy, and as fit as `source`.
-pub(crate) fn select_assistants(host: &impl Host, source: ReplicaId, candidates: &[ReplicaId]) -> Vec<ReplicaId> {
+/// Returns the first few of `candidates` that are healthy, and as fit as `source`. A region that serves `receiver_count`
+/// regions at once divides its assistants among them, so that enough members remain as owners.
+pub(crate) fn select_assistants(
+    host: &impl Host,
+    source: ReplicaId,
+    candidates: &[ReplicaId],
+    receiver_count: usize,
+) -> Vec<ReplicaId> {
     let worst_rank = rank_source(host, source).min((Health::Normal, true));
     let members = host.get_local_members().iter().copied().filter(|member| candidates.contains(member));
     members
         .filter(|&member| member != source && rank_source(host, member) <= worst_rank)
-        .take(MAX_ASSISTANT_COUNT)
+        .take(MAX_ASSISTANT_COUNT / receiver_count.max(1))
         .collect()
 }
 
-/// Returns the members of this region that will probably serve `region`: the source, and then its assistants.
-pub(crate) fn predict_sources(host: &impl Host, region: RegionId) -> Vec<ReplicaId> {
+/// Returns the members of this region that will probably serve `region`, which is one of `receiver_count`.
+pub(crate) fn predict_sources(host: &impl Host, region: RegionId, receiver_count: usize) -> Vec<ReplicaId> {
     let (membership, own_region) = (host.get_membership(), host.get_region());
     let Some(addressee) = find_shared_source(membership, own_region, region, 0) else { return Vec::new() };
     let source = select_delegate(host, addressee, region);
-    [vec![source], select_assistants(host, source, &list_servers(membership, own_region, region))].concat()
+    [vec![source], select_assistants(host, source, &list_servers(membership, own_region, region), receiver_count)]
+        .concat()
 }
 
 /// Returns the owners for a delta of the regions `lagging`. An owner sends as much as it receives, so they omit slow
-/// members, and those that will serve these regions at the same time.
+/// members, and those that will serve these regions at the same time: on a saturated machine, short connections starve
+/// long ones.
 pub(crate) fn select_owners(host: &impl Host, lagging: RegionSet) -> Vec<ReplicaId> {
     let members = host.get_local_members();
-    let sources = Vec::from_iter(lagging.iter().filter_map(|region| predict_sources(host, region).first().copied()));
+    let sources =
+        Vec::from_iter(lagging.iter().flat_map(|region| predict_sources(host, region, lagging.iter().count())));
     let get_rank = |member: &ReplicaId| {
         let health = host.get_replicator().rate_replica(*member);
         (health == Health::Unreachable, sources.contains(member), health.max(Health::Normal))

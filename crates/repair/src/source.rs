@@ -159,7 +159,10 @@ impl DeltaSource {
     fn take_snapshot(&mut self, host: &mut impl Host, is_remote: bool, request: &DeltaRequest) {
         // Other members of the requester's region may have been cut off earlier.
         let (epoch, base) = self.history.find_base(&request.frontier, if is_remote { EVENT_SPREAD } else { 0 });
-        let assistants = select_assistants(host, host.get_id(), &request.assistant_candidates);
+        // The regions whose batches the requester has were on its side, and need a delta too.
+        let receiver_count =
+            host.get_membership().list_regions().filter(|&region| !request.regions.contains(region)).count();
+        let assistants = select_assistants(host, host.get_id(), &request.assistant_candidates, receiver_count);
         let (share, complete_regions) = match assistants.is_empty() {
             true => (SnapshotShare::Everything, RegionSet::ALL),
             false => (SnapshotShare::Counters, request.regions.union(host.get_absent_regions())),

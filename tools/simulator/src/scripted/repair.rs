@@ -111,21 +111,24 @@ fn source_and_assistants_dial_every_member_of_a_region_only_while_it_is_unreacha
 }
 
 #[test]
-fn source_of_one_delta_owns_no_stripe_of_the_opposite_delta() {
-    run_scripts(&[3, 9], &build_delta_settings(), |script| {
-        let (connected, isolated) = (Vec::from_iter(0..3), Vec::from_iter(3..12));
+fn sources_of_one_delta_own_no_stripe_of_the_opposite_delta() {
+    run_scripts(&[3, 13], &build_delta_settings(), |script| {
+        let (connected, isolated) = (Vec::from_iter(0..3), Vec::from_iter(3..16));
         script.cut(&connected, &isolated);
         write_backlog(script, &[3]);
         // Every owner gets a part of so many chunks.
         (0..3).for_each(|_| write_backlog(script, &[0; 4]));
         let is_learner = |node: &usize| !script.cluster.get_replica(*node).unwrap().get_replicator().is_origin();
-        let source = (3..12).find(is_learner).unwrap();
-        let crossed_before = script.get_status(source).counters.cross_region_bytes_received;
+        let sources = Vec::from_iter((3..16).filter(is_learner).take(5));
+        let sum_crossed_bytes = |script: &Script| -> u64 {
+            sources.iter().map(|&node| script.get_status(node).counters.cross_region_bytes_received).sum()
+        };
+        let crossed_before = sum_crossed_bytes(script);
         script.heal(&connected, &isolated);
         script.wait_for_keys();
 
-        let counters = script.get_status(source).counters;
-        let crossed_bytes = counters.cross_region_bytes_received - crossed_before;
+        let (crossed_bytes, counters) =
+            (sum_crossed_bytes(script) - crossed_before, script.get_status(sources[4]).counters);
         assert!(crossed_bytes < counters.state_delta_bytes / 50, "{crossed_bytes} bytes crossed for {counters:?}");
     });
 }
