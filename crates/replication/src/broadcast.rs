@@ -12,7 +12,7 @@ use latchdb_stream::{Entry, Holder};
 use crate::clock::Micros;
 use crate::frame_queue::FrameQueue;
 use crate::grid::HUB_COUNT;
-use crate::health::Health;
+use crate::health::{Health, RESPONSE_TIMEOUT};
 use crate::message::{Hop, Message};
 use crate::outbox::Outbox;
 use crate::router::{Routes, SharedRouter};
@@ -70,6 +70,7 @@ impl Broadcaster {
     pub fn run_timers(&mut self, view: &ClusterView, accepts_other_regions: bool) {
         self.accepts_other_regions = accepts_other_regions;
         self.window.expire_entries(view.now.saturating_sub(view.get_failure_timeout()));
+        self.window.adjust_limit(view.now, view.get_wide_area_tick() + RESPONSE_TIMEOUT, view.local_stream_count);
         let (routes, mut router) = (self.select_routes(view), self.router.lock_router());
         router.routes = routes;
         self.is_probing_relays |= router.neighbors.iter().any(|&neighbor| !view.is_local(neighbor));
@@ -146,9 +147,9 @@ impl Broadcaster {
         self.own.push_entry(entry);
     }
 
-    /// Whether this origin must append no updates until more of its batches have passed the hubs.
-    pub fn is_window_full(&self, view: &ClusterView) -> bool {
-        self.window.is_full(view.local_stream_count)
+    /// Returns how many bytes this origin may append before more of its batches have passed the hubs.
+    pub fn get_window_bytes(&self, view: &ClusterView) -> usize {
+        if view.get_grid().has_forwarders() { self.window.get_free_bytes(view.local_stream_count) } else { usize::MAX }
     }
 
     pub fn prune_closed_streams(&mut self, view: &ClusterView) {
@@ -192,7 +193,7 @@ impl Broadcaster {
         for (destinations, frame) in router.take_due_frames(view.now) {
             outbox.multicast_message(destinations, frame);
         }
-        self.window.confirm_entries(|(stream, sequence)| {
+        self.window.confirm_entries(view.now, |(stream, sequence)| {
             sequence <= router.get_fanned_out_sequence(stream) || view.table.is_closed(stream)
         });
     }

@@ -8,13 +8,12 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{MILLISECOND, Micros};
-use crate::health::PeerStatus;
+use crate::health::{PeerStatus, RESPONSE_TIMEOUT};
 
-/// The time for a peer whose connection was reset to answer over a new one.
+/// The time for a peer whose connection was reset to answer over a new one: three round trips on a loaded host.
 const RECONNECT_TIMEOUT: Micros = 300 * MILLISECOND;
-/// A peer is overdue, and then silent, when a probe has had no reply for two round trips and these margins.
+/// A peer is overdue when a probe has had no reply for two round trips and this margin, which few pauses of a host exceed.
 const OVERDUE_MARGIN: Micros = 50 * MILLISECOND;
-const SILENCE_MARGIN: Micros = 200 * MILLISECOND;
 
 pub(crate) struct ProbeTarget {
     pub replica: ReplicaId,
@@ -97,7 +96,7 @@ impl FailureDetector {
 
     /// Whether a probe of `replica` is so late that it should pass no frames on, even if it is still live.
     pub fn is_silent(&self, replica: ReplicaId, now: Micros) -> bool {
-        self.is_probe_late(replica, now, SILENCE_MARGIN)
+        self.is_probe_late(replica, now, RESPONSE_TIMEOUT)
     }
 
     fn is_probe_late(&self, replica: ReplicaId, now: Micros, margin: Micros) -> bool {

@@ -16,7 +16,7 @@ use crate::settings::ReplicationSettings;
 
 /// Every batch travels on this many disjoint paths, so that no single failure or retransmission delays it.
 pub(crate) const HUB_COUNT: usize = 2;
-/// A replica sends a frame to at most about this many peers, which takes a quarter of a hub's tick. Up to this size, the
+/// A forwarder sends to at most about this many peers, which bounds its burst and its connections. Up to this size, the
 /// origins of a region send to every member.
 const MAX_FAN_OUT: usize = 12;
 
@@ -115,7 +115,7 @@ impl Grid {
             return vec![self.groups.concat()];
         }
         let is_root_busy = source == self.region_index && self.region_count > 1;
-        let size = (self.member_count.isqrt() + 1).max(if is_root_busy { MAX_FAN_OUT } else { 0 });
+        let size = if is_root_busy { MAX_FAN_OUT } else { MAX_FAN_OUT.min(self.member_count.isqrt() + 1) };
         let mut columns = Vec::new();
         for group in &self.groups {
             let count = ((group.len() + size / 2) / size).max(1);

@@ -14,7 +14,7 @@
 //! | `broadcast`, `router`, `hub`, `send_window` | Sends committed entries to every replica, through two hubs |
 //! | `grid`, `health` | Ranks and rates the replicas that pass them on |
 //! | `inbox` | Orders received entries |
-//! | `gossip`, `repair`, `grace`, `cache` | Finds gaps and fetches the missing entries |
+//! | `gossip`, `repair`, `cache` | Finds gaps and fetches the missing entries |
 //! | `lag` | Decides when a state delta is cheaper than fetching |
 //! | `catch_up` | Decides when a restarted replica may answer |
 //! | `disk`, `truncation` | Tracks this replica's log and checkpoint, and collects the checkpoint frontiers of its region |
@@ -33,7 +33,6 @@ mod entry_list;
 mod forgetter;
 mod frame_queue;
 mod gossip;
-mod grace;
 mod grid;
 mod growth;
 mod health;

@@ -11,7 +11,6 @@ use latchdb_stream::{Descriptor, HeldStreams};
 pub(crate) use self::range::{CHUNK_BYTES, FetchRange};
 use self::tree::ReplayTree;
 use crate::clock::{MILLISECOND, Micros, SECOND};
-use crate::grace::GraceEstimator;
 use crate::inbox::Inbox;
 use crate::message::Message;
 use crate::outbox::Outbox;
@@ -110,7 +109,6 @@ pub(crate) struct Repairer {
     gaps: BTreeMap<StreamId, Gap>,
     /// The fetches of children in the `ReplayTree`, for entries that this replica is fetching itself.
     deferred: BTreeMap<(StreamId, ReplicaId), FetchRange>,
-    grace: GraceEstimator,
     next_client_fetch_at: Micros,
 }
 
@@ -120,7 +118,7 @@ impl Repairer {
         let gap = self.gaps.entry(stream).or_insert_with(|| Gap {
             stream,
             due_sequence: sequence,
-            fetch_at: view.now + get_grace(view, &self.grace),
+            fetch_at: view.now + get_grace(view),
             progressed_at: view.now,
             ..Gap::default()
         });
@@ -187,7 +185,6 @@ impl Repairer {
 
     /// Notes that a frame carried an entry of `stream`. A relay of the stream may fetch from its region at once.
     pub fn record_broadcast(&mut self, now: Micros, stream: StreamId, sequence: u64, is_relay: bool) {
-        self.grace.record_broadcast(now, stream, sequence);
         if let Some(gap) = self.gaps.get_mut(&stream) {
             gap.last_broadcast = Some((now, sequence));
             gap.is_relayed_here |= is_relay;
@@ -212,9 +209,8 @@ impl Repairer {
     }
 
     pub fn run_timers(&mut self, view: &ClusterView, outbox: &mut Outbox, inbox: &mut Inbox, held: &HeldStreams) {
-        self.grace.run_timers(view.now);
         let max_bytes = self.get_fetch_size();
-        self.gaps.retain(|_, gap| gap.advance(view, outbox, inbox, held, &mut self.grace, max_bytes));
+        self.gaps.retain(|_, gap| gap.advance(view, outbox, inbox, held, max_bytes));
     }
 
     fn get_fetch_size(&self) -> u32 {
@@ -269,7 +265,7 @@ impl Repairer {
             gap.leave_tree(view);
             gap.fetch_at = view.now + BROADCAST_GRACE * (gap.attempt_count as u64).saturating_sub(1).min(10);
         }
-        if !gap.advance(view, outbox, inbox, held, &mut self.grace, max_bytes) {
+        if !gap.advance(view, outbox, inbox, held, max_bytes) {
             self.gaps.remove(&reply.stream);
         }
     }
@@ -294,11 +290,13 @@ fn build_tree(view: &ClusterView, stream: StreamId) -> ReplayTree {
     ReplayTree::new(stream, view.list_local_peers().filter(|&peer| may_answer(view, peer)).chain([view.replica]))
 }
 
-fn get_grace(view: &ClusterView, grace: &GraceEstimator) -> Micros {
+/// Returns how long a missing entry is left to broadcast. Each of its four hops may take two round trips, so that overload
+/// does not make replicas fetch what is on its way.
+fn get_grace(view: &ClusterView) -> Micros {
     BROADCAST_GRACE
         + 2 * view.get_broadcast_tick()
         + view.get_wide_area_tick()
-        + grace.get_extension(view.status.round_trip_us.into())
+        + 8 * Micros::from(view.status.round_trip_us)
 }
 
 impl Gap {
@@ -340,7 +338,6 @@ impl Gap {
         outbox: &mut Outbox,
         inbox: &mut Inbox,
         held: &HeldStreams,
-        grace: &mut GraceEstimator,
         max_bytes: u32,
     ) -> bool {
         let stream = self.stream;
@@ -354,7 +351,7 @@ impl Gap {
             self.attempt_count = 0;
             self.evictions = Evictions::default();
             if self.requested.take_if(|range| range.first <= received).is_some() {
-                self.fetch_at = view.now + get_grace(view, grace);
+                self.fetch_at = view.now + get_grace(view);
             }
         }
         // The entries were lost with the logs of two holders. If some replica has them after all, its gossip says so.
@@ -365,15 +362,13 @@ impl Gap {
         }
         if received >= self.due_sequence {
             self.due_sequence = self.target;
-            self.fetch_at = view.now + get_grace(view, grace);
+            self.fetch_at = view.now + get_grace(view);
         }
         if view.now < self.fetch_at || !inbox.accepts_fetches(view, view.membership.get_stream_region(stream)) {
             return true;
         }
         // Frames that are late but complete will bring the entry. A fetch would double the traffic of a slow machine.
-        if self
-            .last_broadcast
-            .is_some_and(|(time, sequence)| sequence <= received && view.now < time + get_grace(view, grace))
+        if self.last_broadcast.is_some_and(|(time, sequence)| sequence <= received && view.now < time + get_grace(view))
         {
             return true;
         }
@@ -390,14 +385,13 @@ impl Gap {
             self.leave_tree(view);
         }
         let Some(supplier) = self.select_supplier(view, stream) else {
-            self.fetch_at = view.now + get_grace(view, grace);
+            self.fetch_at = view.now + get_grace(view);
             return true;
         };
         // A replica is the root of few streams, and each further fetch would cost it a round trip between regions.
         let max_bytes = if self.route == Route::Import { MAX_FETCH_BYTES as u32 } else { max_bytes };
         let range = FetchRange { stream, first, last, committed: self.committed, max_bytes };
         outbox.send_message(supplier, range.build_message());
-        grace.record_fetch(view.now, stream, first);
         self.requested = Some(range);
         self.attempt_count += 1;
         self.fetch_at = view.now + self.get_timeout(view, range);

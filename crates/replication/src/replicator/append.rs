@@ -138,9 +138,12 @@ impl Replicator {
     /// The first batch of a stream is an empty heartbeat. Its commit makes the stream known to a mirror, and the mirror's
     /// catalog to the origin, before any update is validated. A barrier on the catalog relies on that.
     pub fn get_append_time(&self) -> Option<Micros> {
-        self.origin
-            .get_append_time(&self.view)
-            .filter(|_| self.origin.is_established() && !self.broadcaster.is_window_full(&self.view))
+        self.origin.get_append_time(&self.view).filter(|_| self.origin.is_established() && self.get_window_bytes() > 0)
+    }
+
+    /// Returns the size beyond which the next batch takes no further request.
+    pub fn get_window_bytes(&self) -> usize {
+        self.broadcaster.get_window_bytes(&self.view)
     }
 
     /// Appends `payload`, which was validated with no call to `apply_entries` or `adopt_streams` since. Returns the
