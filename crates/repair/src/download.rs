@@ -43,6 +43,22 @@ struct ShareProgress {
 }
 
 impl ShareProgress {
+    /// Returns `false` for a duplicate, and for a group of another scan than the earlier ones.
+    fn accept_group(&mut self, index: u32, group: &ChunkGroup) -> bool {
+        let scan_id = group.bounds.scan_id;
+        if *self.scan_id.get_or_insert(scan_id) != scan_id || self.outstanding.remove(&index).is_none() {
+            return false;
+        }
+        self.produced_count = self.produced_count.max(index + 1);
+        self.received_count += 1;
+        self.has_last_group |= group.is_last;
+        true
+    }
+
+    fn is_complete(&self) -> bool {
+        self.has_last_group && self.received_count == self.produced_count
+    }
+
     fn record_end(&mut self, chunk_count: u32, owners: &[ReplicaId]) {
         self.chunk_count = Some(chunk_count);
         let queried = self.outstanding.split_off(&chunk_count).into_values();
@@ -90,7 +106,7 @@ impl Download {
 
     /// Whether chunks of the share `id` have yet to arrive.
     pub fn is_waiting_for(&self, id: DeltaId) -> bool {
-        self.shares.get(&id).is_some_and(|share| !share.has_last_group || share.received_count < share.produced_count)
+        self.shares.get(&id).is_some_and(|share| !share.is_complete())
     }
 
     /// Returns whether the download can wait, since it has not begun and this replica owns no stripe.
@@ -107,7 +123,7 @@ impl Download {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.shares.keys().all(|&id| !self.is_waiting_for(id))
+        self.shares.values().all(ShareProgress::is_complete)
     }
 
     /// Whether every missing chunk is at its owner, so that the download would survive another partition.
@@ -183,17 +199,12 @@ impl Download {
     /// Returns the size of `group`, or 0 if it is a duplicate.
     pub fn handle_data(&mut self, now: Micros, id: DeltaId, index: u32, group: ChunkGroup) -> u64 {
         let Some(share) = self.shares.get_mut(&id) else { return 0 };
-        if *share.scan_id.get_or_insert(group.bounds.scan_id) != group.bounds.scan_id
-            || share.outstanding.remove(&index).is_none()
-        {
+        if !share.accept_group(index, &group) {
             return 0;
         }
         let byte_count = group.get_size() as u64;
         (self.byte_count, self.progressed_at, self.stall_count) = (self.byte_count + byte_count, now, 0);
-        share.produced_count = share.produced_count.max(index + 1);
-        share.received_count += 1;
         if group.is_last {
-            share.has_last_group = true;
             share.record_end(index + 1, &self.owners);
         }
         if group.section == SnapshotSection::Acknowledgements {
@@ -227,4 +238,35 @@ fn select_supplier(host: &impl Host, owners: &[ReplicaId], id: DeltaId, index: u
     let candidates = [0].into_iter().chain(substitute_offsets).map(|offset| owners[(position + offset) % count]);
     let mut reachable = candidates.filter(|&owner| host.get_replicator().is_reachable(owner) == Some(true));
     reachable.nth(attempt).unwrap_or(host.get_id())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::message::ShareBounds;
+
+    #[test]
+    fn share_is_not_completed_by_a_second_scan() {
+        let create_group = |incarnation, is_last| ChunkGroup {
+            bounds: Arc::new(ShareBounds {
+                base: Default::default(),
+                visible: Default::default(),
+                scan_id: (incarnation, 300),
+            }),
+            section: SnapshotSection::BulkLattices,
+            is_last,
+            acknowledgement_count: 0,
+            chunks: Vec::new(),
+        };
+        let outstanding = (0..4).map(|index| (index, ReplicaId(0))).collect();
+        let mut share = ShareProgress { outstanding, next_index: 4, ..Default::default() };
+        assert!(share.accept_group(0, &create_group(1, false)));
+        assert!(!share.accept_group(1, &create_group(2, true)));
+        assert!(share.accept_group(2, &create_group(1, true)));
+        assert!(!share.is_complete());
+        assert!(share.accept_group(1, &create_group(1, false)));
+        assert!(share.is_complete());
+    }
 }

@@ -78,9 +78,7 @@ impl ReplicatedState {
 
     /// Starts a scan of the keys that changed in or after the epoch `since`, and returns it with its position.
     pub fn begin_snapshot(&mut self, since: Epoch) -> (ScanId, SnapshotPosition) {
-        let position =
-            SnapshotPosition { streams: self.get_table().get_streams().to_vec(), visible: self.get_session_frontier() };
-        (self.get_installed_store().begin_snapshot(since), position)
+        (self.get_installed_store().begin_snapshot(since), self.get_snapshot_position())
     }
 
     /// See `Store::begin_stamped_snapshot`.
