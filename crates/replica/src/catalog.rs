@@ -4,6 +4,7 @@
 //! decides `Void`, and both proposers try again. A decided change is a fact, so a replica may learn it from any peer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{
@@ -12,9 +13,11 @@ use latchdb_command::{
 use latchdb_schema::{Schema, SchemaChange, SchemaError};
 use latchdb_store::{CATALOG_KEYSPACE, Store};
 use latchdb_stream::Membership;
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::genesis::{Genesis, StartError};
+use crate::wire::encode_value;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum CatalogChange {
@@ -33,10 +36,35 @@ pub(crate) enum CatalogChange {
     },
 }
 
+/// A `CatalogChange` as the history keeps it. In postcard, both have the same encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "CatalogChange")]
+pub(crate) struct EncodedChange(Arc<[u8]>);
+
+impl From<CatalogChange> for EncodedChange {
+    fn from(change: CatalogChange) -> EncodedChange {
+        EncodedChange(encode_value(&change)[..].into())
+    }
+}
+
+impl Serialize for EncodedChange {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut tuple = serializer.serialize_tuple(self.0.len())?;
+        self.0.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+        tuple.end()
+    }
+}
+
+impl EncodedChange {
+    pub fn decode(&self) -> CatalogChange {
+        postcard::from_bytes(&self.0).expect("the bytes were encoded from a CatalogChange")
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Catalog {
     /// The changes since genesis.
-    changes: Vec<CatalogChange>,
+    changes: Vec<EncodedChange>,
     /// Indexed by `ReplicaId`, removed members included.
     members: Vec<MemberDefinition>,
     member_ids: BTreeMap<String, ReplicaId>,
@@ -63,8 +91,8 @@ fn describe_schema_error(error: SchemaError) -> StartError {
 pub(crate) fn select_new_changes(
     version: u32,
     previous_version: u32,
-    changes: Vec<CatalogChange>,
-) -> impl Iterator<Item = CatalogChange> {
+    changes: Vec<EncodedChange>,
+) -> impl Iterator<Item = EncodedChange> {
     changes
         .into_iter()
         .skip(version.checked_sub(previous_version).map_or(usize::MAX, |known_count| known_count as usize))
@@ -93,7 +121,7 @@ impl Catalog {
         self.changes.len() as u32
     }
 
-    pub fn get_changes(&self) -> &[CatalogChange] {
+    pub fn get_changes(&self) -> &[EncodedChange] {
         &self.changes
     }
 
@@ -203,7 +231,7 @@ impl Catalog {
                 store.hold_finality(self.get_version() + 1, watermarks.clone())
             }
         }
-        self.changes.push(change);
+        self.changes.push(change.into());
         added_members
     }
 

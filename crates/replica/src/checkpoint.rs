@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::alarms::Alarms;
-use crate::catalog::CatalogChange;
+use crate::catalog::EncodedChange;
 use crate::disk::CheckpointAction;
 use crate::outbox::Outbox;
 use crate::settings::Settings;
@@ -41,7 +41,7 @@ const RECENT_BYTES_PER_REGION: usize = 2 << 20;
 /// Starts the first chunk of a checkpoint, in which the recent batches and the epoch history may follow.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct CheckpointHeader {
-    pub catalog: Vec<CatalogChange>,
+    pub catalog: Vec<EncodedChange>,
     pub removed: Vec<ReplicaId>,
     pub position: SnapshotPosition,
 }

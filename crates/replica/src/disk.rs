@@ -10,7 +10,7 @@ use latchdb_storage::{CheckpointWriter, DataDirectory, Log, LogRecord};
 use latchdb_stream::Record;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::CatalogChange;
+use crate::catalog::EncodedChange;
 use crate::checkpoint::FirstChunk;
 use crate::wire::encode_value;
 
@@ -25,11 +25,11 @@ pub(crate) enum LogPayload {
         catalog_version: u32,
         record: Record,
     },
-    Catalog(Vec<CatalogChange>),
+    Catalog(Vec<EncodedChange>),
     /// The changes after `previous_version`. Earlier records of the log have the others.
     CatalogSuffix {
         previous_version: u32,
-        changes: Vec<CatalogChange>,
+        changes: Vec<EncodedChange>,
     },
 }
 
@@ -174,6 +174,9 @@ impl LogWorker {
         let is_obsolete = |stream, sequence| sequence <= self.truncated.get(&stream).copied().unwrap_or(0);
         if is_truncated && let Err(error) = self.log.delete_segments(is_obsolete) {
             tracing::warn!(%error, "cannot delete log segments");
+        }
+        if is_truncated {
+            self.truncated.retain(|&stream, _| self.log.has_records(stream));
         }
         let written_bytes = records.iter().map(|record| record.payload.len() as u64).sum();
         DiskEvent(DiskOutcome::Log {

@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
 
-use crate::catalog::CatalogChange;
+use crate::catalog::EncodedChange;
 use crate::genesis::StartError;
 use crate::state::ReplicatedState;
 use crate::wire::encode_value;
 
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct JoinCatalog {
-    pub changes: Vec<CatalogChange>,
+    pub changes: Vec<EncodedChange>,
     pub removed: Vec<ReplicaId>,
 }
 
@@ -37,7 +37,8 @@ mod tests {
 
     #[test]
     fn decodes_a_join_catalog_with_and_without_removals() {
-        let build_expected = |removed| JoinCatalog { changes: vec![CatalogChange::Void], removed };
+        let build_expected =
+            |removed| JoinCatalog { changes: vec![crate::catalog::CatalogChange::Void.into()], removed };
         assert_eq!(JoinCatalog::decode(&[1, 0]).unwrap(), build_expected(Vec::new()));
         assert_eq!(JoinCatalog::decode(&[1, 0, 1, 5]).unwrap(), build_expected(vec![ReplicaId(5)]));
         assert!(JoinCatalog::decode(&[1, 0, 2, 5]).is_err());

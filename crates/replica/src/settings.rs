@@ -23,6 +23,8 @@ pub struct Settings {
     pub overload_queue_timeout_ms: u64,
     /// The number of query requests that may wait. Beyond it, a request that would wait gets `OVERLOADED`.
     pub max_waiting_requests: usize,
+    /// The number of writers of each region that are remembered, at most 28,000. By default it follows the memory limit.
+    pub max_writers_per_region: Option<usize>,
     pub replication: ReplicationSettings,
 }
 
@@ -49,6 +51,7 @@ impl Default for Settings {
             update_queue_bytes: 32 << 20,
             overload_queue_timeout_ms: 50,
             max_waiting_requests: 2_000_000,
+            max_writers_per_region: None,
             replication: ReplicationSettings::default(),
         }
     }

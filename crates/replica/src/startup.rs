@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::alarms::Alarms;
-use crate::catalog::{Catalog, CatalogChange, select_new_changes};
+use crate::catalog::{Catalog, EncodedChange, select_new_changes};
 use crate::checkpoint::CheckpointHeader;
 use crate::disk::LogPayload;
 use crate::genesis::{Genesis, StartError};
@@ -49,17 +49,18 @@ struct Loader<'a> {
     may_vote_on_genesis: bool,
     log_id: LogId,
     /// The longest catalog in the join file and the log.
-    catalog: Vec<CatalogChange>,
+    catalog: Vec<EncodedChange>,
     now: Micros,
 }
 
 impl Loader<'_> {
-    fn create_state(&self, checkpoint_catalog: &[CatalogChange]) -> Result<ReplicatedState, StartError> {
+    fn create_state(&self, checkpoint_catalog: &[EncodedChange]) -> Result<ReplicatedState, StartError> {
         let options = self.options;
         let (mut catalog, mut membership, mut store) = Catalog::load_genesis(&options.genesis)?;
+        options.settings.max_writers_per_region.into_iter().for_each(|count| store.limit_writer_count(count));
         let initial_region_count = membership.get_region_count();
         for change in std::cmp::max_by_key(checkpoint_catalog, &self.catalog, |changes| changes.len()) {
-            for (region, failure_group) in catalog.apply_change(change.clone(), &mut store) {
+            for (region, failure_group) in catalog.apply_change(change.decode(), &mut store) {
                 membership.add_member(region, &failure_group);
             }
         }

@@ -7,7 +7,7 @@ use latchdb_replication::{Lane, Message};
 use latchdb_stream::{Batch, Descriptor};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::CatalogChange;
+use crate::catalog::EncodedChange;
 use crate::disk_losses::UnverifiedLoss;
 use crate::open_requests::RequestKind;
 
@@ -30,7 +30,7 @@ pub(crate) enum PeerMessage {
     /// The changes after `previous_version`, which the requester had.
     Catalog {
         previous_version: u32,
-        changes: Vec<CatalogChange>,
+        changes: Vec<EncodedChange>,
     },
     /// Packed updates for the process `incarnation`, which is an origin or is in their home region. `id` increases
     /// within the process `issuer`.

@@ -174,6 +174,11 @@ impl Log {
         if retired.is_empty() { Ok(()) } else { self.pool.retire_segments(retired) }
     }
 
+    /// Whether a record of `stream` may keep its segment from deletion.
+    pub fn has_records(&self, stream: u64) -> bool {
+        self.summaries.values().any(|summary| summary.highest_sequences.contains_key(&stream))
+    }
+
     /// Returns the bytes in full segments, plus the bytes appended to the current one.
     pub fn get_size(&self) -> u64 {
         let get_used_bytes = |(&number, summary): (&u64, &SegmentSummary)| match &self.active {

@@ -63,7 +63,7 @@ impl BackupHeader {
         BackupHeader {
             genesis: genesis.clone(),
             catalog: (state.get_catalog().get_changes().iter())
-                .map(|change| resolve_deferred_seals(change, state.get_store().get_schema()))
+                .map(|change| resolve_deferred_seals(&change.decode(), state.get_store().get_schema()))
                 .collect(),
             max_timestamp: state.get_table().get_max_timestamp(),
             watermarks: state.get_store().list_keyspace_watermarks(),
@@ -154,7 +154,7 @@ impl BackupHeader {
             .collect();
         let visible = streams.iter().map(|stream| (stream.descriptor.stream, stream.sequence)).collect();
         Ok(encode_value(&CheckpointHeader {
-            catalog: self.catalog.iter().map(translate_change).chain([hold]).collect(),
+            catalog: self.catalog.iter().map(translate_change).chain([hold]).map(Into::into).collect(),
             removed: Vec::new(),
             position: SnapshotPosition { streams, visible },
         }))

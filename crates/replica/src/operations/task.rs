@@ -55,7 +55,7 @@ impl Task {
         if let Some((version, change, description)) =
             self.proposal.take_if(|proposal| proposal.0 <= state.get_catalog().get_version())
         {
-            if state.get_catalog().get_changes()[version as usize - 1] == change {
+            if state.get_catalog().get_changes()[version as usize - 1].decode() == change {
                 self.report.extend(description);
                 self.next_step_at = state.get_time();
             } else {

@@ -6,7 +6,9 @@ use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare};
 use latchdb_stream::Scope;
 
 use super::ReplicatedState;
-use crate::catalog::{CatalogChange, format_catalog_key, is_key_filled, read_final_change, select_new_changes};
+use crate::catalog::{
+    CatalogChange, EncodedChange, format_catalog_key, is_key_filled, read_final_change, select_new_changes,
+};
 
 impl ReplicatedState {
     /// Starts the installation of the snapshot at `position`.
@@ -58,15 +60,15 @@ impl ReplicatedState {
     }
 
     /// Applies those of `changes`, which follow `previous_version`, that continue the current version.
-    pub fn extend_catalog(&mut self, previous_version: u32, changes: Vec<CatalogChange>) {
-        select_new_changes(self.catalog.get_version(), previous_version, changes)
-            .for_each(|change| self.apply_catalog_change(change));
+    pub fn extend_catalog(&mut self, previous_version: u32, changes: Vec<EncodedChange>) {
+        let changes = select_new_changes(self.catalog.get_version(), previous_version, changes);
+        self.apply_catalog_changes(changes.map(|change| change.decode()));
     }
 
     /// Applies the catalog changes that have become final here.
     pub fn learn_final_changes(&mut self) {
         while let Some(change) = read_final_change(&mut self.store, self.catalog.get_version() + 1) {
-            self.apply_catalog_change(change);
+            self.apply_catalog_changes([change]);
         }
         self.check_schema_currency();
     }
@@ -81,8 +83,13 @@ impl ReplicatedState {
         self.replicator.set_schema_current(is_current);
     }
 
-    fn apply_catalog_change(&mut self, change: CatalogChange) {
-        let added_members = self.catalog.apply_change(change, &mut self.store);
+    fn apply_catalog_changes(&mut self, changes: impl IntoIterator<Item = CatalogChange>) {
+        let version = self.catalog.get_version();
+        let added_members =
+            Vec::from_iter(changes.into_iter().flat_map(|change| self.catalog.apply_change(change, &mut self.store)));
+        if version == self.catalog.get_version() {
+            return;
+        }
         tracing::info!(version = self.catalog.get_version(), "applied a catalog change");
         if !added_members.is_empty() {
             self.replicator.add_members(added_members.iter().map(|(region, group)| (*region, group.as_str())));

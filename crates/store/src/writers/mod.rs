@@ -97,7 +97,7 @@ impl Default for Writers {
 impl Writers {
     pub fn set_memory_limit(&mut self, memory_limit_bytes: Option<u64>) {
         let count = memory_limit_bytes.unwrap_or(u64::MAX) / MEMORY_LIMIT_BYTES_PER_WRITER;
-        self.max_writer_count = count.clamp(MIN_WRITER_COUNT as u64, MAX_WRITER_COUNT as u64) as usize;
+        self.max_writer_count = count.max(MIN_WRITER_COUNT as u64).min(self.max_writer_count as u64) as usize;
     }
 
     /// Passes the table of `region` to `modify`, and then restores its limits.
@@ -178,8 +178,8 @@ impl Store {
         self.writers.tables[usize::from(region.0)].advance_owners(find_open_stream);
     }
 
-    /// Replaces the number of writers of each region that `limit_writer_memory` has set.
-    pub fn set_max_writer_count(&mut self, max_writer_count: usize) {
-        self.writers.max_writer_count = max_writer_count.clamp(1, MAX_WRITER_COUNT);
+    /// Lowers the number of writers of each region that are remembered.
+    pub fn limit_writer_count(&mut self, max_writer_count: usize) {
+        self.writers.max_writer_count = max_writer_count.clamp(1, self.writers.max_writer_count);
     }
 }
