@@ -17,6 +17,8 @@ struct TokenState {
     /// The last argument of `join_token`. The callers of one batch all join the same token.
     last_joined_token: Option<Arc<SessionToken>>,
     is_compacting: bool,
+    /// The number of positions in the last reply to a query. A replica with a backlog has more than its origin.
+    answered_position_count: usize,
 }
 
 #[derive(Default)]
@@ -47,7 +49,8 @@ impl Session {
     pub(crate) fn begin_compaction(&self, reply: &SessionToken) -> bool {
         let count_streams = |token: &SessionToken| token.frontier.get_positions().len();
         let mut state = lock_mutex(&self.state);
-        let is_due = state.token.as_deref().map_or(0, count_streams) > count_streams(reply) + MAX_RETIRED_STREAMS;
+        let is_due = state.token.as_deref().map_or(0, count_streams)
+            > count_streams(reply).max(state.answered_position_count) + MAX_RETIRED_STREAMS;
         is_due && !std::mem::replace(&mut state.is_compacting, true)
     }
 
@@ -58,6 +61,7 @@ impl Session {
     /// Records `reply`, which answered a query that was sent when the session's token was `sent`.
     pub(crate) fn advance_token(&self, sent: Option<&Arc<SessionToken>>, reply: &Arc<SessionToken>) {
         let mut state = lock_mutex(&self.state);
+        state.answered_position_count = reply.frontier.get_positions().len();
         match (&mut state.token, sent) {
             (Some(token), Some(sent)) if Arc::ptr_eq(token, sent) || reply.covers(token) => *token = reply.clone(),
             (Some(token), Some(sent)) => Arc::make_mut(token).advance(sent, reply),

@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use latchdb_command::admin::AdminResponse;
-use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, ResponseBody, UpdatePacker};
+use latchdb_command::{
+    CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, Response, ResponseBody, UpdatePacker,
+};
 use latchdb_replication::Micros;
 use serde::{Deserialize, Serialize};
 
@@ -260,6 +262,8 @@ impl OpenRequests {
     fn send_response(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, request: OpenRequest) {
         let OpenRequest { requester, update_count, mut failures, has_ruling, .. } = request;
         failures.sort_by_key(|failure| failure.0);
+        let reveals_state = has_ruling || failures.iter().any(|failure| failure.1.code.reveals_state());
+        let token = if reveals_state { state.get_token() } else { state.get_acknowledgement_token() };
         match requester {
             Requester::Client(id) => {
                 let unknown_count = failures.iter().filter(|failure| failure.1.code == ErrorCode::Unknown).count();
@@ -274,12 +278,12 @@ impl OpenRequests {
                 } else {
                     ResponseBody::Updates { failures }
                 };
-                outbox.send_response(state, id, body);
+                outbox.push_response(id, Response { body, token });
             }
             Requester::Peer { source, issuer, id, .. } => {
                 // Updates from another region have their home here, so only batches of this region can contain them.
                 // Finality, and a learner's redundant update, can rest on any region's.
-                let mut frontier = state.get_session_frontier();
+                let mut frontier = token.frontier.clone();
                 if !state.is_local(source)
                     && !has_ruling
                     && failures.iter().all(|failure| failure.1.code != ErrorCode::Sealed)

@@ -129,7 +129,8 @@ impl ReplicatedState {
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,
-            is_state_durable: self.replicator.has_two_copies_of_state(&self.unapplied_positions),
+            is_state_durable: !self.is_in_replay_period()
+                && self.replicator.has_two_copies_of_state(&self.unapplied_positions),
         };
         let mut batch =
             OpenBatch { table, store: &mut self.store, payload: &mut self.payload, context, is_needed: has_claims };

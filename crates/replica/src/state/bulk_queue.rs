@@ -153,11 +153,15 @@ impl BulkQueue {
         }
     }
 
+    pub fn has_unclaimed_sections(&self) -> bool {
+        self.queues.values().any(|queue| queue.claimed_count < queue.batches.len())
+    }
+
     /// Lowers each stream of the applied `frontier` to before its first unclaimed section. The position of its urgent
     /// sections then appears under an alias.
     pub fn exclude_unclaimed_sections(&self, frontier: Frontier) -> Frontier {
         let find_unclaimed = |stream| self.queues.get(&stream).and_then(|queue| queue.batches.get(queue.claimed_count));
-        if self.queues.values().all(|queue| queue.claimed_count == queue.batches.len()) {
+        if !self.has_unclaimed_sections() {
             return frontier;
         }
         let mut positions = Vec::new();

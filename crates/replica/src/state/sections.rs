@@ -31,6 +31,17 @@ const APPLY_BYTES_PER_TURN: usize = 32 << 10;
 const BULK_SHARE_DIVISOR: usize = 4;
 /// No checkpoint starts while sections are queued, so they may be queued without a break for only this long.
 const DEFERRAL_TIMEOUT: Micros = 30 * SECOND;
+/// How much later than an origin the other members of its region may finish a replay.
+const REPLAY_SPREAD: Micros = 3 * SECOND;
+
+/// During a replay, the members of a region are seconds apart. A query would wait that long if its session's last
+/// acknowledgement covered the origin's state. So an origin then logs redundant updates too, and its acknowledgements
+/// cover nothing new from other regions.
+struct ReplayPeriod {
+    end_time: Micros,
+    /// Covers what the updates that were validated earlier, or elsewhere, may depend on.
+    remote_frontier: Frontier,
+}
 
 #[derive(Default)]
 pub(super) struct DeferralState {
@@ -41,6 +52,7 @@ pub(super) struct DeferralState {
     is_suspended: bool,
     /// See `Replica::pause_bulk_joins`.
     is_paused: bool,
+    replay: Option<ReplayPeriod>,
 }
 
 /// A batch, with the function that selects the part of its payload to join.
@@ -127,10 +139,41 @@ impl ReplicatedState {
 
     /// Call it with the timers, which start the snapshots that are due.
     pub fn update_deferral(&mut self) {
+        self.update_replay_period();
         if self.bulk.is_empty() {
             self.deferral.empty_at = self.now;
             self.deferral.is_suspended &= self.replicator.is_falling_behind();
         }
+    }
+
+    fn update_replay_period(&mut self) {
+        let (end_time, is_replaying) =
+            (self.now + REPLAY_SPREAD, self.replicator.is_replaying() || self.deferral.is_paused);
+        match &mut self.deferral.replay {
+            Some(period) if is_replaying || self.bulk.has_unclaimed_sections() => period.end_time = end_time,
+            Some(period) if self.now >= period.end_time => self.deferral.replay = None,
+            None if is_replaying => {
+                self.deferral.replay = Some(ReplayPeriod { end_time, remote_frontier: Frontier::default() });
+                self.claim_frontier(&self.get_session_frontier());
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn is_in_replay_period(&self) -> bool {
+        self.deferral.replay.is_some()
+    }
+
+    /// Returns a token that covers the acknowledged updates. Outside a `ReplayPeriod`, it covers the whole store.
+    pub fn get_acknowledgement_token(&mut self) -> Arc<SessionToken> {
+        let mut token = self.get_token();
+        if let Some(period) = &self.deferral.replay {
+            let token = Arc::make_mut(&mut token);
+            token.frontier.retain(|stream, _| self.is_local(stream.get_origin()));
+            token.frontier.join(&period.remote_frontier);
+            token.issuer = 0;
+        }
+        token
     }
 
     pub fn pause_bulk_joins(&mut self, is_paused: bool) {
@@ -168,6 +211,11 @@ impl ReplicatedState {
     /// Makes every later token cover `frontier`, which the table dominates.
     pub fn claim_frontier(&mut self, frontier: &Frontier) {
         self.bulk.claim_sections(frontier);
+        if let Some(ReplayPeriod { remote_frontier, .. }) = &mut self.deferral.replay {
+            remote_frontier.join(frontier);
+            remote_frontier
+                .retain(|stream, _| self.replicator.get_membership().get_stream_region(stream) != self.region);
+        }
     }
 
     /// Returns the tokens whose bulk sections a query must see, and which the store lacks. The table must dominate
