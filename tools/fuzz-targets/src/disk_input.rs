@@ -21,7 +21,7 @@ const RECORD_HEADER_BYTES: usize = 36;
 const CHUNK_HEADER_BYTES: usize = 12;
 const SAMPLE_PAYLOADS: [&[u8]; 3] = [b"", b"abcde", &[7; 200]];
 
-fn create_disk_with_file(name: &str, contents: &[u8]) -> Arc<MemoryFileSystem> {
+pub(crate) fn create_disk_with_file(name: &str, contents: &[u8]) -> Arc<MemoryFileSystem> {
     let disk = Arc::new(MemoryFileSystem::new(0));
     disk.create_file(name).unwrap().write_all_at(contents, 0).unwrap();
     disk
@@ -89,15 +89,19 @@ pub(crate) fn build_segment_seeds() -> Vec<Vec<u8>> {
     vec![segment]
 }
 
-pub(crate) fn check_checkpoint_file(input: &[u8]) -> bool {
+pub(crate) fn repair_chunk_checksums(input: &[u8]) -> Vec<u8> {
     let (mut repaired, mut start) = (input.to_vec(), FILE_HEADER_BYTES);
     while let Some(end) = read_u32(input, start + 4).map(|length| start + CHUNK_HEADER_BYTES + length as usize)
         && repair_checksum(&mut repaired, start, start, end).is_some()
     {
         start = end;
     }
-    let [_, is_valid] =
-        [input, &repaired].map(|file| read_checkpoint(create_disk_with_file(CHECKPOINT_NAME, file)).is_ok());
+    repaired
+}
+
+pub(crate) fn check_checkpoint_file(input: &[u8]) -> bool {
+    let [_, is_valid] = [input, &repair_chunk_checksums(input)]
+        .map(|file| read_checkpoint(create_disk_with_file(CHECKPOINT_NAME, file)).is_ok());
     is_valid
 }
 

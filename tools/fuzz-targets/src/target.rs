@@ -1,6 +1,6 @@
 //! The list of fuzz targets.
 
-use crate::{client_input, disk_input, peer_input, schema_input, store_input};
+use crate::{client_input, cold_input, disk_input, peer_input, schema_input, store_input};
 
 pub struct Target {
     /// The name of the binary in `fuzz/`, and of its corpus directory.
@@ -19,7 +19,7 @@ const fn define_target(
     Target { name, check_input, build_seeds }
 }
 
-pub const TARGETS: [Target; 13] = [
+pub const TARGETS: [Target; 14] = [
     define_target("resp_requests", client_input::check_resp_requests, client_input::build_resp_seeds),
     define_target("batch_requests", client_input::check_batch_requests, client_input::build_batch_seeds),
     define_target("packed_items", client_input::check_packed_items, client_input::build_packed_seeds),
@@ -31,6 +31,7 @@ pub const TARGETS: [Target; 13] = [
     define_target("snapshot_chunks", store_input::check_chunks, store_input::build_chunk_seeds),
     define_target("log_segment", disk_input::check_log_segment, disk_input::build_segment_seeds),
     define_target("log_records", disk_input::check_log_records, disk_input::build_record_seeds),
+    define_target("cold_file", cold_input::check_cold_file, cold_input::build_cold_seeds),
     define_target("checkpoint_file", disk_input::check_checkpoint_file, disk_input::build_file_seeds),
     define_target("checkpoint_chunks", disk_input::check_checkpoint_chunks, disk_input::build_chunk_seeds),
 ];

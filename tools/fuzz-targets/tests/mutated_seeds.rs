@@ -81,6 +81,7 @@ define_tests! {
     snapshot_chunks: 5_000,
     log_segment: 10_000,
     log_records: 2_000,
+    cold_file: 10_000,
     checkpoint_file: 10_000,
     checkpoint_chunks: 2_000,
 }

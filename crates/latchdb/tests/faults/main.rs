@@ -3,6 +3,7 @@
 //! A failing test keeps its history and the replicas' logs, and prints their directory.
 
 mod backup;
+mod cold_data;
 mod command_line;
 #[path = "../common/mod.rs"]
 mod common;

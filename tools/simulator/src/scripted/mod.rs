@@ -5,6 +5,7 @@ mod broadcast;
 mod checkpoints;
 mod closed_streams;
 mod closing;
+mod cold_data;
 mod corruption;
 mod counters;
 mod delta_shares;

@@ -1,0 +1,114 @@
+//! Crashes during eviction, damaged cold files, and a disk that fills.
+
+use std::cell::Cell;
+
+use latchdb_replica::Settings;
+use latchdb_storage::{COLD_FILE_PREFIX, FileSystem, LABEL_BYTES};
+
+use super::script::{Script, run_scripts};
+use crate::cluster::{NodeIndex, StopKind};
+use crate::time::{MILLISECOND, SECOND};
+
+fn build_settings() -> Settings {
+    Settings { eviction_threshold_bytes: Some(0), checkpoint_interval_ms: 500, ..Settings::default() }
+}
+
+fn commit_round(script: &mut Script, node: NodeIndex) {
+    let update = script.submit_round(node);
+    script.wait_for_acknowledgement(update);
+}
+
+fn wait_for_eviction(script: &mut Script) {
+    script.wait_until(|script| script.list_statuses().all(|status| status.cold_key_count == script.key_count as u64));
+}
+
+fn has_alarm(script: &Script, node: NodeIndex, text: &str) -> bool {
+    script.get_status(node).alarms.iter().any(|alarm| alarm.contains(text))
+}
+
+/// Whether the server would stop the process of `node`.
+fn has_discarded_file(script: &Script, node: NodeIndex) -> bool {
+    script.cluster.get_node(node).process.as_ref().unwrap().checkpoint_worker.get_directory().verify_files().is_err()
+}
+
+fn damage_cold_files(script: &mut Script, node: NodeIndex) {
+    let disk = script.cluster.get_node(node).disk.clone();
+    let mut names = disk.list_files().unwrap().into_iter().filter(|name| name.starts_with(COLD_FILE_PREFIX));
+    assert!(names.all(|name| disk.flip_bit(&name, LABEL_BYTES + 62, 0)));
+    script.wait_until(|script| has_alarm(script, node, "is damaged"));
+}
+
+/// Node 3 is a learner, so its disk sees only flushes, merges, checkpoints and deletions.
+#[test]
+fn crash_after_any_disk_operation_of_eviction_loses_no_checkpointed_key() {
+    let mut settings = build_settings();
+    settings.replication.origins_per_failure_group = Some(std::num::NonZeroUsize::MIN);
+    let seed = Cell::new(0);
+    run_scripts(&[4], &settings, |script| {
+        let mut merged_bytes = 0;
+        // Each of the four seeds takes a quarter of the counts.
+        for operation_count in (seed.replace(seed.get() + 1)..60).step_by(4) {
+            let checkpointed_key_count = script.key_count as u64;
+            script.cluster.get_node(3).disk.crash_after_operations(Some(operation_count));
+            for _ in 0..4 {
+                commit_round(script, 0);
+                script.run_for(300 * MILLISECOND);
+            }
+            merged_bytes += script.get_status(3).counters.cold_merged_bytes;
+            script.cluster.stop_process(3, [StopKind::Kill, StopKind::PowerLoss][script.key_count / 4 % 2]).unwrap();
+            script.cluster.start_process(3, 0).unwrap();
+            let status = script.get_status(3);
+            assert!(status.alarms.is_empty() && status.key_count >= checkpointed_key_count, "{status:?}");
+            script.wait_for_keys();
+            script.wait_until(|script| script.get_status(3).counters.checkpoints > 0);
+        }
+        assert!(merged_bytes > 0);
+        wait_for_eviction(script);
+        script.wait_until(|script| {
+            let names = script.cluster.get_node(3).disk.list_files().unwrap();
+            names.iter().filter(|name| name.starts_with(COLD_FILE_PREFIX)).count() as u64
+                == script.get_status(3).cold_file_count
+        });
+    });
+}
+
+#[test]
+fn damaged_cold_file_is_discarded_only_while_the_region_is_healthy() {
+    run_scripts(&[3], &build_settings(), |script| {
+        commit_round(script, 0);
+        wait_for_eviction(script);
+        script.cluster.stop_process(2, StopKind::Kill).unwrap();
+        script.run_for(4 * SECOND);
+        damage_cold_files(script, 0);
+        script.run_for(3 * SECOND);
+        assert!(!has_discarded_file(script, 0));
+
+        script.cluster.start_process(2, 0).unwrap();
+        script.wait_until(|script| has_discarded_file(script, 0));
+        script.cluster.damage_disk(0, |_| {});
+        script.restart_node(0);
+        assert!(has_alarm(script, 0, "discarded a corrupt checkpoint"));
+        script.wait_for_keys();
+        wait_for_eviction(script);
+    });
+}
+
+#[test]
+fn filling_disk_raises_an_alarm_before_eviction_stops() {
+    let settings =
+        Settings { eviction_threshold_bytes: Some(100), memory_limit_bytes: Some(1 << 30), ..build_settings() };
+    run_scripts(&[3], &settings, |script| {
+        let disk = script.cluster.get_node(0).disk.clone();
+        disk.set_available_bytes(99);
+        commit_round(script, 0);
+        wait_for_eviction(script);
+        script.wait_until(|script| has_alarm(script, 0, "eviction stops at 50"));
+        disk.set_available_bytes(49);
+        commit_round(script, 0);
+        script.wait_until(|script| has_alarm(script, 0, "cannot move cold data to disk"));
+        assert_eq!(script.get_status(0).cold_key_count, 1);
+        disk.set_available_bytes(u64::MAX);
+        wait_for_eviction(script);
+        script.wait_until(|script| script.get_status(0).alarms.is_empty());
+    });
+}
