@@ -15,6 +15,8 @@ use crate::engine::{Completion, REQUEST_OVERHEAD_BYTES, RequestKind};
 pub(super) const WAITS_PER_FENCE: usize = 1024;
 /// Bounds the time for which a closing connection occupies its network thread.
 const CANCELLATIONS_PER_CALL: usize = 256;
+/// Freeing more batches would delay the other connections of a network thread by milliseconds.
+const MAX_INLINE_ABANDONED_COUNT: usize = 1 << 14;
 
 #[derive(Default)]
 pub(super) struct Batches {
@@ -107,9 +109,16 @@ impl Batches {
         None
     }
 
-    /// Returns the unanswered requests of queries.
-    pub fn list_query_ids(&self) -> impl Iterator<Item = RequestId> {
-        self.unanswered.values().filter_map(|batch| batch.submission.as_ref()?.get_query_id())
+    /// Forgets every batch without a reply, and cancels those of queries.
+    pub fn abandon_batches(&mut self, context: &Context<'_>) {
+        let (batches, engine) = (std::mem::take(&mut self.unanswered), context.gateway.engine.clone());
+        let is_large = batches.len() > MAX_INLINE_ABANDONED_COUNT;
+        let cancel_queries =
+            move || engine.cancel_requests(batches.into_values().filter_map(|batch| batch.submission?.get_query_id()));
+        match is_large {
+            true => drop(tokio::task::spawn_blocking(cancel_queries)),
+            false => cancel_queries(),
+        }
     }
 
     /// Answers a bounded number of waiting queries with `error`. Call it again after their replies are written.

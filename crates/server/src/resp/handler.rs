@@ -393,7 +393,7 @@ impl<'a> Handler<'a> {
 
 impl Drop for Handler<'_> {
     fn drop(&mut self) {
-        let ids = self.batches.list_query_ids().chain(self.pipeline.list_query_ids());
-        self.context.gateway.engine.cancel_requests(ids);
+        self.batches.abandon_batches(&self.context);
+        self.context.gateway.engine.cancel_requests(self.pipeline.list_query_ids());
     }
 }
