@@ -190,6 +190,7 @@ impl Connection {
         if let BatchReply::Response(Response { body: ResponseBody::Queries(_), token }) = &reply {
             state.process_id = token.issuer;
         }
+        state.health.record_reply(Instant::now());
         if has_transient_failure(&reply) {
             state.health.record_refusal(Instant::now());
         } else if let Some(class) = request.class {

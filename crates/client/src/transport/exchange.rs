@@ -127,7 +127,10 @@ impl Pool {
         // A replica that has refused is asked again, since it usually recovers long before a stalled one times out.
         let pending_routes: Vec<Route> = attempts.iter().map(|attempt| attempt.route.clone()).collect();
         let excluded = if is_stalled { &pending_routes } else { used_routes };
-        let route = self.select_hedge_route(excluded, class).filter(|_| excluded.len() < MAX_ATTEMPTS_PER_EXCHANGE)?;
+        // A query that two replicas hold waits for a backlog that the whole region has.
+        let is_allowed =
+            excluded.len() < MAX_ATTEMPTS_PER_EXCHANGE && (class == LatencyClass::Update || attempts.len() < 2);
+        let route = is_allowed.then(|| self.select_hedge_route(excluded, class))??;
         self.hedge_budget.try_withdraw(item_count, is_stalled).then(|| {
             self.hedge_count.fetch_add(1, Ordering::Relaxed);
             route

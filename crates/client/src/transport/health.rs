@@ -60,6 +60,12 @@ impl Health {
         self.stall_end = None;
     }
 
+    /// Call it for every reply. A query that is overdue at a replica that answers others waits for its session, and would
+    /// probably wait elsewhere too.
+    pub(super) fn record_reply(&mut self, now: Instant) {
+        self.estimates[LatencyClass::Read as usize].last_reply_at = Some(now);
+    }
+
     pub(super) fn record_refusal(&mut self, now: Instant) {
         self.penalty_end = self.penalty_end.max(Some(now + REFUSAL_PENALTY));
         self.stall_end = None;
@@ -120,6 +126,14 @@ mod tests {
             health.record_success(LatencyClass::Update, now, now + 3000 * MILLISECOND);
         }
         assert_eq!(health.get_hedge_delay(LatencyClass::Update), 15 * MILLISECOND);
+    }
+
+    #[test]
+    fn overdue_query_is_no_stall_while_other_requests_are_answered() {
+        let (mut health, now) = (Health::new(15 * MILLISECOND), Instant::now());
+        health.record_reply(now);
+        assert!(!health.detect_stall(LatencyClass::Read, now + MILLISECOND));
+        assert!(health.detect_stall(LatencyClass::Update, now + MILLISECOND));
     }
 
     #[test]

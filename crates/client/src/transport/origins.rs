@@ -1,5 +1,6 @@
 //! The replicas that own streams. An update that is sent to one of them is not forwarded.
 
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
@@ -11,12 +12,14 @@ use super::{AttemptResult, Route};
 
 /// About as long as the replacement of an origin takes. An outdated list only costs a hop.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-pub(super) const LEARNER_RANK: usize = usize::MAX;
+pub(super) const LEARNER_RANK: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(super) struct OriginList {
-    /// Most preferred first.
+    /// The first logs the updates of the replica that was asked.
     names: Vec<String>,
+    /// Gives each client its own order of replicas, so that the clients of a failed one do not all move to the same.
+    hasher: RandomState,
     requested_at: Option<Instant>,
     reply_receiver: Option<oneshot::Receiver<AttemptResult>>,
 }
@@ -36,8 +39,19 @@ impl OriginList {
         }
     }
 
-    /// Lower is better, and all learners are equal.
-    pub(super) fn rank_route(&self, route: &Route) -> usize {
-        self.names.iter().position(|name| *name == route.get_identity().name).unwrap_or(LEARNER_RANK)
+    /// Ranks `route` for an update. Lower is better, and all learners are equal.
+    pub(super) fn rank_route(&self, route: &Route) -> u64 {
+        let name = &route.get_identity().name;
+        match self.names.iter().position(|origin| origin == name) {
+            Some(0) => 0,
+            Some(_) => self.hasher.hash_one(name).clamp(1, LEARNER_RANK - 1),
+            None => LEARNER_RANK,
+        }
+    }
+
+    /// Ranks `route` as a substitute for the preferred replica. Lower is better. Origins have the least time for queries.
+    pub(super) fn rank_substitute(&self, route: &Route) -> (bool, u64) {
+        let name = &route.get_identity().name;
+        (self.names.contains(name), self.hasher.hash_one(name))
     }
 }

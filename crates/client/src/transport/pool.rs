@@ -21,6 +21,8 @@ use crate::ClientOptions;
 const PREFERENCE_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long one attempt waits for a connection when there is none. It spans a reconnect delay.
 const CONNECTION_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A region of at most this size has no learners, and its addresses are tried in their order.
+const MAX_SMALL_REGION_SIZE: usize = 6;
 
 /// Totals since the client connected, and its current number of connections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -139,6 +141,7 @@ impl Pool {
     /// Selects the replica for the next attempt of `schedule`, among those that `is_eligible` accepts.
     ///
     /// It prefers, in this order: not stalled, fewer attempts of this request, no recent refusal, an earlier address.
+    /// In a large region, a random learner is the substitute for the first address.
     pub(crate) async fn select_route(
         &self,
         schedule: &mut RetrySchedule<'_>,
@@ -180,21 +183,33 @@ impl Pool {
     ) -> Result<Route, CommandError> {
         let selection = self.endpoints.wait_until(|states| {
             let now = Instant::now();
-            let mut best: Option<(Route, _)> = None;
+            let mut ranked_routes = Vec::new();
             for route in list_routes(states).filter(|route| is_eligible(route.get_identity())) {
                 let attempt_count = schedule.count_attempts(route.index);
                 let rank = route
                     .connection
                     .access_health(|health| (health.is_stalled(now), attempt_count, health.is_penalized(now)));
-                if rank == (false, 0, false) {
-                    return Some(route);
+                if rank == (false, 0, false) && route.index == 0 {
+                    return Some((route, Vec::new()));
                 }
-                best = best.filter(|best| best.1 <= rank).or(Some((route, rank)));
+                ranked_routes.push((route, rank));
             }
-            best.map(|best| best.0)
+            let (best, best_rank) = ranked_routes.iter().min_by_key(|ranked| ranked.1)?.clone();
+            ranked_routes.retain(|(route, _)| route.get_identity().region == best.get_identity().region);
+            let is_large_region = ranked_routes.len() > MAX_SMALL_REGION_SIZE;
+            ranked_routes.retain(|&(_, rank)| is_large_region && rank == best_rank);
+            Some((best, ranked_routes))
         });
         let deadline = schedule.deadline.min(Instant::now() + CONNECTION_WAIT_TIMEOUT);
-        timeout_at(deadline, selection).await.map_err(|_| self.build_unavailable_error())
+        let (best, substitutes) = timeout_at(deadline, selection).await.map_err(|_| self.build_unavailable_error())?;
+        if substitutes.is_empty() {
+            return Ok(best);
+        }
+        let mut origins = lock_mutex(&self.origins);
+        let substitutes = substitutes.into_iter().map(|(route, _)| route);
+        let route = substitutes.min_by_key(|route| origins.rank_substitute(route)).unwrap_or(best);
+        origins.refresh_names(&route, Instant::now());
+        Ok(route)
     }
 
     /// Selects a replica that is in the region of `used_routes`, and preferably in none of their failure groups. An update
@@ -202,17 +217,22 @@ impl Pool {
     pub(super) fn select_hedge_route(&self, used_routes: &[Route], class: LatencyClass) -> Option<Route> {
         let region = &used_routes.first()?.get_identity().region;
         let (now, origins) = (Instant::now(), lock_mutex(&self.origins));
-        list_routes(&lock_mutex(&self.endpoints.states))
-            .filter(|route| route.get_identity().region == *region)
-            .filter(|route| used_routes.iter().all(|used| used.get_identity().name != route.get_identity().name))
-            .min_by_key(|route| {
-                let failure_group = &route.get_identity().failure_group;
-                let is_group_used = used_routes.iter().any(|used| used.get_identity().failure_group == *failure_group);
-                let rank = if class == LatencyClass::Update { origins.rank_route(route) } else { 0 };
-                route.connection.access_health(|health| {
-                    (health.is_stalled(now), rank == LEARNER_RANK, is_group_used, health.is_penalized(now), rank)
-                })
+        let mut routes = Vec::from_iter(list_routes(&lock_mutex(&self.endpoints.states)));
+        routes.retain(|route| route.get_identity().region == *region);
+        let is_large_region = routes.len() > MAX_SMALL_REGION_SIZE;
+        routes.retain(|route| used_routes.iter().all(|used| used.get_identity().name != route.get_identity().name));
+        routes.into_iter().min_by_key(|route| {
+            let failure_group = &route.get_identity().failure_group;
+            let is_group_used = used_routes.iter().any(|used| used.get_identity().failure_group == *failure_group);
+            let (has_other_role, rank) = match class {
+                LatencyClass::Update => (origins.rank_route(route) == LEARNER_RANK, origins.rank_route(route)),
+                LatencyClass::Read if is_large_region => origins.rank_substitute(route),
+                LatencyClass::Read => (false, 0),
+            };
+            route.connection.access_health(|health| {
+                (health.is_stalled(now), has_other_role, is_group_used, health.is_penalized(now), rank)
             })
+        })
     }
 
     fn build_unavailable_error(&self) -> CommandError {

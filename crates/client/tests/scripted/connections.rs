@@ -76,3 +76,22 @@ fn debug_output_omits_the_access_token() {
     let options = ClientOptions { auth_token: Some("hunter2".into()), ..ClientOptions::new(["replica:7000"]) };
     assert!(!format!("{options:?}").contains("hunter2"));
 }
+
+#[tokio::test]
+async fn clients_of_a_failed_replica_spread_over_learners_and_origins() {
+    let names = ["eu-a-1", "eu-b-1", "eu-c-1", "eu-a-2", "eu-b-2", "eu-c-2", "eu-a-3"];
+    let replicas = start_replicas(names).await;
+    let origin_names = Vec::from_iter(names[..3].iter().map(|name| name.to_string()));
+    replicas.iter().for_each(|replica| replica.access_state(|state| state.origin_names = origin_names.clone()));
+    replicas[0].set_reaction(fail_with(ErrorCode::Refused));
+    for _ in 0..40 {
+        let client = connect_client(&replicas, |_| {}).await;
+        client.raise_max("best:a", 1).await.into_result().unwrap();
+        client.submit_query(&Query::Filled { key: b"rounds:a" }, Duration::ZERO).await.unwrap();
+    }
+    let update_counts = replicas.each_ref().map(|replica| replica.list_updates().len());
+    let is_queried = |index: &usize| replicas[*index].list_requests().len() > update_counts[*index];
+    assert_eq!(update_counts.map(|count| count > 0), [true, true, true, false, false, false, false]);
+    assert_eq!((1..3).filter(is_queried).count(), 0);
+    assert!((3..7).filter(is_queried).count() > 1);
+}

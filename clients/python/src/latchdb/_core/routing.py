@@ -7,7 +7,7 @@ import random
 import ssl
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from ..errors import (
@@ -42,6 +42,8 @@ class _Endpoint:
     address: Address
     name: str | None = None
     region: str | None = None
+    random_rank: float = field(default_factory=random.random)
+    """Keeps the clients of a failed replica from all moving to the same one."""
     demoted_until: float = -math.inf
     has_failed: bool = False
     """Whether the last attempt failed. Once the demotion ends, the first attempt of a request probes the address."""
@@ -120,7 +122,9 @@ class Router:
             return endpoint
         working = [entry for entry in endpoints if not entry.has_failed and not entry.is_stalled(now)]
         usable = [entry for entry in working if entry.region in (None, endpoint.region)]
-        return next((entry for name in [*self._origin_names, None] for entry in usable if entry.name == name), endpoint)
+        origins = [entry for entry in usable if entry.name in self._origin_names]
+        unknown = next((entry for entry in usable if entry.name is None), endpoint)
+        return min(origins, key=lambda entry: (entry.name != self._origin_names[0], entry.random_rank), default=unknown)
 
     async def run_operation(self, operation: Operation, wait_seconds: float = 0.0, *, is_update: bool = False) -> None:
         """Makes attempts until `operation` is finished, or the time, the retries or the usable replicas run out."""
