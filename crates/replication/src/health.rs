@@ -53,6 +53,8 @@ pub struct PeerStatus {
 
 #[derive(Default)]
 pub(crate) struct HealthMeter {
+    /// The lower quartile of the last round trips: what this replica itself adds to every message.
+    pub own_delay: Micros,
     sampled_at: Micros,
     slow_until: Micros,
     congested_until: Micros,
@@ -71,7 +73,8 @@ impl HealthMeter {
         let weight = (now - std::mem::replace(&mut self.sampled_at, now)).min(RESPONSE_TIMEOUT);
         let weighted_sum = u64::from(status.round_trip_us) * (RECOVERY_PERIOD - weight) + sample * weight;
         status.round_trip_us = (weighted_sum / RECOVERY_PERIOD) as u32;
-        status.role.is_busy = is_serving && (status.is_backlogged || find_quantile(round_trips, 24) > SLOW_ROUND_TRIP);
+        self.own_delay = find_quantile(round_trips, 24);
+        status.role.is_busy = is_serving && (status.is_backlogged || self.own_delay > SLOW_ROUND_TRIP);
         if status.is_backlogged && is_serving {
             self.congested_until = now + RECOVERY_PERIOD;
         }

@@ -75,6 +75,8 @@ pub enum Message {
         clock: Timestamp,
         members: Option<Vec<MemberReport>>,
     },
+    /// The sender's status has changed, and the receiver should not wait for its next probe to learn that.
+    RequestProbe,
 
     /// Mirroring and closing.
     Request(Request),
@@ -158,7 +160,10 @@ impl Message {
     /// Whether the message names only known replicas, and has no number that could overflow.
     pub(crate) fn is_valid(&self, membership: &Membership) -> bool {
         match self {
-            Message::Probe { .. } | Message::QueryCheckpoint { .. } | Message::QueryDisk { .. } => true,
+            Message::Probe { .. }
+            | Message::RequestProbe
+            | Message::QueryCheckpoint { .. }
+            | Message::QueryDisk { .. } => true,
             Message::ProbeReply { clock, sent_at, status, .. } => {
                 are_in_range([*sent_at, *clock, status.active_generation])
             }

@@ -47,7 +47,7 @@ pub(crate) struct RoleSelector {
     pub sync_meter: SyncMeter,
     pub stall_meter: StallMeter,
     slow_disk: DebouncedFlag,
-    busy: DebouncedFlag,
+    overwhelmed: DebouncedFlag,
     load: LoadMonitor,
     backoff: Backoff,
     is_demoted: bool,
@@ -128,7 +128,7 @@ impl RoleSelector {
 
     /// Returns whether this replica must leave its updates to another origin. Call it before `select_role`.
     /// `has_failed` says whether, since the last call, it has stalled again or mirrors have closed its stream.
-    pub fn update_demotion(&mut self, view: &ClusterView, has_failed: bool) -> bool {
+    pub fn update_demotion(&mut self, view: &ClusterView, is_overwhelmed: bool, has_failed: bool) -> bool {
         self.load.observe_origins(view);
         self.load.update_expansion(view);
         self.select_target(view);
@@ -136,10 +136,11 @@ impl RoleSelector {
             // A slow origin is better than none.
             self.backoff = Backoff::default();
         }
-        let role = view.status.role;
-        let is_busy_alone = role.is_busy && (self.is_demoted || role.is_origin && self.load.has_spare_capacity(view));
-        let is_slow = self.busy.update_flag(view.now, is_busy_alone, view.get_failure_timeout())
-            || view.status.role.has_slow_disk;
+        let is_replaceable =
+            is_overwhelmed && (self.is_demoted || view.status.role.is_origin && self.load.has_spare_capacity(view));
+        // The scaled failure timeout would grow with the delay that this replica itself causes.
+        let timeout = view.settings.failure_timeout_ms * MILLISECOND;
+        let is_slow = self.overwhelmed.update_flag(view.now, is_replaceable, timeout) || view.status.role.has_slow_disk;
         let is_backing_off = self.backoff.update_demotion(view.now, is_slow || has_failed);
         self.is_demoted = (is_slow || is_backing_off) && self.target.is_some();
         self.is_demoted
@@ -218,8 +219,10 @@ impl RoleSelector {
         };
         let best_rank = origins.iter().map(rank_origin).min();
         origins.retain(|origin| Some(rank_origin(origin)) == best_rank);
-        let own_index = get_index_in_group(view);
-        self.target = origins.get(own_index % origins.len().max(1)).copied();
+        // Each origin has its own clients too, so only learners are counted.
+        let learner_index =
+            list_group_peers(view).filter(|peer| *peer < view.replica && !origins.contains(peer)).count();
+        self.target = origins.get(learner_index % origins.len().max(1)).copied();
     }
 
     /// Returns the peers whose status `select_role` needs promptly. Without a responsive origin that is all of them,

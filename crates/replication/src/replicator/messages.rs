@@ -58,6 +58,7 @@ impl Replicator {
                     self.origin.clock.synchronize_with_peer(now, region, clock, now.saturating_sub(sent_at));
                 }
             }
+            Message::RequestProbe => self.view.detector.request_probe(source, now),
             Message::Request(request) => self.handle_request(source, request),
             Message::Reply(reply) => self.handle_reply(source, reply),
             Message::Frame { hop, entries, commit } => {

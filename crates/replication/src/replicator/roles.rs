@@ -4,7 +4,9 @@ use latchdb_command::{ReplicaId, Timestamp};
 use latchdb_stream::{Descriptor, Record};
 
 use super::Replicator;
-use crate::clock::Micros;
+use crate::clock::{MILLISECOND, Micros};
+use crate::health::RESPONSE_TIMEOUT;
+use crate::message::Message;
 use crate::mirrors::{can_mirror, select_mirrors};
 use crate::role::is_working_origin;
 
@@ -101,7 +103,7 @@ impl Replicator {
 
     /// Whether clients are better off at another replica of the region.
     pub fn is_lagging(&self) -> bool {
-        self.get_lag() > self.view.get_failure_timeout()
+        self.get_lag() > self.view.settings.failure_timeout_ms * MILLISECOND
     }
 
     fn update_lag(&mut self) {
@@ -133,7 +135,10 @@ impl Replicator {
         self.update_disk_speed();
         self.update_lag();
         let has_failed = self.origin.take_stream_loss() | self.roles.stall_meter.take_repeated_stall();
-        let is_demoted = self.roles.update_demotion(&self.view, has_failed);
+        // A change of role delays more updates than a busy origin does. With this delay, a commit takes the response timeout.
+        let is_overwhelmed = self.is_serving()
+            && (self.is_lagging() || self.is_inbox_backlogged() || self.health.own_delay > RESPONSE_TIMEOUT / 2);
+        let is_demoted = self.roles.update_demotion(&self.view, is_overwhelmed, has_failed);
         let has_mirror = self.is_mirror_available();
         self.view.status.role.is_eligible = has_mirror
             && !is_demoted
@@ -150,6 +155,10 @@ impl Replicator {
         self.view.status.role.is_additional = is_origin && self.roles.is_additional_origin();
         // The mirrors close the stream, so one of them must have its first batch.
         if self.roles.should_give_up_stream(&self.view) && (self.origin.is_established() || self.has_slow_disk()) {
+            if self.origin.get_stream().is_some() {
+                // Its uncommitted batches and its writers' increments wait until a mirror knows.
+                self.outbox.multicast_message(self.view.list_local_peers().collect(), Message::RequestProbe);
+            }
             self.origin.abandon_stream();
         }
         self.view.status.role.accepts_updates = self.find_refusal().is_none();

@@ -120,7 +120,7 @@ impl Replicator {
     /// Opens, closes, admits and retires streams.
     fn maintain_streams(&mut self) {
         let is_current =
-            self.catch_up.is_caught_up() && self.inbox.get_paused_regions().is_empty() && !self.is_backlogged();
+            self.catch_up.is_caught_up() && self.inbox.get_paused_regions().is_empty() && !self.is_inbox_backlogged();
         if self.view.status.is_leaving && !self.origin.has_uncommitted_batches() {
             self.origin.abandon_stream();
         }

@@ -2,7 +2,7 @@
 
 use latchdb_command::ReplicaId;
 
-use super::{get_role, is_working_origin};
+use super::{counts_toward_quota, get_role, is_working_origin};
 use crate::clock::{Micros, SECOND};
 use crate::health::RECOVERY_PERIOD;
 use crate::view::ClusterView;
@@ -25,7 +25,7 @@ impl LoadSample {
     /// Returns the bytes per second for each origin within the quota, once the sample is `duration` old.
     fn measure_origin_load(self, view: &ClusterView, duration: Micros) -> Option<u64> {
         let elapsed = Some(view.now - self.taken_at).filter(|&elapsed| elapsed > duration)?;
-        let origin_count = list_other_origins(view).filter(|&origin| !get_role(view, origin).is_additional).count();
+        let origin_count = count_origins_within_quota(view);
         let byte_count = LoadSample::new(view).region_bytes.saturating_sub(self.region_bytes);
         Some(byte_count.saturating_mul(SECOND) / elapsed / origin_count.max(1) as u64)
     }
@@ -36,7 +36,7 @@ pub(super) struct LoadMonitor {
     /// The other origins at the last call of `observe_origins`.
     origins: Vec<ReplicaId>,
     origin_lost_at: Option<Micros>,
-    /// Taken when most origins became busy.
+    /// Taken when over a third of the origins became busy or missing.
     busy_sample: Option<LoadSample>,
     /// While this replica is an additional origin: the load at which the others were busy, and the current measurement.
     expansion: Option<(u64, LoadSample)>,
@@ -46,6 +46,10 @@ fn list_other_origins(view: &ClusterView) -> impl Iterator<Item = ReplicaId> {
     view.list_local_peers().filter(|&peer| is_working_origin(view, peer))
 }
 
+fn count_origins_within_quota(view: &ClusterView) -> usize {
+    view.list_local_peers().filter(|&peer| counts_toward_quota(view, peer)).count()
+}
+
 impl LoadMonitor {
     /// Call it first in each timer run.
     pub fn observe_origins(&mut self, view: &ClusterView) {
@@ -53,8 +57,11 @@ impl LoadMonitor {
             self.origin_lost_at = Some(view.now);
         }
         self.origins.extend(list_other_origins(view));
-        let are_most_busy = 2 * self.count_busy_origins(view) > self.origins.len();
-        self.busy_sample = are_most_busy.then(|| self.busy_sample.unwrap_or(LoadSample::new(view)));
+        // After the loss of a failure group, one busy origin is enough.
+        let (quota, busy_count) = (view.get_grid().origin_quota, self.count_busy_origins(view));
+        let missing_count = quota.saturating_mul(3).saturating_sub(count_origins_within_quota(view));
+        let needs_origins = busy_count > 0 && busy_count.saturating_add(missing_count) > quota;
+        self.busy_sample = needs_origins.then(|| self.busy_sample.unwrap_or(LoadSample::new(view)));
     }
 
     fn count_busy_origins(&self, view: &ClusterView) -> usize {
@@ -68,7 +75,7 @@ impl LoadMonitor {
             && self.origin_lost_at.is_none_or(|lost_at| view.now >= lost_at + RECOVERY_PERIOD)
     }
 
-    /// Makes this learner an additional origin if most origins have been busy for the failure timeout.
+    /// Makes this learner an additional origin if the region has needed one for the failure timeout.
     pub fn try_expand(&mut self, view: &ClusterView) -> bool {
         let busy_load =
             self.busy_sample.and_then(|sample| sample.measure_origin_load(view, view.get_failure_timeout()));

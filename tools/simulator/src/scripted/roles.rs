@@ -211,23 +211,53 @@ fn learner_rejects_an_unknown_keyspace_only_while_it_reaches_its_origin() {
     });
 }
 
-/// Runs for `duration` with updates at node 2, while each message waits about 30 ms at the selected nodes.
-fn run_under_load(script: &mut Script, duration: Micros, select_busy_nodes: impl Fn(&Script) -> Vec<u16>) {
-    const TURN_DURATION: Micros = 30 * MILLISECOND;
-    for _ in 0..duration / TURN_DURATION {
-        select_busy_nodes(script).into_iter().for_each(|node| script.cluster.pause_process(node.into(), TURN_DURATION));
+const BUSY_TURN: Micros = 30 * MILLISECOND;
+
+/// Runs for `duration` with updates at node 2, while each message waits about `turn_duration` at the selected nodes.
+fn run_under_load(
+    script: &mut Script,
+    duration: Micros,
+    turn_duration: Micros,
+    select_nodes: impl Fn(&Script) -> Vec<u16>,
+) {
+    for _ in 0..duration / turn_duration {
+        select_nodes(script).into_iter().for_each(|node| script.cluster.pause_process(node.into(), turn_duration));
         script.submit_scores(2, 1);
-        script.run_for(TURN_DURATION + 100);
+        script.run_for(turn_duration + 100);
     }
+}
+
+#[test]
+fn one_busy_origin_changes_no_role_unless_a_failure_group_is_lost() {
+    run_scripts(&[18], &Settings::default(), |script| {
+        script.run_for(10 * SECOND);
+        run_under_load(script, 4 * SECOND, BUSY_TURN, |_| vec![1]);
+        assert_eq!(list_stream_origins(script, 17), [0, 1, 2, 3, 4, 5]);
+        (0..18).step_by(3).for_each(|node| script.cluster.stop_process(node, StopKind::PowerLoss).unwrap());
+        run_under_load(script, 4 * SECOND, BUSY_TURN, |_| vec![1]);
+        assert_eq!(list_stream_origins(script, 17), [1, 2, 4, 5, 7, 8]);
+    });
+}
+
+#[test]
+fn stream_of_a_demoted_origin_is_closed_within_a_few_timer_runs() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.cluster.get_node_mut(1).max_disk_latency = 400 * MILLISECOND;
+        script.wait_until(|script| {
+            script.submit_scores(1, 1);
+            !script.get_status(1).is_origin
+        });
+        assert!(script.wait_until(|script| !list_stream_origins(script, 0).contains(&1)) <= 80 * MILLISECOND);
+    });
 }
 
 #[test]
 fn busy_origins_get_more_origins_until_the_load_falls() {
     run_scripts(&[18], &Settings::default(), |script| {
         let initial_count = script.get_status(17).counters.closed_streams;
-        run_under_load(script, 3 * SECOND, |_| (0..6).collect());
+        run_under_load(script, 3 * SECOND, BUSY_TURN, |_| (0..6).collect());
         assert_eq!(list_stream_origins(script, 17), Vec::from_iter(0..9));
-        run_under_load(script, 11 * SECOND, |_| Vec::new());
+        run_under_load(script, 11 * SECOND, BUSY_TURN, |_| Vec::new());
         assert_eq!(list_stream_origins(script, 17), Vec::from_iter(0..9));
         assert_eq!(script.get_status(17).counters.closed_streams, initial_count);
         script.run_for(12 * SECOND);
@@ -236,13 +266,13 @@ fn busy_origins_get_more_origins_until_the_load_falls() {
 }
 
 #[test]
-fn busy_origin_is_replaced_but_its_load_does_not_demote_the_next() {
+fn overwhelmed_origin_is_replaced_but_its_load_does_not_demote_the_next() {
     run_scripts(&[12], &Settings::default(), |script| {
         script.run_for(10 * SECOND);
         // The clients of each origin move to the first one that remains.
         let select_first_origin = |script: &Script| list_stream_origins(script, 11)[..1].to_vec();
         for duration in [3 * SECOND, 6 * SECOND] {
-            run_under_load(script, duration, select_first_origin);
+            run_under_load(script, duration, 4 * BUSY_TURN, select_first_origin);
             assert_eq!(list_stream_origins(script, 11), [1, 2, 3, 4, 5, 6]);
         }
     });
