@@ -260,11 +260,11 @@ impl Replica {
                 state.handle_message(source, *message);
                 self.count_received_bytes(source, byte_count);
             }
-            Input::Message { .. } | Input::RoutedMessage { .. } => {}
-            Input::PeerDisconnected { peer } => {
+            Input::PeerDisconnected { peer } if state.get_membership().is_member(peer) => {
                 state.handle_disconnect(peer);
                 self.checkpointer.handle_disconnect(state, peer);
             }
+            Input::Message { .. } | Input::RoutedMessage { .. } | Input::PeerDisconnected { .. } => {}
             Input::Disk(event) => self.handle_disk_event(event),
             Input::BeginShutdown => {
                 self.is_shutting_down = true;
