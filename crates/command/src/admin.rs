@@ -22,6 +22,8 @@ pub enum AdminRequest {
     GetSchema,
     /// Adds the keyspaces, triggers and groups of the TOML text `schema` that do not exist yet. Returns `Done`.
     ApplySchema { schema: String, backfill: Option<bool> },
+    /// Validates like `ApplySchema`, and changes nothing. Returns `Done` with one line for each planned change.
+    PlanSchema { schema: String, backfill: Option<bool> },
     /// Irreversibly frees a keyspace, unless it has unacknowledged events and `discard_events` is false. Returns `Done`.
     RetireKeyspace {
         keyspace: String,
@@ -60,6 +62,8 @@ pub enum AdminRequest {
     /// Commits packed updates, each in one batch with the acknowledgements of the events that it fires by itself, so
     /// that no consumer receives those events. Returns `Imported`.
     ImportBaseline { updates: Binary },
+    /// Commits packed updates. Like `ImportBaseline`, it ignores `max_amount`. Returns `Imported`.
+    ImportUpdates { updates: Binary },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

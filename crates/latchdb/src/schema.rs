@@ -34,6 +34,9 @@ enum Action {
         /// Deliver to a new trigger or group only the keys that fire from now on.
         #[arg(long)]
         no_backfill: bool,
+        /// Validate the file against the cluster's schema, print the changes, and make none.
+        #[arg(long)]
+        dry_run: bool,
     },
     /// Move every key and trigger of SOURCE to a new keyspace, and retire SOURCE. It is safe to interrupt and repeat.
     Move {
@@ -78,10 +81,13 @@ pub fn read_schema_file(path: &Path) -> anyhow::Result<String> {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let request = match arguments.action {
         Action::Show => AdminRequest::GetSchema,
-        Action::Apply { file, backfill, no_backfill } => AdminRequest::ApplySchema {
-            schema: read_schema_file(&file)?,
-            backfill: (backfill || no_backfill).then_some(backfill),
-        },
+        Action::Apply { file, backfill, no_backfill, dry_run } => {
+            let (schema, backfill) = (read_schema_file(&file)?, (backfill || no_backfill).then_some(backfill));
+            match dry_run {
+                true => AdminRequest::PlanSchema { schema, backfill },
+                false => AdminRequest::ApplySchema { schema, backfill },
+            }
+        }
         Action::Move { source, destination, schema, yes } => {
             let schema = read_schema_file(&schema)?;
             if !yes {

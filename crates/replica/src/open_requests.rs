@@ -34,6 +34,8 @@ pub(crate) enum Requester {
     Operation(RequestId),
     /// An `ImportBaseline` request.
     Baseline(RequestId),
+    /// An `ImportUpdates` request.
+    Import(RequestId),
 }
 
 /// What a request may do. A learner passes it on to the origin.
@@ -42,6 +44,7 @@ pub(crate) enum RequestKind {
     Ordinary,
     Operation,
     Baseline,
+    Import,
 }
 
 impl Requester {
@@ -51,6 +54,7 @@ impl Requester {
             Requester::Peer { kind, .. } => kind,
             Requester::Operation(_) => RequestKind::Operation,
             Requester::Baseline(_) => RequestKind::Baseline,
+            Requester::Import(_) => RequestKind::Import,
         }
     }
 }
@@ -292,7 +296,9 @@ impl OpenRequests {
                 }
                 outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
             }
-            Requester::Baseline(id) => outbox.send_admin_response(id, Ok(AdminResponse::Imported { failures })),
+            Requester::Baseline(id) | Requester::Import(id) => {
+                outbox.send_admin_response(id, Ok(AdminResponse::Imported { failures }))
+            }
             Requester::Operation(id) => {
                 self.operation_results.push((id, failures.pop().map_or(Ok(()), |failure| Err(failure.1))))
             }

@@ -319,7 +319,12 @@ impl Replica {
                 Ok(updates) => return self.updates.submit_request(state, outbox, Requester::Baseline(id), updates),
                 Err(error) => Err(error),
             },
+            AdminRequest::ImportUpdates { updates } => match PackedUpdates::parse(updates.0) {
+                Ok(updates) => return self.updates.submit_request(state, outbox, Requester::Import(id), updates),
+                Err(error) => Err(error),
+            },
             AdminRequest::ApplySchema { .. }
+            | AdminRequest::PlanSchema { .. }
             | AdminRequest::RetireKeyspace { .. }
             | AdminRequest::SealKeyspace { .. }
             | AdminRequest::MoveKeyspace { .. }

@@ -321,6 +321,7 @@ impl UpdatePipeline {
                     memory_pressure: self.memory_pressure,
                     is_privileged: part.is_privileged(),
                     is_baseline: part.kind == RequestKind::Baseline,
+                    is_import: matches!(part.kind, RequestKind::Baseline | RequestKind::Import),
                 };
                 validated.push((batch.add_updates(&part.updates, permissions, part.after.as_deref()), part));
             }

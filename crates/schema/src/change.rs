@@ -83,6 +83,11 @@ pub enum SchemaChange {
         keyspace: String,
         progress_top: u32,
     },
+    /// Sets `max_amount`. It directly follows the `AddKeyspace` or `BeginMove` that creates `keyspace`.
+    LimitAmount {
+        keyspace: String,
+        max_amount: u64,
+    },
 }
 
 /// Reports the change after it has taken effect.
@@ -122,6 +127,9 @@ impl fmt::Display for SchemaChange {
                 write!(formatter, "cancelled the move of keyspace {source}, and retired its destination")
             }
             Self::RequireSeal { keyspace } => write!(formatter, "set requires_seal on keyspace {keyspace}"),
+            Self::LimitAmount { keyspace, max_amount } => {
+                write!(formatter, "set max_amount = {max_amount} on keyspace {keyspace}")
+            }
             Self::LimitTrigger { trigger, winner_count } => {
                 write!(formatter, "limited trigger {trigger} to the first {winner_count} keys")
             }

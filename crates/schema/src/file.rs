@@ -28,6 +28,7 @@ pub struct KeyspaceTable {
     pub sealable: Option<bool>,
     #[serde(default)]
     pub requires_seal: bool,
+    pub max_amount: Option<u64>,
     pub home_region: Option<String>,
     pub progress_cap: Option<u64>,
     pub progress_top: Option<u32>,
@@ -150,11 +151,12 @@ pub fn format_condition(condition: &TriggerCondition, path: &[String], winner_co
 
 impl Keyspace {
     /// Returns the key of each setting, and its TOML value unless it has the default.
-    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 6] {
+    pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 7] {
         let is_slots = matches!(self.lattice_type, latchdb_lattice::LatticeType::Slots { .. });
         [
             ("type", Some(quote_string(&self.get_declared_type().to_string()).to_string())),
             ("requires_seal", self.requires_seal.then(|| true.to_string())),
+            ("max_amount", self.max_amount.map(|amount| amount.to_string())),
             ("sealable", (self.is_sealable && !is_slots).then(|| true.to_string())),
             ("home_region", self.home_region.as_deref().map(|region| quote_string(region).to_string())),
             ("progress_cap", self.progress_cap.map(|cap| cap.to_string())),

@@ -9,6 +9,7 @@
 //! let text = r#"
 //!     [keyspaces.wins]
 //!     type = "tally(100)"
+//!     max_amount = 1
 //!     triggers.prize = { at_least = 100, groups = ["payer"] }
 //! "#;
 //! let mut schema = Schema::default();
@@ -22,6 +23,7 @@
 
 #![forbid(unsafe_code)]
 
+mod amount_limit;
 mod change;
 mod error;
 mod file;

@@ -32,7 +32,7 @@ impl Schema {
         self.build_plan(text, regions, backfill).map(|planner| planner.changes)
     }
 
-    /// Returns the change that begins the move of `source` to `destination`, which the TOML `text` defines, or `None` if
+    /// Returns the changes that begin the move of `source` to `destination`, which the TOML `text` defines, or none if
     /// that move has begun. Other keyspaces in `text` are not added.
     pub fn plan_move(
         &self,
@@ -40,7 +40,7 @@ impl Schema {
         destination: &str,
         text: &str,
         regions: &[String],
-    ) -> Result<Option<SchemaChange>, SchemaError> {
+    ) -> Result<Vec<SchemaChange>, SchemaError> {
         let reject = |reason| Err(SchemaError::InvalidMove { keyspace: source.to_owned(), reason });
         let Some(table) = SchemaFile::parse(text)?.keyspaces.remove(destination) else {
             return reject(format!("the schema file does not define keyspace {destination:?}"));
@@ -54,13 +54,16 @@ impl Schema {
         if let Some(group) = groups.find(|group| !has_begun && !group.is_active) {
             return reject(format!("group {:?} is not active yet: repeat its `schema apply`", group.name));
         }
-        let change = (!has_begun).then(|| SchemaChange::BeginMove {
-            source: source.to_owned(),
-            destination: destination.to_owned(),
-            definition: table.build_definition(),
-        });
         let mut planner = Planner { planned: self.clone(), changes: Vec::new(), existing_group_indexes: Vec::new() };
-        change.iter().try_for_each(|change| planner.planned.apply_change(change))?;
+        if !has_begun {
+            planner.add_change(SchemaChange::BeginMove {
+                source: source.to_owned(),
+                destination: destination.to_owned(),
+                definition: table.build_definition(),
+            })?;
+            planner.plan_amount_limit(destination, &table)?;
+        }
+        let changes = std::mem::take(&mut planner.changes);
         if planner.planned.find_move_destination(source).is_some() {
             planner.planned.finish_move(source, 0)?;
         }
@@ -75,7 +78,7 @@ impl Schema {
                 "{destination:?} has a new trigger or group, or a new progress_top: add it after the move, with `schema apply`"
             ));
         }
-        Ok(change)
+        Ok(changes)
     }
 
     fn build_plan(&self, text: &str, regions: &[String], backfill: Option<bool>) -> Result<Planner, SchemaError> {
@@ -130,6 +133,7 @@ impl Planner {
         let reject = |reason| Err(SchemaError::InvalidKeyspace { keyspace: name.to_owned(), reason });
         let definition = table.build_definition();
         let mut requested = Keyspace { progress_top: table.progress_top, ..resolve_keyspace(0, name, &definition)? };
+        requested.max_amount = table.max_amount;
         if table.requires_seal {
             requested.add_seal_slot()?;
         }
@@ -144,6 +148,7 @@ impl Planner {
             if table.requires_seal {
                 self.add_change(SchemaChange::RequireSeal { keyspace: name.to_owned() })?;
             }
+            self.plan_amount_limit(name, table)?;
         }
         self.plan_progress_settings(name, table)?;
         let existing = self.planned.require_keyspace(name)?;
@@ -155,6 +160,11 @@ impl Planner {
         let [current, requested] = [current, requested]
             .map(|(key, value)| value.map_or_else(|| format!("no {key} setting"), |value| format!("{key} = {value}")));
         Err(SchemaError::Redefined { kind: "keyspace", name: name.to_owned(), current, requested })
+    }
+
+    fn plan_amount_limit(&mut self, name: &str, table: &KeyspaceTable) -> Result<(), SchemaError> {
+        let Some(max_amount) = table.max_amount else { return Ok(()) };
+        self.add_change(SchemaChange::LimitAmount { keyspace: name.to_owned(), max_amount })
     }
 
     fn plan_progress_settings(&mut self, name: &str, table: &KeyspaceTable) -> Result<(), SchemaError> {

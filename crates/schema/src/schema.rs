@@ -40,6 +40,8 @@ pub struct Keyspace {
     /// Whether a round closes only once it is full and has a `SEAL`.
     pub requires_seal: bool,
     pub seal_state: SealState,
+    /// The largest amount of a tally event, except in an admin's import.
+    pub max_amount: Option<u64>,
     pub home_region: Option<String>,
     pub progress_cap: Option<u64>,
     /// The number of highest scores that `PROGRESS .. TOP` can return. It requires `progress_cap`.
@@ -189,6 +191,7 @@ impl Schema {
                 Ok(())
             }
             SchemaChange::RequireSeal { keyspace } => self.get_modifiable_keyspace(keyspace)?.add_seal_slot(),
+            SchemaChange::LimitAmount { keyspace, max_amount } => self.limit_amount(keyspace, *max_amount),
             SchemaChange::BeginSeal { keyspace } => self.advance_seal(keyspace, SealState::Sealing),
             SchemaChange::FinishSeal { keyspace } => self.advance_seal(keyspace, SealState::Sealed),
             SchemaChange::LimitTrigger { trigger, winner_count } => {

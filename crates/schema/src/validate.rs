@@ -44,6 +44,7 @@ pub fn resolve_keyspace(index: u32, name: &str, definition: &KeyspaceDefinition)
         progress_cap,
         progress_top: None,
         requires_seal: false,
+        max_amount: None,
         seal_state: SealState::Open,
         is_retiring: false,
         is_retired: false,

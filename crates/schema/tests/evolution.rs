@@ -170,11 +170,36 @@ fn inactive_group_prevents_the_plan_of_a_move_but_not_its_replay() {
     let source_text = "keyspaces.wins = { type = 'tally', triggers.prize = { at_least = 1, groups = ['payer'] } }";
     let mut schema = Schema::parse(source_text, &[]).unwrap();
     let plan_move = |schema: &Schema| schema.plan_move("wins", "moved", "keyspaces.moved.type = 'tally'", &[]);
-    let change = plan_move(&schema).unwrap().unwrap();
+    let change = plan_move(&schema).unwrap().remove(0);
     let addition = SchemaChange::AddGroup { trigger: "prize".into(), group: "mailer".into(), is_active: false };
     schema.apply_change(&addition).unwrap();
     assert!(plan_move(&schema).unwrap_err().to_string().contains("is not active yet"));
     schema.apply_change(&change).unwrap();
+}
+
+#[test]
+fn rejects_invalid_or_changed_tournament_settings() {
+    let existing = "[keyspaces]\nrounds.type = 'slots(2)'\n\
+        wins = { type = 'map(tally)', max_amount = 1, triggers.race = { at_least = 1, first = 3 } }";
+    let schema = parse_schema(existing).unwrap();
+    assert_eq!(parse_schema(&schema.format_toml()).as_ref(), Ok(&schema));
+    for (table, expected) in [
+        ("new = { type = 'max', requires_seal = true }", "requires_seal does not apply to type max"),
+        ("new = { type = 'slots(65536)', requires_seal = true }", "with n below 65536"),
+        ("new = { type = 'counter', max_amount = 1 }", "max_amount does not apply to type counter"),
+        ("new = { type = 'tally', max_amount = 0 }", "max_amount is 0"),
+        ("new = { type = 'tally', triggers.t = { at_least = 1, first = 0 } }", "first"),
+        ("new = { type = 'tally', triggers.t = { at_least = 1, first = 1_000_001 } }", "first"),
+        ("new = { type = 'slots(2)', triggers.t = { outcome = 'decided', first = 1 } }", "first"),
+        ("new = { type = 'slots(2)', triggers.t = { disputed = false } }", "disputed"),
+        ("new = { type = 'set', triggers.t = { disputed = true } }", "slots"),
+        ("rounds = { type = 'slots(2)', requires_seal = true }", "no requires_seal setting"),
+        ("wins = { type = 'map(tally)', max_amount = 2 }", "max_amount = 1"),
+        ("wins = { type = 'map(tally)' }", "no max_amount setting"),
+        ("wins = { type = 'map(tally)', max_amount = 1, triggers.race = { at_least = 1, first = 4 } }", "first = 3"),
+    ] {
+        assert_rejected(&schema, &format!("keyspaces.{table}"), expected);
+    }
 }
 
 #[test]

@@ -46,6 +46,8 @@ pub struct OriginContext<'a> {
     pub is_privileged: bool,
     /// Whether each update also acknowledges the events that it would fire by itself, in the same batch.
     pub is_baseline: bool,
+    /// Whether the request is an admin's import, to which `max_amount` does not apply.
+    pub is_import: bool,
     /// Whether the whole state is on two disks. Otherwise an update enters the batch even if the state contains it.
     pub is_state_durable: bool,
 }
@@ -82,6 +84,12 @@ impl From<CommandError> for Exception {
 #[cold]
 fn reject_update(code: ErrorCode, key: &[u8], problem: &str) -> Exception {
     build_key_error(code, key, problem).into()
+}
+
+#[cold]
+fn reject_amount(key: &[u8], amount: u64, max_amount: u64) -> Exception {
+    let problem = format!("has max_amount = {max_amount}, and the amount of this event is {amount}");
+    reject_update(ErrorCode::Malformed, key, &problem)
 }
 
 #[cold]
@@ -236,6 +244,12 @@ impl Preparation<'_> {
         let mut dot = None;
         let lattice_update = match update.operation {
             Operation::Tally { event_id, amount } => {
+                if let Some(max_amount) = keyspace.definition.max_amount
+                    && amount > max_amount
+                    && !self.context.is_import
+                {
+                    return Err(reject_amount(update.key, amount, max_amount));
+                }
                 lattice::Update::Tally { event_hash: xxh3_64_with_seed(event_id, self.store.event_seed), amount }
             }
             Operation::Increment { amount, dot: increment_dot } => {

@@ -180,6 +180,7 @@ impl Store {
             }
             // One file can have thousands of these changes, so they must not visit every keyspace.
             SchemaChange::RequireSeal { keyspace }
+            | SchemaChange::LimitAmount { keyspace, .. }
             | SchemaChange::AddProgressCap { keyspace, .. }
             | SchemaChange::AddProgressTop { keyspace, .. } => {
                 let definition = self.schema.find_keyspace(keyspace.as_bytes()).expect("the keyspace was changed");

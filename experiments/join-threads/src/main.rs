@@ -96,6 +96,7 @@ impl Shard {
             is_state_durable: true,
             is_privileged: false,
             is_baseline: false,
+            is_import: false,
         };
         let mut exceptions = Vec::new();
         self.store.prepare_updates(&self.packer.finish(), &context, &mut self.builder, &mut exceptions);

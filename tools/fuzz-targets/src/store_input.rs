@@ -44,6 +44,7 @@ pub(crate) fn prepare_payload(store: &mut Store, updates: &PackedUpdates) -> Vec
         memory_pressure: MemoryPressure::Normal,
         is_privileged: false,
         is_baseline: false,
+        is_import: false,
         is_state_durable: true,
     };
     let mut builder = PayloadBuilder::default();

@@ -25,6 +25,8 @@ pub struct Converter<'a> {
     event_hashes: HashSet<u64>,
     /// It shows a template whose event IDs are not unique.
     pub repeated_event_count: u64,
+    /// The rows whose amount exceeds the `max_amount` of their keyspace.
+    pub large_amount_count: u64,
 }
 
 /// The fields of a row that depend on its type. Each is taken by the type that needs it, and none may remain.
@@ -76,6 +78,7 @@ impl<'a> Converter<'a> {
             single_row_tallies: HashSet::new(),
             event_hashes: HashSet::new(),
             repeated_event_count: 0,
+            large_amount_count: 0,
         }
     }
 
@@ -128,6 +131,7 @@ impl<'a> Converter<'a> {
         let operation = match leaf_type {
             LatticeType::Tally { .. } => {
                 let amount = parse_number("value", fields.row.value.take(), "a non-negative integer")?;
+                self.large_amount_count += u64::from(keyspace.max_amount.is_some_and(|limit| amount > limit));
                 text = self.select_event_id(&mut fields, &key, path)?;
                 Operation::Tally { event_id: &text, amount }
             }

@@ -25,7 +25,7 @@ use self::disputes::DisputedSlots;
 use self::input::Input;
 use self::mapping::Mapping;
 use self::rulings::Rulings;
-use self::upload::Upload;
+use self::upload::{Upload, UploadMode};
 use crate::connection::{Connection, ConnectionArguments, build_response_error};
 use crate::row::{Format, RULING_STATE};
 
@@ -95,6 +95,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if let repeated_count @ 1.. = converter.repeated_event_count {
         println!("{repeated_count} rows repeat the key and event ID of an earlier row, and count once with it.");
     }
+    if let large_count @ 1.. = converter.large_amount_count {
+        println!("{large_count} rows exceed max_amount, so the import needs the admin right.");
+    }
     if arguments.dry_run {
         println!("{row_count} rows are valid. Nothing was written.");
         return Ok(ExitCode::SUCCESS);
@@ -102,7 +105,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
     let style = ProgressStyle::with_template("{bar:40} {human_pos} of {human_len} rows, {eta} left")?;
     let progress = ProgressBar::new(row_count).with_style(style);
-    let mut upload = Upload::new(&connection, interpretation.acknowledge_events, progress);
+    let mode = match (interpretation.acknowledge_events, converter.large_amount_count) {
+        (true, _) => UploadMode::Baseline,
+        (false, 1..) => UploadMode::Admin,
+        (false, 0) => UploadMode::Client,
+    };
+    let mut upload = Upload::new(&connection, mode, progress);
     converter = Converter::new(&schema, interpretation);
     let rejected_count = input
         .visit_rows(mapping, |line_number, row| {

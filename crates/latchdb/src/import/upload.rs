@@ -26,17 +26,26 @@ impl RowBatch {
     }
 }
 
+pub enum UploadMode {
+    /// Ordinary updates, which need only the write right.
+    Client,
+    /// `AdminRequest::ImportUpdates`.
+    Admin,
+    /// `AdminRequest::ImportBaseline`.
+    Baseline,
+}
+
 pub struct Upload<'a> {
     connection: &'a Connection,
-    is_baseline: bool,
+    mode: UploadMode,
     batch: RowBatch,
     rejected_count: u64,
     progress: ProgressBar,
 }
 
 impl<'a> Upload<'a> {
-    pub fn new(connection: &'a Connection, is_baseline: bool, progress: ProgressBar) -> Upload<'a> {
-        Upload { connection, is_baseline, batch: RowBatch::default(), rejected_count: 0, progress }
+    pub fn new(connection: &'a Connection, mode: UploadMode, progress: ProgressBar) -> Upload<'a> {
+        Upload { connection, mode, batch: RowBatch::default(), rejected_count: 0, progress }
     }
 
     pub fn push_row(&mut self, line_number: u64, update: &Update<'_>) -> anyhow::Result<()> {
@@ -90,13 +99,18 @@ impl<'a> Upload<'a> {
 
     /// Returns the updates that are not acknowledged.
     fn send_updates(&self, updates: &PackedUpdates) -> Result<Vec<(u32, CommandError)>, CommandError> {
-        if self.is_baseline {
-            let request = AdminRequest::ImportBaseline { updates: Binary(updates.as_bytes().clone()) };
-            return match self.connection.send_request(request)? {
-                AdminResponse::Imported { failures } => Ok(failures),
-                response => Err(CommandError::new_malformed(build_response_error(&response).to_string())),
-            };
+        let request = match self.mode {
+            UploadMode::Client => return self.submit_client_updates(updates),
+            UploadMode::Admin => AdminRequest::ImportUpdates { updates: Binary(updates.as_bytes().clone()) },
+            UploadMode::Baseline => AdminRequest::ImportBaseline { updates: Binary(updates.as_bytes().clone()) },
+        };
+        match self.connection.send_request(request)? {
+            AdminResponse::Imported { failures } => Ok(failures),
+            response => Err(CommandError::new_malformed(build_response_error(&response).to_string())),
         }
+    }
+
+    fn submit_client_updates(&self, updates: &PackedUpdates) -> Result<Vec<(u32, CommandError)>, CommandError> {
         let mut batch = UpdateBatch::default();
         updates.iter().try_for_each(|update| batch.push(&update))?;
         let outcome = self.connection.submit_updates(batch);

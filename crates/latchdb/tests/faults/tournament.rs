@@ -130,3 +130,49 @@ async fn move_and_import_keep_rulings_and_winners() {
     assert_eq!(wait_for_outcome(&connection, "new_rounds:1").await, ["ada", "forfeit"]);
     assert_eq!(connection.get_error_code("FINAL new_rounds:1").await.unwrap(), "CONFLICT");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_an_import_exceeds_max_amount_and_it_repeats_after_the_seal() {
+    let schema = "[keyspaces]\nold_wins.type = 'tally'\n\
+        wins = { type = 'tally', max_amount = 1, home_region = 'eu', triggers.prize = { at_least = 9, groups = ['payer'] } }";
+    let cluster = start_cluster(&["eu", "us"], schema).await;
+    let connection = RespConnection::open(&cluster, "us-1").await;
+    let write_file = |name: &str, text: &str| std::fs::write(cluster.get_directory().join(name), text).unwrap();
+    write_file("moved.toml", "keyspaces.new_wins = { type = 'tally', max_amount = 1 }");
+    run_operator_command(&cluster, "us-1", "schema move old_wins new_wins --schema moved.toml --yes").await.unwrap();
+    for keyspace in ["wins", "new_wins"] {
+        connection.retry_update(&format!("TALLY {keyspace}:cy match 1")).await;
+        let error = connection.try_command::<String>(&format!("TALLY {keyspace}:cy match 4711")).await.unwrap_err();
+        assert_contains(&error.to_string(), "has max_amount = 1, and the amount of this event is 4711");
+    }
+
+    write_file("paid.csv", "key,value\nwins:ada,130\n");
+    write_file("unpaid.csv", "key,value\nwins:bob,98\nwins:dan,1\n");
+    for _ in 0..2 {
+        run_operator_command(&cluster, "eu-1", "import paid.csv --event-id old --acknowledge-events").await.unwrap();
+        let output = run_operator_command(&cluster, "us-1", "import unpaid.csv --event-id old --deliver-events").await;
+        assert_contains(&output.unwrap(), "1 rows exceed max_amount");
+        run_operator_command(&cluster, "us-1", "schema seal wins --yes").await.unwrap();
+    }
+    let late_import = run_operator_command(&cluster, "us-1", "import unpaid.csv --event-id new --deliver-events").await;
+    assert_contains(&late_import.unwrap_err(), "2 of 2 rows were rejected");
+    for (name, expected) in [("ada", 130), ("bob", 98), ("cy", 1)] {
+        assert_eq!(connection.run_command::<i64>(&format!("FINAL wins:{name} WAIT {WAIT_MS}")).await, expected);
+    }
+    let events = connection.read_feed("prize", "payer", WAIT_MS).await;
+    assert_eq!(Vec::from_iter(events.iter().map(|event| event.0.as_str())), ["wins:bob"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dry_run_prints_the_changes_of_apply_and_makes_none() {
+    let cluster = start_cluster(&["eu"], "keyspaces.wins.type = 'tally'").await;
+    std::fs::write(cluster.get_directory().join("new.toml"), SCHEMA).unwrap();
+    let run_command = async |command| run_operator_command(&cluster, "eu-1", command).await;
+    let initial_schema = run_command("schema show").await.unwrap();
+    assert_contains(&run_command("schema apply new.toml --dry-run").await.unwrap_err(), "backfill");
+    let plan = run_command("schema apply new.toml --backfill --dry-run").await.unwrap();
+    assert_contains(&plan, "would have added keyspace rounds: slots(2)");
+    assert_eq!(run_command("schema show").await.unwrap(), initial_schema);
+    assert_contains(&run_command("schema apply new.toml --backfill").await.unwrap(), &plan.replace("would have ", ""));
+    assert_contains(&run_command("schema apply new.toml --backfill --dry-run").await.unwrap(), "No changes.");
+}

@@ -42,20 +42,20 @@ impl CatalogOperation {
         let regions = (state.get_membership().list_regions().zip(state.get_catalog().get_regions()))
             .filter(|&(region, _)| !state.get_membership().get_region_members(region).is_empty());
         let regions = Vec::from_iter(regions.map(|(_, name)| name.clone()));
-        let change =
+        let changes =
             schema.plan_move(source_name, destination_name, schema_text, &regions).map_err(convert_schema_error)?;
-        if change.is_none() && !destination.is_some_and(|destination| store.is_keyspace_moving(destination)) {
+        if changes.is_empty() && !destination.is_some_and(|destination| store.is_keyspace_moving(destination)) {
             return Ok(Step::Done);
         }
         if store.get_hold_release_key().is_some() {
             return reject("its final keys would be pending until `replica accept-loss`: run that first".to_owned());
         }
         self.awaited_changes = vec![SchemaChange::FinishMove { source: source_name.to_owned(), copy_timestamp: 0 }];
-        let Some(change) = change else {
+        let Some(change) = changes.first() else {
             return Ok(self.await_completion(state, outbox, "the keyspace refuses updates, and its move"));
         };
         let mut planned = schema.clone();
-        planned.apply_change(&change).map_err(convert_schema_error)?;
+        planned.apply_change(change).map_err(convert_schema_error)?;
         let [source, destination] = [source_name, destination_name]
             .map(|name| planned.find_keyspace(name.as_bytes()).expect("the move is planned"));
         let required_bytes = store.get_statistics().memory_bytes + store.get_keyspace_memory_bytes(source);
@@ -79,7 +79,7 @@ impl CatalogOperation {
             (ControlFlow::Continue(()), None) if state.get_time() + OPERATION_TIMEOUT / 2 < self.deadline => {
                 wait("the keys are being checked".to_owned())
             }
-            _ => Ok(propose_schema_changes(vec![change])),
+            _ => Ok(propose_schema_changes(changes)),
         }
     }
 }

@@ -168,6 +168,15 @@ impl Operations {
     }
 }
 
+/// Returns the activation of each group of the TOML `text` that is inactive in `schema`.
+fn list_activations(schema: &Schema, text: &str, regions: &[String]) -> Result<Vec<SchemaChange>, CommandError> {
+    let requested = Schema::parse(text, regions).map_err(convert_schema_error)?;
+    Ok((schema.list_inactive_groups().into_iter())
+        .filter(|(trigger, group)| requested.find_group(trigger, group).is_some())
+        .map(|(trigger, group)| SchemaChange::ActivateGroup { trigger, group })
+        .collect())
+}
+
 impl CatalogOperation {
     /// Returns whether the operation is complete.
     fn advance(
@@ -228,14 +237,17 @@ impl CatalogOperation {
                 if !changes.is_empty() {
                     return Ok(propose_schema_changes(changes));
                 }
-                let requested = Schema::parse(text, regions).map_err(convert_schema_error)?;
-                self.awaited_changes = (schema.list_inactive_groups().into_iter())
-                    .filter(|(trigger, group)| requested.find_group(trigger, group).is_some())
-                    .map(|(trigger, group)| SchemaChange::ActivateGroup { trigger, group })
-                    .collect();
+                self.awaited_changes = list_activations(schema, text, regions)?;
                 Ok(self.await_activations(state, outbox))
             }
             AdminRequest::ApplySchema { .. } => Ok(self.await_activations(state, outbox)),
+            AdminRequest::PlanSchema { schema: text, backfill } => {
+                let (schema, regions) = (state.get_store().get_schema(), state.get_catalog().get_regions());
+                let mut changes = schema.plan_changes(text, regions, *backfill).map_err(convert_schema_error)?;
+                changes.extend(list_activations(schema, text, regions)?);
+                self.task.report.extend(changes.iter().map(|change| format!("would have {change}")));
+                Ok(Step::Done)
+            }
             AdminRequest::RetireKeyspace { keyspace, discard_events } => {
                 self.plan_retirement(state, outbox, keyspace.clone(), *discard_events)
             }

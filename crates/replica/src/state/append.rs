@@ -27,6 +27,7 @@ pub(crate) struct UpdatePermissions {
     pub memory_pressure: MemoryPressure,
     pub is_privileged: bool,
     pub is_baseline: bool,
+    pub is_import: bool,
 }
 
 pub(crate) struct Validation {
@@ -76,8 +77,8 @@ impl OpenBatch<'_> {
         permissions: UpdatePermissions,
         after: Option<&Frontier>,
     ) -> Validation {
-        let UpdatePermissions { memory_pressure, is_privileged, is_baseline } = permissions;
-        let mut context = OriginContext { memory_pressure, is_privileged, is_baseline, ..self.context };
+        let UpdatePermissions { memory_pressure, is_privileged, is_baseline, is_import } = permissions;
+        let mut context = OriginContext { memory_pressure, is_privileged, is_baseline, is_import, ..self.context };
         let is_behind_sender = after.is_some_and(|frontier| !self.table.dominates(frontier));
         if is_behind_sender {
             (context.is_admitted_globally, context.is_admitted_regionally) = (false, false);
@@ -129,6 +130,7 @@ impl ReplicatedState {
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,
+            is_import: false,
             is_state_durable: !self.is_in_replay_period()
                 && self.replicator.has_two_copies_of_state(&self.unapplied_positions),
         };

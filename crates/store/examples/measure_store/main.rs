@@ -106,6 +106,7 @@ fn prepare_payload(
         memory_pressure: MemoryPressure::Normal,
         is_privileged: false,
         is_baseline: false,
+        is_import: false,
         is_state_durable: true,
     };
     let mut exceptions = Vec::new();

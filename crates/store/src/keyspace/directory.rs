@@ -84,6 +84,7 @@ impl Keyspaces {
             progress_cap: None,
             progress_top: None,
             requires_seal: false,
+            max_amount: None,
             seal_state: SealState::Open,
             is_retiring: false,
             is_retired: false,

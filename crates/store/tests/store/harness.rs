@@ -141,6 +141,7 @@ impl Replica {
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,
+            is_import: false,
             is_state_durable: true,
         };
         let mut replica = Replica { store: Store::new(ClusterId(11), 22), context, cold_jobs: Vec::new() };

@@ -81,8 +81,8 @@ fn snapshot_joined_with_preview_equals_the_applied_state() {
 
 fn begin_move(replica: &mut Replica, source: &str, settings: &str) -> Result<(), String> {
     let text = format!("keyspaces.moved = {{ {settings} }}");
-    let change = replica.get_schema().plan_move(source, "moved", &text, &REGION_NAMES.map(str::to_owned));
-    replica.apply_schema_change(&change.map_err(|error| error.to_string())?.unwrap()).unwrap();
+    let changes = replica.get_schema().plan_move(source, "moved", &text, &REGION_NAMES.map(str::to_owned));
+    replica.apply_schema_change(&changes.map_err(|error| error.to_string())?[0]).unwrap();
     Ok(())
 }
 
