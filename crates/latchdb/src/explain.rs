@@ -33,7 +33,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 fn format_explanation(explanation: &Explanation) -> String {
     let Explanation { key, state, slot_count, missing_slots, waiting_for, is_held } = explanation;
     let description = match (state.as_str(), slot_count) {
-        ("not_sealable", _) => "never becomes final: its keyspace is not sealable.".to_owned(),
+        ("not_sealable", _) => "is not sealable: it becomes final only through `latchdb schema seal`.".to_owned(),
         ("open", Some(slot_count)) if !missing_slots.is_empty() => format!(
             "is pending: this replica has no value for {} of its {slot_count} slots.\nMissing slots: {}",
             missing_slots.len(),

@@ -111,7 +111,8 @@ pub(crate) fn explain_key(state: &ReplicatedState, key: String) -> Result<Explan
         KeyState::Closed { close_timestamp, home_region } => {
             ("closed", Vec::new(), list_seal_blockers(state, close_timestamp, home_region))
         }
-        KeyState::Sealing => ("sealing", Vec::new(), Vec::new()),
+        KeyState::Sealing { missing_slots } => ("sealing", missing_slots, Vec::new()),
+        KeyState::Incomplete { missing_slots } => ("final", missing_slots, Vec::new()),
         KeyState::Final => ("final", Vec::new(), Vec::new()),
     };
     let is_held = key_state == "closed" && state.get_store().get_hold_release_key().is_some();

@@ -46,20 +46,23 @@ export function renderBlockers({ seal_blockers: blockers, members }) {
 }
 
 /** Returns the label, the color and the description of a key's state. */
-function describeKey({ state, slot_count, waiting_for, is_held }, disputedIndexes) {
+function describeKey({ state, missing_slots, waiting_for, is_held }, disputedIndexes) {
   switch (state) {
     case "not_sealable":
-      return ["Not sealable", "gray", "This key never becomes final, because its keyspace is not sealable."];
+      return ["Not sealable", "gray", "This key becomes final only through latchdb schema seal."];
     case "open":
       return [
         "Open",
         "blue",
-        slot_count ? "The key closes when every slot has a value." : "This replica has not seen a SEAL.",
+        missing_slots.length > 0 ? "The key cannot close until every slot has a value." : "This replica has not seen a SEAL.",
       ];
     case "closed":
       if (is_held) return ["Closed", "amber", "Not final until an operator runs latchdb replica accept-loss."];
       return ["Closed", "amber", `Not final yet: ${countBlockers(waiting_for)} may still carry an update to it.`];
+    case "sealing":
+      return ["Closed", "amber", "Not final yet: the seal of its keyspace waits for every replica."];
     default:
+      if (missing_slots.length > 0) return ["No value", "gray", "Its keyspace was sealed while a slot was empty."];
       return disputedIndexes.length > 0
         ? ["Conflict", "red", `Final, with different values in ${formatQuantity(disputedIndexes.length, "slot")}.`]
         : ["Sealed", "green", "The value is final, and the same on every replica."];
@@ -121,11 +124,12 @@ export function watchKey(key, signal) {
   pollRepeatedly(KEY_POLL_INTERVAL_MS, signal, async () => {
     try {
       const { explanation } = await fetchJson("v1/admin", { request: "explain", key });
-      const hasFinalSlots = explanation.state === "final" && explanation.slot_count;
+      const isFull = explanation.slot_count && explanation.missing_slots.length === 0;
+      const hasFinalSlots = explanation.state === "final" && isFull;
       const disputedIndexes = hasFinalSlots ? await fetchDisputedIndexes(key) : [];
       if (signal.aborted || !disputedIndexes) return true;
       renderKey(explanation, disputedIndexes);
-      return explanation.state === "open" || explanation.state === "closed";
+      return explanation.state !== "final";
     } catch (error) {
       if (signal.aborted || !(error instanceof ApiError)) return true;
       setContent("key-report", createElement("p", "error", `${error.code} ${error.message}`));
