@@ -1,0 +1,47 @@
+# Live standings
+
+## Problem
+
+`TOP`, `REACHED` and `ABOVE` should take under 1 ms on a map of a million members that gets 50,000 updates a second, and move the p99 of
+other keys by under 10%. A map is in hash order. `REACHED` accepts any score and lists in byte order, so the `k` best members do not suffice.
+
+## The index
+
+| Option | Verdict |
+|---|---|
+| A tree ordered by score | Not built. An update is a removal and an insertion, and a page in byte order needs every member above the score. |
+| **A B-tree in byte order, with each child's highest score** | Chosen. Scores only rise, so an update is one descent, and a page enters only subtrees that contribute. |
+| `TOP` from that tree, best first | Not built: about 40,000 heap operations for 1,000 scores. |
+| **A sorted array of the `k` highest scores** | Chosen. It needs no names: an update replaces one copy of its old score, or else the lowest. |
+| A table of indexes in the store | Not built. Batches, snapshots, restores and moves would each have to report the members that they change. |
+| **The index inside the map** | Chosen. Every change passes through `Map::update`. The index is not encoded, compared or digested, and is copied on write like the map. |
+
+A map of up to 64 members has no index, and each query builds one. A larger map that predates `progress_top` is indexed in steps, from its first query.
+
+A cursor is the next member. An offset, as in `FINAL`, would repeat members whenever an earlier one reaches the score. A score above
+the cap is an error for `REACHED`, because an empty list would stay empty without telling why.
+
+## Measurements
+
+`scripts/measure_stalls.py standings`, on a shared machine with 32 cores and a load average of 70 to 100, at 50,000 updates a second of which
+nearly all raise a score. Median round trip of 200, in ms. The Rust client was timed by a separate program, in another run.
+
+| 50 members; 1M members | RESP | HTTP | Python | Rust |
+|---|---|---|---|---|
+| `TOP 10` | 0.19; 0.15 | 0.67; 0.61 | 0.61; 0.49 | 0.11; 0.24 |
+| `TOP 1000` | 0.13; 0.37 | 0.51; 1.03 | 0.54; 2.86 | 0.10; 0.28 |
+| `REACHED`, the best 10 | 0.11; 0.20 | 0.50; 0.65 | 0.42; 0.52 | 0.11; 0.16 |
+| `REACHED`, the best 1,000 | 0.13; 1.03 | 0.48; 1.72 | 0.51; 4.40 | 0.12; 0.85 |
+| `ABOVE`, the 1,000th score | 0.06; 0.26 | 0.37; 0.79 | 0.25; 0.61 | 0.08; 0.10 |
+
+The first version searched depth first, and `REACHED` of 1,000 took 3.2 ms over RESP: each member is in another leaf, behind several
+dependent cache misses. Descending from 64 nodes at once gave 0.88 ms at a somewhat lower load.
+
+| Queries of another key, three alternating runs | p50, ms | p99, ms |
+|---|---|---|
+| The same updates, without `progress_top` | 0.17, 0.18, 0.18 | 4.4, 4.7, 5.1 |
+| With it | 0.26, 0.28, 0.34 | 5.4, 3.9, 5.9 |
+| And a board of 100 drawn every 10 ms | 0.28, 0.32, 0.32 | 4.5, 5.8, 6.3 |
+
+The medians of the p99 differ by 15% and by a further 8%, but runs of one kind differ by up to 50%: scheduling sets this p99, so the target of 10% is
+neither shown nor refuted. The median does rise. The index took about 11% of the engine's core, before its search became branch-free.
