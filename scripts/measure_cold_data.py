@@ -82,10 +82,12 @@ def fill_rounds(address: str, indexes: range, random_bytes: int) -> None:
 def time_cold_reads(address: str, round_count: int, random_bytes: int) -> dict[str, float]:
     latencies_ms = []
     with open_connection(address) as connection, connection.makefile("rb") as replies:
+        connection.sendall(encode_command(b"SESSION", b"new"))
+        replies.readline()
         for index in random.sample(range(round_count // 2), 2000):
             expected = encode_command(build_round(index, random_bytes))
             started_at = time.perf_counter()
-            connection.sendall(encode_command(b"FINAL", b"history:%d" % index, b"AFTER", b"new"))
+            connection.sendall(encode_command(b"FINAL", b"history:%d" % index))
             reply = replies.readline()
             if not expected.startswith(reply) or reply + replies.read(len(expected) - len(reply)) != expected:
                 sys.exit(f"history:{index} has a wrong value, which starts with {reply!r}")
@@ -102,12 +104,12 @@ class Cluster:
         self.binary = binary
         self.manifest_path = manifest_path
 
-    def list_replicas(self) -> Any:
-        return json.loads(self.manifest_path.read_text())["replicas"]
+    def list_replicas(self) -> list[dict[str, Any]]:
+        return list(json.loads(self.manifest_path.read_text())["replicas"])
 
-    def get_status(self, index: int) -> Any:
+    def get_status(self, index: int) -> dict[str, Any]:
         with urllib.request.urlopen(f"http://{self.list_replicas()[index]['http_address']}/status") as response:
-            return json.load(response)
+            return dict(json.load(response))
 
     def run_subcommand(self, *arguments: str) -> str:
         return run_command(self.binary, "cluster", "--directory", str(self.manifest_path.parent), *arguments)
@@ -122,7 +124,8 @@ class Cluster:
 
     def measure_step(self, name: str, run_step: Callable[[], object]) -> None:
         """Prints the duration and the result of run_step, and the memory and the files of each replica."""
-        started_at, samples = time.monotonic(), []
+        started_at = time.monotonic()
+        samples: list[list[tuple[int, int]]] = []
         with ThreadPoolExecutor() as executor:
             future = executor.submit(lambda: (run_step(), time.monotonic() - started_at))
             while not future.done() or not samples:
@@ -151,7 +154,7 @@ class Cluster:
         print(json.dumps({**report, "result": result}), flush=True)
 
     def compute_digest(self, address: str) -> str:
-        options = ["--digest", "--json", f"--address={address}", "--timeout-seconds=600"]
+        options = ["--json", f"--address={address}", "--timeout-seconds=600"]
         return str(json.loads(run_command(self.binary, "status", *options))["digest"])
 
     def compare_digests(self) -> None:
