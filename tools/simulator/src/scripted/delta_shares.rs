@@ -150,15 +150,15 @@ fn member_that_no_source_reaches_gets_the_offer_from_a_peer() {
 }
 
 #[test]
-fn delta_of_several_times_the_buffer_is_installed_as_it_is_scanned() {
+fn delta_of_twice_the_buffer_is_installed_as_it_is_scanned() {
     let mut settings = build_delta_settings();
     settings.replication.inbox_bytes = 1 << 20;
-    run_scripts(&[3], &settings, |script| {
-        script.cut(&[0, 1], &[2]);
-        (0..8).for_each(|_| write_backlog(script, &[0, 0, 1, 1]));
-        script.heal(&[0, 1], &[2]);
+    run_scripts(&[3, 3], &settings, |script| {
+        script.cut(&SOURCES, &RECEIVERS);
+        (0..11).for_each(|_| write_backlog(script, &[0, 0, 1, 1, 2, 2]));
+        script.heal(&SOURCES, &RECEIVERS);
         script.wait_for_keys();
-        let counters = script.get_status(2).counters;
+        let counters = script.get_status(3).counters;
         assert!(counters.state_delta_bytes > 10 << 20 && counters.state_deltas == 1, "{counters:?}");
     });
 }
