@@ -175,6 +175,10 @@ impl Replicator {
         }
         self.remove_members(&removed);
         if gossip.reply_request.is_some() || gossip.is_blocked {
+            // An empty replica then requests a state delta at once, instead of replaying until it meets such a stream.
+            let table = &self.view.table;
+            let forgotten = table.list_regions().filter_map(|region| table.find_forgotten_stream(region));
+            self.report_forgotten_streams(source, forgotten.collect());
             let reply = build_gossip_reply(&self.view, &gossip);
             self.outbox.send_message(source, Message::Gossip(reply));
         }

@@ -41,7 +41,7 @@ impl StreamTable {
     }
 
     /// Returns a forgotten stream of `region`. In `expand_frontier`, it stands for all of them.
-    pub(crate) fn find_forgotten_stream(&self, region: RegionId) -> Option<StreamId> {
+    pub fn find_forgotten_stream(&self, region: RegionId) -> Option<StreamId> {
         self.get_forgotten_streams(region)?.ids.list_streams().next()
     }
 
