@@ -19,6 +19,9 @@ use serde::{Deserialize, Serialize, Serializer};
 use crate::genesis::{Genesis, StartError};
 use crate::wire::encode_value;
 
+/// A message ends with the change that reaches this size. Its receiver asks for the rest.
+const PAGE_BYTES: usize = 4 << 20;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum CatalogChange {
     Void,
@@ -123,6 +126,16 @@ impl Catalog {
 
     pub fn get_changes(&self) -> &[EncodedChange] {
         &self.changes
+    }
+
+    /// Returns as many of the changes after `previous_version` as one message carries.
+    pub fn list_page(&self, previous_version: u32) -> Vec<EncodedChange> {
+        let mut byte_count = 0;
+        let page = self.changes[previous_version as usize..].iter().take_while(|change| {
+            byte_count += change.0.len();
+            byte_count - change.0.len() < PAGE_BYTES
+        });
+        page.cloned().collect()
     }
 
     pub fn get_members(&self) -> &[MemberDefinition] {
@@ -273,5 +286,18 @@ pub(crate) fn read_final_change(store: &mut Store, version: u32) -> Option<Catal
         }
         Err(CommandError { code: ErrorCode::Conflict, .. }) => Some(CatalogChange::Void),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pages_are_bounded_and_have_the_encoding_of_their_changes() {
+        let change = CatalogChange::HoldFinality { watermarks: vec![1; PAGE_BYTES / 2] };
+        let catalog = Catalog { changes: vec![change.clone().into(); 5], ..Catalog::default() };
+        assert_eq!([0, 2, 4, 5].map(|version| catalog.list_page(version).len()), [2, 2, 1, 0]);
+        assert_eq!(encode_value(&catalog.list_page(4)), encode_value(&vec![change]));
     }
 }

@@ -1,9 +1,10 @@
 //! Forwards updates from a learner to an origin, to the home region of their keyspace, or to the owner of their writer.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{CommandError, ErrorCode, Frontier, RegionId, ReplicaId};
+use latchdb_stream::Membership;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
@@ -12,6 +13,9 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
 use crate::wire::PeerMessage;
+
+/// No copy of a message outlives this many restarts of its sender: a new connection replaces the old one.
+const REMEMBERED_PROCESS_COUNT: usize = 32;
 
 pub(crate) const NOT_CONFIRMED: CommandError = CommandError {
     code: ErrorCode::Unknown,
@@ -40,8 +44,8 @@ pub(crate) struct Forwarder {
     last_id: u64,
     /// The size of the updates in `sent`.
     sent_bytes: usize,
-    /// The highest request ID from each process.
-    received: BTreeMap<u64, u64>,
+    /// The highest request ID from each recent process of each member, by issuer, oldest first.
+    received: BTreeMap<ReplicaId, VecDeque<(u64, u64)>>,
     random: ChaCha8Rng,
 }
 
@@ -120,9 +124,17 @@ impl Forwarder {
     }
 
     /// Returns whether a forwarded request is new. Of two copies, one could be refused and the other take effect.
-    pub fn accept_request(&mut self, issuer: u64, id: u64) -> bool {
-        let last_id = self.received.entry(issuer).or_default();
-        std::mem::replace(last_id, id.max(*last_id)) < id
+    pub fn accept_request(&mut self, membership: &Membership, source: ReplicaId, issuer: u64, id: u64) -> bool {
+        let processes = self.received.entry(source).or_default();
+        if let Some((_, last_id)) = processes.iter_mut().rfind(|process| process.0 == issuer) {
+            return std::mem::replace(last_id, id.max(*last_id)) < id;
+        }
+        if processes.len() == REMEMBERED_PROCESS_COUNT {
+            processes.pop_front();
+        }
+        processes.push_back((issuer, id));
+        self.received.retain(|&member, _| membership.is_member(member));
+        true
     }
 
     pub fn handle_reply(&mut self, id: u64, mut failures: Vec<(u32, CommandError)>, frontier: Frontier) {
@@ -169,5 +181,23 @@ impl Forwarder {
         let unapplied = self.answered.extract_if(.., |answered| has_failed(&answered.sent));
         failed.extend(unapplied.map(|answered| answered.sent.part));
         failed.iter().for_each(|part| open.fail_part(state, outbox, part, &NOT_CONFIRMED));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn detects_copies_from_recent_processes_and_forgets_the_others() {
+        let (mut forwarder, mut membership) = (Forwarder::new(ChaCha8Rng::seed_from_u64(0)), Membership::default());
+        let [removed, source] = ["a", "b"].map(|group| membership.add_member(RegionId(0), group));
+        assert!(forwarder.accept_request(&membership, removed, 0, 1));
+        membership.remove_member(removed);
+        assert!((1..1000).all(|issuer| forwarder.accept_request(&membership, source, issuer, 1)));
+        assert!((990..1000).all(|issuer| !forwarder.accept_request(&membership, source, issuer, 1)));
+        assert_eq!(forwarder.received.values().flatten().count(), REMEMBERED_PROCESS_COUNT);
     }
 }

@@ -358,7 +358,7 @@ impl Replica {
             _ if header.catalog_version > state.get_catalog().get_version() => self.postpone_message(source, encoded),
             PeerMessage::RequestCatalog => {
                 let previous_version = header.catalog_version;
-                let changes = state.get_catalog().get_changes()[previous_version as usize..].to_vec();
+                let changes = state.get_catalog().list_page(previous_version);
                 outbox.send_message(state, source, PeerMessage::Catalog { previous_version, changes })
             }
             PeerMessage::Replication(message) => state.handle_message(source, message),
@@ -372,7 +372,7 @@ impl Replica {
                     let failures = (0..updates.get_count()).map(|index| (index, NOT_CONFIRMED)).collect();
                     let frontier = Frontier::default();
                     outbox.send_message(state, source, PeerMessage::ForwardReply { issuer, id, failures, frontier });
-                } else if self.updates.forwarder.accept_request(issuer, id) {
+                } else if self.updates.forwarder.accept_request(state.get_membership(), source, issuer, id) {
                     let requester = Requester::Peer { source, issuer, id, hop_count, kind };
                     self.updates.submit_forwarded_request(state, outbox, requester, updates, after);
                 }
