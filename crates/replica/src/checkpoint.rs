@@ -20,6 +20,8 @@ use crate::timing::draw_deadline;
 
 /// Holds the scan to about a third of the engine thread.
 pub(crate) const STEP_INTERVAL: Micros = 900;
+/// A checkpoint that nothing waits for takes a third of that.
+const RELAXED_STEP_INTERVAL: Micros = 3 * STEP_INTERVAL;
 /// While received batches wait to be applied, a checkpoint takes only enough steps to finish at all.
 const BUSY_STEP_INTERVAL: Micros = 20 * MILLISECOND;
 /// The interval between checkpoints doubles at this many keys, so that their share of the CPU stays near 1%.
@@ -100,6 +102,10 @@ pub(crate) struct Checkpointer {
     retirement_timestamp: Timestamp,
     /// The size of the log records written since the last checkpoint began.
     log_growth: u64,
+    /// The value of `ColdStatistics::flushed_bytes` when the last checkpoint began.
+    checkpointed_flush_bytes: u64,
+    /// Whether truncation or durability has asked for a checkpoint since the last complete one.
+    is_awaited: bool,
     /// Whether an installation has cancelled a checkpoint since the last complete one.
     was_cancelled: bool,
     checkpoint_count: u64,
@@ -120,6 +126,8 @@ impl Checkpointer {
             retired_keyspace_count: 0,
             retirement_timestamp: 0,
             log_growth: 0,
+            checkpointed_flush_bytes: 0,
+            is_awaited: false,
             was_cancelled: false,
             checkpoint_count: 0,
             checkpoint_interval_ms: settings.checkpoint_interval_ms,
@@ -142,6 +150,7 @@ impl Checkpointer {
 
     /// Schedules a checkpoint soon, because the state holds data that this replica's disk does not.
     pub fn request_checkpoint(&mut self, now: Micros) {
+        self.is_awaited = true;
         let deadline = draw_deadline(&mut self.random, now, URGENT_DELAY);
         self.due_at = Some(self.due_at.map_or(deadline, |due_at| due_at.min(deadline)));
     }
@@ -150,6 +159,7 @@ impl Checkpointer {
         if deltas.has_priority(state.get_time()) {
             return self.cancel_for_state_delta(state);
         }
+        self.is_awaited |= state.get_replicator().is_checkpoint_urgent();
         if self.running.is_some()
             || state.get_time() < self.retry_at
             || (self.checkpointed_version == state.get_table().get_version()
@@ -167,11 +177,15 @@ impl Checkpointer {
             ));
         }
         if self.poll_region_loss(state) {
-            self.due_at = Some(state.get_time());
+            (self.due_at, self.is_awaited) = (Some(state.get_time()), true);
         } else if state.get_replicator().is_checkpoint_urgent() {
             self.request_checkpoint(state.get_time());
         }
-        let is_due = self.due_at <= Some(state.get_time()) || self.log_growth >= self.checkpoint_log_bytes;
+        // A start deletes the cold files that its checkpoint does not name, and has to evict their keys again.
+        let flushed_bytes = state.get_store().get_cold_statistics().flushed_bytes - self.checkpointed_flush_bytes;
+        let is_due = self.due_at <= Some(state.get_time())
+            || flushed_bytes > state.get_store().get_statistics().memory_bytes
+            || self.log_growth >= self.checkpoint_log_bytes;
         if is_due && state.can_take_snapshot() {
             self.begin_checkpoint(state, outbox, deltas);
         }
@@ -198,6 +212,7 @@ impl Checkpointer {
         self.due_at = None;
         self.unsaved_since = None;
         self.log_growth = 0;
+        self.checkpointed_flush_bytes = state.get_store().get_cold_statistics().flushed_bytes;
         let retired_keyspace_count = state.get_store().get_schema().count_retired_keyspaces();
         if std::mem::replace(&mut self.retired_keyspace_count, retired_keyspace_count) != retired_keyspace_count {
             // The last checkpoint and the log have retired keys, and an idle log would never fill its segment.
@@ -255,7 +270,8 @@ impl Checkpointer {
             && (!state.get_replicator().has_applicable_entries()
                 || state.get_time() >= running.next_step_at + BUSY_STEP_INTERVAL)
         {
-            running.next_step_at = state.get_time() + STEP_INTERVAL;
+            let is_awaited = self.is_awaited || state.get_store().is_eviction_blocked();
+            running.next_step_at = state.get_time() + if is_awaited { STEP_INTERVAL } else { RELAXED_STEP_INTERVAL };
             match state.poll_snapshot(scan) {
                 SnapshotStep::InProgress => {}
                 SnapshotStep::Chunk(chunk) => running.issue_command(outbox, CheckpointAction::Write(chunk)),

@@ -88,6 +88,11 @@ impl Store {
         }
     }
 
+    /// Whether memory is short, and cannot be freed until a scan has walked the tables.
+    pub fn is_eviction_blocked(&self) -> bool {
+        self.cold.is_urgent() && matches!(self.cold.eviction.phase, Phase::Releasing(_)) && self.is_release_blocked()
+    }
+
     fn is_eviction_due(&self) -> bool {
         let (time, memory_bytes) = self.cold.eviction.resume_at;
         self.cold.is_over_threshold() && (self.wall_clock >= time || self.cold.memory_bytes >= memory_bytes)

@@ -112,3 +112,16 @@ fn filling_disk_raises_an_alarm_before_eviction_stops() {
         script.wait_until(|script| script.get_status(0).alarms.is_empty());
     });
 }
+
+#[test]
+fn evicting_more_than_memory_holds_causes_a_checkpoint() {
+    run_scripts(&[3], &Settings { checkpoint_interval_ms: 3_600_000, ..build_settings() }, |script| {
+        script.run_for(2 * SECOND);
+        for _ in 0..10 {
+            commit_round(script, 0);
+            wait_for_eviction(script);
+        }
+        script.restart_node(1);
+        assert!(script.get_status(1).cold_key_count >= 5, "{:?}", script.get_status(1));
+    });
+}
