@@ -94,7 +94,8 @@ Urgent sections and cheaper joins are the next step: every failure above starts 
 
 ## Left
 
-- A region adds no origins when they are busy, only when one fails, is slow or has a full log.
+[Slow is failed](slow-is-failed.md) later added origins under load, and ended the demotion of busy ones.
+
 - At a learner, a token with limited rights gets `LAGGING` instead of `NOPERM` for the feed of an undefined trigger.
 - An origin refuses a forwarded request with one error for each update, so shedding those is not cheap.
 - Logs are concentrated on six replicas. No run was long enough to fill them.
