@@ -180,8 +180,31 @@ impl Clients {
             Event::Query(query) => query.complete_us < time,
             _ => true,
         });
+        self.record_possible_winners(time);
         self.clients.fill_with(Client::default);
         self.verified_item_count = 0;
+    }
+
+    /// A claim can survive the loss of its key's updates. The key then keeps its position, but has no event until they are
+    /// replayed. So each key of a race with an update since `time` counts as a winner that may have been acknowledged.
+    fn record_possible_winners(&mut self, time: Micros) {
+        let mut acknowledgements = BTreeMap::new();
+        for (keyspace, trigger) in self.list_triggers().into_iter().filter(|(keyspace, _)| keyspace.has_race()) {
+            for event in &self.history {
+                if let Event::Update(update) = event
+                    && update.complete_us >= time
+                    && update.key.split(':').next() == Some(keyspace.name)
+                {
+                    for group in [FEED_GROUP, ADDED_FEED_GROUP] {
+                        let operation = Operation::FeedAck { trigger: trigger.to_owned(), group: group.to_owned() };
+                        let acknowledgement =
+                            history::Update { session: None, invoke_us: 0, operation, ..update.clone() };
+                        acknowledgements.insert((update.key.clone(), trigger, group), acknowledgement);
+                    }
+                }
+            }
+        }
+        self.history.extend(acknowledgements.into_values().map(Event::Update));
     }
 
     /// Sends some earlier updates again within `max_delay`, each to a replica of any region.
