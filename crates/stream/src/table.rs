@@ -46,8 +46,6 @@ pub struct StreamTable {
     active: BTreeMap<StreamId, usize>,
     /// Parallel to `streams`: the number of applied batches that have retired each.
     retirement_counts: Vec<u32>,
-    /// By origin, the last timestamp over its closed streams.
-    closed_timestamps: BTreeMap<ReplicaId, Timestamp>,
     /// The genesis stream of each region. Those of the first `initial_region_count` regions are the global roots.
     genesis_indexes: Vec<usize>,
     initial_region_count: usize,
@@ -147,7 +145,6 @@ impl StreamTable {
                 self.streams[index].close = Some(**close);
                 self.lossy_indexes.extend(close.loss.map(|_| index));
                 self.counted.close_stream(index);
-                self.record_closed_timestamp(index);
                 if let Some(successor) = close.successor {
                     self.add_edge(index, successor, region, self.streams[index].bounds);
                 }
@@ -209,19 +206,11 @@ impl StreamTable {
         }
     }
 
-    fn record_closed_timestamp(&mut self, index: usize) {
-        let state = &self.streams[index];
-        if state.close.is_some() {
-            let timestamp = self.closed_timestamps.entry(state.descriptor.stream.get_origin()).or_default();
-            *timestamp = state.get_timestamp().max(*timestamp);
-        }
-    }
-
-    /// Returns the timestamp of the last applied batch of `origin`, or 0.
+    /// Returns the timestamp of the last applied batch in the open streams of `origin`, or 0.
     pub fn get_origin_timestamp(&self, origin: ReplicaId) -> Timestamp {
         let active = self.active.range(StreamId::new(origin, 0)..=StreamId::new(origin, u64::MAX));
-        let timestamps = active.map(|(_, &index)| self.streams[index].get_timestamp());
-        timestamps.chain(self.closed_timestamps.get(&origin).copied()).max().unwrap_or(0)
+        let open = active.map(|(_, &index)| &self.streams[index]).filter(|state| state.close.is_none());
+        open.map(StreamState::get_timestamp).max().unwrap_or(0)
     }
 
     fn observe_timestamps(&mut self, index: usize) {

@@ -62,7 +62,6 @@ impl StreamTable {
         self.region_bytes.fill(0);
         for index in 0..self.streams.len() {
             self.region_bytes[usize::from(self.streams[index].region.0)] += self.streams[index].byte_count;
-            self.record_closed_timestamp(index);
         }
         self.recount_retirements();
         self.recount_streams();

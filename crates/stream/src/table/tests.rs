@@ -149,7 +149,8 @@ fn implied_streams_and_origin_timestamps_match_their_definitions() {
             }
             let unimplied = table.list_unimplied_streams(&table.get_frontier(), RegionSet::ALL);
             assert_eq!(unimplied, Vec::from_iter(table.list_active_streams()));
-            assert_eq!(table.get_origin_timestamp(ReplicaId(0)), table.get_max_timestamp());
+            let expected = table.list_open_streams(RegionId(0)).map(StreamState::get_timestamp).max();
+            assert_eq!(Some(table.get_origin_timestamp(ReplicaId(0))), expected);
             assert_eq!(table.get_origin_timestamp(ReplicaId(1)), 0);
         }
     }

@@ -94,6 +94,7 @@ fn failed_origin_is_replaced_and_returns_as_a_learner() {
             }
             script.run_for(4 * SECOND);
             assert_eq!(write_increment(script, 0, writer_id, 1), None);
+            assert_eq!(script.get_status(11).members[0].lag_ms, 0);
             assert_eq!(list_stream_origins(script, 11), [1, 2, 3, 4, 5, 6]);
         });
     }
