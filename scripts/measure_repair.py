@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures how long local replicas take to catch up. Each scenario starts and preloads its own cluster.
 
-  heal     cuts one region off (or, with --cut-all, every region) under load, and heals when the load ends
+  heal     cuts one region off (or, with --cut-all, every region) under load, and heals --recovery-s before it ends
   empty    restarts one replica without its data while the load continues
   restart  kills one failure group, and restarts it with its data while the load continues
   pause    pauses one failure group while the load continues
@@ -30,7 +30,7 @@ POLL_INTERVAL_S = 0.05
 TIMEOUT_S = 120
 # A cluster has converged once no replica has repaired or applied anything for this long.
 QUIET_PERIOD_S = 2
-# A replica under load is current once it lags by less than this behind every member.
+# A replica under load is current once it lags by less than this behind every origin.
 CURRENT_LAG_MS = 500
 REGION_NAMES = ["us-east", "us-west", "eu", "ap", "sa"]
 PEAK_ROUND_TRIPS_MS = [[65, 85, 160, 115], [145, 105, 175], [225, 205], [260]]
@@ -158,35 +158,42 @@ def measure_convergence(replicas: list[JsonObject]) -> float:
 def measure_heal(cluster: Cluster, fault_s: float) -> None:
     regions = REGION_NAMES[: cluster.options.regions]
     sides = regions if cluster.options.cut_all else [",".join(regions[:-1]), regions[-1]]
-    recovery_s = cluster.options.recovery_s
-    with run_load(cluster, 1 + fault_s + recovery_s):
+    with run_load(cluster, 1 + fault_s + cluster.options.recovery_s):
         time.sleep(1)
         cluster.run_cluster_command("partition", *sides)
         time.sleep(fault_s)
         cluster.run_cluster_command("heal")
         heal_time = time.strftime("%T", time.gmtime()) + f"{time.time() % 1:.3f}"[1:]
-        convergence_s = (measure_catch_up if recovery_s > 0 else measure_convergence)(cluster.replicas)
+        convergence_s = measure_recovery(cluster, cluster.replicas)
     print_result(cluster, f"cut for {fault_s} s until {heal_time}: converged after {convergence_s:.2f} s")
 
 
-def is_current(replica: JsonObject) -> bool:
-    status = fetch_status(replica)
-    is_lagging = any(member["lag_ms"] >= CURRENT_LAG_MS for member in status["members"])
-    return bool(status["is_ready"]) and not status["is_repairing"] and not is_lagging
+def are_current(cluster: Cluster, replicas: list[JsonObject]) -> bool:
+    statuses = {replica["name"]: fetch_status(replica) for replica in cluster.replicas}
+
+    def is_current(status: JsonObject) -> bool:
+        lags_ms = [member["lag_ms"] for member in status["members"] if statuses[member["name"]]["is_origin"]]
+        return bool(status["is_ready"]) and not status["is_repairing"] and max(lags_ms, default=0) < CURRENT_LAG_MS
+
+    return all(is_current(statuses[replica["name"]]) for replica in replicas)
 
 
-def measure_catch_up(replicas: list[JsonObject]) -> float:
+def measure_catch_up(cluster: Cluster, replicas: list[JsonObject]) -> float:
     """Returns the time until every replica has become current and stayed so, while the load continues."""
     start_time = lag_time = time.monotonic()
 
     def is_stable() -> bool:
         nonlocal lag_time
-        if not all(is_current(replica) for replica in replicas):
+        if not are_current(cluster, replicas):
             lag_time = time.monotonic()
         return time.monotonic() > lag_time + QUIET_PERIOD_S
 
     wait_until(is_stable)
     return lag_time - start_time
+
+
+def measure_recovery(cluster: Cluster, replicas: list[JsonObject]) -> float:
+    return measure_catch_up(cluster, replicas) if cluster.options.recovery_s > 0 else measure_convergence(replicas)
 
 
 def is_serving(replica: JsonObject) -> bool:
@@ -215,7 +222,7 @@ def measure_restart(cluster: Cluster, fault_s: float, replicas: list[JsonObject]
             restart = executor.submit(cluster.run_cluster_command, "restart", *names)
             wait_until(are_serving)
             serving_s = time.monotonic() - start_time
-            current_s = serving_s + measure_catch_up(replicas)
+            current_s = serving_s + measure_catch_up(cluster, replicas)
             restart.result()
     print_result(cluster, f"serving after {serving_s:.2f} s, current after {current_s:.2f} s")
 
@@ -241,7 +248,7 @@ def measure_pause(cluster: Cluster, fault_s: float) -> None:
         cluster.run_cluster_command("pause", *names)
         time.sleep(fault_s)
         cluster.run_cluster_command("resume", *names)
-        current_s = measure_catch_up(group) if cluster.options.recovery_s > 0 else measure_convergence(group)
+        current_s = measure_recovery(cluster, group)
     print_result(cluster, f"paused for {fault_s} s: current after {current_s:.2f} s")
 
 
