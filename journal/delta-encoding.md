@@ -33,6 +33,30 @@ has 122 random bits.
 A snapshot takes 10.1 bytes a key before compression. The benchmark creates keys in numeric order, which favours front
 coding; in random order a name costs about 3 bytes more.
 
+## Packed chunks
+
+A byte that a region receives and relays costs each member about 17 ns, so compression pays there even at several ns a byte.
+A packed chunk has five columns: record headers, name lengths, name suffixes, the first four bytes of each payload, and the rest. Each is one
+Zstandard frame at level 1. It exists only on the wire, so checkpoints and backups need no second reader.
+
+`measure_store --partition-s`, Zipf keys, the majority's delta, in MB:
+
+| Keyspace | 1 minute | Packed | 10 minutes | Packed |
+|---|---|---|---|---|
+| Counters | 71 | 42 | 132 | 78 |
+| Maxima | 25 | 15 | 49 | 31 |
+| Leaderboard | 20 | 8 | 20 | 8 |
+| Rounds | 21 | 12 | 213 | 121 |
+| Tallies | 46 | 38 | 258 | 222 |
+| All | 182 | **115** | 671 | **460** |
+| Zstandard without columns, from every eighth chunk | | 136 | | 512 |
+
+Packing takes 2 to 4 ns for each unpacked byte, and unpacking 1.2 ns: an installation of 1.10 s became 1.31 s. One run each, on a loaded machine. A first version
+that appended to vectors needed 2.2 ns. Within a region each byte is sent once, so chunks are not packed there.
+
+Two ideas were not built. Differences between consecutive numeric names would remove most of the 3.3 bytes of a name, but only because the benchmark
+derives its names by multiplication. Sorting each group by name would save 1.6 bytes a key by arithmetic, and lose the entry order that makes lookups cheap.
+
 ## Not built
 
 - **Sorting a batch by name.** Among 30 random 8-digit names, neighbours share about one more digit, which saves half a byte.

@@ -5,7 +5,7 @@ are not a lattice between arbitrary states, so they can be taken only from a sna
 
 ## Download first, or install while downloading
 
-Installing as chunks arrive would save the shorter of the two phases, 2 to 4 s. Neither way to do it was built.
+Installing as chunks arrive would save the shorter of the two phases, 2 to 4 s. Neither way to do it was built at first; the second [was later](#shares-and-installation-during-the-download).
 
 - **Everything.** Once one column is raised without its dots, the region cannot resume replay. If the source dies, the
   receiver needs a new source that dominates the dead one, which may not exist.
@@ -58,7 +58,7 @@ restart, until checkpoints got [stamps](#stamps-in-checkpoints).
 ## Compression
 
 LZ4 shrank a delta of the benchmark's keys by 9%. In a whole store some chunks shrink more, for 27% in all, and compressing
-only those is a fifth of the scan. A chunk that does not shrink by a quarter now turns it off for the next 31. Batches use
+only those is a fifth of the scan. A chunk that did not shrink by a quarter turned it off for the next 31, until [packing](delta-encoding.md#packed-chunks) replaced it. Batches use
 none: front-coded names and dot runs already give 9.3 bytes an update.
 
 ## Roofline of a heal
@@ -143,7 +143,7 @@ replicas had 10 to 20% idle time, and replay runs at four times the peak.
 | A full inbox dropped each fetched batch, and the fetch was repeated | 30,000 batches a second, for a minute | A paused region is not fetched without room. It may use the room for batches in order, 900 MB instead of 512. |
 | The source scanned in the time that its joins left | 30 to 40 s | A scan for another region gets about three quarters of the engine. |
 
-Not built:
+Not built then:
 
 - **Shedding in every region** while one repairs. It would refuse updates that healthy regions can take, and was not needed.
 - **A scan divided among sources.** Counters and dots must come from one snapshot, and tokens must cover all of them.
@@ -250,3 +250,77 @@ What the traces leave:
   its own offer has begun to download, and is the slowest.
 - In A, one replica outside the large region had 40% steal and took 10.7 s to install 81 MB, most likely behind its backlog of joins.
 - The heap is still being faulted in for a second after the heal, which took a quarter of a core-second at two sampled receivers.
+
+## Shares, and installation during the download
+
+**Problem.** On 200 machines, a cut of 58 s took 9.1 s to heal. One source scanned everything, and the installation followed the download.
+
+**The second source.** One region's delegate was slow, and already downloading the opposite delta. Its offer reached 5 of 40 members
+within their timeout. The others resumed and asked again, and three further seconds and two more snapshots followed. Members now pass an offer on.
+
+| Option | Outcome |
+|---|---|
+| Install counters early too | Not built. After a failure, replay would have to skip increments up to the snapshot, and checkpoints would have to record that. |
+| Counters first, the rest afterwards | Not sound for the same reason: the positions need all keys. |
+| Install the other keys at once | Only at a starting replica. A second cut would strand every session. |
+| Install them once the owners hold all chunks (**chosen**) | It needs the crossing to end well before the distribution, hence several sources. In a region of three, both end together, and nothing overlaps. |
+| Divide the scan by keyspace | One keyspace is 40% of a long delta. |
+| Divide it by a hash of the name (**chosen**) | Each assistant walks every entry, but encodes a quarter. One large value still goes to one assistant. |
+| Sources push the first window | Not built. It saves one round trip, but a connection attempt from before the heal discards its queue. |
+| A returning failure group shares one snapshot | Not built. Its members load for different times, and their checkpoints differ by minutes. |
+
+A key must not precede the acknowledgement that was committed with it, even if the transfer then fails and the replica checkpoints or
+becomes a source. Holding feeds back cannot ensure that, so each share starts with its acknowledgements.
+
+### Local measurements
+
+`scripts/measure_repair.py`, two cores for each replica, on a machine whose load was 60 to 140 on 32 cores. **Differences under 30% mean
+little.** Each step was switched off alone in one build. The variants ran one after another, not alternately. "Before" and the `heal` column were
+built without link-time optimization, so "Before" is comparable only in that column. The local network costs far less than that of the 200 machines.
+
+| Variant | `heal`: 2 regions of 3, 20 million keys, 25 s at 1.5 million/s | `empty`: 30 million keys at 1 million/s, serving after |
+|---|---|---|
+| Before | 2.5, 2.6, 2.7 s; 54 MB | 16.8, 12.4 s |
+| All steps | 2.7, 1.8, 1.9 s; 35 MB | 13.2, 11.1 s |
+| No packing | 2.4, 2.5, 2.5 s | Not used within a region |
+| No assistants | 2.0, 1.8, 2.3 s | 11.5, 12.1 s. With three replicas there is at most one. |
+| No early installation | 3.0, 1.7, 1.9 s | 18.4, 13.5 s |
+| No second thread | 2.5, 2.6, 1.7 s | 13.0, 10.9 s |
+
+A restarted failure group of 3 among 9 replicas, with 10 million keys, caught up 2.5 to 3.8 s after its requests, against about 5 s before. Threshold answers
+had a p99 of 28 ms, and nothing was refused. Two of the three used one source, since only two learners were fit. The delta is as large as before,
+and LZ4 no longer takes a quarter off a whole store. A smaller one needs younger checkpoints.
+
+With the load continuing after a cut of 60 s, all were current after 5.2 s instead of 6.0, and the acknowledgement p99 was 42 ms instead of 987. One run each.
+
+### On 200 machines
+
+One run with a cut of 60 s, with shares and early installation, but without packing. Times are from the end of the updates, 0.3 s before the
+heal had reached every machine.
+
+| Receiving region | Delta | Offer | Scans ended | Downloaded, median | Installed, median and last |
+|---|---|---|---|---|---|
+| The one that was cut off | 205 MB | 0.5 s | 0.9 s, against 1.7 s of scanning before | 3.7 s | 4.7 and 6.0 s |
+| The first of the others | 77 MB | 0.5 s | 0.7 s | 2.3 s | 2.8 and 3.1 s |
+| The other three | About 80 MB | 0.8 to 1.0 s | 1.0 to 2.2 s | 4.0 to 4.2 s | 4.6 to 5.0 s |
+
+- The last three were idle for 1.5 s. Each finished just before its slowest assistant finished its own download, for which that assistant also owned a
+  stripe. Half of the cut-off region were sources. It now has one assistant for each receiver, and none owns a stripe. That was not measured.
+- The cut-off region was saturated for 3 s, at about 17 ns of CPU for each byte received and relayed. I had expected more from the overlap: it
+  installed 30 to 90 MB early, but there was no idle time to use. The last three machines lost 1.2 to 1.5 s each to steal.
+- **The second thread stays**, although it gains nothing on a loaded machine. In the otherwise idle regions, installation used about 1.15 cores, which fits
+  the share of counters in its work. By that rate it saves 0.3 s after a minute, and 0.5 s after ten. This is an inference, not a comparison.
+
+### Roofline
+
+That run fits 1.3 s, plus 17 ns for each transferred byte and 10 ns for each unpacked byte, on 1.7 cores. The slowest machine needs 1.4 times that CPU time.
+
+| Cut | Unpacked and packed | Median machine | Slowest machine | Target |
+|---|---|---|---|---|
+| 1 minute | 205 and 130 MB | 3.8 s | 4.8 s | 5 s |
+| Every key changed | 360 and 230 MB | 5.7 s | 7.5 s | 8 s |
+| 5 minutes, interpolated | 470 and 310 MB | 7.2 s | 9.5 s | 8 s |
+| 10 minutes | 671 and 460 MB | 9.8 s | 13.3 s | 10 s |
+
+These are predictions. Half of the last row is event hashes, which do not compress. An empty replica is bound by its insertions, 5.3 s of one core.
+A restart of every replica starts with the same insertions from its checkpoint, on one thread, and was not measured.
