@@ -310,10 +310,11 @@ impl UpdatePipeline {
     fn append_batch(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let (mut validated, mut update_count, mut writer_ids) = (Vec::new(), 0, Vec::new());
         let part_count = self.limit_next_batch(state, outbox);
+        let max_bytes = MAX_BATCH_BYTES.min(state.get_replicator().get_window_bytes());
         let position = state.append_batch(|batch| {
             writer_ids = self.writer_issuer.register_writers(batch);
             while validated.len() < part_count
-                && batch.get_size() < MAX_BATCH_BYTES
+                && (update_count == 0 || batch.get_size() < max_bytes)
                 && let Some(part) = self.dequeue_part(|_| true)
             {
                 update_count += part.updates.get_count();

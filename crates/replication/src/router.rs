@@ -230,3 +230,46 @@ impl SharedRouter {
         self.lock_router().get_deadline().is_some_and(|deadline| deadline <= now)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use latchdb_stream::Close;
+
+    use super::*;
+
+    const LEAF: ReplicaId = ReplicaId(2);
+
+    /// Returns the router of replica 0, whose column has `LEAF`, and the entries of one frame.
+    fn build_forwarder() -> (SharedRouter, Vec<Entry>) {
+        let mut router = Router::default();
+        ["a", "b", "c"].into_iter().for_each(|group| _ = router.membership.add_member(RegionId(0), group));
+        router.routes.column_peers = vec![vec![LEAF]];
+        let descriptor = router.membership.get_genesis_descriptor(RegionId(0));
+        let shared = SharedRouter(Arc::new(router.into()));
+        shared.publish_header(b"old");
+        (shared, vec![Entry::Close(Box::new(Close { descriptor, length: 0, successor: None, loss: None }))])
+    }
+
+    #[test]
+    fn forwards_a_frame_of_a_member_once_and_without_the_engine() {
+        let (router, entries) = build_forwarder();
+        let build_frame = |hop| Message::Frame { hop, entries: entries.clone(), commit: None };
+        for (source, expected) in [(3, vec![]), (1, vec![(vec![LEAF], build_frame(Hop::Leaf))]), (1, vec![])] {
+            let mut frame = build_frame(Hop::Forwarder(RegionId(0)));
+            router.route_message(0, ReplicaId(source), &mut frame);
+            assert_eq!(router.take_due_frames(0).unwrap().1, expected);
+            assert_eq!(frame == build_frame(Hop::Direct), source == 1);
+        }
+    }
+
+    #[test]
+    fn entries_from_the_engine_are_not_sent_under_an_earlier_header() {
+        let (router, entries) = build_forwarder();
+        router.lock_router().route_engine_frame(0, ReplicaId(1), Hop::Forwarder(RegionId(0)), &entries);
+        assert_eq!(router.take_due_frames(0), None);
+        router.publish_header(b"new");
+        let (header, frames) = router.take_due_frames(0).unwrap();
+        assert_eq!((header, frames.len()), ("new".into(), 1));
+        assert_eq!(["old1", "new1"].map(|encoded| router.strip_header(&encoded.into())), [None, Some("1".into())]);
+    }
+}
