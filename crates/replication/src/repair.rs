@@ -5,7 +5,7 @@ mod tree;
 
 use std::collections::BTreeMap;
 
-use latchdb_command::{RegionSet, ReplicaId, StreamId};
+use latchdb_command::{RegionId, RegionSet, ReplicaId, StreamId};
 use latchdb_stream::{Descriptor, HeldStreams};
 
 pub(crate) use self::range::{CHUNK_BYTES, FetchRange};
@@ -100,6 +100,9 @@ struct Gap {
     attempt_count: usize,
     evictions: Evictions,
     is_relayed_here: bool,
+    has_asked_contact: bool,
+    /// The addressee of the last fetch.
+    last_supplier: ReplicaId,
     /// The time and the sequence of the last entry that a frame carried, even if it was known.
     last_broadcast: Option<(Micros, u64)>,
 }
@@ -162,7 +165,8 @@ impl Repairer {
         self.deferred.extract_if(.., |_, range| is_due(range)).map(|((_, source), range)| (source, range)).collect()
     }
 
-    /// Sends one fetch to the origin, without waiting for gossip, the grace period or the relay.
+    /// Sends one fetch to the origin, without waiting for gossip, the grace period or the relay. A backlog is
+    /// left to its tree, because the clients of a whole region wait for it.
     pub fn request_entries(
         &mut self,
         view: &ClusterView,
@@ -176,7 +180,9 @@ impl Repairer {
             return;
         };
         let (first, origin) = (inbox.get_received_sequence(view, held, stream) + 1, stream.get_origin());
-        if first <= last && origin != view.replica && !inbox.get_paused_regions().contains(state.region) {
+        let is_backlog = self.gaps.get(&stream).is_some_and(|gap| gap.route != Route::Direct);
+        if first <= last && !is_backlog && origin != view.replica && !inbox.get_paused_regions().contains(state.region)
+        {
             self.next_client_fetch_at = view.now + CLIENT_FETCH_INTERVAL;
             let fetch = Message::Fetch { stream, first, last, committed: 0, max_bytes: MIN_FETCH_BYTES as u32 };
             outbox.send_message(origin, fetch);
@@ -209,6 +215,13 @@ impl Repairer {
     }
 
     pub fn run_timers(&mut self, view: &ClusterView, outbox: &mut Outbox, inbox: &mut Inbox, held: &HeldStreams) {
+        // While other streams arrive, a live parent is only busy, and a second fetch would add to its load.
+        if self.is_replaying(view.now) {
+            let waiting = self.gaps.values_mut().filter(|gap| gap.route == Route::Tree && gap.requested.is_some());
+            for gap in waiting.filter(|gap| view.is_live(gap.last_supplier)) {
+                gap.fetch_at = gap.fetch_at.max(view.now + FETCH_TIMEOUT);
+            }
+        }
         let max_bytes = self.get_fetch_size();
         self.gaps.retain(|_, gap| gap.advance(view, outbox, inbox, held, max_bytes));
     }
@@ -286,8 +299,24 @@ fn may_answer(view: &ClusterView, peer: ReplicaId) -> bool {
     view.membership.is_member(peer) && (view.is_live(peer) || !view.detector.is_probed(peer))
 }
 
+/// Returns the preferred origins of `region`, if it has enough learners to spare them. Origins have the least idle CPU.
+fn list_busy_members(view: &ClusterView, region: RegionId) -> Vec<ReplicaId> {
+    let grid = &view.grids[usize::from(region.0)];
+    let count = if grid.has_forwarders() { grid.origin_quota } else { 0 };
+    view.membership.list_failure_groups(region).into_iter().flat_map(|group| group.into_iter().take(count)).collect()
+}
+
+/// Returns a probed member of another `region`. Its connection is dialed throughout a cut, and so opens first.
+fn find_contact(view: &ClusterView, region: RegionId) -> Option<ReplicaId> {
+    let busy_members = list_busy_members(view, region);
+    let probed = view.membership.get_region_members(region).iter().filter(|&&member| view.detector.is_probed(member));
+    let rank_contact = |&member: &ReplicaId| (busy_members.contains(&member), !view.is_live(member));
+    probed.copied().min_by_key(rank_contact)
+}
+
 fn build_tree(view: &ClusterView, stream: StreamId) -> ReplayTree {
-    ReplayTree::new(stream, view.list_local_peers().filter(|&peer| may_answer(view, peer)).chain([view.replica]))
+    let members = view.list_local_peers().filter(|&peer| may_answer(view, peer)).chain([view.replica]);
+    ReplayTree::new(stream, members, &list_busy_members(view, view.region))
 }
 
 /// Returns how long a missing entry is left to broadcast. Each of its four hops may take two round trips, so that overload
@@ -384,7 +413,7 @@ impl Gap {
             // The root has had the time to ask a second supplier.
             self.leave_tree(view);
         }
-        let Some(supplier) = self.select_supplier(view, stream) else {
+        let Some(supplier) = self.take_contact(view).or_else(|| self.select_supplier(view, stream)) else {
             self.fetch_at = view.now + get_grace(view);
             return true;
         };
@@ -392,10 +421,19 @@ impl Gap {
         let max_bytes = if self.route == Route::Import { MAX_FETCH_BYTES as u32 } else { max_bytes };
         let range = FetchRange { stream, first, last, committed: self.committed, max_bytes };
         outbox.send_message(supplier, range.build_message());
-        self.requested = Some(range);
+        (self.requested, self.last_supplier) = (Some(range), supplier);
         self.attempt_count += 1;
         self.fetch_at = view.now + self.get_timeout(view, range);
         true
+    }
+
+    /// Returns the supplier of a root's first import, if the stream's region has been heard from. No probe has returned yet.
+    fn take_contact(&mut self, view: &ClusterView) -> Option<ReplicaId> {
+        let region = view.membership.get_stream_region(self.stream);
+        let is_heard = self.last_broadcast.is_some()
+            || self.suppliers.iter().any(|known| view.membership.get_region(known.0) == region);
+        let is_due = self.route == Route::Import && is_heard && !std::mem::replace(&mut self.has_asked_contact, true);
+        is_due.then(|| find_contact(view, region))?
     }
 
     /// Rotates through the peers that may have the next entry: local suppliers, remote ones, then the holders.

@@ -14,12 +14,15 @@ pub(super) struct ReplayTree {
 }
 
 impl ReplayTree {
-    pub fn new(stream: StreamId, members: impl Iterator<Item = ReplicaId>) -> ReplayTree {
+    /// `leaves` come last.
+    pub fn new(stream: StreamId, members: impl Iterator<Item = ReplicaId>, leaves: &[ReplicaId]) -> ReplayTree {
         let mut members = Vec::from_iter(members);
         // Fibonacci hashing spreads consecutive IDs evenly over a circle, and the origin selects where the order starts.
         // With a random order for each stream, some members would be parents much more often than others.
         let origin = u32::from(stream.get_origin().0);
-        members.sort_by_cached_key(|member| (u32::from(member.0) + origin).wrapping_mul(0x9e37_79b9));
+        members.sort_by_cached_key(|member| {
+            (leaves.contains(member), (u32::from(member.0) + origin).wrapping_mul(0x9e37_79b9))
+        });
         ReplayTree { members }
     }
 
