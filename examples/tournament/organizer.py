@@ -1,23 +1,23 @@
-"""Runs brackets and the season leaderboard. It acts only on final rounds, and each of its updates is safe to repeat."""
+"""Runs brackets. It acts only on decided rounds, and each of its updates is safe to repeat."""
 
 from __future__ import annotations
 
-from dataclasses import replace
 from typing import TypeVar
 
-from matches import Result, Round, parse_result
+from matches import Round
 
 import latchdb
 
 _Answer = TypeVar("_Answer")
 
 LEADERBOARD_KEY = "leaderboard:season-1"
+SLOT_COUNT = 64
 WAIT_SECONDS = 120
 
 
-def require_decided(answer: _Answer | latchdb.NotYetKnown, key: str) -> _Answer:
-    if isinstance(answer, latchdb.NotYetKnown):
-        raise TimeoutError(f"{key} is pending after {WAIT_SECONDS} s; `latchdb explain {key}` says why")
+def require_type(answer: object, expected_type: type[_Answer], key: str) -> _Answer:
+    if not isinstance(answer, expected_type):
+        raise TimeoutError(f"{key} is {answer} after {WAIT_SECONDS} s; `latchdb explain {key}` says why")
     return answer
 
 
@@ -29,58 +29,42 @@ class Organizer:
 
     def run_tournament(self, current_round: Round) -> str:
         """Returns the champion."""
-        while current_round.get_match_count() > 0:
-            results = self._decide_round(current_round)
-            self._tally_wins(current_round, results)
-            current_round = replace(current_round, players=[result.winner for result in results])
+        while match_count := current_round.get_match_count():
+            matches = [current_round.play_match(index) for index in range(match_count)]
+            winners: list[str] = []
+            for first_index in range(0, match_count, SLOT_COUNT):
+                key = f"rounds:{current_round.get_name()}/{first_index}"
+                self._report_matches(key, matches[first_index : first_index + SLOT_COUNT])
+                winners += self._decide_matches(key, matches[first_index : first_index + SLOT_COUNT])
+            self._tally_wins(current_round, winners)
+            current_round = current_round.build_next_round(winners)
         return current_round.players[0]
 
-    def seal_leaderboard(self) -> dict[bytes, latchdb.FinalValue]:
-        """Returns each player's wins in rank order."""
-        self._client.seal_key(LEADERBOARD_KEY)
-        answer = self._client.get_final(LEADERBOARD_KEY, wait_seconds=WAIT_SECONDS)
-        assert not isinstance(answer, latchdb.Conflict), "only slots can conflict"
-        return require_decided(answer, LEADERBOARD_KEY).get_entries()
-
-    def _decide_round(self, current_round: Round) -> list[Result]:
-        key = current_round.get_name()
-        for index, result in current_round.list_false_reports():
-            self._game_servers[-1].fill_slot(key, index, result.format_value())
-        self._report_matches(current_round, key, excluded_indexes=set())
-        while isinstance(outcome := self._client.get_final(key, wait_seconds=WAIT_SECONDS), latchdb.Conflict):
-            key = self._settle_dispute(current_round, key)
-        results = [parse_result(value) for value in require_decided(outcome, key).get_list()]
-        forfeit_count = sum(result.is_forfeit for result in results)
-        print(f"{key} is sealed" + (f", with {forfeit_count} forfeit" if forfeit_count else ""))
-        return results
-
-    def _report_matches(self, current_round: Round, key: str, excluded_indexes: set[int]) -> None:
+    def _report_matches(self, key: str, matches: list[list[str]]) -> None:
+        # A key closes only when every slot has a value, so an unused slot gets an empty one.
+        values = [winner for winner, _ in matches] + [""] * (SLOT_COUNT - len(matches))
+        fills = [latchdb.Fill(key, index, value) for index, value in enumerate(values)]
         for server_index, game_server in enumerate(self._game_servers):
-            game_server.submit_updates(
-                latchdb.Fill(key, index, current_round.play_match(index).format_value())
-                for index in range(server_index, current_round.get_match_count(), len(self._game_servers))
-                if index not in excluded_indexes
-            )
+            game_server.submit_updates(fills[server_index :: len(self._game_servers)])
+        if len(matches) == 2:
+            # After the last result, a faulty game server reports the loser of the first match.
+            self._game_servers[-1].fill_slot(key, 0, matches[0][1])
 
-    def _settle_dispute(self, current_round: Round, key: str) -> str:
-        """A conflict is permanent, so the ruling and the undisputed results go to a new key, which is returned."""
-        ruling_key = f"{key}/ruling"
-        disputed_slots = require_decided(self._client.get_conflicts(key), key)
-        for slot in disputed_slots:
-            ruling = current_round.play_match(slot.index)
-            candidates = " and ".join(candidate.decode() for candidate in slot.candidates)
-            print(f"{key} is disputed: match {slot.index} reports {candidates}; the referee rules for {ruling.winner}")
-            self._client.fill_slot(ruling_key, slot.index, ruling.format_value())
-        self._report_matches(current_round, ruling_key, {slot.index for slot in disputed_slots})
-        return ruling_key
+    def _decide_matches(self, key: str, matches: list[list[str]]) -> list[str]:
+        """Returns the winners. The referee reviews `matches` only for the disputed slots."""
+        self._client.seal_key(key)
+        if slots := require_type(self._client.get_conflicts(key, wait_seconds=WAIT_SECONDS), list, key):
+            ruling = {slot.index: matches[slot.index][0] for slot in slots}
+            print(f"{key} is disputed, and the referee rules {ruling}")
+            self._client.submit_ruling(key, ruling)
+        outcome = require_type(self._client.get_outcome(key, wait_seconds=WAIT_SECONDS), latchdb.Sealed, key)
+        return [value.decode() for value in outcome.get_list()[: len(matches)]]
 
-    def _tally_wins(self, current_round: Round, results: list[Result]) -> None:
+    def _tally_wins(self, current_round: Round, winners: list[str]) -> None:
         updates = []
-        for index, result in enumerate(results):
-            # The ID names the match, not the key that holds its result, so a ruling cannot count a match again.
+        for index, winner in enumerate(winners):
             match_id = f"{current_round.get_name()}/{index}"
-            updates.append(latchdb.Tally(f"wins:{result.winner}", match_id))
-            updates.append(latchdb.Tally(LEADERBOARD_KEY, match_id, at=result.winner))
+            updates += [latchdb.Tally(f"wins:{winner}", match_id), latchdb.Tally(LEADERBOARD_KEY, match_id, at=winner)]
         self._client.submit_updates(updates)
         # A queue that delivers at least once may repeat the round, even in another region.
         self._game_servers[-1].submit_updates(updates)

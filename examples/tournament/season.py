@@ -12,13 +12,14 @@ from pathlib import Path
 
 from ledger import open_ledger
 from matches import draw_first_round
-from organizer import WAIT_SECONDS, Organizer
+from organizer import LEADERBOARD_KEY, WAIT_SECONDS, Organizer, require_type
 from supervisor import PayerSupervisor
 
 import latchdb
 from latchdb.testing import LocalCluster, start_cluster
 
 REGIONS = ["eu", "us"]
+PLAYERS = [f"player-{number:03}" for number in range(128)]
 TOURNAMENT_COUNT = 3
 PAYER_COUNT = 3
 
@@ -32,7 +33,9 @@ def wait_until_paid(client: latchdb.Client, supervisors: list[PayerSupervisor]) 
         time.sleep(0.05)
 
 
-def play_season(cluster: LocalCluster, seed: int, ledger_path: Path) -> dict[bytes, latchdb.FinalValue]:
+def play_season(
+    cluster: LocalCluster, seed: int, players: list[str], ledger_path: Path
+) -> dict[bytes, latchdb.FinalValue]:
     """Returns the final leaderboard, once every prize is paid."""
     options = latchdb.ClientOptions(request_timeout_seconds=WAIT_SECONDS, max_retry_count=1000)
     with contextlib.ExitStack() as stack:
@@ -49,14 +52,20 @@ def play_season(cluster: LocalCluster, seed: int, ledger_path: Path) -> dict[byt
 
         organizer = Organizer(client, game_servers)
         for tournament_number in range(1, TOURNAMENT_COUNT + 1):
-            champion = organizer.run_tournament(draw_first_round(seed, tournament_number))
-            print(f"{champion} wins cup-{tournament_number}")
+            champion = organizer.run_tournament(draw_first_round(seed, tournament_number, players))
+            print(f"{champion} wins cup-{tournament_number}; top scores: {client.get_top_scores(LEADERBOARD_KEY, 3)}")
             if tournament_number == 1:
                 cluster.run_action("kill", "eu-1")
                 print("replica eu-1 is killed, and its clients fail over")
-        leaderboard = organizer.seal_leaderboard()
+        cluster.run_action("restart", "eu-1")  # The seal of a keyspace needs every replica.
+        address = cluster.list_addresses("eu-2")[0]
+        for keyspace in ["wins", "leaderboard"]:
+            cluster.run_command("schema", "seal", keyspace, "--yes", f"--address={address}", "--timeout-seconds=120")
+        for event in client.create_feed_consumer("race", "announcer").receive_events(wait_seconds=5):
+            print(f"{event.key.decode()} was the first to earn the prize")
         wait_until_paid(client, supervisors)
-        return leaderboard
+        answer = client.get_final(LEADERBOARD_KEY, wait_seconds=WAIT_SECONDS)
+        return require_type(answer, latchdb.Sealed, LEADERBOARD_KEY).get_entries()
 
 
 def run_example() -> None:
@@ -76,7 +85,7 @@ def run_example() -> None:
     ):
         ledger_path = arguments.ledger or Path(directory) / "ledger.sqlite"
         with contextlib.closing(open_ledger(ledger_path)) as ledger:
-            leaderboard = play_season(cluster, arguments.seed, ledger_path)
+            leaderboard = play_season(cluster, arguments.seed, PLAYERS, ledger_path)
             player_count, cents = ledger.execute("SELECT count(*), sum(cents) FROM balances").fetchone()
     print(f"the sealed leaderboard has {len(leaderboard)} players")
     for rank, (player, win_count) in enumerate(list(leaderboard.items())[:5], start=1):

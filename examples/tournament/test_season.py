@@ -7,13 +7,12 @@ import os
 import subprocess
 import sys
 from collections import Counter
-from dataclasses import replace
 from pathlib import Path
 
 import pytest
 from ledger import PRIZE_CENTS, open_ledger
 from matches import draw_first_round
-from season import PAYER_COUNT, REGIONS, TOURNAMENT_COUNT, play_season, wait_until_paid
+from season import PAYER_COUNT, PLAYERS, REGIONS, TOURNAMENT_COUNT, play_season, wait_until_paid
 
 import latchdb
 from latchdb.testing import start_cluster
@@ -24,14 +23,15 @@ PRIZE_WIN_COUNT = 3
 os.environ.setdefault("LATCHDB_BINARY", str(DIRECTORY.parents[1] / "target/debug/latchdb"))
 
 
-def compute_wins(seed: int) -> Counter[str]:
+def compute_wins(seed: int, players: list[str]) -> Counter[str]:
     wins: Counter[str] = Counter()
     for tournament_number in range(1, TOURNAMENT_COUNT + 1):
-        current_round = draw_first_round(seed, tournament_number)
+        current_round = draw_first_round(seed, tournament_number, players)
         while match_count := current_round.get_match_count():
-            winners = [current_round.play_match(index).winner for index in range(match_count)]
+            winners = [current_round.play_match(index)[0] for index in range(match_count)]
             wins.update(winners)
-            current_round = replace(current_round, players=winners)
+            current_round = current_round.build_next_round(winners)
+    assert wins.total() == TOURNAMENT_COUNT * (len(players) - 1)
     return wins
 
 
@@ -46,18 +46,18 @@ def assert_each_prize_is_paid_once(ledger_path: Path, wins: Counter[str]) -> Non
 
 def test_season_pays_each_prize_once_through_crashes(tmp_path: Path, capfd: pytest.CaptureFixture[str]) -> None:
     seed, ledger_path = 2, tmp_path / "ledger.sqlite"
+    # The first round needs two keys, and several rounds have a player without an opponent.
+    players = [f"Zoë van Dijk: {number}/b" for number in range(139)]
     with start_cluster(DIRECTORY / "schema.toml", REGIONS) as cluster:
-        leaderboard = play_season(cluster, seed, ledger_path)
+        leaderboard = play_season(cluster, seed, players, ledger_path)
         with latchdb.Client(cluster.list_addresses("us")) as client:
-            keys = ["rounds_of_64:cup-1", "rounds_of_16:cup-1", "rounds_of_16:cup-1/ruling"]
-            first_round, disputed_round, ruling = client.submit_queries(map(latchdb.Final, keys), wait_seconds=60)
+            assert client.get_final("rounds:cup-1/last-5/0", wait_seconds=60) == latchdb.CONFLICT
+            assert client.check_at_least("wins:newcomer", 1, wait_seconds=60) == latchdb.NEVER
+            [race_event] = client.create_feed_consumer("race", "announcer").receive_events(wait_seconds=60)
 
-    assert isinstance(first_round, latchdb.Sealed)
-    assert sum(value.endswith(b" by forfeit") for value in first_round.get_list()) == 1
-    assert disputed_round == latchdb.CONFLICT
-    assert isinstance(ruling, latchdb.Sealed)
-
-    wins = compute_wins(seed)
+    wins = compute_wins(seed, players)
+    assert race_event.position == 1
+    assert wins[race_event.key.decode().removeprefix("wins:")] >= PRIZE_WIN_COUNT
     expected_ranking = sorted(wins.items(), key=lambda entry: (-entry[1], entry[0]))
     assert [(player.decode(), win_count) for player, win_count in leaderboard.items()] == expected_ranking
     assert_each_prize_is_paid_once(ledger_path, wins)
@@ -65,6 +65,15 @@ def test_season_pays_each_prize_once_through_crashes(tmp_path: Path, capfd: pyte
     output = capfd.readouterr().out
     assert output.count("crashes before-commit") == output.count("crashes before-acknowledgement") == PAYER_COUNT
     assert output.count("already paid") >= PAYER_COUNT
+
+
+@pytest.mark.parametrize("player_count", [1, 3])
+def test_small_season_counts_every_match(tmp_path: Path, player_count: int) -> None:
+    wins = compute_wins(1, PLAYERS[:player_count])
+    with start_cluster(DIRECTORY / "schema.toml", REGIONS) as cluster:
+        leaderboard = play_season(cluster, 1, PLAYERS[:player_count], tmp_path / "ledger.sqlite")
+    assert leaderboard == {player.encode(): win_count for player, win_count in wins.items()}
+    assert_each_prize_is_paid_once(tmp_path / "ledger.sqlite", wins)
 
 
 def test_payer_pays_players_whose_names_are_not_utf8(tmp_path: Path) -> None:
@@ -90,4 +99,4 @@ def test_payer_pays_players_whose_names_are_not_utf8(tmp_path: Path) -> None:
 def test_script_runs_with_its_defaults(tmp_path: Path) -> None:
     command = [sys.executable, str(DIRECTORY / "season.py"), "--ledger", "ledger.sqlite"]
     subprocess.run(command, cwd=tmp_path, check=True)
-    assert_each_prize_is_paid_once(tmp_path / "ledger.sqlite", compute_wins(seed=1))
+    assert_each_prize_is_paid_once(tmp_path / "ledger.sqlite", compute_wins(1, PLAYERS))
