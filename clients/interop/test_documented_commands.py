@@ -5,6 +5,7 @@ from __future__ import annotations
 import ast
 import contextlib
 import csv
+import datetime
 import json
 import os
 import random
@@ -15,6 +16,7 @@ import textwrap
 import threading
 from collections.abc import Iterator, Mapping
 from pathlib import Path
+from typing import Any
 
 import fakeredis
 import pytest
@@ -173,6 +175,96 @@ def test_commands_transcript_gives_the_documented_replies(cluster: LocalCluster,
     assert_redis_transcript(f"> SESSION NEW\nOK\n> {compound_query}(nil)", port, working_directory)
 
 
+@pytest.fixture(scope="module")
+def recipe_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    schema_file = tmp_path_factory.mktemp("recipes") / "schema.toml"
+    schema_file.write_text(find_code_block("docs/data-modelling.md", "verdicts = "))
+    with start_cluster(schema_file, ["eu", "us"]) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def regional_clients(recipe_cluster: LocalCluster) -> Iterator[list[latchdb.Client]]:
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(latchdb.Client(recipe_cluster.list_addresses(region))) for region in ["eu", "us"]]
+
+
+@contextlib.contextmanager
+def partition_regions(cluster: LocalCluster) -> Iterator[None]:
+    cluster.run_action("partition", "eu", "us")
+    try:
+        yield
+    finally:
+        cluster.run_action("heal")
+
+
+def load_recipe(code: str, client: latchdb.Client) -> dict[str, Any]:
+    """Returns the functions that `code` defines, by name."""
+    namespace = {module.__name__: module for module in [contextlib, datetime, json, latchdb]} | {"client": client}
+    exec(code, namespace)  # noqa: S102
+    return namespace
+
+
+def list_event_keys(client: latchdb.Client, trigger: str) -> list[bytes]:
+    events = client.create_feed_consumer(trigger, "payer").receive_events(wait_seconds=WAIT_SECONDS)
+    return [event.key for event in events]
+
+
+def test_recipe_corrects_a_typing_error_until_the_seal(regional_clients: list[latchdb.Client]) -> None:
+    eu, us = regional_clients
+    correct_result = load_recipe(find_code_block("docs/data-modelling.md", "def correct_result"), us)["correct_result"]
+    eu.fill_slot("results:1", 0, "9500")
+    for _ in range(2):
+        correct_result("results:1", "950")
+    with pytest.raises(latchdb.SealedError):
+        correct_result("results:1", "95")
+    assert eu.get_outcome("results:1", wait_seconds=WAIT_SECONDS) == latchdb.Sealed([b"950"])
+
+
+def test_recipe_withholds_the_prize_after_every_acknowledged_ban(
+    recipe_cluster: LocalCluster, regional_clients: list[latchdb.Client]
+) -> None:
+    code = find_code_block("docs/data-modelling.md", "def ban_player")
+    payer, moderator = (load_recipe(code, client) for client in regional_clients)
+    with partition_regions(recipe_cluster):
+        moderator["ban_player"](b"eve")
+        regional_clients[0].fill_slot("verdicts:eve", 0, "pay")
+    moderator["ban_player"](b"a:\xff")
+    events = [latchdb.FeedEvent(b"wins:" + player, "") for player in [b"eve", b"a:\xff", b"a"]]
+    assert [payer["is_payable"](event) for event in events] == [False, False, True]
+    with pytest.raises(latchdb.SealedError):
+        moderator["ban_player"](b"a")
+
+
+def test_recipe_counts_a_quest_win_on_its_own_day(regional_clients: list[latchdb.Client]) -> None:
+    recipe = load_recipe(find_code_block("docs/data-modelling.md", "def record_quest_win"), regional_clients[0])
+    for end_time in ["08T10:00+00:00", "08T23:59+00:00", "09T00:30+01:00", "09T00:30+00:00"] * 3:
+        recipe["record_quest_win"]("a/b", end_time, datetime.datetime.fromisoformat(f"2027-01-{end_time}"))
+    assert list_event_keys(regional_clients[0], "quest_2027_01") == [b"quests_2027_01:08/a/b"]
+
+
+def test_recipe_counts_each_win_of_a_clan_once(regional_clients: list[latchdb.Client]) -> None:
+    for client in regional_clients:
+        recipe = load_recipe(find_code_block("docs/data-modelling.md", "def record_clan_win"), client)
+        for player, match_id in [("a", "1"), ("2/a", "1"), ("a", "1/2")]:
+            recipe["record_clan_win"](player, "owls", match_id)
+    regional_clients[0].join_session(regional_clients[1].export_session())
+    assert regional_clients[0].get_progress("clan_wins:owls") == 3
+
+
+def test_recipe_fires_once_for_two_conditions_that_are_met_across_a_partition(
+    recipe_cluster: LocalCluster, regional_clients: list[latchdb.Client]
+) -> None:
+    eu, us = regional_clients
+    with partition_regions(recipe_cluster):
+        eu.submit_updates(latchdb.Tally("wins:x:y", str(number)) for number in range(100))
+        us.submit_updates(latchdb.Min(f"laps:{player}", 79_000) for player in ["x:y", "x"])
+        for client, trigger in [(eu, "veteran"), (us, "fast_lap")]:
+            recipe = load_recipe(find_code_block("docs/data-modelling.md", "def relay_events"), client)
+            recipe["relay_events"](trigger, client.create_feed_consumer(trigger, "relay"))
+    assert [list_event_keys(client, "grand_prize") for client in regional_clients] == [[b"conditions:x:y"]] * 2
+
+
 def test_cluster_example_acknowledges_its_update(working_directory: Path) -> None:
     script = replace_substrings(find_code_block("docs/cli.md", "cluster start"), {"7000": find_free_base_port()})
     assert "OK" in run_script(script, working_directory).splitlines()
@@ -197,8 +289,8 @@ def test_http_examples_give_the_documented_results(cluster: LocalCluster, workin
     assert len(expected_results) == 2
     assert re.findall(r'\{("results":.*?),"token"', run_script(script, working_directory)) == expected_results
 
-    port = cluster.list_addresses()[0].rpartition(":")[2]
-    assert_redis_transcript("> TALLY wins:ada match-2 99\nOK", port, working_directory)
+    with latchdb.Client(cluster.list_addresses()) as client:
+        client.submit_updates(latchdb.Tally("wins:ada", f"match-{number}") for number in range(2, 101))
     command = replace_substrings(find_code_block("docs/http.md", "/v1/feeds"), address).splitlines()[0]
     with subprocess.Popen(["bash", "-c", f"exec {command}"], stdout=subprocess.PIPE, text=True) as process:
         assert process.stdout is not None
@@ -303,7 +395,7 @@ def test_migration_from_redis_pays_only_the_documented_prizes(working_directory:
         script = find_code_block("docs/operations.md", "redis-baseline")
         script = replace_substrings(script, {"-h redis.example.com": f"-p {redis_port}"})
         output = run_script(f"export LATCHDB_ADDRESS={cluster.list_addresses()[0]}\n{script}", working_directory)
-        assert output == "Imported 3 rows.\n"
+        assert output == "3 rows exceed max_amount, so the import needs the admin right.\nImported 3 rows.\n"
         assert client.check_at_least("wins:ada", 130, wait_seconds=WAIT_SECONDS) == latchdb.YES
         feed = client.create_feed_consumer("prize", "payer")
         assert [event.key for event in feed.receive_events(wait_seconds=WAIT_SECONDS)] == [b"wins:bob"]
