@@ -34,6 +34,10 @@ CHANGE_SIZE = 250
 SAMPLE_COUNT = 200
 DEFAULT_COUNTS = {"streams": 1_000_000, "writers": 100_000_000, "members": 10_000, "keyspaces": 10_000}
 
+JsonObject = dict[str, Any]
+# The redis package does not annotate execute_command.
+Client = Any
+
 
 @dataclass(frozen=True)
 class Cluster:
@@ -43,31 +47,31 @@ class Cluster:
     def run_command(self, *arguments: str) -> None:
         run_command(self.binary, "cluster", "--directory", str(self.directory), *arguments)
 
-    def read_replicas(self) -> Any:
-        return json.loads((self.directory / "cluster.json").read_text())["replicas"]
+    def read_replicas(self) -> list[JsonObject]:
+        return list(json.loads((self.directory / "cluster.json").read_text())["replicas"])
 
-    def connect_client(self, index: int = 0) -> Any:
+    def connect_client(self, index: int = 0) -> Client:
         return redis.Redis.from_url(f"redis://{self.read_replicas()[index]['resp_address']}", socket_timeout=60)
 
-    def send_admin_request(self, request: str, index: int = 0, **fields: object) -> Any:
+    def send_admin_request(self, request: str, index: int = 0, **fields: object) -> JsonObject:
         """Repeats the request for as long as its outcome is unknown, or it is refused for now."""
         while True:
             try:
                 message = json.dumps({"request": request, **fields})
-                return json.loads(self.connect_client(index).execute_command("ADMIN", message))
+                return dict(json.loads(self.connect_client(index).execute_command("ADMIN", message)))
             except redis.ResponseError as error:
                 if not str(error).startswith(("UNKNOWN", "REFUSED")):
                     raise
                 time.sleep(0.1)
 
-    def read_status(self, index: int = 0) -> Any:
+    def read_status(self, index: int = 0) -> JsonObject:
         return self.send_admin_request("get_status", index, include_digest=False)["status"]
 
-    def run_pipeline(self, commands: Iterable[tuple[object, ...]]) -> Any:
+    def run_pipeline(self, commands: Iterable[tuple[object, ...]]) -> list[object]:
         pipeline = self.connect_client().pipeline(transaction=False)
         for command in commands:
             pipeline.execute_command(*command)
-        return pipeline.execute()
+        return list(pipeline.execute())
 
 
 @contextlib.contextmanager
@@ -136,7 +140,7 @@ def measure_ms(action: Callable[[], object]) -> float:
     return 1000 * (time.monotonic() - start_time)
 
 
-def read_resident_mib(replica: Any) -> float:
+def read_resident_mib(replica: JsonObject) -> float:
     return int(re.findall(r"VmRSS:\s*(\d+)", Path(f"/proc/{replica['pid']}/status").read_text())[0]) / 1024
 
 

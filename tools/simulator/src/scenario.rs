@@ -284,6 +284,9 @@ fn generate_settings(random: &mut Random, member_count: usize, rounds: &[Round],
     if !is_timed && random.draw_percent(70) {
         replication.retained_stream_count = random.choose_item(&[0, 0, 0, 1, 3]);
     }
+    if !is_timed && random.draw_percent(25) {
+        settings.max_writers_per_region = Some(random.draw_range(1..=8) as usize);
+    }
     if settings.log_segment_bytes.is_multiple_of(2) {
         // Regions of four or more replicas then have learners.
         settings.replication.origins_per_failure_group = Some(std::num::NonZeroUsize::MIN);
