@@ -311,6 +311,10 @@ heal had reached every machine.
 - **The second thread stays**, although it gains nothing on a loaded machine. In the otherwise idle regions, installation used about 1.15 cores, which fits
   the share of counters in its work. By that rate it saves 0.3 s after a minute, and 0.5 s after ten. This is an inference, not a comparison.
 
+In a later run, a failure group of 14 returned at peak. Eight had no checkpoint, took 434 MB each, and served 14 to 23 s after their requests. The others
+took 136 to 192 MB in 5 to 9 s. The paced scans took 11 to 17 s for a whole store, because they took one step in each turn, and turns were longer than the
+interval. A turn now takes the steps that are due, which should give about 8 s. That was not measured on machines.
+
 ### Roofline
 
 That run fits 1.3 s, plus 17 ns for each transferred byte and 10 ns for each unpacked byte, on 1.7 cores. The slowest machine needs 1.4 times that CPU time.

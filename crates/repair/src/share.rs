@@ -264,8 +264,10 @@ impl ShareServer {
         if is_paced && now < self.next_step_at {
             return;
         }
-        let step_count = if is_paced { 1 } else { CHUNKS_PER_TURN };
-        self.next_step_at = now + if is_paced { PACED_STEP_INTERVAL } else { 0 };
+        // Under load, a turn can take longer than the interval.
+        let due_count = 1 + now.saturating_sub(self.next_step_at) / PACED_STEP_INTERVAL;
+        let step_count = if is_paced { CHUNKS_PER_TURN.min(due_count as usize) } else { CHUNKS_PER_TURN };
+        self.next_step_at = if is_paced { self.next_step_at + due_count * PACED_STEP_INTERVAL } else { now };
         for (&id, share) in self.shares.iter_mut().filter(|(_, share)| share.has_work(self.buffer_length)) {
             (0..step_count).for_each(|_| share.advance_scan(host));
             share.send_available_groups(host, id);
