@@ -73,3 +73,29 @@ rejected: removals are not ordered with the catalog, and closed streams name the
 issued, so it now introduces a 16-bit origin and 36 random bits. One origin's streams could collide in so few, so an origin
 draws again if its table has the ID. Writer IDs give up 4 of their 51 random bits. The limit is now 65,535, which is 27 years of
 replacing 200 replicas monthly.
+
+## The catalog
+
+A replay of the catalog ran no maintenance, so each change visited every keyspace that was retired before it, and it logged and
+propagated each change by itself. The history was also kept decoded, and copied for each checkpoint. Those are fixed, and a peer gets it
+in pages of 4 MiB. It is not compacted: indexes are positions in it, and retired names are not reused.
+
+## Against a new cluster
+
+`scripts/measure_age.py`: two clusters of three replicas with a million keys each, in memory-backed directories, at a load average of
+50 to 100. Each cell is aged divided by new, of the medians of three alternating runs. A new cluster had 0.4 to 1.0 ms, 8 to 9 ms,
+96 to 107 MiB, 88 MiB and 0.4 to 0.7 s. The changes were not measured one by one.
+
+| Age | Write p50 | Seal p50 | Resident | Resident after a rejoin | Rejoin |
+|---|---|---|---|---|---|
+| 100,000 closed streams | 1.07 | 1.01 | 1.22 | 1.03 | 1.68 |
+| 10,000, once peers name a forgotten stream in their first reply | 0.95 | 1.00 | 1.24 | 1.03 | 1.24 |
+| 10 million writers | 0.88 | 1.05 | 2.19 | 1.05 | 1.39 |
+| 10,000 removed members, 50 at a time, before the catalog's changes | 0.93 | 0.96 | 1.38 | | 1.89 |
+| 10,000, 250 at a time, after them | 1.10 | 1.05 | 1.18 | 1.16 | 0.91 |
+| 10,000 retired keyspaces with one trigger, before | 0.73 | 1.05 | 2.04 | | 8.73 |
+| 2,000, after | 0.84 | 0.90 | 1.26 | 1.29 | 1.08 |
+
+The new cluster rejoins by replay, and one that has forgotten streams by a state delta. The first memory column includes the
+cache of batches, which aging fills up to 96 MiB; that probably explains the writers. A retired keyspace still costs about 13 KB, which
+was not profiled. A million streams would take 80 minutes here, and 100 million writers two hours.

@@ -65,7 +65,7 @@ class Cluster:
                 time.sleep(0.1)
 
     def read_status(self, index: int = 0) -> JsonObject:
-        return self.send_admin_request("get_status", index, include_digest=False)["status"]
+        return dict(self.send_admin_request("get_status", index, include_digest=False)["status"])
 
     def run_pipeline(self, commands: Iterable[tuple[object, ...]]) -> list[object]:
         pipeline = self.connect_client().pipeline(transaction=False)
