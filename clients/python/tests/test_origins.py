@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import json
+import os
 from typing import Any
 
+import pytest
 from support import SCHEMA_FILE, wait_until
 
 import latchdb
@@ -68,3 +70,20 @@ def test_session_that_only_writes_drops_retired_streams(cluster: LocalCluster) -
             return len(client.export_session()) < 200
 
         wait_until(is_token_compact, "the token has under 200 characters")
+
+
+@pytest.mark.skipif("LATCHDB_LONG_TESTS" not in os.environ, reason="takes minutes, and runs 60 replicas")
+def test_token_stays_under_400_bytes_through_100_restarts() -> None:
+    with (
+        start_cluster(SCHEMA_FILE, ["eu", "us"], arguments=["--replicas-per-region", "30"]) as cluster,
+        latchdb.Client(cluster.list_addresses("eu")) as client,
+    ):
+        lengths = []
+        for index in range(100):
+            # The first twelve replicas of a region take turns as its nine origins.
+            cluster.run_action("restart", f"{['eu', 'us'][index % 2]}-{1 + index // 2 % 12}")
+            for _ in range(20):
+                client.increment_counter("shots:a")
+                lengths.append(len(client.export_session()))
+        print(f"the median token has {sorted(lengths)[len(lengths) // 2]} bytes, and the longest {max(lengths)}")
+        assert max(lengths) < 400

@@ -19,6 +19,7 @@ mod random;
 mod recovery;
 mod removal;
 mod run;
+mod session_tokens;
 mod standings;
 mod tournament;
 mod transfer;
