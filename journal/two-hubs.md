@@ -94,6 +94,8 @@ All keep working and refuse the excess, but in all of them most seals take over 
 
 ## Not built
 
+[The path of a frame](frame-path.md) takes these up.
+
 - **Fewer connections at a learner.** Probes are bounded at about 20 a second beyond origins and neighbors, but they and gossip still reach the
   whole region often enough to keep every connection open. An origin could report a hash of its view of the region, and a learner whose own
   matches could pause its other probes. Gossip would then need fixed partners, and each other region fewer contacts.

@@ -178,6 +178,19 @@ impl FailureDetector {
         is_due
     }
 
+    /// Like `poll_probe`, for a peer that is being sent a reply. A probe that is due soon shares the reply's packet, so two
+    /// replicas that probe each other exchange three packets and not four.
+    pub fn poll_early_probe(&mut self, replica: ReplicaId, now: Micros) -> bool {
+        let Some(peer) = self.get_peer_mut(replica) else { return false };
+        let is_due_soon = (peer.probed_at.midpoint(peer.next_probe_at)..peer.next_probe_at).contains(&now);
+        if !is_due_soon || peer.unanswered_since.or(peer.reported_at).is_some() {
+            return false;
+        }
+        peer.next_probe_at += now - std::mem::replace(&mut peer.probed_at, now);
+        peer.unanswered_since = Some(now);
+        true
+    }
+
     pub fn handle_reply(&mut self, source: ReplicaId, sent_at: Micros, status: PeerStatus, now: Micros) {
         if let Some(peer) = self.get_peer_mut(source).filter(|peer| sent_at >= peer.confirmed_at) {
             peer.status = status;
@@ -225,5 +238,23 @@ impl FailureDetector {
             peer.unanswered_since = None;
             peer.next_probe_at = now;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::view::Random;
+
+    #[test]
+    fn probe_that_is_due_soon_is_sent_with_a_reply_and_not_again() {
+        let (mut detector, mut random) = (FailureDetector::default(), Random::seed_from_u64(0));
+        let target = ProbeTarget { replica: ReplicaId(1), interval: 200, lease: 1_000 };
+        assert!(detector.poll_probe(&target, 0, &mut random));
+        detector.handle_reply(target.replica, 0, PeerStatus::default(), 1);
+        assert_eq!([50, 140, 141].map(|now| detector.poll_early_probe(target.replica, now)), [false, true, false]);
+        assert_eq!([200, 340].map(|now| detector.poll_probe(&target, now, &mut random)), [false, true]);
     }
 }

@@ -48,6 +48,9 @@ impl Replicator {
                     outbox.send_message(source, Message::Gossip(build_gossip(view)));
                 }
                 self.view.detector.handle_probe(source, incarnation, now);
+                if self.view.detector.poll_early_probe(source, now) {
+                    self.multicast_probe(vec![source]);
+                }
             }
             Message::ProbeReply { incarnation, sent_at, status, clock, members } => {
                 if incarnation == view.status.incarnation {

@@ -107,9 +107,13 @@ impl Replicator {
         spare_contacts.for_each(|contact| detector.forget_expired_peer(contact, now));
         plan.suspects.into_iter().for_each(|suspect| detector.request_probe(suspect, now));
         let due = plan.targets.iter().filter(|target| detector.poll_probe(target, now, &mut self.random));
-        let mut destinations = Vec::from_iter(due.map(|target| target.replica));
+        let destinations = Vec::from_iter(due.map(|target| target.replica));
         self.broadcaster.record_probes(&destinations);
-        let incarnation = self.view.status.incarnation;
+        self.multicast_probe(destinations);
+    }
+
+    pub(super) fn multicast_probe(&mut self, mut destinations: Vec<ReplicaId>) {
+        let (now, incarnation) = (self.view.now, self.view.status.incarnation);
         let reporter = self.prober.find_reporter(&self.view);
         let reporters = Vec::from_iter(destinations.extract_if(.., |peer| Some(*peer) == reporter));
         for (peers, requests_report) in [(destinations, false), (reporters, true)] {
@@ -138,6 +142,14 @@ impl Replicator {
             self.next_retirement_at = view.draw_deadline(random, RETIREMENT_INTERVAL_PER_STREAM * stream_count);
             self.origin.retire_closed_streams(view);
             self.broadcaster.prune_closed_streams(view);
+        } else if let Some(own) = self.origin.get_descriptor()
+            && view
+                .table
+                .list_active_streams()
+                .any(|state| state.close.is_some_and(|close| close.successor == Some(own)))
+        {
+            // A successor does not wait for its turn, since every session token names a closed stream until then.
+            self.origin.retire_closed_streams(view);
         }
     }
 
