@@ -270,7 +270,7 @@ impl Checkpointer {
             && (!state.get_replicator().has_applicable_entries()
                 || state.get_time() >= running.next_step_at + BUSY_STEP_INTERVAL)
         {
-            let is_awaited = self.is_awaited || state.get_store().is_eviction_blocked();
+            let is_awaited = self.is_awaited || state.get_store().is_eviction_urgent();
             running.next_step_at = state.get_time() + if is_awaited { STEP_INTERVAL } else { RELAXED_STEP_INTERVAL };
             match state.poll_snapshot(scan) {
                 SnapshotStep::InProgress => {}

@@ -2,6 +2,9 @@
 //!
 //! A cursor rotates through the keyspaces while the store is over its threshold. A closed key leaves with its entry once
 //! no group needs its events, and until then keeps a stub. An open tally always keeps a stub.
+//!
+//! A scan reads the files that existed at its start, so whatever its walk has yet to report stays in memory. That excludes
+//! all later growth, so even scans that never pause cannot make memory fill.
 
 use std::sync::Arc;
 
@@ -83,24 +86,18 @@ impl Store {
         match self.cold.eviction.phase {
             _ if self.cold.eviction.write_error.is_some() => false,
             Phase::Idle => self.is_eviction_due(),
-            Phase::Selecting { .. } | Phase::Writing(_) => true,
-            Phase::Releasing(_) => !self.is_release_blocked(),
+            _ => true,
         }
     }
 
-    /// Whether memory is short, and cannot be freed until a scan has walked the tables.
-    pub fn is_eviction_blocked(&self) -> bool {
-        self.cold.is_urgent() && matches!(self.cold.eviction.phase, Phase::Releasing(_)) && self.is_release_blocked()
+    /// Whether the store is well over its eviction threshold.
+    pub fn is_eviction_urgent(&self) -> bool {
+        self.cold.is_urgent()
     }
 
     fn is_eviction_due(&self) -> bool {
         let (time, memory_bytes) = self.cold.eviction.resume_at;
         self.cold.is_over_threshold() && (self.wall_clock >= time || self.cold.memory_bytes >= memory_bytes)
-    }
-
-    /// A scan reads the files that existed at its start, so it would miss a key that left memory during its walk.
-    fn is_release_blocked(&self) -> bool {
-        self.observers.scans.is_walking(&self.keyspaces[self.cold.eviction.keyspace_index])
     }
 
     fn pause_eviction(&mut self) {
@@ -117,9 +114,8 @@ impl Store {
         }
         let is_ready = match &self.cold.eviction.phase {
             Phase::Idle => self.is_eviction_due(),
-            Phase::Selecting { .. } => true,
             Phase::Writing(task) => task.is_finished(),
-            Phase::Releasing(_) => !self.is_release_blocked(),
+            Phase::Selecting { .. } | Phase::Releasing(_) => true,
         };
         self.cold.eviction.phase = match is_ready.then(|| std::mem::take(&mut self.cold.eviction.phase))? {
             Phase::Idle => self.begin_batch(),
@@ -156,7 +152,7 @@ impl Store {
     }
 
     /// Returns a copy of `entry` if it should be evicted, with the memory that this frees.
-    fn examine_entry(&self, keyspace: &Keyspace, entry: Entry<'_>) -> Option<(Victim, usize)> {
+    fn examine_entry(&self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) -> Option<(Victim, usize)> {
         let (cell, residency) = (&keyspace.cells[get_cell_index(entry)], keyspace.get_residency(entry));
         let (mut freed_bytes, is_closed) = (cell.value.get_heap_size(), cell.get_close_timestamp().is_some());
         let is_eligible = match keyspace.get_type() {
@@ -171,6 +167,7 @@ impl Store {
             }
             _ => false,
         };
+        let is_eligible = is_eligible && !self.is_entry_awaited(id, entry);
         let (key, feeds) = (is_eligible.then(|| self.keyspaces.hash_name(entry.name))?, &self.observers.feeds);
         let (mut group_indexes, mut epoch) = (Vec::new(), entry.epoch);
         if is_closed {
@@ -198,6 +195,12 @@ impl Store {
         Some((Victim { hash: key.hash, name, stamp, cell: cell.clone(), group_indexes }, freed_bytes))
     }
 
+    /// Whether a scan has yet to report `entry`, which is in the current keyspace.
+    fn is_entry_awaited(&self, id: EntryId, entry: Entry<'_>) -> bool {
+        self.observers.scans.is_entry_needed(self.cold.eviction.keyspace_index as u32, id, entry.epoch)
+            && self.observers.scans.is_walking(&self.keyspaces[self.cold.eviction.keyspace_index])
+    }
+
     fn has_undecided_race(&self, keyspace: &Keyspace) -> bool {
         // No key has an empty name.
         let mut races = keyspace.triggers.iter().filter(|trigger| trigger.winner_count.is_some());
@@ -216,8 +219,8 @@ impl Store {
         let (keyspace, batch_bytes) = (&self.keyspaces[keyspace_index], self.get_batch_bytes() as usize);
         let epochs = 0..if self.cold.is_urgent() { Epoch::MAX } else { idle_epoch };
         let (mut cursor, mut budget, mut cell_indexes) = (cursor.unwrap_or(0), STEP_COST, Vec::new());
-        let is_at_end = keyspace.table.visit_entries(&mut cursor, epochs, &mut budget, |_, entry| {
-            let Some((victim, size)) = self.examine_entry(keyspace, entry) else { return EXAMINATION_COST };
+        let is_at_end = keyspace.table.visit_entries(&mut cursor, epochs, &mut budget, |id, entry| {
+            let Some((victim, size)) = self.examine_entry(keyspace, id, entry) else { return EXAMINATION_COST };
             victims.push(victim);
             cell_indexes.push(get_cell_index(entry));
             freed_bytes += size;
@@ -298,14 +301,17 @@ impl Store {
     /// A key that was loaded or closed since its selection, or a closed one that has changed, is no longer selected.
     fn release_key(&mut self, FlushedKey { name, summary, group_indexes, is_settled }: FlushedKey) {
         let (key, keyspace) = (self.keyspaces.hash_name(&name), &self.keyspaces[self.cold.eviction.keyspace_index]);
-        let Some((id, cell_index)) = keyspace.table.find_entry(key).map(|(id, entry)| (id, get_cell_index(entry)))
-        else {
+        let found = keyspace.table.find_entry(key).filter(|&(id, entry)| !self.is_entry_awaited(id, entry));
+        let Some((id, cell_index)) = found.map(|(id, entry)| (id, get_cell_index(entry))) else {
             return;
         };
-        let is_stored = |(group_index, _)| group_indexes.binary_search(&group_index).is_ok();
+        let can_leave = |(group_index, epoch)| {
+            group_indexes.binary_search(&group_index).is_ok()
+                && !self.observers.scans.is_acknowledgement_needed(keyspace, epoch)
+        };
         let is_removable = is_settled
             && keyspace.count_groups() == self.cold.eviction.group_count
-            && keyspace.iter_acknowledgements(key, &self.observers.feeds).all(is_stored)
+            && keyspace.iter_acknowledgements(key, &self.observers.feeds).all(can_leave)
             && !self.is_key_marked(keyspace, &name);
         let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];
         let Some(later_events) = keyspace.cold.selected.remove(&cell_index) else { return };

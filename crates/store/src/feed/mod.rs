@@ -139,7 +139,7 @@ impl Feeds {
         })
     }
 
-    /// Removes the event and the acknowledgements of `key`. No scan may be running over them.
+    /// Removes the event and the acknowledgements of `key`, which no scan may need.
     pub fn remove_key(&mut self, trigger_index: u32, key: HashedName<'_>) {
         let trigger = &mut self.triggers[trigger_index as usize];
         let Some((location, event_index)) = trigger.events.remove_key(key) else { return };

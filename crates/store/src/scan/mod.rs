@@ -4,7 +4,7 @@
 //! and skips the others. Before a writer changes an entry that a scan would still report, it gives the scan the old
 //! state; the new stamp then makes the walk skip the entry, wherever it is relocated. So each entry is reported once.
 //!
-//! A scan also reads the cold files that existed at its start. No key leaves memory while a scan walks the tables.
+//! A scan also reads the cold files that existed at its start. Nothing that its walk has yet to report leaves memory.
 //!
 //! Freezing a final value bypasses this rule. It changes no answer and no digest, so a scan may see either form.
 
@@ -241,10 +241,19 @@ impl Scans {
         self.digests.iter_mut().for_each(|scan| scan.preserve_entry(keyspace, id, entry));
     }
 
-    /// Whether a scan of the keys or the acknowledgements of `keyspace` has not reached the end of the tables.
+    /// Yields the unfinished walks that report the keys or the acknowledgements of `keyspace`.
+    fn iter_keyspace_walks(&self, keyspace: &Keyspace) -> impl Iterator<Item = &Walk> {
+        let snapshots = self.snapshots.iter().filter(|scan| scan.is_walking(keyspace)).map(|scan| &scan.walk);
+        snapshots.chain(self.digests.iter().filter(|scan| scan.is_walking(keyspace)).map(|scan| &scan.walk))
+    }
+
     pub fn is_walking(&self, keyspace: &Keyspace) -> bool {
-        self.snapshots.iter().any(|scan| scan.is_walking(keyspace))
-            || self.digests.iter().any(|scan| scan.is_walking(keyspace))
+        self.iter_keyspace_walks(keyspace).next().is_some()
+    }
+
+    /// Whether a scan may still look up an acknowledgement in `keyspace` that has the stamp `epoch`.
+    pub fn is_acknowledgement_needed(&self, keyspace: &Keyspace, epoch: Epoch) -> bool {
+        self.iter_keyspace_walks(keyspace).any(|walk| (walk.since..walk.start_epoch).contains(&epoch))
     }
 
     pub fn is_keyspace_needed(&self, keyspace: &Keyspace) -> bool {

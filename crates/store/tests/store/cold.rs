@@ -234,3 +234,20 @@ fn full_disk_stops_eviction_and_is_named_in_the_refusal() {
     replica.finish_eviction();
     assert_eq!((replica.get_cold_statistics().key_count, replica.get_eviction_error().is_none()), (10, true));
 }
+
+#[test]
+fn scan_that_never_ends_keeps_only_its_own_keys_in_memory() {
+    let (mut replica, _) = create_replica(1 << 20);
+    complete_rounds(&mut replica, 0..1000);
+    let (expected, mut chunks) = (replica.compute_digest(), Vec::new());
+    let (snapshot, digest) = (replica.begin_snapshot(0), replica.begin_digest());
+    // The repeated fills give the scans these keys, but not their acknowledgements.
+    replica.context.is_state_durable = false;
+    close_rounds(&mut replica, 0..500);
+    for start in (1000..20_000).step_by(200) {
+        complete_rounds(&mut replica, start..start + 200);
+        assert!(replica.measure_memory() < 1200 << 10, "{} bytes after round {start}", replica.measure_memory());
+    }
+    replica.finish_snapshot(snapshot, &mut chunks);
+    assert_eq!([replica.finish_digest(digest), Replica::from_snapshot(1, &chunks).compute_digest()], [expected; 2]);
+}
