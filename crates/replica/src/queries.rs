@@ -26,6 +26,9 @@ const LAG_TIMEOUT: Micros = 2 * SECOND;
 const FEED_POLL_INTERVAL: Micros = SECOND;
 /// Paces the repetitions of a query that this replica may be unable to answer.
 const SHORT_WAIT: Micros = 250 * MILLISECOND;
+/// A request that has waited longer for bulk sections is polled with backoff, because checks in every turn would take the
+/// time of their joins.
+const SHORT_WITHHOLDING: Micros = 20 * MILLISECOND;
 /// About half a millisecond of evaluation, for each queue. An element of a list costs about as much as a query.
 const QUERIES_PER_TURN: usize = 8192;
 /// The cost of a request, counted in queries.
@@ -222,7 +225,7 @@ impl QueryPipeline {
     fn continue_lag_checks(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let version = state.get_table().get_version();
         if std::mem::replace(&mut self.checked_version, version) != version {
-            self.lagging.schedule_checks();
+            self.lagging.schedule_recent_checks();
         }
         self.lagging.check_requests(state.get_time(), |request| {
             let Some(open) = find_request(&mut self.open, request.entry) else { return false };
@@ -268,8 +271,10 @@ impl QueryPipeline {
                 Some(request) if request.unjoined_tokens.iter().all(|token| state.has_joined_token(token)) => {
                     self.wake_request(state, id)
                 }
-                Some(_) => self.withheld.push_back((id, wait_number)),
-                None => {}
+                Some(request) if state.get_time() < request.received_at + SHORT_WITHHOLDING => {
+                    self.withheld.push_back((id, wait_number))
+                }
+                _ => {}
             }
         }
     }
@@ -364,14 +369,17 @@ impl QueryPipeline {
             return ControlFlow::Continue(());
         };
         let remaining = queries.skip_queries(index as u32);
-        if !is_waiting {
+        // A hot key would wake a withheld request in every turn.
+        if !is_waiting && withheld_index.is_none() {
             let mut budget = QueryBudget { remaining_cost: 0, reply_bytes: 0 };
             state.evaluate_queries(&remaining, request.received_at, Some(&mut request.watches), &mut budget);
         }
         request.pass = Pass::resume_at(remaining);
         *cost += request.watches.len() * WATCH_COST;
         // A name that is missing from the schema has no watch, so a lagging request is also polled.
+        let backoff = ((state.get_time() - request.received_at) / 2).clamp(SHORT_WITHHOLDING / 2, SHORT_WAIT);
         let deadline = match lagging_index {
+            Some(_) if withheld_index.is_some() => request.lag_until.min(state.get_time() + backoff),
             Some(_) => request.lag_until.min(state.get_time() + SHORT_WAIT),
             None => request.wait_until,
         };

@@ -17,7 +17,8 @@ use crate::view::ClusterView;
 const REQUEST_INTERVAL: Micros = 200 * MILLISECOND;
 /// How long to wait for peers that have not answered: five round trips to a distant region, for two TLS connections.
 const PEER_TIMEOUT: Micros = 1500 * MILLISECOND;
-/// How long to wait for the `Close` of the streams that ended with a restart, which may release acknowledged batches.
+/// How long to wait for the `Close` of the streams that ended with a restart, which may release acknowledged batches,
+/// and for the batches that have queued since the start.
 /// Seals normally resume within this time.
 const CLOSE_TIMEOUT: Micros = 3 * SECOND;
 
@@ -85,13 +86,7 @@ impl CatchUp {
         }
     }
 
-    pub fn run_timers(
-        &mut self,
-        view: &ClusterView,
-        outbox: &mut Outbox,
-        relays: &[ReplicaId],
-        has_unclosed_streams: bool,
-    ) {
+    pub fn run_timers(&mut self, view: &ClusterView, outbox: &mut Outbox, relays: &[ReplicaId], is_lagging: bool) {
         if self.is_serving && self.is_voter {
             return;
         }
@@ -123,7 +118,7 @@ impl CatchUp {
             self.caught_up_at.get_or_insert(view.now);
         }
         if let Some(caught_up_at) = self.caught_up_at {
-            self.is_serving |= !has_unclosed_streams || view.now >= caught_up_at + CLOSE_TIMEOUT;
+            self.is_serving |= !is_lagging || view.now >= caught_up_at + CLOSE_TIMEOUT;
             self.is_voter |= may_report_checkpoint(&view.membership, view.replica, |peer| self.matched.contains(&peer));
         }
     }

@@ -16,6 +16,7 @@ pub(crate) struct GrowthMeter {
     /// The number of consecutive windows whose lowest size rose, and that size before the first of them.
     rise_count: u32,
     initial_bytes: usize,
+    is_growing: bool,
 }
 
 impl GrowthMeter {
@@ -27,6 +28,7 @@ impl GrowthMeter {
             previous_bytes: byte_count,
             rise_count: 0,
             initial_bytes: byte_count,
+            is_growing: false,
         };
     }
 
@@ -38,19 +40,17 @@ impl GrowthMeter {
             self.reset_baseline(now, byte_count);
         } else if is_window_complete {
             self.previous_bytes = std::mem::replace(&mut self.lowest_bytes, usize::MAX);
-            self.rise_count = MIN_RISE_COUNT.min(self.rise_count + 1);
+            self.rise_count += 1;
+            // A large backlog that is about level rises in many windows by chance.
+            self.is_growing |= self.rise_count >= MIN_RISE_COUNT && self.previous_bytes > self.initial_bytes / 4 * 5;
             self.window_end = now + WINDOW_DURATION;
         }
-    }
-
-    pub fn has_risen(&self) -> bool {
-        self.rise_count > 0
     }
 
     /// Once true, it stays so until the backlog is back at its initial size. Shedding would otherwise end with its first
     /// effect, and leave a larger backlog each time.
     pub fn is_growing(&self) -> bool {
-        self.rise_count == MIN_RISE_COUNT
+        self.is_growing
     }
 }
 

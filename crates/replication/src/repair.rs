@@ -81,6 +81,8 @@ struct Gap {
     stream: StreamId,
     /// The highest advertised sequence.
     target: u64,
+    /// When `target` last rose.
+    extended_at: Micros,
     /// The number of batches that are known to be committed; `target` may be the sequence of the `Close`.
     committed: u64,
     /// Peers that advertised entries, newest last, each with its position.
@@ -118,6 +120,15 @@ pub(crate) struct Repairer {
 impl Repairer {
     /// Notes that the entry at `sequence` exists.
     fn extend_gap(&mut self, view: &ClusterView, stream: StreamId, sequence: u64) -> &mut Gap {
+        // A cut can leave a small gap, which then runs out of routes. The backlog after the heal must start with the tree.
+        if self.gaps.get(&stream).is_some_and(|gap| {
+            let is_small = gap.route != Route::Direct && gap.target <= gap.received + MAX_LOST_ENTRY_COUNT;
+            let is_stale = view.now >= gap.progressed_at + RELAY_TIMEOUT
+                && (is_small || view.now >= gap.extended_at + RELAY_TIMEOUT);
+            is_stale && sequence > gap.target + MAX_LOST_ENTRY_COUNT
+        }) {
+            self.gaps.remove(&stream);
+        }
         let gap = self.gaps.entry(stream).or_insert_with(|| Gap {
             stream,
             due_sequence: sequence,
@@ -125,8 +136,9 @@ impl Repairer {
             progressed_at: view.now,
             ..Gap::default()
         });
-        gap.advertised_at = view.now;
-        gap.target = gap.target.max(sequence);
+        if sequence > gap.target {
+            (gap.target, gap.extended_at, gap.advertised_at) = (sequence, view.now, view.now);
+        }
         gap.committed = gap.committed.max(sequence.saturating_sub(1));
         gap
     }
@@ -134,6 +146,7 @@ impl Repairer {
     /// Notes that the entry at `sequence` exists, and that `supplier` probably has the entries up to it.
     pub fn record_supplier(&mut self, view: &ClusterView, stream: StreamId, sequence: u64, supplier: ReplicaId) {
         let gap = self.extend_gap(view, stream, sequence);
+        gap.advertised_at = view.now;
         gap.suppliers.retain(|known| known.0 != supplier);
         gap.suppliers.push((supplier, sequence));
         let is_alike = |known: &(ReplicaId, u64)| view.is_local(known.0) == view.is_local(supplier);

@@ -129,8 +129,12 @@ impl LaggingQueries {
         self.recent.requests.push_back(request);
     }
 
-    pub fn schedule_checks(&mut self) {
+    pub fn schedule_recent_checks(&mut self) {
         self.recent.due_count = self.recent.requests.len();
+    }
+
+    pub fn schedule_checks(&mut self) {
+        self.schedule_recent_checks();
         self.overdue.due_count = self.overdue.requests.len();
     }
 

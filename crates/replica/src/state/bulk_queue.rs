@@ -16,8 +16,7 @@ const MAX_CLAIMED_LENGTH: usize = 16;
 #[derive(Clone, Copy)]
 pub(super) enum Selection {
     All,
-    /// The claimed ones, and all of this region.
-    ClaimedOr(RegionId),
+    LocalOrClaimed,
     None,
 }
 
@@ -33,8 +32,6 @@ struct StreamQueue {
 #[derive(Default)]
 pub(super) struct BulkQueue {
     queues: BTreeMap<StreamId, StreamQueue>,
-    /// The keys of `queues`, in round-robin order.
-    schedule: VecDeque<StreamId>,
     /// The number of queued sections that change each keyspace.
     section_counts: BTreeMap<u32, usize>,
     byte_count: usize,
@@ -84,14 +81,16 @@ impl BulkQueue {
         self.queues.values().map(|queue| &queue.batches[0])
     }
 
-    /// A stream without a backlog goes ahead of the others. Unless `may_claim`, even a short queue stays unclaimed.
+    /// Unless `may_claim`, even a short queue stays unclaimed.
     pub fn push_batch(&mut self, region: RegionId, batch: Batch, may_claim: bool) {
         let sections = Sections::split_payload(&batch.payload);
         sections.list_bulk_keyspaces().for_each(|index| *self.section_counts.entry(index).or_default() += 1);
         self.byte_count += sections.bulk.len() + size_of::<Batch>();
-        let queue = self.queues.entry(batch.stream).or_insert_with(|| {
-            self.schedule.push_front(batch.stream);
-            StreamQueue { region, batches: VecDeque::new(), claimed_count: 0, is_closed: false }
+        let queue = self.queues.entry(batch.stream).or_insert_with(|| StreamQueue {
+            region,
+            batches: VecDeque::new(),
+            claimed_count: 0,
+            is_closed: false,
         });
         queue.batches.push_back(batch);
         if may_claim && queue.batches.len() <= MAX_CLAIMED_LENGTH {
@@ -99,30 +98,32 @@ impl BulkQueue {
         }
     }
 
-    pub fn has_section(&self, selection: Selection) -> bool {
-        self.find_schedule_index(selection).is_some()
+    pub fn has_section(&self, selection: Selection, own_region: RegionId) -> bool {
+        self.find_next_stream(selection, own_region).is_some()
     }
 
-    fn find_schedule_index(&self, selection: Selection) -> Option<usize> {
-        self.schedule.iter().position(|stream| match selection {
-            Selection::All => true,
-            Selection::ClaimedOr(region) => {
-                self.queues[stream].claimed_count > 0 || self.queues[stream].region == region
-            }
-            Selection::None => false,
-        })
+    /// Sections of `own_region` go first, then claimed ones, each oldest first. The members of a region thus join a
+    /// backlog in one order, and whichever is ahead can serve the sessions of the others.
+    fn find_next_stream(&self, selection: Selection, own_region: RegionId) -> Option<StreamId> {
+        let rank_queue = |(&stream, queue): (&StreamId, &StreamQueue)| {
+            (queue.region != own_region, queue.claimed_count == 0, queue.batches[0].timestamp, stream)
+        };
+        let (is_remote, is_unclaimed, _, stream) = self.queues.iter().map(rank_queue).min()?;
+        match selection {
+            Selection::All => Some(stream),
+            Selection::LocalOrClaimed => (!is_remote || !is_unclaimed).then_some(stream),
+            Selection::None => None,
+        }
     }
 
     /// The caller joins the bulk section of the returned batch.
-    pub fn pop_batch(&mut self, selection: Selection) -> Option<(RegionId, Batch)> {
-        let stream = self.schedule.remove(self.find_schedule_index(selection)?)?;
-        let queue = self.queues.get_mut(&stream).expect("a scheduled stream has a queue");
+    pub fn pop_batch(&mut self, selection: Selection, own_region: RegionId) -> Option<(RegionId, Batch)> {
+        let stream = self.find_next_stream(selection, own_region)?;
+        let queue = self.queues.get_mut(&stream)?;
         let (region, batch) = (queue.region, queue.batches.pop_front().expect("a queue is never empty"));
         queue.claimed_count = queue.claimed_count.saturating_sub(1);
         if queue.batches.is_empty() {
             self.queues.remove(&stream);
-        } else {
-            self.schedule.push_back(stream);
         }
         let sections = Sections::split_payload(&batch.payload);
         for index in sections.list_bulk_keyspaces() {

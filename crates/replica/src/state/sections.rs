@@ -11,7 +11,7 @@
 //! | The adoption of a region | It needs an empty queue for that region. |
 //! | The owner of a writer | It follows a `Close` only once the closed stream has no queued section. |
 //!
-//! A replica defers no section of its own streams, and none before it serves.
+//! A replica defers no section of its own streams, and none before it has caught up after its start.
 
 use std::sync::Arc;
 
@@ -67,7 +67,7 @@ impl ReplicatedState {
     /// at once, and so spends less of its time on other work.
     pub fn apply_entries(&mut self, is_yielding: bool) {
         let version = self.get_version();
-        let is_behind = self.replicator.is_falling_behind() || self.replicator.has_bulk_backlog_risen();
+        let is_behind = self.replicator.is_falling_behind() || self.bulk.has_unclaimed_sections();
         let max_bytes = APPLY_BYTES_PER_TURN * if is_behind && !is_yielding { 4 } else { 1 };
         let mut joins = self.apply_urgent_sections(max_bytes);
         let remaining_bytes = max_bytes.saturating_sub(joins.iter().map(get_join_size).sum());
@@ -92,7 +92,7 @@ impl ReplicatedState {
     fn take_bulk_sections(&mut self, selection: Selection, max_bytes: usize, joins: &mut Vec<Join>) {
         let mut byte_count = 0;
         while byte_count < max_bytes
-            && let Some((region, batch)) = self.bulk.pop_batch(selection)
+            && let Some((region, batch)) = self.bulk.pop_batch(selection, self.region)
         {
             byte_count +=
                 get_join_size(joins.push_mut((region, batch, |payload| Sections::split_payload(payload).bulk)));
@@ -116,7 +116,7 @@ impl ReplicatedState {
         self.deferral.is_suspended |= self.replicator.is_bulk_backlog_full()
             || !self.bulk.is_empty() && self.now > self.deferral.empty_at + DEFERRAL_TIMEOUT;
         let max_bytes = if self.deferral.is_suspended && !self.bulk.is_empty() { 0 } else { max_bytes };
-        let may_defer = self.replicator.is_serving() && !self.deferral.is_suspended;
+        let may_defer = self.replicator.is_caught_up() && !self.deferral.is_suspended;
         let mut joins: Vec<Join> = Vec::new();
         self.replicator.apply_entries(max_bytes, |region, entry| match entry {
             Entry::Batch(batch) => {
@@ -187,14 +187,14 @@ impl ReplicatedState {
         } else if self.deferral.is_paused {
             Selection::None
         } else if self.replicator.is_replaying() {
-            Selection::ClaimedOr(self.region)
+            Selection::LocalOrClaimed
         } else {
             Selection::All
         }
     }
 
     pub fn has_joinable_sections(&self) -> bool {
-        self.bulk.has_section(self.select_joinable_sections())
+        self.bulk.has_section(self.select_joinable_sections(), self.region)
     }
 
     /// Whether the store has all of `stream` up to `sequence`, or up to a `Close` before it, and the streams that it implies.

@@ -44,8 +44,13 @@ impl Replicator {
         self.bulk_backlog_bytes > self.view.settings.inbox_bytes / 2
     }
 
-    pub fn has_bulk_backlog_risen(&self) -> bool {
-        self.bulk_growth.has_risen()
+    /// Whether everything is applied that the peers had applied when this process started.
+    pub fn is_caught_up(&self) -> bool {
+        self.catch_up.is_caught_up()
+    }
+
+    pub(super) fn has_inbox_backlog(&self) -> bool {
+        self.inbox.has_backlog(&self.view, &self.held, BACKLOG_ENTRY_COUNT)
     }
 
     /// Whether updates should be shed. One slow machine gains nothing by refusing its own small share of what it must
@@ -72,7 +77,7 @@ impl Replicator {
     /// Whether the backlog delays urgent sections too.
     pub fn is_inbox_backlogged(&self) -> bool {
         self.inbox.get_growth_start().is_some_and(|since| self.view.now > since + BACKLOG_TIMEOUT)
-            && self.inbox.has_backlog(&self.view, &self.held, BACKLOG_ENTRY_COUNT)
+            && self.has_inbox_backlog()
     }
 
     /// Applies about `max_bytes` of entries to the stream table, and passes each to `visit` with its region. The caller
