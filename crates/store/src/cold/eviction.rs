@@ -26,7 +26,7 @@ const BATCH_DIVISOR: u64 = 32;
 const MAX_BATCH_KEY_COUNT: usize = 64 << 10;
 /// Unless eviction is urgent, a key stays for between one and two of these periods after its last change or load.
 const IDLE_PERIOD: Timestamp = 1_000_000;
-/// Unless eviction is urgent, a tally with less stays, because each eviction rewrites all its events.
+/// Unless nothing else can be evicted, a tally with less stays, because each eviction rewrites all its events.
 const MIN_TALLY_BYTES: usize = 64;
 /// About the memory of an entry with its cell.
 const ENTRY_BYTES: usize = 80;
@@ -58,6 +58,8 @@ pub struct Eviction {
     group_count: usize,
     /// What the current rotation has freed.
     rotation_bytes: u64,
+    /// Whether the previous rotation freed less than a batch, although eviction was urgent.
+    is_thorough: bool,
     /// After a failure, or a rotation that freed less than a batch, eviction waits for this time or this much memory.
     resume_at: (Timestamp, u64),
     /// The epochs that began with the previous and the current idle period, and the end of the latter.
@@ -141,7 +143,9 @@ impl Store {
                 .map(|keyspace| keyspace.index as usize);
             let Some(next_index) = indexes.filter(|&index| index > eviction.keyspace_index).min() else {
                 eviction.keyspace_index = CATALOG_INDEX as usize;
-                if std::mem::take(&mut eviction.rotation_bytes) < self.get_batch_bytes() {
+                let is_futile = std::mem::take(&mut eviction.rotation_bytes) < self.get_batch_bytes();
+                self.cold.eviction.is_thorough = is_futile && self.cold.is_urgent();
+                if is_futile {
                     self.pause_eviction();
                 }
                 return Phase::Idle;
@@ -163,7 +167,8 @@ impl Store {
             _ if self.has_undecided_race(keyspace) => false,
             // As a stub, a key costs no read in a digest or at a start.
             LatticeType::Tally { .. } => {
-                residency == Residency::Stored || freed_bytes >= if self.cold.is_urgent() { 1 } else { MIN_TALLY_BYTES }
+                residency == Residency::Stored
+                    || freed_bytes >= if self.cold.eviction.is_thorough { 1 } else { MIN_TALLY_BYTES }
             }
             _ => false,
         };
