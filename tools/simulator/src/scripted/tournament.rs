@@ -1,7 +1,7 @@
 //! Rulings, races and the seal of a keyspace, while a pair of replicas commits updates on a stream that is not counted.
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Path, Query, Ruling};
+use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Path, Query, RegionId, Ruling};
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
@@ -105,6 +105,28 @@ fn finisher_on_an_uncounted_stream_displaces_no_winner() {
     });
 }
 
+/// The home region's watermark does not count other regions' streams, so their claims could displace a winner.
+#[test]
+fn only_the_home_region_claims_a_finisher() {
+    run_scripts(&REGION_SIZES, &Settings::default(), |script| {
+        let settings = format!("laps = {{ home_region = {:?},", script.get_status(0).region);
+        let schema = SCHEMA.replace("laps = {", &settings);
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+        script.submit_update(0, "laps:ada", Operation::Tally { event_id: b"1", amount: 2 });
+        while FIRST_REGION.iter().all(|&node| script.get_status(node).key_count == 0) {
+            script.run_for(MILLISECOND / 100);
+        }
+        // The home region has committed the update, and can commit no claim.
+        FIRST_REGION.iter().for_each(|&node| script.cluster.get_node(node).disk.set_sync_failing(true));
+        script.run_for(3 * SECOND);
+        assert_eq!(script.get_status(3).key_count, 1);
+        let table = script.cluster.get_replica(3).unwrap().get_replicator().get_table();
+        assert!(
+            table.list_active_streams().all(|state| state.region == RegionId(0) || state.get_update_timestamp() == 0)
+        );
+    });
+}
+
 #[test]
 fn ruling_on_an_uncounted_stream_overturns_no_outcome() {
     run_tournaments(|script| {
@@ -163,6 +185,22 @@ fn seal_waits_for_an_acknowledged_update_that_no_running_replica_has_applied() {
         script.heal(&[7], &[8]);
         script.heal(&MAJORITY[3..], &PAIR);
         wait_for_final_value(script, &FINAL_LAP_COUNT, FinalValue::Integer(1));
+    });
+}
+
+#[test]
+fn seal_waits_until_every_member_has_it_on_disk() {
+    run_tournaments(|script| {
+        let old_version = script.get_status(0).catalog_version;
+        script.cluster.submit_admin_request(0, build_seal());
+        while script.get_status(8).catalog_version == old_version {
+            script.run_for(MILLISECOND / 100);
+        }
+        script.cluster.get_node(8).disk.set_sync_failing(true);
+        let error = script.run_admin_request(0, build_seal()).unwrap_err();
+        assert!(error.message.contains(script.cluster.get_name(8)), "{error}");
+        script.cluster.get_node(8).disk.set_sync_failing(false);
+        wait_for_final_value(script, &FINAL_LAP_COUNT, FinalValue::Integer(0));
     });
 }
 

@@ -99,6 +99,7 @@ impl Simulation {
         if !is_survivable {
             self.cluster.suspend_region_checks(self.cluster.get_region(victims[0]), may_lose_updates);
         }
+        let lost_at = self.cluster.get_time();
         let mut links = Vec::new();
         if kind == DestructionKind::Partitioned {
             links = self.cut_off_nodes(&victims);
@@ -121,6 +122,7 @@ impl Simulation {
         self.end_fault_phase()?;
         self.stop_removed_nodes(&victims)?;
         if may_lose_updates {
+            victims.iter().for_each(|&node| self.clients.forget_rulings(self.cluster.get_name(node), lost_at));
             self.give_up_history(0)?;
         }
         // An earlier disk loss can combine with the destroyed ones to a detected loss.

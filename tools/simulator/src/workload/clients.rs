@@ -165,6 +165,19 @@ impl Clients {
         });
     }
 
+    /// Makes the outcome of the rulings that `replica_name` has answered since `time` unknown. Two cut-off failure groups
+    /// of a home region decide rulings by themselves, and those are lost with them.
+    pub fn forget_rulings(&mut self, replica_name: &str, time: Micros) {
+        for event in &mut self.history {
+            if let Event::Update(update @ history::Update { operation: Operation::Rule { .. }, .. }) = event
+                && update.replica == replica_name
+                && update.complete_us >= time
+            {
+                update.outcome = Outcome::Unknown("LOST".to_owned());
+            }
+        }
+    }
+
     /// Forgets the answers since `time`, and makes the outcome of the updates since then unknown. Each client gets a
     /// new session and a new writer.
     pub fn give_up_history(&mut self, time: Micros) {
