@@ -66,7 +66,7 @@ and relays keep more, and so does a learner that has a log to truncate, since it
 would nearly halve all counts and save an origin about 4% of its packets. They were not built: the test proxy makes one-way partitions from their direction.
 
 With two regions of 30 processes and 100 restarts of origins, the token of a Python session that only writes had a median of 307 bytes and a maximum
-of 499. Closed streams waited for some origin's turn to retire them. Now the successor does so at once, and the figures are 247 and 307.
+of 499. Closed streams waited for some origin's turn to retire them. Now the successor does so at once, and the figures are 247 and 307. A Rust session has 248 and 343.
 
 ## Between regions
 
