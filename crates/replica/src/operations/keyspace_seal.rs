@@ -71,3 +71,19 @@ pub(crate) fn resolve_deferred_seals(change: &CatalogChange, schema: &Schema) ->
         other => other.clone(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn backup_has_a_finished_seal_only_if_its_snapshot_has() {
+        let mut schema = Schema::parse("keyspaces.wins.type = 'tally'", &[]).unwrap();
+        schema.apply_change(&SchemaChange::BeginSeal { keyspace: "wins".to_owned() }).unwrap();
+        let finish = SchemaChange::FinishSeal { keyspace: "wins".to_owned() };
+        let deferred = CatalogChange::Activate { changes: vec![finish.clone()], frontier: Default::default() };
+        assert_eq!(resolve_deferred_seals(&deferred, &schema), CatalogChange::Schema(Vec::new()));
+        schema.apply_change(&finish).unwrap();
+        assert_eq!(resolve_deferred_seals(&deferred, &schema), CatalogChange::Schema(vec![finish]));
+    }
+}
