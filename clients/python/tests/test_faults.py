@@ -121,6 +121,20 @@ def test_refusal_after_a_lost_reply_stays_unknown(
     assert raised.value.retry is None
 
 
+def test_losing_ruling_is_refused_after_a_lost_reply(
+    create_client: ClientFactory, proxy: DroppingProxy, name: str
+) -> None:
+    client, key = create_client(proxy.address), f"rounds:{name}"
+    client.fill_slot(key, 0, "bob")
+    client.submit_updates([latchdb.Fill(key, index, "ada") for index in range(4)])
+    assert client.get_final(key, wait_seconds=WAIT_SECONDS) == latchdb.CONFLICT
+    client.submit_ruling(key, {0: "ada"})
+    proxy.drop_replies(name.encode())
+    with pytest.raises(latchdb.SealedError):
+        client.submit_ruling(key, {0: "bob"})
+    assert proxy.dropped_reply_count == 1
+
+
 def test_lost_writer_request_refuses_the_increment(
     create_client: ClientFactory, proxy: DroppingProxy, name: str
 ) -> None:

@@ -252,7 +252,9 @@ impl Submission {
         let Submission { updates, histories, writers, statuses, token } = self;
         let mut failures = Vec::new();
         if statuses.iter().any(|status| !matches!(status, ItemStatus::Acknowledged)) {
-            for (index, (status, history)) in (0..).zip(statuses.into_iter().zip(&histories)) {
+            for ((index, update), (status, history)) in
+                (0..).zip(updates.iter()).zip(statuses.into_iter().zip(&histories))
+            {
                 let error = match status {
                     ItemStatus::Acknowledged => continue,
                     ItemStatus::Failed(error) => Arc::unwrap_or_clone(error),
@@ -260,7 +262,10 @@ impl Submission {
                         CommandError::new(ErrorCode::Refused, "no replica of the writer's region was tried")
                     }
                 };
-                failures.push(UpdateFailure { index, is_unknown: history.may_have_effect, error });
+                // Once another ruling has won, no earlier attempt of this one can.
+                let is_losing_ruling =
+                    error.code == ErrorCode::Sealed && matches!(update.operation, Operation::Rule(_));
+                failures.push(UpdateFailure { index, is_unknown: history.may_have_effect && !is_losing_ruling, error });
             }
         }
         BatchOutcome { updates, histories, writers, failures, token }

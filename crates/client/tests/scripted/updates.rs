@@ -102,6 +102,15 @@ async fn sealed_after_unknown_stays_unknown_and_offers_no_retry() {
 }
 
 #[tokio::test]
+async fn losing_ruling_is_refused_after_an_unknown_attempt() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    replicas[0].set_reaction(fail_with(ErrorCode::Unknown));
+    replicas[1].set_reaction(fail_with(ErrorCode::Sealed));
+    let outcome = connect_client(&replicas, |_| {}).await.submit_ruling("rounds:1", [(0, "ada")]).await;
+    assert_eq!(outcome.into_result().map_err(|error| error.code), Err(ErrorCode::Sealed));
+}
+
+#[tokio::test]
 async fn increment_without_effect_takes_a_new_writer_of_the_next_replica() {
     for code in [ErrorCode::Refused, ErrorCode::Expired] {
         let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;

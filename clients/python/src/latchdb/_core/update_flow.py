@@ -16,10 +16,11 @@ from ..errors import (
     InvalidRequestError,
     ProtocolError,
     RefusedError,
+    SealedError,
     UnknownOutcomeError,
     WrongRegionError,
 )
-from ..updates import Dot, Increment, Retry, Update
+from ..updates import Dot, Increment, Retry, Rule, Update
 from .batch import QueryRequest, UpdateRequest, pack_updates, split_into_chunks
 from .encoding import Reader
 from .routing import Route, Router
@@ -97,7 +98,8 @@ class UpdateItem:
         """Returns the exception for the caller, or `None` if the update is acknowledged."""
         if self.error is None:
             return None
-        if not self.may_have_effect:
+        # Once another ruling has won, no earlier attempt of this one can.
+        if not self.may_have_effect or (isinstance(self.update, Rule) and isinstance(self.error, SealedError)):
             return type(self.error)(self.error.message)
         if isinstance(self.error, UnknownOutcomeError):
             error = UnknownOutcomeError(self.error.message)
