@@ -135,7 +135,7 @@ impl Store {
     }
 
     /// Returns the next privileged updates that copy `source` to `destination`, or `None` after the last. They are
-    /// empty while the disk is being read.
+    /// empty while the disk is being read, or while memory is being freed.
     pub fn read_moved_keys(
         &self,
         source: &Definition,
@@ -148,7 +148,7 @@ impl Store {
             .collect();
         let (mut packer, mut payload) = (UpdatePacker::default(), Vec::new());
         let mut entry_count = 0;
-        while entry_count < STEP_ENTRY_COUNT && packer.get_byte_count() < STEP_BYTES {
+        while !self.is_eviction_behind() && entry_count < STEP_ENTRY_COUNT && packer.get_byte_count() < STEP_BYTES {
             if let Some((key, close_timestamp, pieces)) = &mut cursor.value {
                 payload.clear();
                 Cell::put_header(*close_timestamp, &mut payload);
