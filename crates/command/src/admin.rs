@@ -51,6 +51,8 @@ pub enum AdminRequest {
     /// Gives up the acknowledged updates that are still missing after a restore or a loss, so that final answers
     /// resume. Returns `Done`.
     AcceptLoss,
+    /// Irreversibly makes every replica send the wire version `version`, if all members support it. Returns `Done`.
+    ActivateWireVersion { version: u16, is_dry_run: bool },
     /// Starts a snapshot with every update that has been acknowledged. If some may be missing, it fails with `LAGGING`,
     /// or with `allow_incomplete` marks the header. Returns `BackupStarted`.
     BeginBackup {
@@ -166,6 +168,14 @@ pub struct Status {
     pub cold_index_bytes: u64,
     pub log_bytes: u64,
     pub catalog_version: u32,
+    /// The version of the executable.
+    #[serde(default)]
+    pub release: String,
+    /// The active wire version, and the newest one that the executable supports.
+    #[serde(default)]
+    pub wire_version: u16,
+    #[serde(default)]
+    pub newest_wire_version: u16,
     /// Keys that are closed and not yet final, or that await the decision of a ruling or a race.
     pub closed_key_count: u64,
     pub waiting_request_count: u64,

@@ -59,6 +59,15 @@ enum Action {
     },
     /// Wait until stopping the replica at --address would stall no write or seal, or fail at the timeout.
     CheckRestart,
+    /// Finish an upgrade: switch to a wire version that every member supports. Older releases cannot run afterwards.
+    ActivateVersion {
+        /// The newest wire version in `latchdb --version` of the new release.
+        #[arg(value_name = "VERSION")]
+        wire_version: u16,
+        /// Only check that every member supports it.
+        #[arg(long)]
+        dry_run: bool,
+    },
 }
 
 #[derive(Args)]
@@ -111,6 +120,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             }
             apply_change(&connection, &AdminRequest::AcceptLoss)?;
             println!("Every known loss is accepted, so final answers resume.");
+        }
+        Action::ActivateVersion { wire_version: version, dry_run: is_dry_run } => {
+            apply_change(&connection, &AdminRequest::ActivateWireVersion { version, is_dry_run })?
         }
         Action::CheckRestart => {
             let name = retry_until_timeout(connection.get_timeout(), || check_restart(connection.get_status()));

@@ -12,7 +12,7 @@ use tracing_subscriber::filter::LevelFilter;
 use crate::log_queue::LogQueue;
 
 /// `RestartPreventExitStatus` in `deploy/latchdb.service`.
-const REMOVED_EXIT_STATUS: u8 = 3;
+const PERMANENT_FAILURE_EXIT_STATUS: u8 = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -42,7 +42,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let result = Config::load(&arguments.config).and_then(|config| run_server(&config, options));
     let exit_code = match &result {
         Ok(()) => ExitCode::SUCCESS,
-        Err(ServerError::Replica(StartError::Removed(_))) => ExitCode::from(REMOVED_EXIT_STATUS),
+        Err(ServerError::Replica(StartError::Removed(_) | StartError::Outdated { .. })) => {
+            ExitCode::from(PERMANENT_FAILURE_EXIT_STATUS)
+        }
         Err(_) => ExitCode::FAILURE,
     };
     if let Err(error) = result {

@@ -46,6 +46,8 @@ fn format_status(status: &Status) -> String {
         ("region", Some(status.region.clone())),
         ("failure_group", Some(status.failure_group.clone())),
         ("cluster_id", Some(status.cluster_id.clone())),
+        ("release", Some(status.release.clone())),
+        ("wire_version", Some(format!("{} (supports up to {})", status.wire_version, status.newest_wire_version))),
         ("state", Some(format!("{state}{}", if status.is_repairing { ", repairing" } else { "" }))),
         ("role", Some(if status.is_origin { "origin" } else { "learner" }.to_owned())),
         ("refusal_reason", status.refusal_reason.clone()),

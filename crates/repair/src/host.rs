@@ -5,7 +5,8 @@ use latchdb_replication::{Micros, Pause, Replicator};
 use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare, SnapshotStep, Store};
 use latchdb_stream::{Membership, StreamTable};
 
-use crate::message::{DeltaMessage, SnapshotPosition};
+use crate::message::DeltaMessage;
+use crate::position::SnapshotPosition;
 
 /// The replica that runs a `DeltaExchange`. It keeps its stream table and its store consistent with each other.
 pub trait Host {

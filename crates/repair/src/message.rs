@@ -1,26 +1,14 @@
-//! The messages of a state delta.
+//! The messages of a state delta. No file stores a type of this module.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_store::SnapshotSection;
-use latchdb_stream::{Membership, StreamState, are_valid_streams};
+use latchdb_stream::Membership;
 use serde::{Deserialize, Serialize};
 
-/// Where a snapshot stands in every stream. Checkpoints store it too.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SnapshotPosition {
-    pub streams: Vec<StreamState>,
-    /// Covers everything that the snapshot's keys may contain.
-    pub visible: Frontier,
-}
-
-impl SnapshotPosition {
-    pub fn is_valid(&self, membership: &Membership) -> bool {
-        are_valid_streams(&self.streams, membership) && membership.is_valid_frontier(&self.visible)
-    }
-}
+use crate::position::SnapshotPosition;
 
 /// Names one replica's share of a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

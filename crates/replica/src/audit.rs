@@ -11,11 +11,12 @@ use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::alarms::Alarms;
+use crate::encoding::encode_value;
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::draw_deadline;
-use crate::wire::{PeerMessage, encode_value};
+use crate::wire::PeerMessage;
 
 /// How long the frontier must be unchanged before a replica scans its state unasked.
 const IDLE_PERIOD: Micros = 2 * SECOND;

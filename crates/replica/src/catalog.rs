@@ -16,8 +16,9 @@ use latchdb_stream::Membership;
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::encoding::encode_value;
 use crate::genesis::{Genesis, StartError};
-use crate::wire::encode_value;
+use crate::wire_version::WireVersions;
 
 /// A message ends with the change that reaches this size. Its receiver asks for the rest.
 const PAGE_BYTES: usize = 4 << 20;
@@ -37,6 +38,8 @@ pub(crate) enum CatalogChange {
     HoldFinality {
         watermarks: Vec<Timestamp>,
     },
+    /// Replicas send this wire version from now on. Later changes may have variants that only it has.
+    ActivateWireVersion(u16),
 }
 
 /// A `CatalogChange` as the history keeps it. In postcard, both have the same encoding.
@@ -74,6 +77,8 @@ pub(crate) struct Catalog {
     /// Indexed by `RegionId`.
     regions: Vec<String>,
     deferred_activations: Vec<(Frontier, Vec<SchemaChange>)>,
+    /// 0 until the first `ActivateWireVersion`.
+    activated_wire_version: u16,
 }
 
 pub(crate) fn format_catalog_key(version: u32) -> Vec<u8> {
@@ -101,6 +106,20 @@ pub(crate) fn select_new_changes(
         .skip(version.checked_sub(previous_version).map_or(usize::MAX, |known_count| known_count as usize))
 }
 
+/// Fails if the list of changes that starts `encoded` activates a wire version beyond `supported`. It reads nothing
+/// after that change, so it tells the data of a newer release from damage.
+pub(crate) fn check_encoded_changes(encoded: &[u8], supported: WireVersions) -> Result<(), StartError> {
+    let (change_count, mut remainder) = postcard::take_from_bytes::<usize>(encoded).unwrap_or_default();
+    for _ in 0..change_count {
+        let Ok((change, rest)) = postcard::take_from_bytes(remainder) else { break };
+        if let CatalogChange::ActivateWireVersion(version) = change {
+            supported.check_activation(version)?;
+        }
+        remainder = rest;
+    }
+    Ok(())
+}
+
 impl Catalog {
     /// Returns the catalog, the membership and the empty store of a new cluster.
     pub fn load_genesis(genesis: &Genesis) -> Result<(Catalog, Membership, Store), StartError> {
@@ -124,18 +143,26 @@ impl Catalog {
         self.changes.len() as u32
     }
 
+    pub fn get_activated_wire_version(&self) -> u16 {
+        self.activated_wire_version
+    }
+
     pub fn get_changes(&self) -> &[EncodedChange] {
         &self.changes
     }
 
-    /// Returns as many of the changes after `previous_version` as one message carries.
+    /// Returns as many of the changes after `previous_version` as one message carries. The activation of a wire version
+    /// ends the page, so that a receiver which is too old for it can still decode it.
     pub fn list_page(&self, previous_version: u32) -> Vec<EncodedChange> {
-        let mut byte_count = 0;
-        let page = self.changes[previous_version as usize..].iter().take_while(|change| {
+        let (mut page, mut byte_count) = (Vec::new(), 0);
+        for change in &self.changes[previous_version as usize..] {
+            page.push(change.clone());
             byte_count += change.0.len();
-            byte_count - change.0.len() < PAGE_BYTES
-        });
-        page.cloned().collect()
+            if byte_count >= PAGE_BYTES || matches!(change.decode(), CatalogChange::ActivateWireVersion(_)) {
+                break;
+            }
+        }
+        page
     }
 
     pub fn get_members(&self) -> &[MemberDefinition] {
@@ -243,6 +270,9 @@ impl Catalog {
             CatalogChange::HoldFinality { watermarks } => {
                 store.hold_finality(self.get_version() + 1, watermarks.clone())
             }
+            CatalogChange::ActivateWireVersion(version) => {
+                self.activated_wire_version = self.activated_wire_version.max(*version)
+            }
         }
         self.changes.push(change.into());
         added_members
@@ -299,5 +329,15 @@ mod tests {
         let catalog = Catalog { changes: vec![change.clone().into(); 5], ..Catalog::default() };
         assert_eq!([0, 2, 4, 5].map(|version| catalog.list_page(version).len()), [2, 2, 1, 0]);
         assert_eq!(encode_value(&catalog.list_page(4)), encode_value(&vec![change]));
+    }
+
+    #[test]
+    fn outdated_replica_reads_an_activation_without_the_changes_after_it() {
+        let activation = CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.newest + 1);
+        let unknown_change = EncodedChange([127].into());
+        let changes = vec![CatalogChange::Void.into(), activation.into(), unknown_change];
+        let result = check_encoded_changes(&encode_value(&changes), WireVersions::SUPPORTED);
+        assert!(matches!(result, Err(StartError::Outdated { .. })), "{result:?}");
+        assert_eq!(Catalog { changes: changes.clone(), ..Catalog::default() }.list_page(0), changes[..2]);
     }
 }

@@ -10,13 +10,14 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::alarms::Alarms;
-use crate::catalog::EncodedChange;
+use crate::catalog::{EncodedChange, check_encoded_changes};
 use crate::disk::CheckpointAction;
 use crate::outbox::Outbox;
 use crate::settings::Settings;
 use crate::startup::build_mismatch_error;
 use crate::state::ReplicatedState;
 use crate::timing::draw_deadline;
+use crate::wire_version::WireVersions;
 
 /// Holds the scan to about a third of the engine thread.
 pub(crate) const STEP_INTERVAL: Micros = 900;
@@ -53,8 +54,9 @@ pub(crate) type FirstChunk = (CheckpointHeader, Vec<Batch>, SavedHistory, ColdMa
 
 impl CheckpointHeader {
     /// Reads the first chunk. Returns the header, the recent batches, the epoch history and the cold manifest.
-    pub fn read(reader: &mut CheckpointReader) -> Result<FirstChunk, CheckpointError> {
+    pub fn read(reader: &mut CheckpointReader, supported: WireVersions) -> Result<FirstChunk, CheckpointError> {
         let chunk = reader.read_chunk()?.unwrap_or_default();
+        check_encoded_changes(&chunk, supported).map_err(std::io::Error::other)?;
         let (header, remainder) =
             postcard::take_from_bytes::<CheckpointHeader>(&chunk).map_err(build_mismatch_error)?;
         let (recent_batches, remainder) = take_optional_section(remainder).map_err(build_mismatch_error)?;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
 use crate::checkpoint::FirstChunk;
-use crate::wire::encode_value;
+use crate::encoding::encode_value;
 
 /// Groups the catalog records of the log. Their sequence is the catalog version.
 const CATALOG_STREAM: StreamId = StreamId(u64::MAX);
@@ -34,6 +34,18 @@ pub(crate) enum LogPayload {
 }
 
 impl LogPayload {
+    /// Returns the part of `encoded` that starts with its list of catalog changes, if it has one.
+    pub fn find_encoded_changes(encoded: &[u8]) -> Option<&[u8]> {
+        #[derive(Deserialize)]
+        enum Prefix {
+            Replication,
+            Catalog,
+            CatalogSuffix { _previous_version: u32 },
+        }
+        let (prefix, changes) = postcard::take_from_bytes(encoded).ok()?;
+        (!matches!(prefix, Prefix::Replication)).then_some(changes)
+    }
+
     /// Whether the record repeats the contents of all earlier ones of its stream. Every start writes such records again.
     fn is_cumulative(&self) -> bool {
         matches!(self, LogPayload::Catalog(_) | LogPayload::Replication { record: Record::Removed(_), .. })

@@ -20,9 +20,9 @@ pub struct FrameRouter {
 impl FrameRouter {
     /// Returns the replica's input for `encoded`, and whether it needs a turn before the replica's next deadline.
     ///
-    /// Only a message with this replica's own header is decoded here. Any other needs its catalog and history checked.
+    /// Only a message with this replica's own header is decoded here. Any other needs its versions and history checked.
     pub fn route_message(&self, now: Micros, source: ReplicaId, encoded: Bytes) -> (Input, bool) {
-        match self.router.strip_header(&encoded).and_then(|body| PeerMessage::decode_replication(&body)) {
+        match self.router.has_own_header(&encoded).then(|| PeerMessage::decode_replication(&encoded)).flatten() {
             Some(mut message) => {
                 let needs_turn = self.router.route_message(now, source, &mut message);
                 (Input::RoutedMessage { source, message: Box::new(message), byte_count: encoded.len() }, needs_turn)

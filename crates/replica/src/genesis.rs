@@ -5,6 +5,7 @@ use latchdb_command::{ClusterId, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
+use crate::wire_version::WireVersions;
 
 /// Every replica starts from the same value. Later changes are replicated through the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,17 +28,23 @@ impl Genesis {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum StartError {
     #[error("{0}")]
     Failed(String),
     /// No later start can succeed.
     #[error("{0}")]
     Removed(String),
+    /// No later start of this executable can succeed.
+    #[error(
+        "the cluster has activated wire version {activated_version}, but this executable supports only {supported}: \
+         use a newer release"
+    )]
+    Outdated { activated_version: u16, supported: WireVersions },
 }
 
 impl From<std::io::Error> for StartError {
     fn from(error: std::io::Error) -> StartError {
-        StartError::Failed(error.to_string())
+        error.downcast().unwrap_or_else(|error| StartError::Failed(error.to_string()))
     }
 }

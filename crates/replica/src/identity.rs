@@ -10,8 +10,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::encoding::encode_value;
 use crate::genesis::{Genesis, StartError};
-use crate::wire::encode_value;
 
 const LOG_ID_FILE: &str = "log_id";
 

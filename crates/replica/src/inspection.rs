@@ -8,6 +8,7 @@ use latchdb_stream::{Record, StreamIdSet, StreamState};
 
 use crate::checkpoint::CheckpointHeader;
 use crate::disk::LogPayload;
+use crate::wire_version::WireVersions;
 
 /// Returns the intact replication records of the log.
 pub fn read_log_records(file_system: Arc<dyn FileSystem>) -> std::io::Result<Vec<Record>> {
@@ -24,7 +25,7 @@ pub fn read_log_records(file_system: Arc<dyn FileSystem>) -> std::io::Result<Vec
 /// That of a forgotten stream is `u64::MAX`.
 pub fn read_checkpointed_batch_counts(file_system: Arc<dyn FileSystem>) -> Option<Frontier> {
     let mut reader = CheckpointReader::open(file_system).ok()??;
-    let (header, ..) = CheckpointHeader::read(&mut reader).ok()?;
+    let (header, ..) = CheckpointHeader::read(&mut reader, WireVersions { oldest: 0, newest: u16::MAX }).ok()?;
     while reader.read_chunk().ok()?.is_some() {}
     let streams = header.position.streams.iter();
     let forgotten = streams.clone().filter_map(StreamState::get_forgotten_ids).flat_map(StreamIdSet::list_streams);

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use latchdb_command::ReplicaId;
 
 use crate::catalog::EncodedChange;
+use crate::encoding::encode_value;
 use crate::genesis::StartError;
 use crate::state::ReplicatedState;
-use crate::wire::encode_value;
 
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct JoinCatalog {

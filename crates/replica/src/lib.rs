@@ -1,7 +1,7 @@
 //! One replica as a deterministic state machine: replication, store and requests.
 //!
 //! The driver (the server or the simulator) repeats: `handle_input` for every available input, `run_turn`,
-//! `poll_output` until `None`, `take_cold_jobs`, then wait for an input or for `get_next_deadline`.
+//! `poll_output` until `None`, `take_cold_jobs`, `check_wire_version`, then wait for an input or for `get_next_deadline`.
 
 mod alarms;
 mod audit;
@@ -12,6 +12,7 @@ mod checkpoint;
 mod cold_monitor;
 mod disk;
 mod disk_losses;
+mod encoding;
 mod forward;
 mod frame_router;
 mod genesis;
@@ -39,6 +40,7 @@ mod status;
 mod timing;
 mod updates;
 mod wire;
+mod wire_version;
 
 pub use alarms::Alarms;
 pub use backup::{BACKUP_VERSION, BackupHeader};
@@ -56,3 +58,4 @@ pub use replica::Replica;
 pub use settings::Settings;
 pub use startup::StartOptions;
 pub use wire::{MAX_MESSAGE_BYTES, describe_message};
+pub use wire_version::WireVersions;

@@ -12,10 +12,11 @@ use latchdb_stream::Record;
 
 use crate::catalog::Catalog;
 use crate::disk::{CheckpointAction, CheckpointCommand, LogAction, LogCommand, LogPayload};
+use crate::encoding::encode_value;
 use crate::frame_router::FrameRouter;
 use crate::interface::{Output, RequestId};
 use crate::state::ReplicatedState;
-use crate::wire::{MessageHeader, PeerMessage, encode_value};
+use crate::wire::{MessageHeader, PeerMessage};
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -167,5 +168,6 @@ impl Outbox {
 
 fn encode_header(state: &ReplicatedState) -> Bytes {
     let history_ids = state.get_table().get_history_ids();
-    encode_value(&MessageHeader { catalog_version: state.get_catalog().get_version(), history_ids })
+    let (wire_version, catalog_version) = (state.get_wire_version(), state.get_catalog().get_version());
+    encode_value(&MessageHeader { wire_version, catalog_version, history_ids })
 }

@@ -100,6 +100,7 @@ impl Removals {
             log_lengths: state.get_replicator().get_held_streams().get_lengths(),
             is_awaiting_copies: state.get_replicator().is_awaiting_copies(),
             losses: self.loss_tracker.list_losses(),
+            newest_wire_version: state.get_supported_wire_versions().newest,
         };
         outbox.send_message(state, source, PeerMessage::Report { id, report });
     }

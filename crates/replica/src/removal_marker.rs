@@ -4,8 +4,8 @@ use std::io;
 
 use latchdb_storage::{FileSystem, write_small_file};
 
+use crate::encoding::encode_value;
 use crate::identity::read_value;
-use crate::wire::encode_value;
 
 const FILE_NAME: &str = "removed";
 

@@ -39,10 +39,11 @@ use crate::startup::{StartOptions, load_state};
 use crate::state::ReplicatedState;
 use crate::status::{build_status, explain_key};
 use crate::updates::{UpdatePipeline, WriterRequester};
-use crate::wire::PeerMessage;
+use crate::wire::{Envelope, MessageHeader, PeerMessage};
 
 const CATALOG_REQUEST_INTERVAL: Micros = 50 * MILLISECOND;
 const MAX_POSTPONED_BYTES: usize = 32 << 20;
+const WIRE_VERSION_ALARM_KIND: &str = "wire_version";
 
 /// Messages from peers that have a newer catalog, which wait until this replica has it too.
 #[derive(Default)]
@@ -330,6 +331,7 @@ impl Replica {
             | AdminRequest::MoveKeyspace { .. }
             | AdminRequest::CancelMove { .. }
             | AdminRequest::AcceptLoss
+            | AdminRequest::ActivateWireVersion { .. }
             | AdminRequest::AddReplicas { .. } => {
                 return self.operations.submit_request(state, outbox, id, request);
             }
@@ -343,19 +345,62 @@ impl Replica {
     }
 
     fn handle_message(&mut self, source: ReplicaId, encoded: Bytes) {
-        let Replica { state, outbox, alarms, .. } = self;
-        let Ok((header, message)) = PeerMessage::decode(&encoded) else {
-            return tracing::warn!(source = source.0, "dropped a malformed peer message");
-        };
-        if !check_history(state, alarms, source, header.history_ids) {
-            return;
+        match self.decode_message(source, &encoded) {
+            Ok(Some((header, message))) => self.dispatch_message(source, &header, message),
+            Ok(None) => {}
+            Err(_) => tracing::warn!(source = source.0, "dropped a malformed peer message"),
         }
+    }
+
+    /// Returns `None` if the message is postponed or dropped because of its header.
+    fn decode_message<'a>(
+        &mut self,
+        source: ReplicaId,
+        encoded: &'a Bytes,
+    ) -> postcard::Result<Option<(MessageHeader<'a>, PeerMessage)>> {
+        let envelope = Envelope::decode(encoded)?;
+        if !check_history(&self.state, &mut self.alarms, source, envelope.header.history_ids) {
+            return Ok(None);
+        }
+        if envelope.header.catalog_version > self.get_catalog_version() && !envelope.is_catalog() {
+            self.postpone_message(source, encoded.clone());
+            return Ok(None);
+        }
+        if envelope.is_versioned() && !self.accept_wire_version(source, &envelope.header) {
+            return Ok(None);
+        }
+        envelope.decode_body().map(|message| Some((envelope.header, message)))
+    }
+
+    /// Returns whether a message of `source`, whose catalog is not newer, has a supported version that has been active.
+    fn accept_wire_version(&mut self, source: ReplicaId, header: &MessageHeader<'_>) -> bool {
+        let supported = self.state.get_supported_wire_versions();
+        if header.wire_version >= supported.oldest {
+            return header.wire_version <= self.state.get_wire_version();
+        }
+        if header.catalog_version < self.get_catalog_version() {
+            // The header of this request makes `source` fetch the activations that it lacks.
+            self.request_catalog(source);
+        } else if !self.alarms.is_raised(WIRE_VERSION_ALARM_KIND) {
+            let description = format!(
+                "replica {:?} sends wire version {}, but this executable supports only {supported}: go back to a \
+                 release that supports both, and run `latchdb replica activate-version {}` before this upgrade",
+                self.state.get_member_name(source),
+                header.wire_version,
+                supported.oldest
+            );
+            self.alarms.raise_alarm(WIRE_VERSION_ALARM_KIND, description);
+        }
+        false
+    }
+
+    fn dispatch_message(&mut self, source: ReplicaId, header: &MessageHeader<'_>, message: PeerMessage) {
+        let Replica { state, outbox, alarms, .. } = self;
         match message {
             PeerMessage::Catalog { previous_version, changes } => {
                 state.extend_catalog(previous_version, changes);
                 self.handle_catalog_changes();
             }
-            _ if header.catalog_version > state.get_catalog().get_version() => self.postpone_message(source, encoded),
             PeerMessage::RequestCatalog => {
                 let previous_version = header.catalog_version;
                 let changes = state.get_catalog().list_page(previous_version);
@@ -415,8 +460,12 @@ impl Replica {
             postponed.byte_count += encoded.len();
             postponed.messages.push_back((source, encoded));
         }
-        if self.state.get_time() >= postponed.next_request_at {
-            postponed.next_request_at = self.state.get_time() + CATALOG_REQUEST_INTERVAL;
+        self.request_catalog(source);
+    }
+
+    fn request_catalog(&mut self, source: ReplicaId) {
+        if self.state.get_time() >= self.postponed.next_request_at {
+            self.postponed.next_request_at = self.state.get_time() + CATALOG_REQUEST_INTERVAL;
             self.outbox.send_message(&self.state, source, PeerMessage::RequestCatalog);
         }
     }
@@ -426,6 +475,7 @@ impl Replica {
         let catalog_version = self.state.get_catalog().get_version();
         if std::mem::replace(&mut self.postponed.catalog_version, catalog_version) != catalog_version {
             self.outbox.announce_added_members(&self.state);
+            self.alarms.clear_alarm(WIRE_VERSION_ALARM_KIND);
             self.postponed.byte_count = 0;
             for (source, encoded) in std::mem::take(&mut self.postponed.messages) {
                 self.handle_message(source, encoded);
@@ -524,7 +574,14 @@ impl Replica {
         }
     }
 
+    /// Fails once the cluster has activated a wire version that this replica does not support. It has no output from
+    /// then on, as if it had crashed, and the driver must stop it.
+    pub fn check_wire_version(&self) -> Result<(), StartError> {
+        self.settings.wire_versions.check_activation(self.state.get_catalog().get_activated_wire_version())
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
+        self.check_wire_version().ok()?;
         self.outbox.poll_output()
     }
 

@@ -3,6 +3,8 @@
 use latchdb_replication::ReplicationSettings;
 use serde::{Deserialize, Serialize};
 
+use crate::wire_version::WireVersions;
+
 /// `Default` gives the production values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -26,6 +28,10 @@ pub struct Settings {
     /// The number of writers of each region that are remembered, at most 28,000. By default it follows the memory limit.
     pub max_writers_per_region: Option<usize>,
     pub replication: ReplicationSettings,
+    /// Tests set it to act as another release. No configuration file of a release build can.
+    #[serde(skip_serializing)]
+    #[cfg_attr(not(feature = "test-wire-versions"), serde(skip_deserializing))]
+    pub wire_versions: WireVersions,
 }
 
 impl Settings {
@@ -53,6 +59,7 @@ impl Default for Settings {
             max_waiting_requests: 2_000_000,
             max_writers_per_region: None,
             replication: ReplicationSettings::default(),
+            wire_versions: WireVersions::SUPPORTED,
         }
     }
 }

@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::alarms::Alarms;
-use crate::catalog::{Catalog, EncodedChange, select_new_changes};
+use crate::catalog::{Catalog, EncodedChange, check_encoded_changes, select_new_changes};
 use crate::checkpoint::CheckpointHeader;
 use crate::disk::LogPayload;
 use crate::genesis::{Genesis, StartError};
@@ -79,8 +79,9 @@ impl Loader<'_> {
             wall_clock: options.wall_clock,
         };
         let issuer = random.random_range(1..=u64::MAX);
+        let (cluster_id, wire_versions) = (options.genesis.cluster_id, options.settings.wire_versions);
         let mut state =
-            ReplicatedState::new(replicator_options, catalog, store, options.genesis.cluster_id, issuer, self.now);
+            ReplicatedState::new(replicator_options, catalog, store, cluster_id, wire_versions, issuer, self.now);
         self.directory.iter().for_each(|directory| state.enable_eviction(directory.clone(), &options.settings));
         Ok(state)
     }
@@ -100,7 +101,8 @@ impl Loader<'_> {
         file_system: Arc<dyn FileSystem>,
     ) -> Result<Option<(ReplicatedState, SavedHistory)>, CheckpointError> {
         let Some(mut reader) = CheckpointReader::open(file_system)? else { return Ok(None) };
-        let (header, recent_batches, history, cold_manifest) = CheckpointHeader::read(&mut reader)?;
+        let (header, recent_batches, history, cold_manifest) =
+            CheckpointHeader::read(&mut reader, self.options.settings.wire_versions)?;
         let mut state = self.create_state(&header.catalog).map_err(std::io::Error::other)?;
         if !header.position.is_valid(state.get_membership()) {
             return Err(build_mismatch_error("it names unknown replicas or streams"));
@@ -179,19 +181,29 @@ pub(crate) fn load_state(
     if let Some(informant) = read_removal_marker(&*directory)? {
         return Err(StartError::Removed(describe_removal(&options.name, &informant)));
     }
+    let supported = options.settings.wire_versions;
+    check_encoded_changes(&options.join_catalog, supported)?;
     let JoinCatalog { changes: mut catalog, removed } = JoinCatalog::decode(&options.join_catalog)?;
     let mut records: Vec<(u32, Record)> = Vec::new();
     let mut malformed_count = 0;
     let log_options = LogOptions { segment_bytes: options.settings.log_segment_bytes };
-    let (log, mut corruptions) =
-        Log::open(directory.clone(), log_options, |record| match postcard::from_bytes(&record.payload) {
+    let mut version_error = None;
+    let (log, mut corruptions) = Log::open(directory.clone(), log_options, |record| {
+        if let Some(changes) = LogPayload::find_encoded_changes(&record.payload)
+            && let Err(error) = check_encoded_changes(changes, supported)
+        {
+            version_error = Some(error);
+        }
+        match postcard::from_bytes(&record.payload) {
             Ok(LogPayload::Replication { catalog_version, record }) => records.push((catalog_version, record)),
             Ok(LogPayload::Catalog(changes)) => catalog.extend(select_new_changes(catalog.len() as u32, 0, changes)),
             Ok(LogPayload::CatalogSuffix { previous_version, changes }) => {
                 catalog.extend(select_new_changes(catalog.len() as u32, previous_version, changes))
             }
             Err(_) => malformed_count += 1,
-        })?;
+        }
+    })?;
+    version_error.map_or(Ok(()), Err)?;
 
     let has_lost_records = !damage.is_empty() || !corruptions.is_empty();
     let new_log_id = LogId::from_random_bits(xxh3_64(&options.seed));

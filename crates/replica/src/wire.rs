@@ -1,4 +1,6 @@
-//! The encoding of peer messages. The transport adds framing, checksums and the wire version.
+//! The encoding of peer messages. The transport adds framing and checksums.
+//!
+//! No file stores a type of this module. `docs/compatibility.md` has the rules for changing one.
 
 use bytes::Bytes;
 use latchdb_command::{CommandError, Frontier, ReplicaId, StreamId, WriterId};
@@ -9,18 +11,64 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::EncodedChange;
 use crate::disk_losses::UnverifiedLoss;
+use crate::encoding::encode_with_prefix;
 use crate::open_requests::RequestKind;
 
 /// The maximum size of a peer message.
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
+/// The first byte of the body of these `PeerMessage` variants.
+const REPLICATION_TAG: u8 = 0;
+const REQUEST_CATALOG_TAG: u8 = 1;
+const CATALOG_TAG: u8 = 2;
+
+/// It has the same encoding in every wire version.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct MessageHeader<'a> {
+    /// The version of the body.
+    pub wire_version: u16,
     /// A receiver handles the message only once it has this version, and therefore knows every replica and keyspace
     /// that the message can name.
     pub catalog_version: u32,
     /// The sender's `StreamTable::get_history_ids`. A receiver with another history drops the message.
     pub history_ids: &'a [u8],
+}
+
+/// A message whose body is not decoded yet.
+pub(crate) struct Envelope<'a> {
+    pub header: MessageHeader<'a>,
+    body: Bytes,
+}
+
+impl Envelope<'_> {
+    pub fn decode(encoded: &Bytes) -> postcard::Result<Envelope<'_>> {
+        let (header, body) = postcard::take_from_bytes(encoded)?;
+        Ok(Envelope { header, body: encoded.slice_ref(body) })
+    }
+
+    pub fn is_catalog(&self) -> bool {
+        self.body.starts_with(&[CATALOG_TAG])
+    }
+
+    pub fn is_versioned(&self) -> bool {
+        is_versioned(&self.body)
+    }
+
+    /// The caller checks that `header.wire_version` is supported.
+    pub fn decode_body(&self) -> postcard::Result<PeerMessage> {
+        #[cfg(feature = "test-wire-versions")]
+        if self.header.wire_version > crate::WireVersions::SUPPORTED.newest && self.is_versioned() {
+            let mut body = self.body.to_vec();
+            crate::wire_version::convert_test_body(self.header.wire_version, &mut body);
+            return PeerMessage::decode_body(&body.into());
+        }
+        PeerMessage::decode_body(&self.body)
+    }
+}
+
+/// The catalog exchange is the same in every wire version, so a replica of any age can learn which one is active.
+fn is_versioned(body: &[u8]) -> bool {
+    !matches!(body, [REQUEST_CATALOG_TAG | CATALOG_TAG, ..])
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -119,6 +167,8 @@ pub(crate) struct PeerReport {
     /// `Replicator::is_awaiting_copies`.
     pub is_awaiting_copies: bool,
     pub losses: Vec<UnverifiedLoss>,
+    /// The newest wire version that its executable supports.
+    pub newest_wire_version: u16,
 }
 
 /// What the source of a backup exchanges with the other members.
@@ -164,12 +214,12 @@ impl PeerMessage {
         if let PeerMessage::Replication(message) = self {
             message.encode_payloads(&mut encoded);
         }
+        #[cfg(feature = "test-wire-versions")]
+        if is_versioned(&encoded[header.len()..]) {
+            let MessageHeader { wire_version, .. } = postcard::from_bytes(header).expect("header is a MessageHeader");
+            crate::wire_version::convert_test_body(wire_version, &mut encoded[header.len()..]);
+        }
         encoded.into()
-    }
-
-    pub fn decode(encoded: &Bytes) -> postcard::Result<(MessageHeader<'_>, PeerMessage)> {
-        let (header, body) = postcard::take_from_bytes(encoded)?;
-        Ok((header, PeerMessage::decode_body(&encoded.slice_ref(body))?))
     }
 
     fn decode_body(body: &Bytes) -> postcard::Result<PeerMessage> {
@@ -180,9 +230,10 @@ impl PeerMessage {
         Ok(decoded)
     }
 
-    /// Decodes what follows a header, if its tag is that of `PeerMessage::Replication`.
-    pub fn decode_replication(body: &Bytes) -> Option<Message> {
-        match body.starts_with(&[0]).then(|| PeerMessage::decode_body(body))? {
+    /// Decodes `encoded` if it is a `PeerMessage::Replication`. The caller checks its header.
+    pub fn decode_replication(encoded: &Bytes) -> Option<Message> {
+        let envelope = Envelope::decode(encoded).ok()?;
+        match envelope.body.starts_with(&[REPLICATION_TAG]).then(|| envelope.decode_body())? {
             Ok(PeerMessage::Replication(message)) => Some(message),
             _ => None,
         }
@@ -191,19 +242,9 @@ impl PeerMessage {
 
 /// Formats an encoded peer message for a trace.
 pub fn describe_message(encoded: &[u8]) -> String {
-    match PeerMessage::decode(&Bytes::copy_from_slice(encoded)) {
-        Ok((header, message)) => format!("catalog {} {message:?}", header.catalog_version),
+    let encoded = Bytes::copy_from_slice(encoded);
+    match Envelope::decode(&encoded).and_then(|envelope| Ok((envelope.decode_body()?, envelope.header))) {
+        Ok((message, header)) => format!("catalog {} {message:?}", header.catalog_version),
         Err(error) => format!("malformed: {error}"),
     }
-}
-
-pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
-    encode_with_prefix(&[], value).into()
-}
-
-fn encode_with_prefix(prefix: &[u8], value: &impl Serialize) -> Vec<u8> {
-    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(0);
-    let mut encoded = Vec::with_capacity(prefix.len() + size);
-    encoded.extend_from_slice(prefix);
-    postcard::to_extend(value, encoded).expect("every protocol type can be serialized")
 }

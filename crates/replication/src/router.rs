@@ -197,10 +197,9 @@ impl SharedRouter {
         }
     }
 
-    /// Returns the rest of `encoded` if it starts with the published header.
-    pub fn strip_header(&self, encoded: &Bytes) -> Option<Bytes> {
-        let router = self.lock_router();
-        Some(encoded.slice_ref(encoded.strip_prefix(router.header.as_deref()?)?))
+    /// Whether `encoded` starts with the published header.
+    pub fn has_own_header(&self, encoded: &[u8]) -> bool {
+        self.lock_router().header.as_deref().is_some_and(|header| encoded.starts_with(header))
     }
 
     /// Queues `message` if it is a frame that the engine would accept, and then changes its hop to `Hop::Direct`.
@@ -270,6 +269,6 @@ mod tests {
         router.publish_header(b"new");
         let (header, frames) = router.take_due_frames(0).unwrap();
         assert_eq!((header, frames.len()), ("new".into(), 1));
-        assert_eq!(["old1", "new1"].map(|encoded| router.strip_header(&encoded.into())), [None, Some("1".into())]);
+        assert_eq!(["old1", "new1"].map(|encoded| router.has_own_header(encoded.as_bytes())), [false, true]);
     }
 }

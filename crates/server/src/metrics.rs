@@ -125,6 +125,8 @@ fn build_status_registry(status: &Status, engine: &EngineHandle) -> Registry {
         ("cold_index_bytes", "Memory used by the filters and indexes of cold files", status.cold_index_bytes),
         ("log_bytes", "Size of the log", status.log_bytes),
         ("catalog_version", "Applied schema and membership changes", status.catalog_version.into()),
+        ("wire_version", "The active wire version", status.wire_version.into()),
+        ("newest_wire_version", "The newest wire version of the executable", status.newest_wire_version.into()),
         ("waiting_requests", "Queries that wait for an answer or a session token", status.waiting_request_count),
         ("unanswered_request_bytes", "Size of the requests that have no response yet", unanswered_bytes as u64),
         ("writers", "Writers in the dot tables", status.writer_count),
@@ -135,6 +137,9 @@ fn build_status_registry(status: &Status, engine: &EngineHandle) -> Registry {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
+    let build = Family::<_, Gauge>::default();
+    build.get_or_create(&[("release", status.release.clone())]).set(1);
+    registry.register("build_info", "1, with the version of the executable", build);
     let lags = [
         (
             "seal_lag_seconds",

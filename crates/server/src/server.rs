@@ -146,7 +146,7 @@ impl Server {
         };
         let parts = Replica::start(options, file_system, 0).map_err(|error| match error {
             StartError::Failed(reason) => ServerError::from_file(&config.data_directory, reason),
-            StartError::Removed(_) => error.into(),
+            StartError::Removed(_) | StartError::Outdated { .. } => error.into(),
         })?;
         // The data directory has recorded the permit, and the replica has not voted yet.
         permit.iter().try_for_each(Permit::remove_file)?;
@@ -203,6 +203,7 @@ impl Server {
             error = wait_for_file_loss(data_directory.clone()) => {
                 return Err(ServerError::from_file(&config.data_directory, error));
             }
+            error = gateway.engine.failure.wait() => return Err(error.clone().into()),
             informant = transport.wait_for_removal() => {
                 if let Err(error) = write_removal_marker(&*data_directory, informant) {
                     tracing::warn!(%error, "cannot record the removal of this replica");

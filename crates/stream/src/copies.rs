@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::{Close, Descriptor};
 use crate::membership::Membership;
-use crate::record::DiskReport;
+use crate::message::DiskReport;
 use crate::stream_map::StreamMap;
 use crate::table::{FORGOTTEN_SEQUENCE, StreamTable};
 

@@ -11,8 +11,8 @@ use rangemap::RangeSet;
 
 use crate::entry::{Batch, Close, Descriptor, Entry, Holder};
 use crate::loss::list_uncopied_holders;
-use crate::message::{Ballot, CloseValue, Promise, Reply, Request};
-use crate::record::{DiskReport, LoggedEntries, Record};
+use crate::message::{DiskReport, LoggedEntries, Promise, Reply, Request};
+use crate::record::{Ballot, CloseValue, Record};
 use crate::table::StreamTable;
 
 /// What a holder reads about its own process.

@@ -51,10 +51,10 @@ pub use entry::{Batch, Close, Control, Descriptor, Entry, Holder, Loss};
 pub use holder::{Effect, HeldStreams, HolderState};
 pub use log_id::LogId;
 pub use membership::Membership;
-pub use message::{Ballot, CloseValue, ForcedClose, Promise, Reply, Request};
+pub use message::{DiskReport, ForcedClose, LoggedEntries, Promise, Reply, Request};
 pub use origin::{BatchContent, OwnStream};
 pub use proposal::{Proposal, ProposalStep, Quorum};
-pub use record::{DiskReport, LoggedEntries, Record};
+pub use record::{Ballot, CloseValue, Record};
 pub use stream_map::StreamMap;
 pub use table::{
     BatchOutcome, BlockingStream, StreamIdSet, StreamState, StreamTable, are_valid_streams, get_urgent_alias,

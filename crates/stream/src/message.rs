@@ -1,23 +1,13 @@
-//! What origins and proposers ask of holders, and what holders answer.
+//! What origins and proposers ask of holders, and what holders answer. No file stores a type of this module.
 
-use latchdb_command::{ReplicaId, StreamId};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use latchdb_command::{Frontier, ReplicaId, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{Batch, Close, Descriptor, Holder};
-
-/// Orders the attempts to close a stream. Round 0 is below every real ballot.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ballot {
-    pub round: u64,
-    pub proposer: Holder,
-}
-
-/// A proposed `Close`, with the batches below its length that may be on one disk only.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct CloseValue {
-    pub close: Close,
-    pub tail: Vec<Batch>,
-}
+use crate::entry::{Batch, Close, Descriptor};
+use crate::record::{Ballot, CloseValue};
 
 /// Makes every member of the cluster an acceptor.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -100,4 +90,20 @@ impl Reply {
             Reply::Closed(close) => close.descriptor.stream,
         }
     }
+}
+
+/// The records of one stream in one log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoggedEntries {
+    pub batches: Vec<Range<u64>>,
+    pub has_close: bool,
+}
+
+/// What one replica has synced.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub checkpoint: Frontier,
+    /// Whether `checkpoint` counts toward a majority; see `may_report_checkpoint`.
+    pub is_voter: bool,
+    pub log: BTreeMap<StreamId, LoggedEntries>,
 }

@@ -7,7 +7,8 @@ use latchdb_command::ReplicaId;
 use crate::entry::{Batch, Close, Descriptor, Loss};
 use crate::loss::classify_loss;
 use crate::membership::Membership;
-use crate::message::{Ballot, CloseValue, ForcedClose, Promise, Reply, Request};
+use crate::message::{ForcedClose, Promise, Reply, Request};
+use crate::record::{Ballot, CloseValue};
 
 /// Who must vote in each phase.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -1,13 +1,23 @@
 //! What a holder logs. The encoding is positional, so new variants go last.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
-
-use latchdb_command::{Frontier, ReplicaId, StreamId};
+use latchdb_command::{ReplicaId, StreamId};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{Batch, Close, Descriptor};
-use crate::message::{Ballot, CloseValue};
+use crate::entry::{Batch, Close, Descriptor, Holder};
+
+/// Orders the attempts to close a stream. Round 0 is below every real ballot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u64,
+    pub proposer: Holder,
+}
+
+/// A proposed `Close`, with the batches below its length that may be on one disk only.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CloseValue {
+    pub close: Close,
+    pub tail: Vec<Batch>,
+}
 
 /// A log record.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,20 +59,4 @@ impl Record {
             Record::Probe => (Self::REMOVED_STREAM, 0),
         }
     }
-}
-
-/// The records of one stream in one log.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LoggedEntries {
-    pub batches: Vec<Range<u64>>,
-    pub has_close: bool,
-}
-
-/// What one replica has synced.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskReport {
-    pub checkpoint: Frontier,
-    /// Whether `checkpoint` counts toward a majority; see `may_report_checkpoint`.
-    pub is_voter: bool,
-    pub log: BTreeMap<StreamId, LoggedEntries>,
 }

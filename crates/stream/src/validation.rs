@@ -8,8 +8,8 @@ use latchdb_command::{Frontier, StreamId};
 use crate::copies::MissingCopy;
 use crate::entry::{Batch, Close, Descriptor, Entry};
 use crate::membership::Membership;
-use crate::message::{Ballot, CloseValue, Reply, Request};
-use crate::record::Record;
+use crate::message::{Reply, Request};
+use crate::record::{Ballot, CloseValue, Record};
 
 /// Leaves room to add to any sequence, timestamp, round or generation.
 const MAX_NUMBER: u64 = 1 << 62;

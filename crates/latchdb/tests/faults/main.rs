@@ -24,3 +24,4 @@ mod standings;
 mod tournament;
 mod transfer;
 mod two_copies;
+mod upgrade;

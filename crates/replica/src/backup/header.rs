@@ -8,12 +8,13 @@ use latchdb_store::{Store, UpdateBatch};
 use latchdb_stream::StreamState;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Catalog, CatalogChange};
+use crate::catalog::{Catalog, CatalogChange, check_encoded_changes};
 use crate::checkpoint::CheckpointHeader;
+use crate::encoding::encode_value;
 use crate::genesis::{Genesis, StartError};
 use crate::operations::resolve_deferred_seals;
 use crate::state::ReplicatedState;
-use crate::wire::encode_value;
+use crate::wire_version::WireVersions;
 
 /// The version of the header that this release writes. It also reads version 1.
 pub const BACKUP_VERSION: u32 = 2;
@@ -89,7 +90,11 @@ impl BackupHeader {
     pub fn decode(chunk: &[u8]) -> Result<BackupHeader, StartError> {
         let describe_error = |error| StartError::Failed(format!("the backup header is malformed: {error}"));
         match postcard::take_from_bytes(chunk).map_err(describe_error)? {
-            (BACKUP_VERSION, remainder) => postcard::from_bytes(remainder).map_err(describe_error),
+            (BACKUP_VERSION, remainder) => {
+                let (_, changes) = postcard::take_from_bytes::<Genesis>(remainder).map_err(describe_error)?;
+                check_encoded_changes(changes, WireVersions::SUPPORTED)?;
+                postcard::from_bytes(remainder).map_err(describe_error)
+            }
             (1, remainder) => {
                 postcard::from_bytes::<HeaderVersion1>(remainder).map_err(describe_error)?.upgrade_header()
             }

@@ -7,6 +7,7 @@ mod completion;
 mod key_move;
 mod keyspace_seal;
 mod task;
+mod upgrade;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, MemberDefinition};
 use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, ReplicaId, Update, UpdatePacker};
@@ -19,6 +20,7 @@ use self::completion::Completion;
 use self::key_move::{KeyMover, plan_move_cancellation};
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
 use self::task::Task;
+use self::upgrade::VersionActivation;
 use crate::catalog::CatalogChange;
 use crate::interface::RequestId;
 use crate::join_catalog::JoinCatalog;
@@ -57,6 +59,7 @@ struct CatalogOperation {
     /// Starts once the schema is final here. A peer answers only when it has this replica's catalog version.
     collector: Option<ReportCollector>,
     move_cursor: MoveCursor,
+    version_activation: Option<VersionActivation>,
     memory_limit_bytes: Option<u64>,
 }
 
@@ -92,6 +95,12 @@ impl Operations {
                 Err(CommandError::new(ErrorCode::Overloaded, "too many catalog changes are in progress")),
             );
         }
+        let version_activation = match request {
+            AdminRequest::ActivateWireVersion { version, is_dry_run } => {
+                Some(VersionActivation::new(version, is_dry_run, &mut self.random))
+            }
+            _ => None,
+        };
         self.running.push(CatalogOperation {
             id,
             request,
@@ -101,6 +110,7 @@ impl Operations {
             awaited_changes: Vec::new(),
             collector: None,
             move_cursor: MoveCursor::default(),
+            version_activation,
             memory_limit_bytes: self.memory_limit_bytes,
         });
     }
@@ -108,6 +118,9 @@ impl Operations {
     pub fn handle_report(&mut self, source: ReplicaId, collector_id: u64, report: &PeerReport) {
         for collector in self.running.iter_mut().filter_map(|operation| operation.collector.as_mut()) {
             collector.handle_report(source, collector_id, report);
+        }
+        for activation in self.running.iter_mut().filter_map(|operation| operation.version_activation.as_mut()) {
+            activation.handle_report(source, collector_id, report);
         }
     }
 
@@ -229,6 +242,9 @@ impl CatalogOperation {
     }
 
     fn plan_step(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> Result<Step, CommandError> {
+        if let Some(activation) = &mut self.version_activation {
+            return activation.plan_step(state, outbox, &mut self.task.report);
+        }
         match &self.request {
             AdminRequest::AddReplicas { replicas } => plan_additions(state, replicas),
             AdminRequest::ApplySchema { schema: text, backfill } if self.awaited_changes.is_empty() => {

@@ -7,12 +7,13 @@ use rand_chacha::ChaCha8Rng;
 
 use super::barrier::Barrier;
 use crate::catalog::{CatalogChange, format_catalog_key};
+use crate::encoding::encode_value;
 use crate::open_requests::Requester;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::draw_deadline;
 use crate::updates::UpdatePipeline;
-use crate::wire::{OldEventCheck, StreamReport, encode_value};
+use crate::wire::{OldEventCheck, StreamReport};
 
 const RETRY_DELAY: Micros = 150 * MILLISECOND;
 

@@ -73,12 +73,17 @@ impl ReplicatedState {
         self.check_schema_currency();
     }
 
+    /// Whether this replica has applied a proposal for the next catalog version.
+    pub fn has_catalog_proposal(&mut self) -> bool {
+        is_key_filled(&mut self.store, &format_catalog_key(self.catalog.get_version() + 1))
+    }
+
     /// A catalog change becomes final only after the origin of every counted stream has applied its proposal. So a
     /// replica that has such a stream, can still append to it, and knows no proposal, has the newest schema.
     fn check_schema_currency(&mut self) {
         let is_current = self.replicator.find_refusal().is_none()
             && self.replicator.is_admitted(Scope::Global)
-            && !is_key_filled(&mut self.store, &format_catalog_key(self.catalog.get_version() + 1));
+            && !self.has_catalog_proposal();
         self.store.set_schema_current(is_current);
         self.replicator.set_schema_current(is_current);
     }

@@ -37,6 +37,7 @@ pub(crate) use self::append::{OpenBatch, UpdatePermissions};
 use self::bulk_queue::BulkQueue;
 use self::sections::DeferralState;
 use crate::catalog::Catalog;
+use crate::wire_version::WireVersions;
 
 pub(crate) struct ReplicatedState {
     now: Micros,
@@ -45,6 +46,7 @@ pub(crate) struct ReplicatedState {
     id: ReplicaId,
     region: RegionId,
     cluster_id: ClusterId,
+    wire_versions: WireVersions,
     issuer: u64,
     replicator: Replicator,
     store: Store,
@@ -72,6 +74,7 @@ impl ReplicatedState {
         catalog: Catalog,
         store: Store,
         cluster_id: ClusterId,
+        wire_versions: WireVersions,
         issuer: u64,
         now: Micros,
     ) -> ReplicatedState {
@@ -81,6 +84,7 @@ impl ReplicatedState {
             id: options.replica,
             region: options.membership.get_region(options.replica),
             cluster_id,
+            wire_versions,
             issuer,
             replicator: Replicator::new(options, now),
             store,
@@ -110,6 +114,15 @@ impl ReplicatedState {
 
     pub fn get_cluster_id(&self) -> ClusterId {
         self.cluster_id
+    }
+
+    pub fn get_supported_wire_versions(&self) -> WireVersions {
+        self.wire_versions
+    }
+
+    /// Returns the active wire version. Nothing that a later one introduces may be sent or stored.
+    pub fn get_wire_version(&self) -> u16 {
+        self.catalog.get_activated_wire_version().clamp(self.wire_versions.oldest, self.wire_versions.newest)
     }
 
     /// Identifies this process. Its state never moves backward.

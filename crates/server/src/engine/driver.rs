@@ -214,6 +214,10 @@ impl Driver {
         if is_shutdown_ready {
             self.handle.shutdown_ready.cancel();
         }
+        if let Err(error) = self.replica.check_wire_version() {
+            // Every later turn reports it again.
+            let _ = self.handle.failure.set(error);
+        }
     }
 
     fn publish_triggers(&mut self) {

@@ -7,9 +7,9 @@ use std::time::Instant;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::{CommandError, ErrorCode, Request, Response};
-use latchdb_replica::{FrameRouter, Input, Micros, RequestId};
+use latchdb_replica::{FrameRouter, Input, Micros, RequestId, StartError};
 use strum::{EnumCount, IntoStaticStr, VariantArray};
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, SetOnce, mpsc};
 use tokio_util::sync::CancellationToken;
 
 use super::caller_budget::try_charge_queries;
@@ -108,6 +108,8 @@ pub(crate) struct EngineHandle {
     pub triggers: RwLock<Arc<TriggerIndex>>,
     /// Cancelled when the replica has handed over its streams.
     pub shutdown_ready: CancellationToken,
+    /// Receives the reason why the replica cannot continue.
+    pub failure: SetOnce<StartError>,
 }
 
 impl EngineHandle {
@@ -122,6 +124,7 @@ impl EngineHandle {
             next_request_id: AtomicU64::new(1),
             triggers: RwLock::default(),
             shutdown_ready: CancellationToken::new(),
+            failure: SetOnce::new(),
         }
     }
 

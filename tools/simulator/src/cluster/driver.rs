@@ -171,6 +171,9 @@ impl Cluster {
         while let Some(output) = self.get_process(node).replica.poll_output() {
             self.handle_output(node, output)?;
         }
+        if self.get_process(node).replica.check_wire_version().is_err() {
+            return self.stop_process(node, super::StopKind::Kill);
+        }
         self.start_disk_work(node);
         for job in self.get_process(node).replica.take_cold_jobs() {
             self.get_process(node).cold_jobs.push(job);

@@ -20,3 +20,4 @@ mod script;
 mod sections;
 mod tournament;
 mod two_copies;
+mod upgrade;
