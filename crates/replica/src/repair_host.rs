@@ -84,7 +84,10 @@ impl Host for RepairHost<'_> {
     }
 
     fn install_chunk(&mut self, chunk: &[u8], adopted: RegionSet) -> Result<(), DecodeError> {
-        self.state.install_chunk(chunk, adopted)
+        self.state.install_chunk(chunk, adopted)?;
+        // Installation waits for eviction, and can add tens of megabytes between two runs of the timers.
+        self.state.measure_memory();
+        Ok(())
     }
 
     fn install_in_parallel(

@@ -122,6 +122,12 @@ impl Store {
         self.cold.is_urgent() && (self.is_evicting() || self.cold.loads.is_busy(LoadPriority::Background))
     }
 
+    /// Whether a few chunks could exceed the threshold, so that the caller should install them one at a time.
+    pub fn is_near_eviction(&self) -> bool {
+        const MARGIN_BYTES: u64 = 8 << 20;
+        self.cold.disk.is_some() && self.cold.memory_bytes + MARGIN_BYTES >= self.cold.threshold_bytes
+    }
+
     /// Does one step of each kind of work on cold data. Returns the cost, or `None` if all of them wait.
     pub(crate) fn advance_cold_tier(&mut self) -> Option<usize> {
         if !self.cold.is_in_use() {

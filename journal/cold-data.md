@@ -1,0 +1,66 @@
+# Cold data
+
+At the benchmark's peak the store grew by 43.5 MiB a minute, so a replica refused wins and rounds within an hour.
+
+| Source | Bytes each | MiB a minute |
+|---|---|---|
+| Final rounds | 1,000 | 17.9 |
+| Closed rounds instead, while a region is down | 1,504 | 26.9 |
+| Feed events | 88 | 1.6 |
+| Acknowledgements | 5 | 0.1 |
+| Tally event IDs and the benchmark's probe keys, by subtraction | | about 24 |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Evict whole keys, and load one before any update | Not built. Every replica would read from disk for each win of an idle player, in the order of the log. |
+| Keep a stub for every evicted key | Not built. Memory would still grow by about 2.6 MiB a minute. |
+| A filter of each tally's evicted event IDs | Not built. It takes about 16% of what it replaces, and a false positive still needs a read during a join. |
+| An embedded key-value library | Not built. Its I/O would bypass the simulated file system. |
+| A value is the join of its part in memory and its newest record on disk | Chosen. Joins need no read, and a crash at any step only leaves a part in both places. |
+
+A tally's stub knows the total of its record, and the events since. The true total is between the greater and the sum, so a trigger
+needs a read only when its threshold is in that range. At peak that was about 280 reads a second, queries included.
+
+Files are merged by size tiers with a factor of 4. Damage is repaired by copying a peer's whole state: replicas evict
+independently, so no peer has the same block.
+
+## Wrong guesses
+
+- Nothing was freed while a scan ran, because scans are short. At peak, checkpoints ran back to back, and one run refused 19.3 million
+  updates. Now only the entries that a scan has yet to report stay.
+- Urgent eviction took every tally, however small. In the same run it spent its batches on keys that freed almost nothing. They now
+  leave only after a rotation that freed less than a batch.
+- `closed_key_count` ignored evicted keys, although some are not final. The simulator found it. Each flush now records its count.
+- A measurement of memory every 20 ms was to pace a repair. With four chunks a turn, a replica with a limit of 8 MiB finished at up to 10.4.
+
+## Measurements
+
+`scripts/measure_cold_data.py`, three replicas on one 32-core machine with a load average of 60 to 110. One run each.
+
+| | 64 MiB limit | 2,450 MiB limit |
+|---|---|---|
+| Data | 256 MiB of rounds, 300,000 other keys | 612 MiB of rounds, 30 million other keys (1,684 MiB) |
+| Load | 200,000 updates/s for 20 s | 2,000,000 updates/s and 500,000 queries/s for 150 s |
+| Refused updates, wrong answers | 0, 0 | 0, 0 |
+| Store under that load | 47 to 48 MiB | about 1,790 to 1,959 MiB |
+| Read of a cold key, not in the page cache: p50, p99 | 0.40, 5.4 ms | 0.32, 3.3 ms |
+| Restart | 11.4 s | 9.0 s (8.3 without cold data) |
+| Repair of an empty replica | 7.6 s | 13.4 s (6.0 without) |
+
+At 64 MiB there were 5 to 13 files, with 1.1 MB of filters and indexes for 285,000 keys. Flushes wrote 266 MB and merges about 670 MB:
+a write amplification of 3.5. While rounds were loaded at 30 MB/s, the store reached 87 MiB. The restart replayed the whole log and reached
+120 MiB. Since then, a replica checkpoints once it has flushed more than it has in memory, but a replay still does not wait for eviction.
+The process took about 400 MiB, because logs and caches are outside the limit, and 1 GiB as the source of the repair.
+
+The larger run is too short to show that memory is flat: two replicas were shrinking at its end, and one still grew by 15 MiB a minute.
+
+While a region is down, a closed round leaves a stub of 108 bytes, or 1.9 MiB a minute at peak. With a limit of 4 GiB and 30 million keys,
+the first refusal would come after about 17 hours. That is computed, and needs about 3 GiB of disk for each hour, and as much for merges.
+
+## Checkpoints in rotation
+
+A holder whose log was filling asked every member of its region for a checkpoint at once. It now asks the eighth with the
+oldest ones, and all only when the log is nearly full. The first chunk, of up to 10 MB, is encoded by the checkpoint thread, and a checkpoint
+that nothing waits for takes a ninth of the engine thread instead of a third. The effect on latency has not been measured.
