@@ -1,4 +1,4 @@
-"""Routing of updates, and the size of session tokens, in a region that has learners."""
+"""Routing of requests, and the size of session tokens, in a region that has learners."""
 
 from __future__ import annotations
 
@@ -36,6 +36,21 @@ def test_updates_bypass_a_preferred_learner() -> None:
                 return bool(get_status(cluster, learner)["counters"]["acknowledged_updates"] == previous_count)
 
             wait_until(bypasses_learner, "an update bypasses the learner")
+
+
+def test_queries_spread_over_a_large_region_on_failover() -> None:
+    with start_cluster(SCHEMA_FILE, ["eu", "us"], arguments=["--replicas-per-region", "7"]) as cluster:
+        cluster.run_action("kill", "eu-1")
+        for _ in range(40):
+            with latchdb.Client(cluster.list_addresses("eu", "us")) as client:
+                for _ in range(3):
+                    client.check_at_least("shots:a", 1)
+
+        def count_used_replicas(addresses: list[str]) -> int:
+            return sum(get_status(cluster, address)["counters"]["queries"] > 0 for address in addresses)
+
+        assert count_used_replicas(cluster.list_addresses("eu")[1:]) >= 4
+        assert count_used_replicas(cluster.list_addresses("us")) == 0
 
 
 def test_updates_avoid_an_origin_that_has_left_one_unanswered(cluster: LocalCluster) -> None:

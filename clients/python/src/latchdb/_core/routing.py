@@ -32,6 +32,8 @@ _DEMOTION_PER_LOST_SECOND = 20
 _ORIGIN_REFRESH_SECONDS = 1.0
 # Several times a normal acknowledgement. A replica that is wrongly taken for stalled only gets fewer updates.
 _STALL_SECONDS = 0.05
+# A region of at most this size has no learners, and its addresses are tried in their order.
+_MAX_SMALL_REGION_SIZE = 6
 _LIST_ORIGINS_REQUEST = AdminRequest({"request": "list_origins"})
 
 
@@ -126,6 +128,26 @@ class Router:
         unknown = next((entry for entry in usable if entry.name is None), endpoint)
         return min(origins, key=lambda entry: (entry.name != self._origin_names[0], entry.random_rank), default=unknown)
 
+    def _list_region_endpoints(self, region: str) -> list[_Endpoint]:
+        """Addresses are in order of preference, so one that is not known yet counts until another region has begun."""
+        endpoints = []
+        previous_region = region
+        for endpoint in self._endpoints:
+            previous_region = endpoint.region or previous_region
+            if previous_region == region:
+                endpoints.append(endpoint)
+        return endpoints
+
+    def _choose_substitute(self, candidates: Sequence[_Endpoint]) -> _Endpoint:
+        """Replaces the first of the equally ranked `candidates` with a random learner, if its region is large."""
+        first = candidates[0]
+        members = [] if first.region is None else self._list_region_endpoints(first.region)
+        if len(members) <= _MAX_SMALL_REGION_SIZE:
+            return first
+        return min(
+            set(members) & set(candidates), key=lambda entry: (entry.name in self._origin_names, entry.random_rank)
+        )
+
     async def run_operation(self, operation: Operation, wait_seconds: float = 0.0, *, is_update: bool = False) -> None:
         """Makes attempts until `operation` is finished, or the time, the retries or the usable replicas run out."""
         deadline = self.transport.get_time() + self._options.request_timeout_seconds + wait_seconds
@@ -137,8 +159,13 @@ class Router:
             if not usable:
                 return
             now = self.transport.get_time()
-            endpoint = min(usable, key=lambda entry: (attempt_counts[entry], entry.get_rank(now, retry_count > 0)))
+            ranks = {entry: (attempt_counts[entry], entry.get_rank(now, retry_count > 0)) for entry in usable}
+            endpoint = min(ranks, key=ranks.__getitem__)
             region = endpoint.region if is_update else None
+            # A substitute may turn out to be in another region, so it needs a retry to spare.
+            if endpoint is not self._endpoints[0] and retry_count < self._options.max_retry_count:
+                region = endpoint.region
+                endpoint = self._choose_substitute([entry for entry in usable if ranks[entry] == ranks[endpoint]])
             if is_update and retry_count == 0 and self._options.max_retry_count > 0:
                 endpoint = self._prefer_origin(endpoint, usable, now)
             backoff = _compute_backoff(attempt_counts[endpoint], retry_count)
@@ -168,8 +195,7 @@ class Router:
             endpoint.demote_endpoint(now, now - start_time)
 
         try:
-            connect_deadline = min(deadline, start_time + self._options.connect_timeout_seconds)
-            connection = await self.transport.acquire_connection(endpoint.address, connect_deadline)
+            connection = await self.transport.acquire_connection(endpoint.address, deadline)
         except CONNECTION_ERRORS as error:
             demote_endpoint()
             return _convert_connect_error(endpoint.address, error)

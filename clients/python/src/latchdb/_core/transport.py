@@ -52,6 +52,9 @@ class Transport(Protocol):
     async def sleep_for(self, seconds: float) -> None: ...
 
     async def acquire_connection(self, address: Address, deadline: float) -> Connection:
-        """Returns a connection whose handshake is complete. It may also raise `UnusableTransportError`."""
+        """Returns a connection whose handshake is complete. It may also raise `UnusableTransportError`.
+
+        `deadline` includes the name lookup, which continues afterwards. `connect_timeout_seconds` does not.
+        """
 
     def close_connections(self) -> None: ...

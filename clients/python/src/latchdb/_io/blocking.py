@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import socket
+import concurrent.futures
 import ssl
 import threading
 import time
@@ -14,6 +14,7 @@ from .._core.connection import ConnectionState, ReplicaIdentity
 from .._core.process_local import ProcessLocal, get_process_identity
 from .._core.transport import CONNECTION_ERRORS, Address, UnusableTransportError
 from ..options import ClientOptions
+from .dialer import Dialer, get_remaining_seconds
 
 _T = TypeVar("_T")
 
@@ -30,27 +31,21 @@ def run_coroutine(coroutine: Coroutine[Any, Any, _T]) -> _T:
     raise AssertionError("a coroutine of the blocking transport suspended")
 
 
-def _get_remaining_seconds(deadline: float) -> float:
-    if (remaining_seconds := deadline - time.monotonic()) <= 0:
-        raise TimeoutError("timed out")
-    return remaining_seconds
-
-
 class BlockingConnection:
-    def __init__(self, transport: BlockingTransport, address: Address, deadline: float) -> None:
-        self.address = address
+    def __init__(self, transport: BlockingTransport, dialer: Dialer, deadline: float) -> None:
+        self.address = dialer.address
         self._process_identity = get_process_identity()
         self._transport = transport
         self._state = ConnectionState(transport.options)
         self._is_reusable = True
-        self._socket = socket.create_connection(address, _get_remaining_seconds(deadline))
+        self._socket = dialer.connect_socket(deadline)
         try:
-            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._socket.settimeout(get_remaining_seconds(deadline))
             if transport.ssl_context is not None:
-                self._socket = transport.ssl_context.wrap_socket(self._socket, server_hostname=address.host)
+                self._socket = transport.ssl_context.wrap_socket(self._socket, server_hostname=self.address.host)
             self._send_data(self._state.build_hello(), deadline)
             while self._state.identity is None:
-                self._receive_replies(_get_remaining_seconds(deadline))
+                self._receive_replies(get_remaining_seconds(deadline))
         except BaseException:
             self.close_socket()
             raise
@@ -67,7 +62,7 @@ class BlockingConnection:
         self._send_data(self._state.build_request(request, time.monotonic())[1], deadline)
         while True:
             heartbeat_seconds = (self._state.get_heartbeat_deadline() or deadline) - time.monotonic()
-            timeout_seconds = min(_get_remaining_seconds(deadline), max(heartbeat_seconds, 0.001))
+            timeout_seconds = min(get_remaining_seconds(deadline), max(heartbeat_seconds, 0.001))
             try:
                 replies = self._receive_replies(timeout_seconds)
             except TimeoutError:
@@ -102,7 +97,7 @@ class BlockingConnection:
         remainder = memoryview(data)
         while remainder:
             silence_timeout_seconds = self._transport.options.silence_timeout_seconds
-            self._socket.settimeout(min(_get_remaining_seconds(deadline), silence_timeout_seconds))
+            self._socket.settimeout(min(get_remaining_seconds(deadline), silence_timeout_seconds))
             remainder = remainder[self._socket.send(remainder) :]
 
     def _receive_replies(self, timeout_seconds: float) -> list[tuple[int, Reply]]:
@@ -118,6 +113,7 @@ class BlockingTransport:
         self.options = options
         self.ssl_context = options.build_ssl_context()
         self._idle_connections: dict[Address, list[BlockingConnection]] = {}
+        self._dialers: dict[Address, Dialer] = {}
         self._is_closed = False
         self._lock = ProcessLocal(threading.Lock)
 
@@ -132,7 +128,12 @@ class BlockingTransport:
             if connection.is_usable():
                 return connection
             connection.close_socket()
-        return BlockingConnection(self, address, deadline)
+        dialer = self._dialers.setdefault(address, Dialer(address))
+        if (lookup := dialer.start_lookup()) is not None:
+            if concurrent.futures.wait([lookup], get_remaining_seconds(deadline)).not_done:
+                raise TimeoutError("the name lookup timed out")
+            lookup.result()
+        return BlockingConnection(self, dialer, min(deadline, time.monotonic() + self.options.connect_timeout_seconds))
 
     def store_idle_connection(self, connection: BlockingConnection) -> bool:
         """Returns whether the pool took the connection."""

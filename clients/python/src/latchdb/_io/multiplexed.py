@@ -3,20 +3,32 @@
 from __future__ import annotations
 
 import asyncio
+import socket
 import time
+from concurrent.futures import Future
 from typing import Any, TypeVar, cast
 
 from .._core.batch import Reply, Request
 from .._core.connection import ConnectionState, ReplicaIdentity
 from .._core.transport import CONNECTION_ERRORS, Address, UnusableTransportError
 from ..options import ClientOptions
+from .dialer import Dialer, run_in_thread
 
 _T = TypeVar("_T")
+
+# The timeout of a handshake elapses in steps, of which one iteration of the event loop takes at most one. A handshake
+# needs fewer iterations, so a loop that is busy with other tasks does not make a replica appear silent.
+_HANDSHAKE_STEP_COUNT = 20
 
 
 def _fail_future(future: asyncio.Future[Any], error: BaseException) -> None:
     if not future.done():
         future.set_exception(error)
+
+
+def _close_dialed_socket(dial: Future[tuple[socket.socket, float]]) -> None:
+    if dial.exception() is None:
+        dial.result()[0].close()
 
 
 async def _wait_for_future(future: asyncio.Future[_T], deadline: float) -> _T:
@@ -30,25 +42,44 @@ async def _wait_for_future(future: asyncio.Future[_T], deadline: float) -> _T:
 class MultiplexedConnection(asyncio.Protocol):
     """It connects in a task of its own, so that the cancellation of one caller does not affect the others."""
 
-    def __init__(self, transport: MultiplexedTransport, address: Address) -> None:
+    def __init__(self, transport: MultiplexedTransport, dialer: Dialer) -> None:
         self.error: BaseException | None = None
         self.loop = asyncio.get_running_loop()
         self._state = ConnectionState(transport.options)
         self._socket: asyncio.Transport | None = None
         self._handshake_waiters: list[asyncio.Future[None]] = []
         self._reply_waiters: dict[int, asyncio.Future[Reply]] = {}
-        timeout_seconds = transport.options.connect_timeout_seconds
-        self._timer: asyncio.TimerHandle | None = self.loop.call_later(
-            timeout_seconds, self.fail_connection, TimeoutError("timed out")
-        )
+        self._timer: asyncio.TimerHandle | None = None
         """Bounds the handshake, and then drives the heartbeat."""
-        self._connect_task = self.loop.create_task(self._open_socket(transport, address))
+        self._connect_task = self.loop.create_task(self._open_socket(transport, dialer))
 
-    async def _open_socket(self, transport: MultiplexedTransport, address: Address) -> None:
+    async def _open_socket(self, transport: MultiplexedTransport, dialer: Dialer) -> None:
+        def connect_socket() -> tuple[socket.socket, float]:
+            if (lookup := dialer.start_lookup()) is not None:
+                lookup.result()
+            deadline = time.monotonic() + transport.options.connect_timeout_seconds
+            return dialer.connect_socket(deadline), deadline - time.monotonic()
+
+        dial = run_in_thread(connect_socket)
         try:
-            await self.loop.create_connection(lambda: self, address.host, address.port, ssl=transport.ssl_context)
+            try:
+                connected_socket, remaining_seconds = await asyncio.wrap_future(dial)
+            except asyncio.CancelledError:
+                dial.add_done_callback(_close_dialed_socket)
+                raise
+            self._count_down_handshake(_HANDSHAKE_STEP_COUNT, remaining_seconds / _HANDSHAKE_STEP_COUNT)
+            host = None if transport.ssl_context is None else dialer.address.host
+            await self.loop.create_connection(
+                lambda: self, sock=connected_socket, ssl=transport.ssl_context, server_hostname=host
+            )
         except (OSError, ValueError) as error:
             self.fail_connection(error)
+
+    def _count_down_handshake(self, step_count: int, step_seconds: float) -> None:
+        if step_count == 0:
+            self.fail_connection(TimeoutError("timed out"))
+        else:
+            self._timer = self.loop.call_later(step_seconds, self._count_down_handshake, step_count - 1, step_seconds)
 
     async def wait_for_handshake(self, deadline: float) -> None:
         if self._state.identity is None:
@@ -139,6 +170,7 @@ class MultiplexedTransport:
         self.options = options
         self.ssl_context = options.build_ssl_context()
         self._connections: dict[Address, MultiplexedConnection] = {}
+        self._dialers: dict[Address, Dialer] = {}
         self._is_closed = False
 
     def get_time(self) -> float:
@@ -152,7 +184,8 @@ class MultiplexedTransport:
             raise UnusableTransportError("the client is closed")
         connection = self._connections.get(address)
         if connection is None or connection.error is not None:
-            connection = self._connections[address] = MultiplexedConnection(self, address)
+            dialer = self._dialers.setdefault(address, Dialer(address))
+            connection = self._connections[address] = MultiplexedConnection(self, dialer)
         elif connection.loop is not asyncio.get_running_loop():
             raise UnusableTransportError(
                 "the client is connected in another event loop: create one AsyncClient per loop"
