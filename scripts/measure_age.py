@@ -154,7 +154,7 @@ def measure_cluster(cluster: Cluster) -> dict[str, float]:
     def seal_key() -> None:
         key = f"rounds:{time.monotonic_ns()}"
         client.execute_command("FILL", key, 0, "result")
-        assert client.execute_command("FINAL", key, "WAIT", 10_000) is not None
+        assert any(client.execute_command("FINAL", key, "WAIT", 2_000) is not None for _ in range(5))
 
     results = {
         "write p50, ms": statistics.median(measure_ms(write_key) for _ in range(SAMPLE_COUNT)),

@@ -1,12 +1,14 @@
-"""redis-py and ioredis with their default settings, which reconnect and resend without telling the application."""
+"""Stock clients with default settings. redis-py and ioredis reconnect and resend without telling the application."""
 
 from __future__ import annotations
 
 import contextlib
 import json
+import re
 import subprocess
 import uuid
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +18,8 @@ import redis
 from latchdb.testing import DroppingProxy, LocalCluster, start_cluster
 
 DIRECTORY = Path(__file__).parent
-WAIT_MS = 60_000
+MAX_WAIT_MS = 4_000
+"""Below the default timeout of redis-py, which resends a command that takes longer."""
 
 RunCommand = Callable[..., Any]
 """Returns the reply with strings as `str`, or raises `redis.ResponseError`. Lists are sent as a transaction."""
@@ -44,7 +47,7 @@ def open_redis_py(port: int) -> Iterator[RunCommand]:
 
 
 @contextlib.contextmanager
-def open_ioredis(port: int) -> Iterator[RunCommand]:
+def open_node_client(library: str, port: int) -> Iterator[RunCommand]:
     def run_command(*arguments: object) -> object:
         assert process.stdout is not None
         print(json.dumps(arguments), file=process.stdin, flush=True)
@@ -53,12 +56,26 @@ def open_ioredis(port: int) -> Iterator[RunCommand]:
             raise redis.ResponseError(reply["error"])
         return reply["result"]
 
-    assert (DIRECTORY / "ioredis/node_modules").exists(), "ioredis is not installed: run scripts/test-clients"
-    command = ["node", str(DIRECTORY / "ioredis/run-commands.js"), str(port)]
+    assert (DIRECTORY / "node/node_modules").exists(), f"{library} is not installed: run scripts/test-clients"
+    command = ["node", str(DIRECTORY / "node/run-commands.js"), library, str(port)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
         yield run_command
         process.communicate()
     assert process.returncode == 0
+
+
+CLIENTS: dict[str, Callable[[int], contextlib.AbstractContextManager[RunCommand]]] = {
+    "redis-py": open_redis_py,
+    "ioredis": partial(open_node_client, "ioredis"),
+    "node-redis": partial(open_node_client, "node-redis"),
+}
+
+
+def wait_for_answer(run_command: RunCommand, *query: object) -> Any:  # noqa: ANN401 (as in RunCommand)
+    for _ in range(15):
+        if (reply := run_command(*query, "WAIT", MAX_WAIT_MS)) is not None:
+            return reply
+    raise TimeoutError(f"{query} is still undecided")
 
 
 @pytest.fixture(scope="module")
@@ -74,9 +91,9 @@ def proxy(cluster: LocalCluster) -> Iterator[DroppingProxy]:
         yield started_proxy
 
 
-@pytest.fixture(params=[open_redis_py, open_ioredis], ids=["redis-py", "ioredis"])
+@pytest.fixture(params=["redis-py", "ioredis"])
 def run_command(request: pytest.FixtureRequest, proxy: DroppingProxy) -> Iterator[RunCommand]:
-    with request.param(proxy.port) as opened_client:
+    with CLIENTS[request.param](proxy.port) as opened_client:
         yield opened_client
 
 
@@ -85,6 +102,30 @@ def name() -> str:
     return uuid.uuid4().hex
 
 
+def test_documented_waits_end_before_the_default_timeout() -> None:
+    root = DIRECTORY.parents[1]
+    paths = [root / "README.md", *root.glob("docs/*.md"), *root.glob("examples/*/*.py"), *root.glob("examples/*/*.md")]
+    waits = [
+        (int(text), path.name) for path in paths for text in re.findall(r'\bWAIT[", ]+(\d[\d_]*)', path.read_text())
+    ]
+    assert max(waits)[0] <= MAX_WAIT_MS, max(waits)
+
+
+@pytest.mark.parametrize("run_command", CLIENTS, indirect=True)
+def test_undecided_wait_is_sent_once_and_a_decided_one_is_a_pair(
+    run_command: RunCommand, proxy: DroppingProxy, name: str
+) -> None:
+    key = f"rounds:{name}"
+    assert run_command("FINAL", key, "WAIT", MAX_WAIT_MS, "AFTER", "new") is None
+    assert proxy.count_requests(key.encode()) == 1
+    for index, winner in enumerate(["ada", "bob"]):
+        run_command("FILL", key, index, winner)
+    value, token = wait_for_answer(run_command, "FINAL", key, "AFTER", "new")
+    assert value == ["ada", "bob"]
+    assert run_command("FINAL", key, "AFTER", token)[0] == value
+
+
+@pytest.mark.parametrize("run_command", CLIENTS, indirect=True)
 def test_pays_a_prize_and_seals_a_round(run_command: RunCommand, name: str) -> None:
     assert run_command("SESSION", "NEW") == "OK"
     for event_id in ("match-1", "match-2", "match-2"):
@@ -99,12 +140,12 @@ def test_pays_a_prize_and_seals_a_round(run_command: RunCommand, name: str) -> N
     run_command("FILL", f"rounds:{name}", 0, "ada")
     assert run_command("FINAL", f"rounds:{name}") is None
     run_command("FILL", f"rounds:{name}", 1, "bob")
-    assert run_command("FINAL", f"rounds:{name}", "WAIT", WAIT_MS) == ["ada", "bob"]
+    assert wait_for_answer(run_command, "FINAL", f"rounds:{name}") == ["ada", "bob"]
 
     for index, winner in [(0, "ada"), (0, "cy"), (1, "bob")]:
         run_command("FILL", f"rounds:{name}-disputed", index, winner)
     with pytest.raises(redis.ResponseError, match=r"^CONFLICT"):
-        run_command("FINAL", f"rounds:{name}-disputed", "WAIT", WAIT_MS)
+        wait_for_answer(run_command, "FINAL", f"rounds:{name}-disputed")
 
 
 def test_resent_updates_count_once(run_command: RunCommand, proxy: DroppingProxy, name: str) -> None:
@@ -117,14 +158,14 @@ def test_resent_updates_count_once(run_command: RunCommand, proxy: DroppingProxy
         assert run_command(*update) == "OK"
         assert proxy.count_requests(key.encode()) == 3
         run_command("SEAL", key)
-        assert run_command("FINAL", key, "WAIT", WAIT_MS, "AFTER", "new")[0] == 5
+        assert wait_for_answer(run_command, "FINAL", key, "AFTER", "new")[0] == 5
 
 
 def test_increments_of_different_writers_all_count(run_command: RunCommand, name: str) -> None:
     for _ in range(50):
         assert run_command("INCRBY", f"shots:{name}", 1, "DOT", run_command("WRITER"), 1) == "OK"
     run_command("SEAL", f"shots:{name}")
-    assert run_command("FINAL", f"shots:{name}", "WAIT", WAIT_MS, "AFTER", "new")[0] == 50
+    assert wait_for_answer(run_command, "FINAL", f"shots:{name}", "AFTER", "new")[0] == 50
 
 
 def test_increment_without_a_dot_is_rejected(run_command: RunCommand, name: str) -> None:
@@ -194,4 +235,4 @@ def test_silent_reconnect_to_a_lagging_replica_gives_no_older_answer(
         assert run_command("PROGRESS", key, "AFTER", "new")[0] == 0, "expected the replica to hold an older value"
     finally:
         cluster.run_action("heal")
-    assert run_command("ATLEAST", key, 1, "WAIT", WAIT_MS, "AFTER", token)[0] == 1
+    assert wait_for_answer(run_command, "ATLEAST", key, 1, "AFTER", token)[0] == 1
