@@ -18,7 +18,7 @@ use crate::engine::{EngineHandle, Event, refill_caller_budget, start_engine};
 use crate::gateway::Gateway;
 use crate::http::HttpProtocol;
 use crate::metrics::Metrics;
-use crate::peer::{LANES, PeerSender, Transport, enlarge_receive_buffer, serve_peers};
+use crate::peer::{PeerSender, Transport, count_peer_descriptors, enlarge_receive_buffer, serve_peers};
 use crate::resp::RespProtocol;
 use crate::security::Security;
 use crate::socket::BoundSocket;
@@ -175,7 +175,7 @@ impl Server {
             ReplicaIdentity { cluster_id: genesis.cluster_id, name: config.name.clone(), region, failure_group };
         let gateway = Arc::new(Gateway::new(identity, engine, security.clone(), metrics));
 
-        let [resp_limit, http_limit] = limit_connections(config, open_file_limit, genesis.members.len());
+        let [resp_limit, http_limit] = limit_connections(config, open_file_limit, transport.count_members());
         let (resp, http) = (RespProtocol::new(gateway.clone()), HttpProtocol::new(gateway.clone(), config.listen.http));
         peer_runtime.spawn(serve_peers(peer_listener, transport.clone()));
         tokio::spawn(reload_on_hangup(hangup, security));
@@ -244,7 +244,7 @@ async fn wait_for_file_loss(data_directory: Arc<DataDirectory>) -> std::io::Erro
 
 /// Returns the RESP and HTTP limits, scaled down so that clients cannot use the descriptors that logs and peers need.
 fn limit_connections(config: &Config, open_file_limit: u64, member_count: usize) -> [usize; 2] {
-    let reserved_count = RESERVED_DESCRIPTOR_COUNT + 2 * LANES.len() * member_count;
+    let reserved_count = RESERVED_DESCRIPTOR_COUNT + count_peer_descriptors(member_count);
     let limits =
         [config.limits.max_resp_connections, config.limits.max_http_connections].map(|limit| limit.get() as f64);
     let scale = (open_file_limit.saturating_sub(reserved_count as u64) as f64 / (limits[0] + limits[1])).min(1.0);

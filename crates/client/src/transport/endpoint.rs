@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use latchdb_command::ClusterId;
+use latchdb_dialer::{Dialer, create_system_resolver};
 use tokio::sync::Notify;
 
 use super::connection::Connection;
@@ -53,21 +54,22 @@ impl Endpoints {
 
     /// Connects to the address at `index`, and reconnects after every failure, until the task is aborted.
     pub(super) async fn maintain_connection(self: Arc<Self>, index: usize) {
+        let dialer = Dialer::new(&self.options.addresses[index], create_system_resolver());
         let mut delay = MIN_RECONNECT_DELAY;
         loop {
             let started_at = tokio::time::Instant::now();
-            self.run_connection(index).await;
+            self.run_connection(index, &dialer).await;
             delay = if started_at.elapsed() > MAX_RECONNECT_DELAY { MIN_RECONNECT_DELAY } else { 2 * delay };
             delay = delay.min(MAX_RECONNECT_DELAY);
             tokio::time::sleep(add_jitter(delay)).await;
         }
     }
 
-    async fn run_connection(&self, index: usize) {
+    async fn run_connection(&self, index: usize, dialer: &Dialer) {
         let address = &self.options.addresses[index];
         let build_state =
             |reason| EndpointState::Failed(ConnectError::Unreachable { address: address.clone(), reason });
-        let (socket, identity) = match open_socket(address, &self.options).await {
+        let (socket, identity) = match open_socket(dialer, &self.options).await {
             Ok(handshake) => handshake,
             Err(error) => return self.set_state(index, EndpointState::Failed(error)),
         };

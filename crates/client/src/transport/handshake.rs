@@ -1,12 +1,13 @@
 //! Opens a socket to a replica: TCP, optional TLS, then `HELLO`.
 
 use std::io;
+use std::net::SocketAddr;
 
 use latchdb_command::{CommandError, quote_bytes};
+use latchdb_dialer::Dialer;
 use latchdb_protocol::{ReplicaIdentity, Reply, parse_reply, write_request};
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
 use crate::ClientOptions;
@@ -28,28 +29,30 @@ pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 pub(super) async fn open_socket(
-    address: &str,
+    dialer: &Dialer,
     options: &ClientOptions,
 ) -> Result<(Box<dyn Socket>, ReplicaIdentity), ConnectError> {
+    let address = dialer.get_address().to_owned();
+    let build_error = |reason| ConnectError::Unreachable { address: address.clone(), reason };
+    let addresses = dialer.resolve_addresses().await.map_err(|error| build_error(error.to_string()))?;
     let handshake = async {
-        let mut socket = connect_socket(address, options).await?;
+        let mut socket = connect_socket(dialer, addresses, options).await?;
         let reply = send_hello(&mut socket, options).await?;
         io::Result::Ok(reply.map(|identity| (socket, identity)))
     };
-    let address = address.to_owned();
     match tokio::time::timeout(options.connect_timeout, handshake).await {
         Ok(Ok(reply)) => reply.map_err(|error| ConnectError::Rejected { address, error }),
-        Ok(Err(error)) => Err(ConnectError::Unreachable { address, reason: error.to_string() }),
-        Err(_) => {
-            let reason = format!("no handshake within connect_timeout {:?}", options.connect_timeout);
-            Err(ConnectError::Unreachable { address, reason })
-        }
+        Ok(Err(error)) => Err(build_error(error.to_string())),
+        Err(_) => Err(build_error(format!("no handshake within connect_timeout {:?}", options.connect_timeout))),
     }
 }
 
-async fn connect_socket(address: &str, options: &ClientOptions) -> io::Result<Box<dyn Socket>> {
-    let stream = TcpStream::connect(address).await?;
-    stream.set_nodelay(true)?;
+async fn connect_socket(
+    dialer: &Dialer,
+    addresses: Vec<SocketAddr>,
+    options: &ClientOptions,
+) -> io::Result<Box<dyn Socket>> {
+    let (stream, address) = (dialer.connect_socket(addresses).await?, dialer.get_address());
     let Some(tls) = &options.tls else { return Ok(Box::new(stream)) };
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
     let server_name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;

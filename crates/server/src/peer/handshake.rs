@@ -5,6 +5,7 @@
 //! which is empty for an acceptance. A connection therefore carries messages after one round trip, or two with TLS.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, BufMut};
 use latchdb_command::admin::MemberDefinition;
@@ -114,12 +115,17 @@ pub(super) async fn read_verdict(reader: &mut (impl AsyncRead + Unpin)) -> io::R
 #[error("{REMOVED_VERDICT}")]
 pub(super) struct DialerRemoved;
 
-/// Returns the stream only if its dialer is the member `source` of this cluster.
-pub(super) async fn accept_handshake(mut socket: TcpStream, transport: &Transport) -> io::Result<(Stream, Preamble)> {
+/// Returns the stream only if its dialer is the member `source` of this cluster. Sets `names_member` once the preamble claims that.
+pub(super) async fn accept_handshake(
+    mut socket: TcpStream,
+    transport: &Transport,
+    names_member: &AtomicBool,
+) -> io::Result<(Stream, Preamble)> {
     let mut bytes = [0; PREAMBLE_BYTES];
     socket.read_exact(&mut bytes).await?;
     let preamble = Preamble::decode(&bytes).ok_or_else(|| build_error("not a latchdb peer connection".to_owned()))?;
     let mut verdict = preamble.find_source(transport);
+    names_member.store(verdict.is_ok(), Ordering::Relaxed);
 
     let mut stream: Stream = match &transport.security.get_credentials().peer_tls {
         Some(tls) => match tls.accept_peer(socket).await {

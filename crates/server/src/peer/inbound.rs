@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -11,18 +12,17 @@ use latchdb_command::ReplicaId;
 use latchdb_replica::Lane;
 use socket2::{SockRef, Socket};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::yield_now;
+use tokio::sync::Semaphore;
+use tokio::task::{JoinHandle, yield_now};
 use tokio_util::sync::CancellationToken;
 
 use super::frame::FrameReader;
 use super::handshake::{Preamble, accept_handshake};
-use super::{LANES, PeerSender, Transport, get_queue_limit};
+use super::{LANES, PeerSender, Transport, get_handshake_limit, get_queue_limit};
 use crate::engine::Event;
 use crate::socket::{Stream, accept_connection};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_CONCURRENT_HANDSHAKES: usize = 1024;
 /// A rejected peer retries several times a second.
 const REJECTION_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -40,6 +40,7 @@ type LinkId = (ReplicaId, Lane, u8);
 
 struct Acceptor {
     transport: Arc<Transport>,
+    handshake_timeout: Duration,
     /// Per lane. A reader waits for its bytes, which passes backpressure to the sender.
     budgets: [Arc<Semaphore>; 3],
     /// The accept order and the cancellation token of the newest connection of each link.
@@ -47,39 +48,70 @@ struct Acceptor {
     rejection_logged_at: Mutex<Option<Instant>>,
 }
 
+struct PendingHandshake {
+    task: JoinHandle<()>,
+    names_member: Arc<AtomicBool>,
+}
+
 pub(crate) async fn serve_peers(listener: TcpListener, transport: Arc<Transport>) {
+    accept_peers(listener, transport, HANDSHAKE_TIMEOUT).await
+}
+
+/// At the limit of handshakes, a new connection replaces the oldest one, and first those that have named no member. Idle
+/// connections therefore neither use up descriptors nor delay a peer.
+pub(super) async fn accept_peers(listener: TcpListener, transport: Arc<Transport>, handshake_timeout: Duration) {
     let acceptor = Arc::new(Acceptor {
         transport,
+        handshake_timeout,
         budgets: LANES.map(|lane| Arc::new(Semaphore::new(get_queue_limit(lane)))),
         connections: Mutex::default(),
         rejection_logged_at: Mutex::default(),
     });
-    let handshake_limit = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
+    let mut handshakes = Vec::<PendingHandshake>::new();
     for accept_index in 0.. {
-        let permit = handshake_limit.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (socket, address) = accept_connection(&listener).await;
-        tokio::spawn(acceptor.clone().serve_connection(socket, address, accept_index, permit));
+        handshakes.retain(|handshake| !handshake.task.is_finished());
+        if handshakes.len() >= get_handshake_limit(acceptor.transport.count_members()) {
+            // The preambles that have arrived are read first.
+            yield_now().await;
+            let index = handshakes.iter().position(|handshake| !handshake.names_member.load(Ordering::Relaxed));
+            let task = handshakes.remove(index.unwrap_or(0)).task;
+            task.abort();
+            let _ = task.await;
+        }
+        let names_member = Arc::<AtomicBool>::default();
+        let task = tokio::spawn(acceptor.clone().run_handshake(socket, address, accept_index, names_member.clone()));
+        handshakes.push(PendingHandshake { task, names_member });
     }
 }
 
 impl Acceptor {
-    async fn serve_connection(
+    async fn run_handshake(
         self: Arc<Self>,
         socket: TcpStream,
         address: SocketAddr,
         accept_index: u64,
-        handshake_permit: OwnedSemaphorePermit,
+        names_member: Arc<AtomicBool>,
     ) {
-        let Ok(options) = SockRef::from(&socket).try_clone() else { return };
-        let handshake = tokio::time::timeout(HANDSHAKE_TIMEOUT, accept_handshake(socket, &self.transport)).await;
-        drop(handshake_permit);
-        let (stream, preamble) = match handshake {
-            Ok(Ok(connection)) => connection,
-            Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
-                return self.record_rejection(address, &error);
+        match tokio::time::timeout(self.handshake_timeout, accept_handshake(socket, &self.transport, &names_member))
+            .await
+        {
+            Ok(Ok((stream, preamble))) => {
+                drop(tokio::spawn(self.serve_connection(stream, preamble, address, accept_index)))
             }
-            _ => return,
-        };
+            Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => self.record_rejection(address, &error),
+            _ => {}
+        }
+    }
+
+    async fn serve_connection(
+        self: Arc<Self>,
+        stream: Stream,
+        preamble: Preamble,
+        address: SocketAddr,
+        accept_index: u64,
+    ) {
+        let Ok(options) = SockRef::from(stream.get_socket()).try_clone() else { return };
         let Some(replaced) = self.register_connection(preamble, accept_index) else { return };
         let mut members = self.transport.members.subscribe();
         let source_index = usize::from(preamble.source.0);

@@ -17,6 +17,7 @@ use std::time::Instant;
 
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, ReplicaId};
+use latchdb_dialer::{Resolver, create_system_resolver};
 use latchdb_replica::{Genesis, Lane};
 use tokio::sync::{SetOnce, watch};
 use tokio_util::sync::CancellationToken;
@@ -44,6 +45,16 @@ fn get_queue_limit(lane: Lane) -> usize {
     }
 }
 
+/// Returns how many accepted connections may be in their handshake: every lane of every member, and some to spare.
+fn get_handshake_limit(member_count: usize) -> usize {
+    32 + LANES.len() * member_count
+}
+
+/// Returns the most descriptors that the transport uses. An outbound connection takes one, and an inbound one two.
+pub(crate) fn count_peer_descriptors(member_count: usize) -> usize {
+    get_handshake_limit(member_count) + 3 * (LANES.len() + ROTATION_LENGTH - 1) * member_count
+}
+
 /// State shared by all peer connections.
 pub(crate) struct Transport {
     cluster_id: ClusterId,
@@ -52,7 +63,8 @@ pub(crate) struct Transport {
     /// Indexed by `ReplicaId`, with `None` for a removed member.
     members: watch::Sender<Vec<Option<MemberDefinition>>>,
     /// Indexed by `ReplicaId`. Its lock is taken before that of `members`.
-    links: Mutex<Vec<sender::PeerWriters>>,
+    links: Mutex<Vec<Option<sender::PeerLinks>>>,
+    resolver: Resolver,
     started_at: Instant,
     engine: Arc<EngineHandle>,
     security: Arc<Security>,
@@ -78,6 +90,7 @@ impl Transport {
             local_id,
             members: watch::Sender::default(),
             links: Mutex::default(),
+            resolver: create_system_resolver(),
             started_at: Instant::now(),
             engine,
             security,
@@ -98,6 +111,10 @@ impl Transport {
     /// Returns the name of a member once it reports that this replica has been removed.
     pub async fn wait_for_removal(&self) -> &str {
         self.removal_informant.wait().await
+    }
+
+    pub fn count_members(&self) -> usize {
+        self.members.borrow().iter().flatten().count()
     }
 
     fn is_removed(&self, id: ReplicaId) -> bool {

@@ -7,13 +7,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use latchdb_command::ReplicaId;
-use latchdb_command::admin::MemberDefinition;
+use latchdb_dialer::Dialer;
 use latchdb_replica::{Input, Lane};
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
-use tokio::task::JoinSet;
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::buffers::enlarge_send_buffer;
 use super::frame::{Frame, MAX_FRAMES_PER_WRITE, write_frames};
@@ -26,8 +25,6 @@ use crate::socket::KEEPALIVE_IDLE_TIME;
 /// Ends a connection before its retransmission interval grows much beyond a second.
 #[cfg(target_os = "linux")]
 const TCP_USER_TIMEOUT: Duration = Duration::from_secs(2);
-/// The kernel repeats a SYN only after a second or more, so overlapping attempts find a healed link sooner.
-const CONNECT_ATTEMPT_INTERVAL: Duration = Duration::from_millis(200);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
@@ -38,7 +35,8 @@ const IDLE_CHECK_INTERVAL: Duration = KEEPALIVE_IDLE_TIME.checked_div(2).unwrap(
 
 pub(super) struct Link {
     destination: ReplicaId,
-    pub member: MemberDefinition,
+    peer_name: String,
+    dialer: Arc<Dialer>,
     pub lane: Lane,
     connection_index: u8,
     /// Whether the peer has accepted the current connection.
@@ -62,11 +60,18 @@ impl Drop for TakenFrames<'_> {
 }
 
 impl Link {
-    pub fn new(destination: ReplicaId, member: MemberDefinition, lane: Lane, connection_index: u8) -> Link {
+    pub fn new(
+        destination: ReplicaId,
+        peer_name: String,
+        dialer: Arc<Dialer>,
+        lane: Lane,
+        connection_index: u8,
+    ) -> Link {
         let budget = ByteBudget::new(get_queue_limit(lane));
         Link {
             destination,
-            member,
+            peer_name,
+            dialer,
             lane,
             connection_index,
             is_connected: false.into(),
@@ -110,7 +115,7 @@ impl Link {
 
 /// Dials whenever the queue is not empty. The queue is kept during an attempt, and discarded when one fails.
 pub(super) async fn run_writer(link: Arc<Link>, transport: Arc<Transport>) {
-    let (peer, lane) = (&link.member.name, link.lane);
+    let (peer, lane) = (&link.peer_name, link.lane);
     let mut reconnect_delay = MIN_RECONNECT_DELAY;
     let mut logged_error = None;
     loop {
@@ -133,11 +138,11 @@ pub(super) async fn run_writer(link: Arc<Link>, transport: Arc<Transport>) {
         transport.metrics.failed_peer_connections.inc();
         transport.metrics.dropped_peer_messages[lane as usize].inc_by(link.take_frames().frames.len() as u64);
         // The replica has its own timeouts. It needs to hear only of failures that the peer's machine reported.
-        if error.kind() != io::ErrorKind::TimedOut {
+        if !matches!(error.kind(), io::ErrorKind::TimedOut | io::ErrorKind::NotFound) {
             transport.engine.push_event(Event::Input(Input::PeerDisconnected { peer: link.destination }));
         }
         if logged_error.replace(error.kind()) != Some(error.kind()) {
-            let address = &link.member.peer_address;
+            let address = link.dialer.get_address();
             if error.kind() == io::ErrorKind::InvalidData {
                 tracing::warn!(peer, address, ?lane, %error, "peer handshake failed");
             } else {
@@ -154,7 +159,7 @@ pub(super) async fn run_writer(link: Arc<Link>, transport: Arc<Transport>) {
 
 /// Returns `Ok` after closing a connection that is idle.
 async fn run_connection(link: &Link, transport: &Transport) -> io::Result<()> {
-    let socket = timeout(CONNECT_TIMEOUT, connect_socket(&link.member.peer_address)).await??;
+    let socket = connect_socket(&link.dialer).await?;
     if link.lane == Lane::Repair {
         enlarge_send_buffer(&socket2::SockRef::from(&socket));
     }
@@ -166,13 +171,12 @@ async fn run_connection(link: &Link, transport: &Transport) -> io::Result<()> {
         connection_index: link.connection_index,
         cluster_id: transport.cluster_id,
     };
-    let stream =
-        timeout(HANDSHAKE_TIMEOUT, initiate_handshake(socket, transport, preamble, &link.member.name)).await??;
+    let stream = timeout(HANDSHAKE_TIMEOUT, initiate_handshake(socket, transport, preamble, &link.peer_name)).await??;
     let (mut reader, mut writer) = tokio::io::split(stream);
     let wait_for_failure = async {
         timeout(HANDSHAKE_TIMEOUT, read_verdict(&mut reader)).await??;
         link.is_connected.store(true, Ordering::Relaxed);
-        tracing::debug!(peer = link.member.name, lane = ?link.lane, "peer is connected");
+        tracing::debug!(peer = link.peer_name, lane = ?link.lane, "peer is connected");
         // Nothing follows the verdict, so this read returns when the connection ends.
         reader.read_u8().await?;
         Err::<Infallible, _>(io::Error::from(io::ErrorKind::InvalidData))
@@ -213,18 +217,9 @@ async fn write_until_idle(
     writer.shutdown().await
 }
 
-/// Starts attempts at a fixed interval, and returns the result of the first one that ends.
-async fn connect_socket(address: &str) -> io::Result<TcpStream> {
-    let mut attempts = JoinSet::new();
-    let mut attempt_timer = interval(CONNECT_ATTEMPT_INTERVAL);
-    let socket = loop {
-        tokio::select! {
-            biased;
-            Some(result) = attempts.join_next() => break result??,
-            _ = attempt_timer.tick() => drop(attempts.spawn(TcpStream::connect(address.to_owned()))),
-        }
-    };
-    socket.set_nodelay(true)?;
+async fn connect_socket(dialer: &Dialer) -> io::Result<TcpStream> {
+    let addresses = dialer.resolve_addresses().await?;
+    let socket = timeout(CONNECT_TIMEOUT, dialer.connect_socket(addresses)).await??;
     #[cfg(target_os = "linux")]
     {
         let socket = socket2::SockRef::from(&socket);

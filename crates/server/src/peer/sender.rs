@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
 use latchdb_command::admin::MemberDefinition;
+use latchdb_dialer::Dialer;
 use latchdb_replica::{Lane, MAX_MESSAGE_BYTES};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
@@ -20,8 +21,11 @@ use super::{LANES, ROTATION_LENGTH, Transport};
 /// One that has rested for 10 s measures it on resuming. See `journal/frame-path.md`.
 const ROTATION_PERIOD: Duration = Duration::from_millis(5_300);
 
-/// The writers of one peer, by lane and connection index. Each starts with its first message.
-pub(super) type PeerWriters = [[Option<Writer>; ROTATION_LENGTH]; LANES.len()];
+pub(super) struct PeerLinks {
+    dialer: Arc<Dialer>,
+    /// By lane and connection index. Each starts with its first message.
+    pub writers: [[Option<Writer>; ROTATION_LENGTH]; LANES.len()],
+}
 
 pub(crate) struct PeerSender {
     transport: Arc<Transport>,
@@ -50,9 +54,15 @@ impl PeerSender {
     pub fn set_members(&mut self, members: Vec<Option<MemberDefinition>>) {
         let mut links = self.transport.links.lock().unwrap();
         links.resize_with(members.len(), Default::default);
-        for (writers, member) in links.iter_mut().zip(&members) {
-            for writer in writers.as_flattened_mut() {
-                writer.take_if(|writer| Some(&writer.link.member) != member.as_ref());
+        for (peer, member) in links.iter_mut().zip(&members) {
+            let address = member.as_ref().map(|member| member.peer_address.as_str());
+            if peer.as_ref().map(|peer| peer.dialer.get_address()) != address {
+                *peer = address.map(|address| {
+                    let dialer = Arc::new(Dialer::new(address, self.transport.resolver.clone()));
+                    // The first message to this peer may be due during a DNS outage.
+                    dialer.start_lookup();
+                    PeerLinks { dialer, writers: Default::default() }
+                });
             }
         }
         self.transport.members.send_replace(members);
@@ -71,9 +81,11 @@ impl PeerSender {
         let find_member = |id: ReplicaId| members.get(usize::from(id.0))?.as_ref();
         for &destination in destinations {
             let Some(member) = find_member(destination) else { continue };
-            let writers = &mut links[usize::from(destination.0)];
+            let Some(PeerLinks { dialer, writers }) = &mut links[usize::from(destination.0)] else { continue };
             let mut get_link = |lane: Lane, index: usize| {
-                let start_writer = || self.start_writer(Link::new(destination, member.clone(), lane, index as u8));
+                let start_writer = || {
+                    self.start_writer(Link::new(destination, member.name.clone(), dialer.clone(), lane, index as u8))
+                };
                 writers[lane as usize][index].get_or_insert_with(start_writer).link.clone()
             };
             let is_remote = || find_member(transport.local_id).is_some_and(|local| local.region != member.region);

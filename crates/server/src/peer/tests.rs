@@ -312,7 +312,8 @@ async fn broadcast_to_another_region_loses_nothing_when_it_moves_to_its_next_con
     fixture.dialer.sender.set_members(fixture.members.clone());
     fixture.start_acceptor();
     let count_connections = |transport: &Transport| {
-        let writers = &transport.links.lock().unwrap()[usize::from(ACCEPTOR.0)][Lane::Broadcast as usize];
+        let links = transport.links.lock().unwrap();
+        let writers = &links[usize::from(ACCEPTOR.0)].as_ref().unwrap().writers[Lane::Broadcast as usize];
         writers.iter().flatten().filter(|writer| writer.link.is_connected()).count()
     };
     let mut numbers = 0u32..;
@@ -321,5 +322,46 @@ async fn broadcast_to_another_region_loses_nothing_when_it_moves_to_its_next_con
         let expected = Bytes::from(numbers.next().unwrap().to_string());
         fixture.dialer.send_message(Lane::Broadcast, expected.clone());
         while !fixture.acceptor.receive_messages(1).await.contains(&expected) {}
+    }
+}
+
+#[tokio::test]
+async fn connects_after_a_slow_lookup_and_throughout_a_dns_outage() {
+    let mut fixture = Fixture::new(false);
+    fixture.start_acceptor();
+    let acceptor = fixture.members[1].as_mut().unwrap();
+    let address = std::mem::replace(&mut acceptor.peer_address, "db.invalid:1".to_owned());
+    let record = Mutex::new(Some(vec![address.parse().unwrap()]));
+    let resolver: Resolver = Arc::new(move |_| {
+        std::thread::sleep(Duration::from_secs(5));
+        record.lock().unwrap().take().ok_or(std::io::Error::other("no DNS server"))
+    });
+    let Endpoint { transport, sender } = fixture.dialer;
+    drop(sender);
+    let transport = Arc::new(Transport { resolver, ..Arc::into_inner(transport).unwrap() });
+    let mut dialer = Endpoint { sender: PeerSender::new(transport.clone(), Handle::current()), transport };
+    dialer.sender.set_members(fixture.members);
+    for lane in LANES {
+        dialer.send_message(lane, "message");
+        assert_eq!(fixture.acceptor.receive_messages(1).await, ["message"]);
+    }
+}
+
+#[tokio::test]
+async fn idle_connections_are_limited_and_do_not_lock_a_peer_out() {
+    let mut fixture = Fixture::new(true);
+    let handshake_timeout = 10 * TIMEOUT;
+    tokio::spawn(inbound::accept_peers(
+        fixture.start_listening(),
+        fixture.acceptor.transport.clone(),
+        handshake_timeout,
+    ));
+    let (limit, mut idle_sockets) = (get_handshake_limit(fixture.members.len()), Vec::new());
+    for _ in 0..4 * limit {
+        idle_sockets.push(fixture.connect_socket().await);
+    }
+    fixture.run_handshake(&fixture.dialer, fixture.get_preamble()).await.unwrap();
+    for socket in &mut idle_sockets[..3 * limit] {
+        assert!(tokio::time::timeout(TIMEOUT, socket.read_u8()).await.unwrap().is_err());
     }
 }
