@@ -1,28 +1,50 @@
 //! `latchdb backup`: streams a point-in-time snapshot from one replica into a file.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{self, IsTerminal, Write};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anyhow::{Context, ensure};
 use indicatif::HumanBytes;
 use latchdb_replica::BackupHeader;
 use latchdb_storage::create_backup_file;
 
 use crate::connection::ConnectionArguments;
 use crate::download::{CompletenessArguments, Download};
+use crate::input_file::is_standard_stream;
 use crate::output_file::OutputFile;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
     connection: ConnectionArguments,
-    /// The file to create.
+    /// The file to create, or `-` for standard output.
     output_file: PathBuf,
     #[command(flatten)]
     completeness: CompletenessArguments,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let path = &arguments.output_file;
+    if !is_standard_stream(&arguments.output_file) {
+        println!("{}", write_backup(&arguments, &arguments.output_file)?);
+        return Ok(ExitCode::SUCCESS);
+    }
+    let mut output = io::stdout();
+    ensure!(!output.is_terminal(), "a backup is binary: redirect standard output, or name a file");
+    // A replica cancels a backup that is read too slowly, so the reader of the pipe must not set the pace.
+    let directory = tempfile::tempdir().context("cannot create a temporary directory: set TMPDIR")?;
+    let path = directory.path().join("backup");
+    let summary = write_backup(&arguments, &path)?;
+    let mut file = File::open(path)?;
+    drop(directory);
+    io::copy(&mut file, &mut output).and_then(|_| output.flush()).context("cannot write the backup")?;
+    eprintln!("{summary}");
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Returns a summary for the operator.
+fn write_backup(arguments: &Arguments, path: &Path) -> anyhow::Result<String> {
     let output_file = OutputFile::new(path)?;
     let mut writer = create_backup_file(output_file.get_partial_path())?;
     let mut download = Download::request_snapshot(arguments.connection.open_connection()?, arguments.completeness)?;
@@ -34,6 +56,5 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     writer.finish()?;
     output_file.publish_file()?;
     let size = HumanBytes(std::fs::metadata(path)?.len());
-    println!("Wrote {key_count} keys from {source} to {} ({size}).", path.display());
-    Ok(ExitCode::SUCCESS)
+    Ok(format!("Wrote {key_count} keys from {source} to {} ({size}).", arguments.output_file.display()))
 }

@@ -14,6 +14,8 @@ use latchdb_bench::workload::format_schema;
 use latchdb_bench::{PreloadOptions, RunOptions, preload_dataset, run_workload};
 use serde::Serialize;
 
+use crate::input_file::InputFile;
+
 /// Each replica that a generator drives has a thread that paces its requests.
 const MAX_BLOCKING_THREAD_COUNT: usize = 8_192;
 
@@ -99,7 +101,7 @@ async fn run_benchmark(Arguments { json, command }: Arguments) -> anyhow::Result
             Ok(result.wrong_answers.count == 0)
         }
         Command::Report { files, timeline } => {
-            let results = files.iter().map(|path| GeneratorResult::read_file(path));
+            let results = files.iter().map(|path| GeneratorResult::read_file(&InputFile::open(path)?.path));
             report_results(results.collect::<Result<_, _>>()?, timeline, json)
         }
         Command::Saturate(options) => {

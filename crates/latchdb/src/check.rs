@@ -10,7 +10,10 @@ use indicatif::{ProgressBar, ProgressStyle};
 use latchdb_checker::check_files_with_progress;
 use latchdb_client::ClientOptions;
 use latchdb_cluster::Manifest;
+use latchdb_encoding::describe_json_error;
 use latchdb_workload::{Workload, WorkloadError, WorkloadOptions};
+
+use crate::input_file::InputFile;
 
 const PROGRESS_STEPS: u64 = 1_000;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -86,8 +89,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn check_history(files: &[PathBuf], is_json: bool) -> anyhow::Result<ExitCode> {
+    let inputs = files.iter().map(|path| InputFile::open(path)).collect::<Result<Vec<_>, _>>()?;
+    let paths = Vec::from_iter(inputs.iter().map(|input| input.path.clone()));
     let progress = create_progress_bar("checking")?;
-    let result = check_files_with_progress(files, &|fraction| set_progress(&progress, fraction));
+    let result = check_files_with_progress(&paths, &|fraction| set_progress(&progress, fraction));
     progress.finish_and_clear();
     let report = result?;
     println!("{}", if is_json { serde_json::to_string_pretty(&report)? } else { report.to_string() });
@@ -132,8 +137,9 @@ fn build_workload_options(arguments: &RecordArguments) -> anyhow::Result<Workloa
     let (addresses, ca_file, token_file) = match &arguments.cluster {
         Some(path) => {
             let text = std::fs::read_to_string(path).with_context(|| format!("cannot read --cluster {path:?}"))?;
-            let manifest: Manifest =
-                serde_json::from_str(&text).with_context(|| format!("invalid --cluster {path:?}"))?;
+            let manifest: Manifest = serde_json::from_str(&text).map_err(|error| {
+                anyhow::anyhow!("invalid --cluster {path:?}: {}", describe_json_error(text.as_bytes(), error))
+            })?;
             let addresses = manifest.replicas.iter().map(|replica| replica.resp_address.to_string()).collect();
             (addresses, manifest.ca_file, manifest.token_file)
         }

@@ -10,6 +10,7 @@ use latchdb_cluster::{
     Cluster, ClusterError, ClusterOptions, LinkConditions, RegionLink, WAIT_TIMEOUT, run_supervisor,
 };
 
+use crate::input_file::InputFile;
 use crate::schema::read_schema_file;
 use crate::table::format_table;
 
@@ -160,9 +161,10 @@ async fn run_action(directory: &Path, action: Action) -> anyhow::Result<()> {
 }
 
 async fn start_cluster(binary: &Path, directory: &Path, arguments: StartArguments) -> anyhow::Result<()> {
+    let backup = arguments.restore.as_deref().map(InputFile::open).transpose()?;
     let options = ClusterOptions {
         schema: arguments.schema.as_deref().map(read_schema_file).transpose()?.unwrap_or_default(),
-        backup_file: arguments.restore,
+        backup_file: backup.as_ref().map(|backup| backup.path.clone()),
         regions: arguments.regions,
         replicas_per_region: arguments.replicas_per_region,
         base_port: arguments.base_port,

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use latchdb_server::{InitOptions, Topology, initialize_cluster};
 
 use crate::bootstrap::print_start_steps;
+use crate::input_file::InputFile;
 use crate::schema::read_schema_file;
 
 #[derive(clap::Args)]
@@ -38,8 +39,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 /// `content` gives the schema or the backup.
 pub fn create_deployment(arguments: &DeploymentArguments, content: InitOptions) -> anyhow::Result<ExitCode> {
-    let options =
-        InitOptions { topology: Topology::load(&arguments.topology)?, is_secure: !arguments.insecure, ..content };
+    let options = InitOptions {
+        topology: Topology::load(&InputFile::open(&arguments.topology)?.path)?,
+        is_secure: !arguments.insecure,
+        ..content
+    };
     let directory = initialize_cluster(&arguments.output_directory, options)?;
 
     let genesis = directory.get_genesis();

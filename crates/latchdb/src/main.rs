@@ -17,6 +17,7 @@ mod explain;
 mod export;
 mod import;
 mod init;
+mod input_file;
 mod log_queue;
 mod output_file;
 mod replica;

@@ -9,6 +9,7 @@ use latchdb_storage::open_backup_file;
 
 use crate::download::describe_omission;
 use crate::init::{DeploymentArguments, create_deployment};
+use crate::input_file::InputFile;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -19,9 +20,10 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let content = InitOptions { backup_file: Some(arguments.backup_file.clone()), ..InitOptions::default() };
+    let backup = InputFile::open(&arguments.backup_file)?;
+    let content = InitOptions { backup_file: Some(backup.path.clone()), ..InitOptions::default() };
     let exit_code = create_deployment(&arguments.deployment, content)?;
-    let header = BackupHeader::decode(&open_backup_file(&arguments.backup_file)?.read_chunk()?.unwrap_or_default())?;
+    let header = BackupHeader::decode(&open_backup_file(&backup.path)?.read_chunk()?.unwrap_or_default())?;
     if let Some(description) = describe_omission(&header) {
         eprintln!("warning: {description}");
     }

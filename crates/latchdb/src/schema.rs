@@ -11,6 +11,7 @@ use latchdb_schema::Schema;
 
 use crate::confirmation::require_confirmation;
 use crate::connection::{ConnectionArguments, build_response_error, retry_until_timeout};
+use crate::input_file::InputFile;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -71,7 +72,8 @@ enum Action {
 }
 
 pub fn read_schema_file(path: &Path) -> anyhow::Result<String> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read the schema {path:?}"))?;
+    let text = std::io::read_to_string(InputFile::open(path)?.file)
+        .with_context(|| format!("cannot read the schema {path:?}"))?;
     // Other errors depend on the cluster's regions and schema, so the user of `text` reports them.
     let is_empty = Schema::parse_formatted(&text).is_ok_and(|schema| schema == Schema::default());
     ensure!(!is_empty, "the schema {path:?} defines no keyspace: add a table such as [keyspaces.wins] with a type");

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::limits::MAX_TOKEN_STREAMS;
 use latchdb_command::{CommandError, Query, SessionToken, Update};
+use latchdb_encoding::describe_json_error;
 
 use crate::ConnectionCommand;
 
@@ -84,5 +85,7 @@ impl SessionStart {
 }
 
 pub(crate) fn parse_admin_request(json: &[u8]) -> Result<AdminRequest, CommandError> {
-    serde_json::from_slice(json).map_err(|error| CommandError::new_malformed(format!("invalid admin request: {error}")))
+    serde_json::from_slice(json).map_err(|error| {
+        CommandError::new_malformed(format!("invalid admin request: {}", describe_json_error(json, error)))
+    })
 }

@@ -3,8 +3,12 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use latchdb_encoding::describe_text_error;
+use latchdb_lattice::LatticeType;
 use serde::Deserialize;
+use toml::Spanned;
 
+use crate::string_literal::find_character_offset;
 use crate::{
     Keyspace, KeyspaceDefinition, Schema, SchemaError, SealState, Trigger, TriggerCondition, TriggerDefinition,
 };
@@ -24,7 +28,7 @@ pub struct SchemaFile {
 #[serde(deny_unknown_fields, expecting = "a keyspace table with a `type`")]
 pub struct KeyspaceTable {
     #[serde(rename = "type")]
-    pub lattice_type: String,
+    lattice_type: Spanned<String>,
     pub sealable: Option<bool>,
     #[serde(default)]
     pub requires_seal: bool,
@@ -67,14 +71,24 @@ impl SchemaFile {
                 text.len()
             )));
         }
-        toml::from_str(text).map_err(|error| SchemaError::InvalidFile(error.to_string().trim_end().to_owned()))
+        let build_error = |offset, reason: &str| SchemaError::InvalidFile(describe_text_error(text, offset, reason));
+        let file: SchemaFile = toml::from_str(text)
+            .map_err(|error| build_error(error.span().unwrap_or_default().start, error.message()))?;
+        for (name, KeyspaceTable { lattice_type, .. }) in &file.keyspaces {
+            if let Err(error) = lattice_type.get_ref().parse::<LatticeType>() {
+                let offset =
+                    lattice_type.span().start + find_character_offset(&text[lattice_type.span()], error.column - 1);
+                return Err(build_error(offset, &format!("keyspace {name:?} has an invalid type: {}", error.reason)));
+            }
+        }
+        Ok(file)
     }
 }
 
 impl KeyspaceTable {
     pub fn build_definition(&self) -> KeyspaceDefinition {
         KeyspaceDefinition {
-            lattice_type: self.lattice_type.clone(),
+            lattice_type: self.lattice_type.get_ref().clone(),
             is_sealable: self.sealable == Some(true),
             home_region: self.home_region.clone(),
             progress_cap: self.progress_cap,
@@ -152,7 +166,7 @@ pub fn format_condition(condition: &TriggerCondition, path: &[String], winner_co
 impl Keyspace {
     /// Returns the key of each setting, and its TOML value unless it has the default.
     pub(crate) fn list_settings(&self) -> [(&'static str, Option<String>); 7] {
-        let is_slots = matches!(self.lattice_type, latchdb_lattice::LatticeType::Slots { .. });
+        let is_slots = matches!(self.lattice_type, LatticeType::Slots { .. });
         [
             ("type", Some(quote_string(&self.get_declared_type().to_string()).to_string())),
             ("requires_seal", self.requires_seal.then(|| true.to_string())),

@@ -32,6 +32,7 @@ mod plan;
 mod progress;
 mod schema;
 mod sealing;
+mod string_literal;
 mod validate;
 
 pub use change::{KeyspaceDefinition, SchemaChange, TriggerCondition, TriggerDefinition};

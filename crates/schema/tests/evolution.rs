@@ -141,7 +141,7 @@ fn rejects_invalid_file_with_cause() {
         assert_rejected(&Schema::default(), text, expected);
     }
     for (lattice_type, setting, expected) in [
-        ("sum", "", "invalid type \"sum\": column 1"),
+        ("sum", "", "has an invalid type: expected counter"),
         ("max", "sealed = true", "unknown field `sealed`"),
         ("max", "home_region = 'us'", "home_region \"us\" is not a region"),
         ("slots(2)", "sealable = false", "always seal when full"),
@@ -233,5 +233,21 @@ fn adds_progress_settings_once_and_only_where_no_path_has_a_top() {
     ] {
         let error = extend_keyspace(current, requested).unwrap_err();
         assert!(error.contains(expected), "{requested}: {error}");
+    }
+}
+
+#[test]
+fn errors_have_the_position_that_an_editor_shows() {
+    for (text, expected) in [
+        ("[keyspaces.a]\ntype = 'map(sum)'", "line 2, column 13:"),
+        ("[keyspaces.a]\ntype = \"m\\u0061p(\\tsum)\"", "line 2, column 20:"),
+        ("[keyspaces.a]\r\ntype = '''\r\nrecord(\r\n  a: max,\r\n  b: sum)'''", "line 5, column 6:"),
+        ("[keyspaces.a]\ntype = \"\"\"map(\\\n\n   sum)\"\"\"", "line 4, column 4:"),
+        ("[keyspaces.a]\ntype = 'map(max'", "line 2, column 16:"),
+        ("\u{feff}keyspaces.a.type = 7", "line 1, column 20:"),
+        ("[keyspaces.a]\nhome_region = 'éé' é", "line 2, column 20:"),
+    ] {
+        let message = Schema::parse_formatted(text).unwrap_err().to_string();
+        assert!(message.contains(expected), "{text:?}: {message}");
     }
 }

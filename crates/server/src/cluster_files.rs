@@ -2,12 +2,13 @@
 
 use std::path::Path;
 
+use latchdb_encoding::describe_json_error;
 use latchdb_replica::{Genesis, derive_owner};
 use latchdb_storage::{FORMAT_VERSION, Owner};
 use serde::{Deserialize, Serialize};
 
 use crate::ServerError;
-use crate::files::{PUBLIC_MODE, create_file, read_bytes, read_text};
+use crate::files::{PUBLIC_MODE, create_file, read_bytes};
 
 const JOIN_CATALOG_MAGIC: &[u8; 8] = b"LTCHJOIN";
 
@@ -46,7 +47,8 @@ pub(crate) fn encode_join_catalog(genesis: &Genesis, catalog: &[u8]) -> Vec<u8> 
 
 impl GenesisFile {
     pub fn load(path: &Path) -> Result<GenesisFile, ServerError> {
-        serde_json::from_str(&read_text(path)?).map_err(|error| ServerError::from_file(path, error))
+        let text = read_bytes(path)?;
+        serde_json::from_slice(&text).map_err(|error| ServerError::from_file(path, describe_json_error(&text, error)))
     }
 
     /// Returns the catalog in the file `path`. Fails unless it continues this genesis.

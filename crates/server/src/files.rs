@@ -6,6 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use latchdb_encoding::{TextPosition, describe_text_error};
 use latchdb_storage::{DiskFileSystem, FileSystem};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -26,16 +27,21 @@ pub(crate) fn read_text(path: &Path) -> Result<String, ServerError> {
 }
 
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ServerError> {
-    toml::from_str(&read_text(path)?).map_err(|error| ServerError::from_file(path, error))
+    let text = read_text(path)?;
+    toml::from_str(&text).map_err(|error| {
+        ServerError::from_file(
+            path,
+            describe_text_error(&text, error.span().unwrap_or_default().start, error.message()),
+        )
+    })
 }
 
 /// Like `read_toml`, but an error quotes nothing from the file, into which an operator may have pasted a secret.
 pub(crate) fn read_sensitive_toml<T: DeserializeOwned>(path: &Path, expected: &str) -> Result<T, ServerError> {
     let text = read_text(path)?;
     toml::from_str(&text).map_err(|error| {
-        let offset = error.span().map_or(0, |span| span.start);
-        let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-        ServerError::from_file(path, format!("line {line_number} is invalid: expected {expected}"))
+        let position = TextPosition::from_offset(text.as_bytes(), error.span().unwrap_or_default().start);
+        ServerError::from_file(path, format!("{position} is invalid: expected {expected}"))
     })
 }
 

@@ -46,7 +46,7 @@ impl Cluster {
             replicas: Vec<Replica>,
         }
         let read = || {
-            let file: ClusterFile = serde_json::from_slice(&std::fs::read(path)?)?;
+            let file: ClusterFile = crate::json::parse_json(&std::fs::read(path)?)?;
             ensure!(!file.replicas.is_empty(), "it lists no replica");
             Ok(file.replicas)
         };

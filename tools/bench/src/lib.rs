@@ -9,6 +9,7 @@ mod connection;
 mod coordination;
 mod deployment;
 mod history;
+mod json;
 mod latency;
 pub mod model;
 mod monitor;

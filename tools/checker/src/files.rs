@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use latchdb_encoding::locate_json_error;
 use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 
@@ -95,7 +96,9 @@ impl HistoryFile {
             let message = format!("format_version is {}: expected {FORMAT_VERSION}", header.format_version);
             return Err(source.build_error(1, message));
         }
-        schema.merge(Schema::parse(&header.schema)?)?;
+        let describe_error =
+            |error| source.build_error(1, format!("in the text of the header's schema field: {error}"));
+        schema.merge(Schema::parse(&header.schema).map_err(describe_error)?)?;
         source.clock_uncertainty_us = header.clock_uncertainty_us;
         Ok(HistoryFile { path: path.to_owned(), file, size_bytes, header_bytes, source })
     }
@@ -116,7 +119,10 @@ fn read_line(reader: &mut impl BufRead, text: &mut Vec<u8>) -> io::Result<usize>
 
 fn parse_line<T: DeserializeOwned>(text: &[u8], description: &str) -> Result<T, String> {
     let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
-    serde_json::from_slice(text).map_err(|error| format!("invalid {description}: {error}"))
+    serde_json::from_slice(text.trim_ascii_end()).map_err(|error| {
+        let (reason, position) = locate_json_error(text, error);
+        format!("invalid {description}: {reason} at column {}", position.column)
+    })
 }
 
 #[derive(Clone, Copy)]

@@ -18,6 +18,7 @@ use self::flatten::visit_rows;
 use self::writer::RowWriter;
 use crate::connection::ConnectionArguments;
 use crate::download::{CompletenessArguments, Download};
+use crate::input_file::{InputFile, is_standard_stream};
 use crate::output_file::OutputFile;
 use crate::row::Format;
 
@@ -42,14 +43,15 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let format = match &arguments.output_file {
+    let output_path = arguments.output_file.as_deref().filter(|path| !is_standard_stream(path));
+    let format = match output_path {
         Some(path) => Format::choose_for_file(arguments.format, path)?,
         None => arguments.format.unwrap_or(Format::Jsonl),
     };
-    let output_file = arguments.output_file.as_deref().map(OutputFile::new).transpose()?;
+    let output_file = output_path.map(OutputFile::new).transpose()?;
     let (header, store) = match &arguments.backup_file {
         Some(path) => {
-            let mut reader = open_backup_file(path)?;
+            let mut reader = open_backup_file(&InputFile::open(path)?.path)?;
             let header = arguments.completeness.decode_header(&reader.read_chunk()?.unwrap_or_default())?;
             load_store(header, || Ok(reader.read_chunk()?))?
         }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::io::{BufRead, Read};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use latchdb_encoding::locate_json_error;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
@@ -81,10 +82,9 @@ pub fn visit_json_rows(
     Ok(())
 }
 
-/// An error's column counts characters, as an editor does, and not bytes.
 fn parse_object(line: &[u8]) -> anyhow::Result<Object> {
     serde_json::from_slice(line.trim_ascii_end()).map_err(|error| {
-        let (message, column) = (error.to_string(), String::from_utf8_lossy(&line[..error.column()]).chars().count());
-        anyhow!("{} at column {column}", message.rsplit_once(" at line ").map_or(&*message, |parts| parts.0))
+        let (reason, position) = locate_json_error(line, error);
+        anyhow!("{reason} at column {}", position.column)
     })
 }

@@ -47,6 +47,6 @@ async fn reports_invalid_input() {
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("text"), "not a history").unwrap();
     assert_output(&run_check(directory.path(), "text").await, 1, "text:1: invalid header");
-    assert_output(&run_check(directory.path(), "absent").await, 1, "cannot read history file \"absent\"");
+    assert_output(&run_check(directory.path(), "absent").await, 1, "cannot open \"absent\"");
     assert_output(&run_check(directory.path(), "record --cluster text --output history").await, 1, "invalid --cluster");
 }

@@ -95,7 +95,7 @@ async fn requires_tls_and_a_valid_token_and_logs_no_secret() {
     let tokens_file = get_replica_directory(&cluster).join("tokens.toml");
     assert!(!fs::read_to_string(&tokens_file).unwrap().contains(&secret));
     fs::write(tokens_file, format!("[[tokens]]\nname = \"pasted\"\nsha256 = \"{secret}\"\n")).unwrap();
-    reload_credentials(&cluster, "line 3 is invalid").await;
+    reload_credentials(&cluster, "line 3, column ").await;
     assert_replies(&cluster, &secret, &[("PING", "PONG")]);
     assert_contains(&get_alarms(&cluster).await, "cannot reload tokens_file");
     for name in cluster.list_names().unwrap() {

@@ -1,4 +1,4 @@
-//! Blocked and closed output, and signals during start-up.
+//! Pipes, positions in errors, and signals during start-up.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -11,6 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
+use crate::clients::HttpClient;
 use crate::common::{BINARY, RespConnection, assert_contains};
 use crate::start_cluster;
 
@@ -72,4 +73,53 @@ async fn commands_ignore_a_closed_pipe_and_report_lost_output() {
             assert_contains(&message, "error: cannot write");
         }
     }
+}
+
+/// Returns the standard output of `pipeline`, or its standard error if it fails.
+async fn run_pipeline(cluster: &Cluster, pipeline: &str) -> Result<String, String> {
+    let address = cluster.find_replica("eu-1").unwrap().resp_address.to_string();
+    let mut command = Command::new("bash");
+    command.args(["-o", "pipefail", "-c", &pipeline.replace("latchdb", "\"$0\""), BINARY]);
+    let output = command.current_dir(cluster.get_directory()).env("LATCHDB_ADDRESS", address).output().await.unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    if output.status.success() { Ok(stdout) } else { Err(stderr) }
+}
+
+#[tokio::test]
+async fn commands_read_and_write_files_through_pipes() {
+    let cluster = start_cluster().await;
+    RespConnection::open(&cluster, "eu-1").await.retry_update("MAX best:a 7").await;
+    let rows = run_pipeline(&cluster, "latchdb backup - | latchdb export --backup-file - --output-file -").await;
+    assert_eq!(rows.unwrap(), "{\"key\":\"best:a\",\"value\":\"7\",\"state\":\"open\"}\n");
+    run_pipeline(&cluster, "latchdb schema show | latchdb schema apply - --dry-run").await.unwrap();
+
+    let replicas =
+        Vec::from_iter(cluster.load_manifest().unwrap().replicas.iter().map(|replica| replica.to_topology_replica()));
+    let topology = toml::to_string(&latchdb_server::Topology { replicas, ..Default::default() }).unwrap();
+    fs::write(cluster.get_directory().join("topology.toml"), topology).unwrap();
+    let restore = "cat topology.toml | latchdb restore <(latchdb backup -) --topology - --output-directory restored";
+    assert_contains(&run_pipeline(&cluster, restore).await.unwrap(), "with 3 replicas");
+}
+
+#[tokio::test]
+async fn errors_have_the_position_that_an_editor_shows() {
+    let cluster = start_cluster().await;
+    let header = format!(
+        r#"{{"format_version":{},"schema":"","clock_uncertainty_us":0}}"#,
+        latchdb_checker::history::FORMAT_VERSION
+    );
+    for (text, arguments, expected) in [
+        (format!("{header}\n\n\"é\\q\"\n"), "check -", ":3: invalid event: invalid escape at column 4"),
+        ("\nname = 'éé' é".to_owned(), "serve --config /dev/stdin", "line 2, column 13:"),
+        ("\u{feff}replicas = 7".to_owned(), "restore input --topology - --output-directory out", "line 1, column 12:"),
+        ("\n[keyspaces.a]\ntype = 'map(sum)'".to_owned(), "schema apply -", "line 3, column 13:"),
+    ] {
+        fs::write(cluster.get_directory().join("input"), text).unwrap();
+        assert_contains(
+            &run_pipeline(&cluster, &format!("cat input | latchdb {arguments}")).await.unwrap_err(),
+            expected,
+        );
+    }
+    let reply = HttpClient::new(&cluster, "eu-1").post_json("/v1/updates", "{\"updates\":\n[{\"key\":\"éé\" 1").1;
+    assert_contains(reply["error"]["message"].as_str().unwrap(), "at line 2, column 14");
 }

@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::StreamExt;
 use latchdb_command::{CommandError, ErrorCode, quote_bytes};
+use latchdb_encoding::{describe_json_error, locate_json_error};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -121,10 +122,11 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<Arc<Gateway>> for JsonBod
 fn parse_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
     let mut deserializer = serde_json::Deserializer::from_slice(body);
     let value = serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
+        let (reason, position) = locate_json_error(body, error.inner());
         // The path and the value that the error quotes may each be large.
-        build_body_error(format!("{:.100}: {:.400}", error.path().to_string(), error.inner().to_string()))
+        build_body_error(format!("{:.100}: {reason:.400} at {position}", error.path().to_string()))
     })?;
-    deserializer.end().map(|()| value).map_err(build_body_error)
+    deserializer.end().map(|()| value).map_err(|error| build_body_error(describe_json_error(body, error)))
 }
 
 async fn read_body(request: Request, reservation: &mut Reservation) -> Result<Vec<u8>, ApiError> {

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Measurements;
 use crate::coordination::ClockError;
+use crate::json::parse_json;
 use crate::model::{Ledger, Observations, ReadBack, WrongAnswers};
 use crate::workload::Plan;
 
@@ -68,9 +69,9 @@ impl GeneratorResult {
         }
         let read = || {
             let text = std::fs::read(path)?;
-            let version = serde_json::from_slice::<Version>(&text)?.format_version;
+            let version = parse_json::<Version>(&text)?.format_version;
             ensure!(version == RESULT_FORMAT_VERSION, "format_version is {version}: expected {RESULT_FORMAT_VERSION}");
-            Ok(serde_json::from_slice(&text)?)
+            parse_json(&text)
         };
         read().with_context(|| format!("cannot read the result file {}", path.display()))
     }
