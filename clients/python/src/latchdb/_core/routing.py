@@ -148,6 +148,18 @@ class Router:
             set(members) & set(candidates), key=lambda entry: (entry.name in self._origin_names, entry.random_rank)
         )
 
+    def _select_endpoint(
+        self, usable: Sequence[_Endpoint], attempt_counts: Counter[_Endpoint], now: float, is_update: bool
+    ) -> tuple[_Endpoint, str | None]:
+        """Also returns the region that the endpoint must turn out to be in, if any."""
+        retry_count = attempt_counts.total()
+        ranks = {entry: (attempt_counts[entry], entry.get_rank(now, retry_count > 0)) for entry in usable}
+        best = min(ranks, key=ranks.__getitem__)
+        # A substitute may be in another region, so it needs a retry to spare.
+        if best is self._endpoints[0] or retry_count >= self._options.max_retry_count:
+            return best, best.region if is_update else None
+        return self._choose_substitute([entry for entry in usable if ranks[entry] == ranks[best]]), best.region
+
     async def run_operation(self, operation: Operation, wait_seconds: float = 0.0, *, is_update: bool = False) -> None:
         """Makes attempts until `operation` is finished, or the time, the retries or the usable replicas run out."""
         deadline = self.transport.get_time() + self._options.request_timeout_seconds + wait_seconds
@@ -159,13 +171,7 @@ class Router:
             if not usable:
                 return
             now = self.transport.get_time()
-            ranks = {entry: (attempt_counts[entry], entry.get_rank(now, retry_count > 0)) for entry in usable}
-            endpoint = min(ranks, key=ranks.__getitem__)
-            region = endpoint.region if is_update else None
-            # A substitute may turn out to be in another region, so it needs a retry to spare.
-            if endpoint is not self._endpoints[0] and retry_count < self._options.max_retry_count:
-                region = endpoint.region
-                endpoint = self._choose_substitute([entry for entry in usable if ranks[entry] == ranks[endpoint]])
+            endpoint, region = self._select_endpoint(usable, attempt_counts, now, is_update)
             if is_update and retry_count == 0 and self._options.max_retry_count > 0:
                 endpoint = self._prefer_origin(endpoint, usable, now)
             backoff = _compute_backoff(attempt_counts[endpoint], retry_count)
