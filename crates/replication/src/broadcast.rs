@@ -148,8 +148,12 @@ impl Broadcaster {
     }
 
     /// Returns how many bytes this origin may append before more of its batches have passed the hubs.
-    pub fn get_window_bytes(&self, view: &ClusterView) -> usize {
-        if view.get_grid().has_forwarders() { self.window.get_free_bytes(view.local_stream_count) } else { usize::MAX }
+    pub fn get_window_bytes(&self, view: &ClusterView, is_replaying: bool) -> usize {
+        match view.get_grid().has_forwarders() {
+            true if is_replaying => self.window.get_free_bytes_in_replay(view.local_stream_count),
+            true => self.window.get_free_bytes(view.local_stream_count),
+            false => usize::MAX,
+        }
     }
 
     pub fn prune_closed_streams(&mut self, view: &ClusterView) {

@@ -432,6 +432,10 @@ impl Gap {
         };
         // A replica is the root of few streams, and each further fetch would cost it a round trip between regions.
         let max_bytes = if self.route == Route::Import { MAX_FETCH_BYTES as u32 } else { max_bytes };
+        // The unanswered fetches of a cut wait for their connections, and are all answered at the heal.
+        let is_repeated = self.attempt_count > 0 && self.route != Route::Direct;
+        let max_bytes = if is_repeated { MIN_FETCH_BYTES as u32 } else { max_bytes };
+        let last = last.min(self.target + MAX_LOST_ENTRY_COUNT);
         let range = FetchRange { stream, first, last, committed: self.committed, max_bytes };
         outbox.send_message(supplier, range.build_message());
         (self.requested, self.last_supplier) = (Some(range), supplier);

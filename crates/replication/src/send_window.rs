@@ -80,6 +80,11 @@ impl SendWindow {
         self.reduced_limit.map_or(max, |limit| limit.clamp(min, max))
     }
 
+    /// A replay delays every frame for seconds, and refusals would barely shorten it.
+    pub fn get_free_bytes_in_replay(&self, origin_count: usize) -> usize {
+        (2 * MAX_REGION_WINDOW_BYTES / origin_count.max(1)).saturating_sub(self.byte_count)
+    }
+
     pub fn get_free_bytes(&self, origin_count: usize) -> usize {
         self.get_limit(origin_count).saturating_sub(self.byte_count)
     }

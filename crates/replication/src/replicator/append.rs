@@ -143,7 +143,7 @@ impl Replicator {
 
     /// Returns the size beyond which the next batch takes no further request.
     pub fn get_window_bytes(&self) -> usize {
-        self.broadcaster.get_window_bytes(&self.view)
+        self.broadcaster.get_window_bytes(&self.view, self.is_replaying())
     }
 
     /// Appends `payload`, which was validated with no call to `apply_entries` or `adopt_streams` since. Returns the

@@ -41,7 +41,7 @@ impl Replicator {
     }
 
     pub fn is_bulk_backlog_full(&self) -> bool {
-        self.bulk_backlog_bytes > self.view.settings.inbox_bytes / 2
+        self.bulk_backlog_bytes > self.view.settings.inbox_bytes
     }
 
     /// Whether everything is applied that the peers had applied when this process started.

@@ -58,11 +58,12 @@ impl Replicator {
         self.run_forgetter();
         self.maintain_streams();
 
+        let has_backlog = self.has_inbox_backlog();
         let (view, outbox, random) = (&self.view, &mut self.outbox, &mut self.random);
         self.gossiper.run_timers(view, outbox, random, &relays, self.inbox.is_blocked());
         self.repairer.run_timers(view, outbox, &mut self.inbox, &self.held);
         let has_unclosed_streams = self.closer.list_open_streams().any(|open| !view.is_running(open.holders[0]));
-        self.catch_up.run_timers(view, outbox, &relays, has_unclosed_streams);
+        self.catch_up.run_timers(view, outbox, &relays, has_unclosed_streams || has_backlog);
         self.truncator.run_timers(
             view,
             outbox,

@@ -86,6 +86,7 @@ impl Cluster {
         };
         let process = state.process.insert(Box::new(Process::new(started, Clock::new(self.now, reading))));
         if let Some(model) = self.processor_model {
+            process.usage.join_cost_factor = model.join_cost_factor;
             process.usage.cost_percent =
                 model.cost_percent * self.random.draw_range(100..=100 + model.cost_spread_percent) / 100;
         }

@@ -25,6 +25,7 @@ pub struct ProcessorModel {
     pub cost_percent: u64,
     /// The costs of each machine are higher by up to this percentage, at random.
     pub cost_spread_percent: u64,
+    pub join_cost_factor: u64,
     pub packet_bytes: usize,
     /// Whether packets also get the time that the engine has recently left idle.
     pub are_cores_shared: bool,
@@ -33,6 +34,7 @@ pub struct ProcessorModel {
 #[derive(Default)]
 pub struct ProcessorUsage {
     pub cost_percent: u64,
+    pub join_cost_factor: u64,
     /// Sent and received.
     pub message_count: u64,
     pub engine_time: Micros,
@@ -55,8 +57,12 @@ impl ProcessorUsage {
     /// Delays the next turn. `applied_bytes` is the size of all entries in the stream table.
     pub fn charge_turn(&mut self, now: Micros, applied_bytes: u64, has_remaining_work: bool) {
         let byte_count = applied_bytes.saturating_sub(std::mem::replace(&mut self.applied_bytes, applied_bytes));
-        let cost_ns =
-            TURN_COST_NS + if byte_count > MAX_JOINED_BYTES_PER_TURN { 0 } else { byte_count * APPLIED_BYTE_COST_NS };
+        let cost_ns = TURN_COST_NS
+            + if byte_count > MAX_JOINED_BYTES_PER_TURN {
+                0
+            } else {
+                byte_count * APPLIED_BYTE_COST_NS * self.join_cost_factor
+            };
         let cost = self.scale_cost(if has_remaining_work { cost_ns.max(BUSY_TURN_COST_NS) } else { cost_ns });
         let (sampled_at, sampled_time) = self.idle_sample;
         if now >= sampled_at + IDLE_SAMPLE_INTERVAL {

@@ -148,6 +148,7 @@ fn start_cluster(options: &LoadOptions, random: Random) -> Result<Cluster, Viola
     cluster.max_turn_delay = 200;
     cluster.processor_model = Some(ProcessorModel {
         cost_percent: options.cost_percent.into(),
+        join_cost_factor: options.join_cost_factor.into(),
         are_cores_shared: options.shared_cores,
         cost_spread_percent: options.cost_spread_percent.into(),
         packet_bytes: options.packet_bytes as usize,
@@ -315,11 +316,24 @@ mod tests {
     }
 
     #[test]
-    fn replay_of_a_shrinking_backlog_refuses_no_update() {
+    fn replay_refuses_no_update_and_seals_before_it_joins_the_bulk_sections() {
         let arguments = "load --region-count 2 --region-size 3 --duration-s 5 --rate 2000000 --update-weight 100 \
                          --probe-rate 5 --cache-mib 32 --cut-s 2 --cost-percent 140";
         let report = run_load(&LoadOptions::parse_from(arguments.split(' '))).unwrap();
         assert!(report.outcomes_by_second.iter().all(|outcomes| outcomes.refused_update_count == 0), "{report}");
+        let after_heal = &report.outcomes_by_second[3];
+        assert!(after_heal.seal_latencies.iter().all(|&latency| latency < 250 * MILLISECOND), "{report}");
+        assert!(after_heal.bulk_threshold_excesses.iter().any(|&excess| excess > 250 * MILLISECOND), "{report}");
+    }
+
+    #[test]
+    fn overload_by_bulk_updates_refuses_those_and_delays_no_seal() {
+        let arguments = "load --region-count 3 --region-size 3 --duration-s 3 --rate 500000 --update-weight 100 \
+                         --probe-rate 10 --cost-percent 100 --join-cost-factor 12";
+        let report = run_load(&LoadOptions::parse_from(arguments.split(' '))).unwrap();
+        let mut outcomes = report.outcomes_by_second.iter();
+        assert!(outcomes.clone().any(|outcomes| outcomes.refused_update_count > 0), "{report}");
+        assert!(outcomes.all(|outcomes| outcomes.seal_latencies.iter().all(|&latency| latency < SECOND)), "{report}");
     }
 
     #[test]

@@ -47,6 +47,9 @@ pub struct LoadOptions {
     /// The costs of each machine are higher by up to this percentage.
     #[arg(long, default_value_t = 30)]
     pub cost_spread_percent: u32,
+    /// Multiplies the cost of joins, and not that of packets.
+    #[arg(long, default_value_t = 1)]
+    pub join_cost_factor: u8,
     /// Packets also get the idle time of the engine's core.
     #[arg(long)]
     pub shared_cores: bool,

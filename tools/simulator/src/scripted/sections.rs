@@ -120,6 +120,24 @@ fn query_without_a_token_sees_the_updates_that_its_learner_has_forwarded() {
 }
 
 #[test]
+fn acknowledgement_in_a_replay_covers_a_redundant_update_and_no_remote_batch() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        (0..2).for_each(|node| script.cluster.pause_bulk_joins(node, true));
+        script.run_for(SECOND);
+        commit_score(script, 3, 2);
+        script.cluster.pause_bulk_joins(0, false);
+        script.wait_until(|script| script.get_status(0).key_count == 1);
+        let token = commit_score(script, 0, 1);
+        let complete_token = run_query(script, 0, &FILLED, None).token;
+        assert!(!token.covers(&complete_token));
+        let id = submit_query(script, 1, &build_threshold(1), Some(token));
+        script.run_for(SECOND);
+        script.cluster.pause_bulk_joins(1, false);
+        assert_answer(&script.wait_for_response(id), Answer::Yes);
+    });
+}
+
+#[test]
 fn token_implies_the_bulk_sections_of_a_retired_stream() {
     run_scripts(&[3, 3], &Settings::default(), |script| {
         let stream = script.cluster.get_replica(0).unwrap().get_replicator().get_own_stream().unwrap();
