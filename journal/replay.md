@@ -49,7 +49,7 @@ With 3 regions of 13 at 2 million/s, and a cut of 6 s, the isolated region lacks
   116% of a core for the network, and it refused 86,700 updates in 7 s.
 - **Answers are not normal after 3 s.** In the third row, the seal p99 is still 3 s in the sixth second after the heal. The joins of
   80 MB take 1.8 s, and half of the engine is free, so 3.7 s is the least possible. Refusing updates used to free the other half.
-  Only urgent sections, which would join 8% of the bytes first, or cheaper joins can meet the target. Urgent sections are not built.
+  Only urgent sections, which would join 8% of the bytes first, or cheaper joins can meet the target. [urgent-first.md](urgent-first.md) continues from here.
 - A failure group of 5 that lost power for 8 s, at cost 100, caused no refusal. The worst acknowledgement p99 was 94 ms. The threshold
   excess p99 stayed between 270 and 560 ms from the fourth second to the end of the run, 6 s after the restart.
 
