@@ -2,31 +2,40 @@
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::{Dot, Operation, Path, Request, Update, UpdatePacker, WriterId};
-use latchdb_replica::Settings;
+use latchdb_replica::{RequestId, Settings};
 
 use super::script::{Script, run_scripts};
 use crate::cluster::{NodeIndex, Reply};
 use crate::time::SECOND;
 
-fn commit_increment(script: &mut Script, node: NodeIndex, dot: Dot) {
+pub fn submit_increment(script: &mut Script, node: NodeIndex, dot: Dot) -> RequestId {
     let mut packer = UpdatePacker::default();
     packer
         .push(&Update { key: b"hits:a", path: Path::ROOT, operation: Operation::Increment { amount: 1, dot } })
         .unwrap();
-    let id = script.cluster.submit_request(node, Request::Updates(packer.finish()));
+    script.cluster.submit_request(node, Request::Updates(packer.finish()))
+}
+
+pub fn commit_increment(script: &mut Script, node: NodeIndex, dot: Dot) {
+    let id = submit_increment(script, node, dot);
     script.wait_for_acknowledgement(id);
+}
+
+/// Adds the keyspace `hits`, and returns the first dot of a new writer of node 0.
+pub fn create_counter_dot(script: &mut Script) -> Dot {
+    let schema = "[keyspaces.hits]\ntype = \"counter\"\n".to_owned();
+    script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+    let id = script.cluster.submit_admin_request(0, AdminRequest::CreateWriter);
+    let Reply::Admin(Ok(AdminResponse::Writer { writer_id, .. })) = script.wait_for_reply(id) else {
+        panic!("node 0 issued no writer")
+    };
+    Dot { writer_id: WriterId(writer_id.parse().unwrap()), sequence: 1 }
 }
 
 #[test]
 fn retry_is_recognized_after_every_replica_restarts_from_a_checkpoint() {
     run_scripts(&[3], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
-        let schema = "[keyspaces.hits]\ntype = \"counter\"\n".to_owned();
-        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
-        let id = script.cluster.submit_admin_request(0, AdminRequest::CreateWriter);
-        let Reply::Admin(Ok(AdminResponse::Writer { writer_id, .. })) = script.wait_for_reply(id) else {
-            panic!("node 0 issued no writer")
-        };
-        let dot = Dot { writer_id: WriterId(writer_id.parse().unwrap()), sequence: 1 };
+        let dot = create_counter_dot(script);
         commit_increment(script, 0, dot);
         let digest = script.cluster.get_replica_mut(0).unwrap().compute_digest();
         script.run_for(3 * SECOND);

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use latchdb_command::admin::AdminRequest;
 use latchdb_command::{
-    Answer, Condition, ErrorCode, Operation, Path, Query, QueryPacker, Request, Response, ResponseBody, SessionToken,
-    Threshold, Update, UpdatePacker,
+    Answer, Condition, Dot, ErrorCode, Operation, Path, Query, QueryPacker, Request, Response, ResponseBody,
+    SessionToken, Threshold, Update, UpdatePacker,
 };
 use latchdb_replica::{RequestId, Settings};
 
+use super::counters::{commit_increment, create_counter_dot, submit_increment};
 use super::script::{Script, run_scripts};
 use crate::cluster::NodeIndex;
 use crate::time::SECOND;
@@ -188,5 +190,61 @@ fn replica_that_trails_its_region_does_not_serve_as_if_current() {
         script.cluster.pause_bulk_joins(2, false);
         script.wait_until(|script| list_readiness(script) == [true; 3]);
         assert_answer(&run_query(script, 2, &build_threshold(3), None), Answer::Pending);
+    });
+}
+
+#[test]
+fn retry_counts_once_at_a_successor_that_has_the_original_queued() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let dot = create_counter_dot(script);
+        (1..3).for_each(|node| script.cluster.pause_bulk_joins(node, true));
+        commit_increment(script, 0, dot);
+        script.cluster.begin_shutdown(0);
+        for _ in 0..10 {
+            script.run_for(SECOND / 10);
+            (1..3).for_each(|node| _ = submit_increment(script, node, dot));
+        }
+        (1..3).for_each(|node| script.cluster.pause_bulk_joins(node, false));
+        script.run_for(SECOND);
+        commit_increment(script, 1, dot);
+        let threshold = Condition::Threshold { key: b"hits:a", path: Path::ROOT, threshold: Threshold::AtLeast(2) };
+        assert_answer(&run_query(script, 1, &Query::Condition(threshold), None), Answer::Pending);
+    });
+}
+
+#[test]
+fn queued_increment_counts_once_although_a_state_delta_has_it_too() {
+    let mut settings = Settings::default();
+    settings.replication.state_delta_threshold_bytes = Some(20_000);
+    run_scripts(&[3, 3], &settings, |script| {
+        let dot = create_counter_dot(script);
+        script.cluster.pause_bulk_joins(3, true);
+        commit_increment(script, 0, dot);
+        script.run_for(SECOND);
+        script.cut(&[0, 1, 2], &[3, 4, 5]);
+        commit_increment(script, 0, Dot { sequence: 2, ..dot });
+        let id = script.submit_scores(0, 5_000);
+        script.wait_for_acknowledgement(id);
+        script.run_for(3 * SECOND);
+        script.heal(&[0, 1, 2], &[3, 4, 5]);
+        script.wait_until(|script| script.get_status(3).counters.state_deltas > 0);
+        script.cluster.pause_bulk_joins(3, false);
+        script.run_for(SECOND);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn keyspace_is_not_sealed_at_a_replica_that_has_its_updates_queued() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.cluster.pause_bulk_joins(2, true);
+        commit_score(script, 0, 1);
+        script.cluster.submit_admin_request(0, AdminRequest::SealKeyspace { keyspace: "best".to_owned() });
+        script.wait_until(|script| {
+            let body = run_query(script, 0, &build_threshold(2), None).body;
+            matches!(body, ResponseBody::Queries(results) if results[0].is_err())
+        });
+        script.run_for(SECOND);
+        assert_answer(&run_query(script, 2, &build_threshold(1), None), Answer::Pending);
     });
 }
