@@ -16,6 +16,7 @@ use crate::Store;
 use crate::codec::name::NameDecoder;
 use crate::codec::payload::{Change, PayloadBuilder, RecordHead, UpdateBatch};
 use crate::keyspace::Keyspace;
+use crate::keyspace::Requirement;
 
 /// The payload of a mark in a snapshot. An acknowledgement is in the same table, with an empty payload.
 pub const MARK_PAYLOAD: &[u8] = &[1];
@@ -36,9 +37,13 @@ pub struct InactiveGroup {
 impl Store {
     fn is_old_event(&self, group: &InactiveGroup, name: &[u8]) -> bool {
         let keyspace = &self.keyspaces[group.keyspace_index as usize];
-        let cell = keyspace.read_key(&self.keyspaces.locate_name(keyspace.index, name));
+        let target = self.keyspaces.locate_name(keyspace.index, name);
         let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
-        keyspace.meets_condition(trigger, name, &cell, &self.observers.decisions) && !group.marked_keys.contains(name)
+        // The part of a cold key that is in memory can show that a threshold is met, but not an outcome.
+        let has_fired = self.observers.feeds.has_event(trigger.index, target.key)
+            || (!trigger.condition.is_outcome() || !keyspace.request_if_cold(&target, Requirement::Value))
+                && keyspace.meets_condition(trigger, name, &keyspace.read_summary(&target), &self.observers.decisions);
+        has_fired && !group.marked_keys.contains(name)
     }
 
     pub(crate) fn is_marking_keys(&self, keyspace: &Keyspace) -> bool {

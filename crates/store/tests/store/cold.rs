@@ -251,3 +251,17 @@ fn scan_that_never_ends_keeps_only_its_own_keys_in_memory() {
     replica.finish_snapshot(snapshot, &mut chunks);
     assert_eq!([replica.finish_digest(digest), Replica::from_snapshot(1, &chunks).compute_digest()], [expected; 2]);
 }
+
+#[test]
+fn old_event_of_an_evicted_tally_stays_old_after_a_marked_update() {
+    let ((mut replica, _), mut origin) = (create_replica(0), Replica::new(1));
+    replica.commit_updates(&list_events("prizes:ada", 0..100), 1);
+    replica.finish_eviction();
+    let schema =
+        "keyspaces.prizes = { type = 'tally', sealable = true, triggers.rich = { at_least = 50, groups = ['late'] } }";
+    [&mut replica, &mut origin].into_iter().for_each(|replica| replica.extend_schema(schema, Some(false)));
+    replica.apply_batches([&origin.commit_updates(&list_events("prizes:ada", 100..101), 2)]);
+    replica.finish_eviction();
+    let group_indexes = replica.list_marking_groups();
+    assert_eq!(replica.list_old_events(&group_indexes).map(|updates| updates.get_count()), Some(1));
+}
