@@ -116,6 +116,8 @@ impl StreamTable {
             Some(state) if sequence <= state.get_batch_count() => BatchOutcome::Applied,
             Some(state) if state.close.is_some() => BatchOutcome::Discarded,
             None if self.is_forgotten(stream) => BatchOutcome::Forgotten,
+            // The alias of a lossy `Close` reaches a barrier through the positions of a state delta.
+            None if self.has_lossy_close_alias(stream) => BatchOutcome::Discarded,
             _ => BatchOutcome::Undecided,
         }
     }

@@ -34,8 +34,12 @@ impl StreamTable {
         match self.resolve_stream(stream) {
             Some(state) => state.sequence,
             None if self.is_forgotten_id(stream) => FORGOTTEN_SEQUENCE,
-            None => self.get_close(get_close_alias(stream)).is_some_and(|close| close.loss.is_some()).into(),
+            None => self.has_lossy_close_alias(stream).into(),
         }
+    }
+
+    pub(super) fn has_lossy_close_alias(&self, id: StreamId) -> bool {
+        self.get_close(get_close_alias(id)).is_some_and(|close| close.loss.is_some())
     }
 
     /// Whether a new stream may have the ID `stream`: it is not that of a known stream, or an alias of one.

@@ -289,3 +289,15 @@ fn forgotten_stream_gets_no_vote_and_needs_two_checkpoints() {
         assert_eq!(disks.find_missing_copies(RegionId(0), &table.get_frontier()).is_empty(), has_two_copies);
     }
 }
+
+#[test]
+fn every_position_of_a_session_frontier_is_decided_after_a_lossy_close() {
+    let membership = build_membership();
+    let [lagging, mut table] = [(); 2].map(|()| StreamTable::new(&membership, 1));
+    let descriptor = membership.get_genesis_descriptor(RegionId(0));
+    let close = Close { descriptor, length: 0, successor: None, loss: Some(crate::Loss::Detected) };
+    table.apply_entry(&Entry::Close(Box::new(close)), &membership);
+    let [(alias, sequence)] = table.get_session_frontier().get_positions()[..] else { panic!("expected one position") };
+    let outcomes = [lagging, table].map(|table| table.get_batch_outcome(alias, sequence));
+    assert_eq!(outcomes, [BatchOutcome::Undecided, BatchOutcome::Discarded]);
+}
