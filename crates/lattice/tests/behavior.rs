@@ -127,7 +127,7 @@ fn ranking_orders_best_first_and_then_by_member() {
 #[test]
 fn ranking_has_small_blocks_when_scores_follow_the_iteration_order() {
     let lattice_type = parse_type("map(min)");
-    for member_count in [1, 2048, 2049, 100_000] {
+    for member_count in [1, 4096, 4097, 16_384, 16_385, 100_000] {
         let Value::Map(map) = build_map(&lattice_type, member_count, Update::Min) else { panic!("expected a map") };
         let expected = Vec::from_iter(map.iter().map(|(member, _)| member).zip(0..));
         let mut value = Value::Bottom;

@@ -22,6 +22,8 @@ const LIMIT_SLACK_ENTRY_COUNT: usize = 64;
 pub struct ProcessView {
     table_version: u64,
     sequences: StreamMap<u64>,
+    /// The number of `sequences` that the table lacked at the last check.
+    forgotten_count: usize,
     /// By scope.
     lowest_bounds: [StreamBounds; 2],
     digested_position: Option<Position>,
@@ -198,6 +200,12 @@ impl Invariants {
             if previous < state.sequence {
                 self.check_stream(nodes, node, state)?;
             }
+        }
+        let forgotten_count = view.sequences.len() - table.get_streams().len();
+        if std::mem::replace(&mut view.forgotten_count, forgotten_count) != forgotten_count {
+            let is_missing = |stream: &&_| table.get_stream(**stream).is_none() && !table.is_forgotten(**stream);
+            let missing = view.sequences.keys().filter(is_missing).min();
+            ensure!(missing.is_none(), "frontier_regressed", "n{node} lacks {missing:?}, which is not forgotten");
         }
         let region = replica.get_replicator().get_membership().get_region(replica.get_id());
         for (scope, previous) in Scope::BOTH.into_iter().zip(&mut view.lowest_bounds) {

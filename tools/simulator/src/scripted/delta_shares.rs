@@ -79,7 +79,11 @@ fn assert_sessions_continue(script: &mut Script) {
 fn reordered_shares_of_changing_sources_lose_no_key_and_fire_no_completed_event() {
     run_scripts(&[3, 3], &build_delta_settings(), |script| {
         define_prizes(script);
-        for _ in 0..6 {
+        // A fetch can overtake the request for a delta, so a partition may cause none.
+        let mut partition_count = 0;
+        while RECEIVERS.iter().any(|&node| script.get_status(node).counters.state_deltas < 6) {
+            partition_count += 1;
+            assert!(partition_count <= 12, "over half of the partitions caused no state delta");
             run_partition(script);
             script.cluster.network.conditions = REORDERING;
             for step in 0..600 {
@@ -89,8 +93,6 @@ fn reordered_shares_of_changing_sources_lose_no_key_and_fire_no_completed_event(
             }
             script.wait_for_keys();
         }
-        // A fetch can overtake the request for a delta.
-        assert!(RECEIVERS.iter().all(|&node| script.get_status(node).counters.state_deltas >= 3));
     });
 }
 
@@ -149,16 +151,55 @@ fn member_that_no_source_reaches_gets_the_offer_from_a_peer() {
     });
 }
 
-#[test]
-fn delta_of_twice_the_buffer_is_installed_as_it_is_scanned() {
+/// The nodes after `SOURCES` get one delta of twice their buffer.
+fn transfer_large_delta(region_sizes: &[usize], backlog_count: usize) {
     let mut settings = build_delta_settings();
     settings.replication.inbox_bytes = 1 << 20;
-    run_scripts(&[3, 3], &settings, |script| {
-        script.cut(&SOURCES, &RECEIVERS);
-        (0..11).for_each(|_| write_backlog(script, &[0, 0, 1, 1, 2, 2]));
-        script.heal(&SOURCES, &RECEIVERS);
+    run_scripts(region_sizes, &settings, |script| {
+        let receivers = Vec::from_iter(SOURCES.len()..script.cluster.get_node_count());
+        script.cut(&SOURCES, &receivers);
+        (0..backlog_count).for_each(|_| write_backlog(script, &[0, 0, 1, 1, 2, 2]));
+        script.heal(&SOURCES, &receivers);
         script.wait_for_keys();
-        let counters = script.get_status(3).counters;
+        let counters = script.get_status(receivers[0]).counters;
         assert!(counters.state_delta_bytes > 10 << 20 && counters.state_deltas == 1, "{counters:?}");
+    });
+}
+
+#[test]
+fn local_delta_of_twice_the_buffer_is_installed_as_it_is_scanned() {
+    transfer_large_delta(&[4], 6);
+}
+
+#[test]
+fn remote_delta_of_twice_the_buffer_is_installed_as_it_is_scanned() {
+    transfer_large_delta(&[3, 3], 11);
+}
+
+#[test]
+fn region_that_an_assistant_need_not_cover_is_not_adopted_from_its_share() {
+    // The first and the last region have the same source and the same assistant in the second.
+    run_scripts(&[3, 6, 3, 3], &build_delta_settings(), |script| {
+        let (source, assistant, writer) = (3, 6, 9);
+        let [first, second, third, last] = [0..3, 3..9, 9..12, 12..15].map(Vec::from_iter);
+        let first_and_third = [&first[..], &third].concat();
+        script.cut(&last, &Vec::from_iter(0..12));
+        script.cut(&second, &first_and_third);
+        write_backlog(script, &[source, writer]);
+
+        // The source gets the backlog of the third region, and the assistant does not.
+        script.cut(&first, &third);
+        let end = script.cluster.get_time() + 8 * SECOND;
+        (0..12).for_each(|node| script.cluster.network.stall_lane((node, assistant), Lane::Repair, end));
+        script.heal(&second, &third);
+        script.wait_until(|script| script.get_status(source).key_count == script.key_count as u64);
+
+        // The first region has that backlog, so its snapshot is complete only for the second region.
+        script.heal(&first, &second);
+        script.wait_until(|script| script.get_status(0).counters.state_deltas == 1);
+        assert!(script.get_status(assistant).key_count < script.key_count as u64);
+        script.heal(&last, &second);
+        script.wait_until(|script| script.get_status(12).counters.state_deltas == 1);
+        script.wait_for_keys();
     });
 }
