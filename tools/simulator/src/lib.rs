@@ -17,6 +17,7 @@
 //! | `load` | Measures latency, traffic and processor time in a large cluster under steady load |
 //! | `scripted` | Tests fault sequences that schedules reach too rarely |
 
+mod backup;
 mod cluster;
 mod coverage;
 mod durability;

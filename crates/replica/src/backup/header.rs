@@ -4,6 +4,7 @@ use bytes::Bytes;
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, Frontier, RegionId, Timestamp};
 use latchdb_repair::SnapshotPosition;
+use latchdb_schema::SchemaChange;
 use latchdb_store::{Store, UpdateBatch};
 use latchdb_stream::StreamState;
 use serde::{Deserialize, Serialize};
@@ -113,10 +114,11 @@ impl BackupHeader {
         Ok(store)
     }
 
-    /// Makes those keys final that were final at the source.
+    /// Makes those keys final that were final at the source, and gives the winners of races their positions.
     pub fn apply_finality(&self, store: &mut Store) {
         store.hold_finality(self.catalog.len() as u32 + 1, self.watermarks.clone());
         store.advance_finality(self.max_timestamp, &[self.max_timestamp; RegionId::LIMIT]);
+        while store.run_maintenance() {}
     }
 
     /// Returns the genesis of a new cluster that can start from this backup. Its keyspaces keep their indexes, and its
@@ -141,11 +143,20 @@ impl BackupHeader {
     /// Returns the chunk that replaces this header in the first checkpoint of every member of `genesis`, which is a
     /// result of `derive_genesis`.
     pub fn encode_checkpoint_header(&self, genesis: &Genesis) -> Result<Bytes, StartError> {
+        let (_, membership, _) = Catalog::load_genesis(genesis)?;
+        let streams: Vec<_> = (membership.list_regions())
+            .map(|region| StreamState::new_restored(&membership, region, self.max_timestamp))
+            .collect();
+        let visible: Frontier = streams.iter().map(|stream| (stream.descriptor.stream, stream.sequence)).collect();
         // Each change keeps its version, because the snapshot holds the `$catalog` keys.
         let translate_change = |change: &CatalogChange| match change.clone() {
             CatalogChange::AddReplicas(_) => CatalogChange::Void,
             CatalogChange::Activate { changes, .. } => {
                 CatalogChange::Activate { changes, frontier: Frontier::default() }
+            }
+            // A replica can have the catalog before the restored keys, which must not read as final and empty.
+            CatalogChange::Schema(changes) if matches!(changes[..], [SchemaChange::FinishSeal { .. }, ..]) => {
+                CatalogChange::Activate { changes, frontier: visible.clone() }
             }
             change => change,
         };
@@ -153,11 +164,6 @@ impl BackupHeader {
         let watermarks = self.watermarks.iter().map(|&watermark| watermark.min(self.max_timestamp)).collect();
         // This also overrules an undecided proposal for its version, which could add members of the old cluster.
         let hold = CatalogChange::HoldFinality { watermarks };
-        let (_, membership, _) = Catalog::load_genesis(genesis)?;
-        let streams: Vec<_> = (membership.list_regions())
-            .map(|region| StreamState::new_restored(&membership, region, self.max_timestamp))
-            .collect();
-        let visible = streams.iter().map(|stream| (stream.descriptor.stream, stream.sequence)).collect();
         Ok(encode_value(&CheckpointHeader {
             catalog: self.catalog.iter().map(translate_change).chain([hold]).map(Into::into).collect(),
             removed: Vec::new(),

@@ -78,7 +78,15 @@ impl StreamTable {
 
     /// Returns the close timestamp up to which the keys of `scope` are final.
     pub fn get_finality_watermark(&self, scope: Scope, region: RegionId) -> Timestamp {
-        self.get_lowest_bounds(scope, region).watermark
+        if self.lacks_restored_counters(region) { 0 } else { self.get_lowest_bounds(scope, region).watermark }
+    }
+
+    /// A restore puts the total of every counter into the first region's column, whatever its home region is. So the
+    /// restored batch of `region` is complete only with that of the first region.
+    fn lacks_restored_counters(&self, region: RegionId) -> bool {
+        let count_batches =
+            |region_index: u8| self.streams[self.genesis_indexes[usize::from(region_index)]].get_batch_count();
+        count_batches(0) < count_batches(region.0)
     }
 
     pub(super) fn get_lowest_bounds(&self, scope: Scope, region: RegionId) -> StreamBounds {

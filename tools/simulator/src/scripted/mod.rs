@@ -1,6 +1,7 @@
 //! Fault sequences that random schedules reach too rarely. They run on the simulated cluster, under its invariants.
 
 mod backfill;
+mod backups;
 mod broadcast;
 mod checkpoints;
 mod closed_streams;

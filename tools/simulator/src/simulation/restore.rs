@@ -3,37 +3,14 @@
 use std::error::Error;
 
 use latchdb_command::ClusterId;
-use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
-use latchdb_replica::{BackupHeader, Genesis, initialize_data_directory};
-use latchdb_storage::CheckpointWriter;
 
 use super::Simulation;
-use crate::cluster::Node;
+use crate::backup::Backup;
 use crate::operator::{OperationKind, Operator};
 use crate::scenario::{OutageExtent, generate_members};
-use crate::time::{Micros, SECOND};
+use crate::time::SECOND;
 use crate::violation::{Violation, violation};
 use crate::workload::Resender;
-
-struct Backup {
-    /// It has every update that was acknowledged before this time.
-    requested_at: Micros,
-    header: BackupHeader,
-    chunks: Vec<Binary>,
-}
-
-impl Backup {
-    fn write_checkpoint(&self, genesis: &Genesis, node: &Node) -> Result<(), Box<dyn Error>> {
-        let directory = initialize_data_directory(node.disk.clone(), genesis, &node.definition.name)?;
-        let (mut writer, store) = (CheckpointWriter::create(directory)?, self.header.create_store()?);
-        writer.write_chunk(&self.header.encode_checkpoint_header(genesis)?)?;
-        let regions = genesis.list_regions()?;
-        for chunk in &self.chunks {
-            store.convert_chunk(&chunk.0, &regions)?.iter().try_for_each(|chunk| writer.write_chunk(chunk))?;
-        }
-        Ok(writer.finish()?)
-    }
-}
 
 impl Simulation {
     /// The restored cluster may contradict no yes of the original, and omit none of its acknowledged updates from a final
@@ -76,36 +53,16 @@ impl Simulation {
     /// Returns the reason instead if the backup fails.
     fn take_backup(&mut self) -> Result<Result<Backup, String>, Violation> {
         let (node, requested_at) = (self.choose_victims(OutageExtent::Replica)[0], self.cluster.get_time());
-        let (backup_id, header) =
-            match self.run_admin_request(node, AdminRequest::BeginBackup { allow_incomplete: false })? {
-                Ok(AdminResponse::BackupStarted { backup_id, header }) => (backup_id, header),
-                response => return Ok(Err(format!("{response:?}"))),
-            };
-        let header = BackupHeader::decode(&header.0).map_err(|error| violation!("malformed_reply", "{error}"))?;
-        let mut backup = Backup { requested_at, header, chunks: Vec::new() };
-        loop {
-            let request = AdminRequest::ReadBackup { backup_id, chunk_index: backup.chunks.len() as u64 };
-            let (chunks, is_finished) = match self.run_admin_request(node, request)? {
-                Ok(AdminResponse::BackupChunks { chunks, is_finished }) => (chunks, is_finished),
-                response => return Ok(Err(format!("{response:?}"))),
-            };
-            backup.chunks.extend(chunks);
-            if is_finished {
-                return Ok(Ok(backup));
-            }
-        }
+        Backup::download(requested_at, |request| self.run_admin_request(node, request))
     }
 
     /// Replaces the cluster with one of another topology, whose processes are not started yet.
     fn restore_backup(&mut self, backup: &Backup) -> Result<(), Box<dyn Error>> {
-        let genesis =
-            backup.header.derive_genesis(ClusterId(self.random.draw_u64()), generate_members(&mut self.random))?;
-        self.cluster.trace_phase(|| format!("restore as {genesis:?}"));
-        self.cluster.replace_machines(genesis.clone());
+        let (cluster_id, members) = (ClusterId(self.random.draw_u64()), generate_members(&mut self.random));
+        backup.restore_cluster(&mut self.cluster, cluster_id, members)?;
         self.clients.end_sessions();
         self.resender = Resender::new(self.random.fork());
-        self.operator = Operator::new(self.random.fork(), genesis.members.len());
-        let mut nodes = self.cluster.list_nodes().map(|node| self.cluster.get_node(node));
-        nodes.try_for_each(|node| backup.write_checkpoint(&genesis, node))
+        self.operator = Operator::new(self.random.fork(), self.cluster.get_node_count());
+        Ok(())
     }
 }
