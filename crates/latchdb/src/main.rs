@@ -79,9 +79,9 @@ enum Command {
 /// Names the formats that decide whether two releases can run in one cluster, and read each other's files.
 fn describe_versions() -> &'static str {
     let (wire, storage, backup) =
-        (latchdb_server::WIRE_VERSION, latchdb_storage::FORMAT_VERSION, latchdb_replica::BACKUP_VERSION);
+        (latchdb_replica::WireVersions::SUPPORTED, latchdb_storage::FORMAT_VERSION, latchdb_replica::BACKUP_VERSION);
     let release = env!("CARGO_PKG_VERSION");
-    format!("{release} (wire version {wire}, storage version {storage}, backup version {backup})").leak()
+    format!("{release} ({wire}, storage version {storage}, backup version {backup})").leak()
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {

@@ -28,7 +28,6 @@ mod testing;
 pub use cluster_files::read_genesis;
 pub use config::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, ListenConfig, PeerTlsConfig};
 pub use error::ServerError;
-pub use peer::WIRE_VERSION;
 pub use security::{ALL_KEYSPACES, Right, TokenEntry, TokenSecret, TokensFile, add_token};
 pub use server::{ServeOptions, run_server};
 pub use setup::{ClusterDirectory, InitOptions, JoinOptions, Permit, Topology, TopologyReplica, initialize_cluster};

@@ -154,7 +154,14 @@ impl Server {
 
         let local_id = parts.0.get_id();
         let (engine, metrics) = (Arc::new(EngineHandle::new()), Arc::new(Metrics::new()));
-        let transport = Transport::new(&genesis, local_id, engine.clone(), security.clone(), metrics.clone());
+        let transport = Transport::new(
+            &genesis,
+            config.settings.wire_versions,
+            local_id,
+            engine.clone(),
+            security.clone(),
+            metrics.clone(),
+        );
         let transport = Arc::new(transport);
         let peer_listener = {
             let _context = peer_runtime.enter();

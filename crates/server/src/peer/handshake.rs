@@ -3,6 +3,8 @@
 //! The dialer sends the cleartext `Preamble`, runs TLS if it is configured, and sends `HELLO_MAGIC`, its genesis hash
 //! and its frames without waiting. The acceptor answers with a verdict: a length byte and the reason for a rejection,
 //! which is empty for an acceptance. A connection therefore carries messages after one round trip, or two with TLS.
+//!
+//! The two need a common wire version. The catalog selects the one in use, which can change while a connection is open.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,16 +12,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::{Buf, BufMut};
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, ReplicaId};
-use latchdb_replica::Lane;
+use latchdb_replica::{Lane, WireVersions};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::frame::build_error;
 use super::{LANES, ROTATION_LENGTH, Transport};
 use crate::socket::Stream;
-
-/// Replicas with different wire versions refuse each other's connections.
-pub const WIRE_VERSION: u16 = 4;
 
 const PREAMBLE_MAGIC: &[u8; 4] = b"LTCH";
 const PREAMBLE_BYTES: usize = 24;
@@ -29,7 +28,7 @@ const HELLO_MAGIC: &[u8; 4] = b"GNSS";
 
 #[derive(Clone, Copy)]
 pub(super) struct Preamble {
-    pub wire_version: u16,
+    pub wire_versions: WireVersions,
     pub source: ReplicaId,
     pub destination: ReplicaId,
     pub lane: Lane,
@@ -40,26 +39,28 @@ pub(super) struct Preamble {
 impl Preamble {
     fn encode(self) -> Vec<u8> {
         let mut bytes = PREAMBLE_MAGIC.to_vec();
-        bytes.put_u16_le(self.wire_version);
+        bytes.put_u16_le(self.wire_versions.newest);
         bytes.put_u16_le(self.source.0);
         bytes.put_u16_le(self.destination.0);
         bytes.put_u8(self.lane as u8);
         bytes.put_u8(self.connection_index);
-        bytes.put_bytes(0, 4);
+        bytes.put_u16_le(self.wire_versions.newest - self.wire_versions.oldest);
+        bytes.put_bytes(0, 2);
         bytes.put_u64_le(self.cluster_id.0);
         bytes
     }
 
     fn decode(bytes: &[u8; PREAMBLE_BYTES]) -> Option<Preamble> {
         let mut bytes = bytes.strip_prefix(PREAMBLE_MAGIC)?;
-        let wire_version = bytes.get_u16_le();
+        let newest = bytes.get_u16_le();
         let source = ReplicaId(bytes.get_u16_le());
         let destination = ReplicaId(bytes.get_u16_le());
         let lane = *LANES.get(usize::from(bytes.get_u8()))?;
         let connection_index = Some(bytes.get_u8()).filter(|&index| usize::from(index) < ROTATION_LENGTH)?;
-        bytes.advance(4);
+        let oldest = newest.checked_sub(bytes.get_u16_le())?;
+        bytes.advance(2);
         Some(Preamble {
-            wire_version,
+            wire_versions: WireVersions { oldest, newest },
             source,
             destination,
             lane,
@@ -70,11 +71,12 @@ impl Preamble {
 
     /// Returns the member that the preamble claims as its source.
     fn find_source(self, transport: &Transport) -> Result<MemberDefinition, String> {
-        let Preamble { wire_version, source, destination, cluster_id, .. } = self;
+        let Preamble { wire_versions, source, destination, cluster_id, .. } = self;
         if cluster_id != transport.cluster_id {
             Err(format!("cluster_id {:016x} belongs to another cluster", cluster_id.0))
-        } else if wire_version != WIRE_VERSION {
-            Err(format!("wire version {wire_version} is not supported: expected {WIRE_VERSION}"))
+        } else if !wire_versions.has_common_version(transport.wire_versions) {
+            let supported = transport.wire_versions;
+            Err(format!("no common wire version: the dialer supports {wire_versions}, and the acceptor {supported}"))
         } else if destination != transport.local_id {
             Err(format!("the address of replica {} leads to replica {}", destination.0, transport.local_id.0))
         } else if transport.is_removed(source) {
@@ -159,4 +161,22 @@ async fn read_hello(stream: &mut Stream, transport: &Transport) -> io::Result<Re
         Some(_) => Err("the two replicas have different genesis files".to_owned()),
         None => Err("only one of the two replicas has peer_tls".to_owned()),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn preamble_keeps_its_encoding() {
+        let preamble = Preamble {
+            wire_versions: WireVersions { oldest: 4, newest: 7 },
+            source: ReplicaId(5),
+            destination: ReplicaId(6),
+            lane: Lane::Broadcast,
+            connection_index: 2,
+            cluster_id: ClusterId(9),
+        };
+        assert_eq!(preamble.encode(), b"LTCH\x07\0\x05\0\x06\0\x01\x02\x03\0\0\0\x09\0\0\0\0\0\0\0");
+    }
 }

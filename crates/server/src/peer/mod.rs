@@ -18,13 +18,12 @@ use std::time::Instant;
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, ReplicaId};
 use latchdb_dialer::{Resolver, create_system_resolver};
-use latchdb_replica::{Genesis, Lane};
+use latchdb_replica::{Genesis, Lane, WireVersions};
 use tokio::sync::{SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 pub(crate) use buffers::enlarge_receive_buffer;
-pub use handshake::WIRE_VERSION;
 pub(crate) use inbound::serve_peers;
 pub(crate) use sender::PeerSender;
 
@@ -59,6 +58,7 @@ pub(crate) fn count_peer_descriptors(member_count: usize) -> usize {
 pub(crate) struct Transport {
     cluster_id: ClusterId,
     genesis_hash: [u8; 32],
+    wire_versions: WireVersions,
     local_id: ReplicaId,
     /// Indexed by `ReplicaId`, with `None` for a removed member.
     members: watch::Sender<Vec<Option<MemberDefinition>>>,
@@ -79,6 +79,7 @@ pub(crate) struct Transport {
 impl Transport {
     pub fn new(
         genesis: &Genesis,
+        wire_versions: WireVersions,
         local_id: ReplicaId,
         engine: Arc<EngineHandle>,
         security: Arc<Security>,
@@ -87,6 +88,7 @@ impl Transport {
         Transport {
             cluster_id: genesis.cluster_id,
             genesis_hash: compute_sha256(&postcard::to_stdvec(genesis).expect("a genesis is serializable")),
+            wire_versions,
             local_id,
             members: watch::Sender::default(),
             links: Mutex::default(),

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::buffers::enlarge_send_buffer;
 use super::frame::{Frame, MAX_FRAMES_PER_WRITE, write_frames};
-use super::handshake::{DialerRemoved, Preamble, WIRE_VERSION, initiate_handshake, read_verdict};
+use super::handshake::{DialerRemoved, Preamble, initiate_handshake, read_verdict};
 use super::{Transport, get_queue_limit};
 use crate::budget::ByteBudget;
 use crate::engine::Event;
@@ -164,7 +164,7 @@ async fn run_connection(link: &Link, transport: &Transport) -> io::Result<()> {
         enlarge_send_buffer(&socket2::SockRef::from(&socket));
     }
     let preamble = Preamble {
-        wire_version: WIRE_VERSION,
+        wire_versions: transport.wire_versions,
         source: transport.local_id,
         destination: link.destination,
         lane: link.lane,

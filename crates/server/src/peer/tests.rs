@@ -8,7 +8,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 
-use super::handshake::{Preamble, WIRE_VERSION, initiate_handshake, read_verdict};
+use super::handshake::{Preamble, initiate_handshake, read_verdict};
 use super::*;
 use crate::Config;
 use crate::engine::Event;
@@ -18,6 +18,7 @@ use crate::testing::TestDeployment;
 const TIMEOUT: Duration = Duration::from_secs(60);
 const DIALER: ReplicaId = ReplicaId(0);
 const ACCEPTOR: ReplicaId = ReplicaId(1);
+const WIRE_VERSIONS: WireVersions = WireVersions { oldest: 5, newest: 6 };
 
 struct Endpoint {
     transport: Arc<Transport>,
@@ -27,7 +28,8 @@ struct Endpoint {
 impl Endpoint {
     fn new(genesis: &Genesis, config: &Config, id: ReplicaId) -> Endpoint {
         let (engine, security) = (Arc::new(EngineHandle::new()), Arc::new(Security::load(config).unwrap()));
-        let transport = Arc::new(Transport::new(genesis, id, engine, security, Arc::new(Metrics::new())));
+        let transport =
+            Arc::new(Transport::new(genesis, WIRE_VERSIONS, id, engine, security, Arc::new(Metrics::new())));
         Endpoint { sender: PeerSender::new(transport.clone(), Handle::current()), transport }
     }
 
@@ -102,7 +104,7 @@ impl Fixture {
     fn get_preamble(&self) -> Preamble {
         let cluster_id = self.dialer.transport.cluster_id;
         Preamble {
-            wire_version: WIRE_VERSION,
+            wire_versions: WIRE_VERSIONS,
             source: DIALER,
             destination: ACCEPTOR,
             lane: Lane::Control,
@@ -217,9 +219,14 @@ async fn rejects_a_wrong_cluster_version_member_or_genesis() {
         let mut fixture = Fixture::new(is_secure);
         fixture.start_acceptor();
         let valid = fixture.get_preamble();
+        let build_preamble = |oldest, newest| Preamble { wire_versions: WireVersions { oldest, newest }, ..valid };
+        for preamble in [build_preamble(4, 5), build_preamble(6, 7)] {
+            assert!(fixture.run_handshake(&fixture.dialer, preamble).await.is_ok());
+        }
         for (preamble, reason) in [
             (Preamble { cluster_id: ClusterId(7), ..valid }, "belongs to another cluster"),
-            (Preamble { wire_version: 99, ..valid }, "wire version 99"),
+            (build_preamble(3, 4), "the dialer supports wire versions 3 to 4, and the acceptor wire versions 5 to 6"),
+            (build_preamble(7, 7), "the dialer supports wire version 7,"),
             (Preamble { source: ReplicaId(3), ..valid }, "replica 3 is not a member"),
             (Preamble { destination: ReplicaId(2), ..valid }, "leads to replica 1"),
         ] {
