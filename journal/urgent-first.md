@@ -39,6 +39,12 @@ update. The times are p99 of the requests of the first second after the heal, so
 
 **Urgent sections alone gain little.** The transfer of a backlog costs about as much CPU as its joins, and urgent sections wait for it.
 
+## On one machine
+
+Fifteen replicas in 3 regions at 800,000 updates a second, a cut of 6 s, on a busy machine of 32 cores. With whole batches (one run),
+the p99 of the second of the heal was 786 ms for thresholds and 950 ms for seals. With urgent sections it was 557 and 852 ms, and
+in a run at twice the machine's load, 885 and 1,835 ms. No run refused an update. The differences are within the noise.
+
 ## On 200 machines
 
 Peak load, one run of each build, on two sets of machines. The region is `ap`, with round trips of up to 260 ms. A cut and a heal
