@@ -1,4 +1,4 @@
-"""Runs each fault scenario on local processes under load, and checks what three kinds of client have recorded."""
+"""Runs each fault scenario on local processes under load, and checks what its clients have recorded."""
 
 import argparse
 import json
@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import redis
+import season_clients
 from local_cluster import CommandFailedError, LocalCluster, read_output
 from scenarios import SCENARIOS, Scenario
 from stock_clients import SCHEMA, StockSession, count_replies, read_converged_totals
@@ -24,7 +25,8 @@ STOCK_SESSION_COUNT = 12
 
 def record_scenario(cluster: LocalCluster, scenario: Scenario, seed: int) -> list[str]:
     """Prints the size of each record, and returns the violations."""
-    schema_path = cluster.write_file("schema.toml", cluster.run_latchdb("bench", "schema") + SCHEMA)
+    schema = cluster.run_latchdb("bench", "schema") + SCHEMA + season_clients.build_schema() * scenario.has_seasons
+    schema_path = cluster.write_file("schema.toml", schema)
     options = ["--schema", schema_path, "--round-trip-ms=60", "--loss-percent=0.1"]
     settings = [f"--set={setting}" for setting in scenario.settings]
     cluster.start_regions(scenario.regions, scenario.replica_count, *options, *settings)
@@ -41,11 +43,14 @@ def record_scenario(cluster: LocalCluster, scenario: Scenario, seed: int) -> lis
         StockSession(cluster, regions[index % len(regions)], seed * STOCK_SESSION_COUNT + index)
         for index in range(STOCK_SESSION_COUNT)
     ]
-    with ThreadPoolExecutor(STOCK_SESSION_COUNT + len(commands)) as executor:
+    seasons = season_clients.SeasonRecord(cluster, regions, seed)
+    season_tasks = seasons.list_tasks(stop_event) * scenario.has_seasons
+    with ThreadPoolExecutor(STOCK_SESSION_COUNT + len(commands) + len(season_tasks)) as executor:
         deadline = time.monotonic() + RUN_SECONDS
         processes = {name: cluster.start_latchdb(*line.split(), f"--seed={seed}") for name, line in commands.items()}
         tools = {name: executor.submit(read_output, process) for name, process in processes.items()}
         workloads = [executor.submit(session.run_workload, stop_event) for session in sessions]
+        season_results = [executor.submit(task) for task in season_tasks]
         try:
             time.sleep(WARMUP_SECONDS)
             scenario.inject_faults(cluster, random.Random(seed))
@@ -69,6 +74,10 @@ def record_scenario(cluster: LocalCluster, scenario: Scenario, seed: int) -> lis
         print(f"  recorder: {sum(1 for _ in history) - 1} events\n  redis-py: {dict(count_replies(records))}")
     if not any(record.reads and record.list_acknowledged_indexes() for record in records):
         violations.append("redis-py has no acknowledged increment with a read")
+    if scenario.has_seasons:
+        violations += [f"seasons: {result.exception()}" for result in season_results if result.exception()]
+        print(f"  seasons: {dict(seasons.count_replies())}")
+        violations += seasons.list_violations()
     return violations + [f"{violation}: {record}" for record in records for violation in record.list_violations()]
 
 

@@ -15,6 +15,7 @@ SMALL_LIMITS = (
     "settings.replication.cache_bytes_per_region=16384",
     "settings.replication.state_delta_threshold_bytes=16384",
 )
+FORCED_EVICTION = ("settings.eviction_threshold_bytes=0",)
 
 
 @dataclass(frozen=True)
@@ -24,6 +25,7 @@ class Scenario:
     inject_faults: Callable[[LocalCluster, random.Random], None]
     settings: tuple[str, ...] = ()
     removed_names: tuple[str, ...] = ()
+    has_seasons: bool = False
 
 
 def run_action(cluster: LocalCluster, duration_seconds: float, *arguments: str) -> None:
@@ -127,4 +129,7 @@ SCENARIOS = {
     "disk-large": Scenario("eu", 15, inject_disk_faults, SMALL_LIMITS),
     "operator-small": Scenario("eu,us", 5, run_operator_commands, removed_names=("eu-1", "us-2")),
     "operator-large": Scenario("eu,us", 14, run_operator_commands, removed_names=("eu-1", "us-2")),
+    "season-process": Scenario("eu,us", 9, inject_process_faults, FORCED_EVICTION, has_seasons=True),
+    "season-network": Scenario("eu,us", 9, inject_network_faults, FORCED_EVICTION + SMALL_LIMITS, has_seasons=True),
+    "season-disk": Scenario("eu", 13, inject_disk_faults, FORCED_EVICTION + SMALL_LIMITS, has_seasons=True),
 }
