@@ -178,3 +178,31 @@ pub enum StandingsQuery<'a> {
     /// Answers `Progress`: the number of members with a higher score, up to `progress_top`.
     Above { score: i64 },
 }
+
+impl Query<'_> {
+    /// Passes each key of the query to `visit`. A `FEED` names no key.
+    #[inline]
+    pub fn visit_keys(&self, visit: &mut impl FnMut(&[u8])) {
+        match *self {
+            Query::Condition(ref condition) => visit_condition_keys(condition, visit),
+            Query::Progress { key, .. }
+            | Query::Standings { key, .. }
+            | Query::Filled { key }
+            | Query::Disputed { key }
+            | Query::Outcome { key, .. }
+            | Query::Final { key, .. }
+            | Query::Rank { key, .. }
+            | Query::Conflicts { key } => visit(key),
+            Query::Feed { .. } => {}
+        }
+    }
+}
+
+fn visit_condition_keys(condition: &Condition<'_>, visit: &mut impl FnMut(&[u8])) {
+    match condition {
+        Condition::Threshold { key, .. } => visit(key),
+        Condition::AllOf(operands) | Condition::AnyOf(operands) => {
+            operands.iter().for_each(|operand| visit_condition_keys(operand, visit));
+        }
+    }
+}

@@ -15,7 +15,6 @@ mod http;
 mod memory;
 mod metrics;
 mod peer;
-mod query_keys;
 mod resp;
 mod security;
 mod server;

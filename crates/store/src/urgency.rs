@@ -1,6 +1,6 @@
 //! Which keyspaces are urgent, and which ones a request accesses.
 
-use latchdb_command::{Condition, PackedUpdates, Query};
+use latchdb_command::{PackedUpdates, Query};
 
 use crate::Store;
 use crate::keyspace::{Keyspace, Keyspaces};
@@ -23,28 +23,13 @@ impl Store {
 
     /// Whether `query` reads a keyspace whose index, as a batch has it, satisfies `is_selected`.
     pub fn has_operand_in(&self, query: &Query<'_>, is_selected: &impl Fn(u32) -> bool) -> bool {
-        match query {
-            Query::Condition(condition) => self.has_threshold_in(condition, is_selected),
-            Query::Progress { key, .. }
-            | Query::Standings { key, .. }
-            | Query::Filled { key }
-            | Query::Disputed { key }
-            | Query::Outcome { key, .. }
-            | Query::Final { key, .. }
-            | Query::Rank { key, .. }
-            | Query::Conflicts { key } => self.is_key_in(key, is_selected),
-            Query::Feed { trigger, .. } => (self.schema.find_trigger(trigger))
-                .is_some_and(|trigger| is_selected(Keyspaces::convert_schema_index(trigger.keyspace_index) as u32)),
+        if let Query::Feed { trigger, .. } = query {
+            return (self.schema.find_trigger(trigger))
+                .is_some_and(|trigger| is_selected(Keyspaces::convert_schema_index(trigger.keyspace_index) as u32));
         }
-    }
-
-    fn has_threshold_in(&self, condition: &Condition<'_>, is_selected: &impl Fn(u32) -> bool) -> bool {
-        match condition {
-            Condition::Threshold { key, .. } => self.is_key_in(key, is_selected),
-            Condition::AllOf(operands) | Condition::AnyOf(operands) => {
-                operands.iter().any(|operand| self.has_threshold_in(operand, is_selected))
-            }
-        }
+        let mut has_operand = false;
+        query.visit_keys(&mut |key| has_operand |= self.is_key_in(key, is_selected));
+        has_operand
     }
 
     fn is_key_in(&self, key: &[u8], is_selected: &impl Fn(u32) -> bool) -> bool {

@@ -6,7 +6,6 @@ use hashbrown::{DefaultHashBuilder, HashMap};
 use latchdb_command::Query;
 
 use super::group::GroupIndex;
-use crate::query_keys::visit_keys;
 
 /// Stands for every key.
 const ANY_KEY: u64 = 0;
@@ -29,7 +28,7 @@ impl ReadSet {
         if matches!(query, Query::Feed { .. }) {
             self.last_readers.insert(ANY_KEY, group);
         }
-        visit_keys(query, &mut |key| {
+        query.visit_keys(&mut |key| {
             self.last_readers.insert(self.key_hasher.hash_one(key), group);
         });
     }

@@ -9,7 +9,6 @@ use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Query, 
 
 use super::{ALL_GROUPS, ALL_KEYSPACES, Right, TokenEntry};
 use crate::engine::TriggerIndex;
-use crate::query_keys::visit_keys;
 
 /// The rights of one access token.
 pub(crate) struct Rights {
@@ -79,7 +78,7 @@ impl Rights {
             },
             _ => {
                 let mut result = Ok(());
-                visit_keys(query, &mut |key| {
+                query.visit_keys(&mut |key| {
                     if result.is_ok() {
                         result = self.require_right(Right::Read, get_keyspace(key));
                     }
