@@ -37,22 +37,23 @@ independently, so no peer has the same block.
 
 ## Measurements
 
-`scripts/measure_cold_data.py`, three replicas on one 32-core machine with a load average of 60 to 110. One run each.
+`scripts/measure_cold_data.py`, three replicas on one 32-core machine with a load average of 30 to 110. One run each.
 
 | | 64 MiB limit | 2,450 MiB limit |
 |---|---|---|
 | Data | 256 MiB of rounds, 300,000 other keys | 612 MiB of rounds, 30 million other keys (1,684 MiB) |
-| Load | 200,000 updates/s for 20 s | 2,000,000 updates/s and 500,000 queries/s for 150 s |
+| Load | 200,000 updates/s for 60 s | 2,000,000 updates/s and 500,000 queries/s for 150 s |
 | Refused updates, wrong answers | 0, 0 | 0, 0 |
-| Store under that load | 47 to 48 MiB | about 1,790 to 1,959 MiB |
-| Read of a cold key, not in the page cache: p50, p99 | 0.40, 5.4 ms | 0.32, 3.3 ms |
-| Restart | 11.4 s | 9.0 s (8.3 without cold data) |
-| Repair of an empty replica | 7.6 s | 13.4 s (6.0 without) |
+| Store under that load | 44 to 50 MiB | about 1,790 to 1,959 MiB |
+| Read of a cold key, not in the page cache: p50, p99 | 0.39, 4.6 ms | 0.32, 3.3 ms |
+| Restart | 1.6 s | 9.0 s (8.3 without cold data) |
+| Repair of an empty replica | 13.4 s (7.6 on an earlier build) | 13.4 s (6.0 without) |
 
-At 64 MiB there were 5 to 13 files, with 1.1 MB of filters and indexes for 285,000 keys. Flushes wrote 266 MB and merges about 670 MB:
-a write amplification of 3.5. While rounds were loaded at 30 MB/s, the store reached 87 MiB. The restart replayed the whole log and reached
+At 64 MiB there were 6 to 15 files, with 1.2 MB of filters and indexes for 288,000 keys. Flushes wrote 270 MB and merges 660 to 810 MB:
+a write amplification of 3.5 to 4. While rounds were loaded at 30 MB/s, the store reached 72 MiB, and 87 in another run. An earlier build replayed the whole log for 11 s and reached
 120 MiB. Since then, a replica checkpoints once it has flushed more than it has in memory, but a replay still does not wait for eviction.
-The process took about 400 MiB, because logs and caches are outside the limit, and 1 GiB as the source of the repair.
+With 12 times the limit, the store settled at 43 MiB and a restart took 1.1 s. The process took about 300 MiB, because logs and caches are
+outside the limit. So are the buffers of a state delta: in that run the source of the repair reached 988 MiB, and its receiver 782.
 
 The larger run is too short to show that memory is flat: two replicas were shrinking at its end, and one still grew by 15 MiB a minute.
 
