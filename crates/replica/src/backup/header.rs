@@ -148,15 +148,14 @@ impl BackupHeader {
             .map(|region| StreamState::new_restored(&membership, region, self.max_timestamp))
             .collect();
         let visible: Frontier = streams.iter().map(|stream| (stream.descriptor.stream, stream.sequence)).collect();
+        // A replica can have the catalog before the restored keys and acknowledgements.
+        let defer_changes = |changes| CatalogChange::Activate { changes, frontier: visible.clone() };
         // Each change keeps its version, because the snapshot holds the `$catalog` keys.
         let translate_change = |change: &CatalogChange| match change.clone() {
             CatalogChange::AddReplicas(_) => CatalogChange::Void,
-            CatalogChange::Activate { changes, .. } => {
-                CatalogChange::Activate { changes, frontier: Frontier::default() }
-            }
-            // A replica can have the catalog before the restored keys, which must not read as final and empty.
+            CatalogChange::Activate { changes, .. } => defer_changes(changes),
             CatalogChange::Schema(changes) if matches!(changes[..], [SchemaChange::FinishSeal { .. }, ..]) => {
-                CatalogChange::Activate { changes, frontier: visible.clone() }
+                defer_changes(changes)
             }
             change => change,
         };

@@ -129,7 +129,7 @@ impl BackupSource {
             if (collector.list_missing_members(state).is_empty() || elapsed >= REPORT_TIMEOUT)
                 && (collector.find_omission(state).is_none() || (is_expired && preparation.allow_incomplete))
                 && state.can_take_snapshot()
-                // A restore activates every group at once, so the snapshot must hold the acknowledgements.
+                // A restore activates every group with the snapshot, so that must hold the acknowledgements.
                 && !state.get_catalog().has_deferred_activations()
             {
                 outbox.send_admin_response(preparation.id, self.begin_transfer(state, collector));

@@ -89,6 +89,27 @@ fn restored_counter_is_complete_at_a_replica_that_has_only_its_home_region() {
 }
 
 #[test]
+fn old_event_is_withheld_at_a_replica_that_lacks_the_restored_acknowledgements() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(1)), None);
+        let schema =
+            "keyspaces.best = { type = 'max', triggers.scored = { at_least = 1, groups = ['late'] } }".to_owned();
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: Some(false) }).unwrap();
+        restore_and_add_isolated_region(script);
+        assert_eq!(script.run_update(ADDED_NODES[0], "best:ada", Operation::Max(2)), None);
+        let query =
+            Query::Feed { trigger: "scored", group: "late", shard_index: 0, shard_count: 1, cursor: b"", count: 9 };
+        let count_events = |script: &mut Script| match script.run_query(ADDED_NODES[0], &query) {
+            Ok(Answer::Feed { events, .. }) => Some(events.len()),
+            _ => None,
+        };
+        assert_eq!(count_events(script), None);
+        script.heal(&RESTORED_NODES, &ADDED_NODES);
+        script.wait_until(|script| count_events(script) == Some(0));
+    });
+}
+
+#[test]
 fn export_has_the_position_of_every_winner_of_a_large_race() {
     run_scripts(&[3], &Settings::default(), |script| {
         apply_schema(
