@@ -81,6 +81,21 @@ Each has a test that fails without its fix.
 | A full inbox admitted the next entry of every paused stream, once paused regions had more room. | `unbounded_inbox`, seed 206131 | Only a stream that can apply it does. |
 | A fetch from a failed replica in another region blocked further ones for 1.5 s, however small the gap. | The likely, unconfirmed cause of seals of 3.2 s after a failure group was killed. The slowest were in one remote region. | Only a large gap waits. In a scripted test, the slowest of 20 runs fell from 1.8 to 1.2 s. |
 
+## Found by reading mechanisms in pairs
+
+Each has a test that fails without its fix. Schedules add a region after a restore, and had found none of the first three.
+
+| Bug | Mechanisms | Fix |
+|---|---|---|
+| A replica with the catalog and without the restored keys read every key of a sealed keyspace as final and empty. | Restore, `schema seal` | `FinishSeal` waits for the restored batch of every region. |
+| Such a replica delivered an old event to a group without backfill. | Restore, activation | So does `ActivateGroup`. |
+| A replica that had adopted only a counter's home region read it as final and 0. A restore puts each total into the first region's column. | Restore, state deltas, home regions | Finality needs the first region's restored batch. |
+| An export had at most 300 positions of a race, because one step of maintenance decides no more. | Export, `first`, bounded steps | It finishes maintenance. |
+| A later update marked an evicted tally whose event was old, because only its part in memory was evaluated. | Cold data, activation | The stub's total and the feed count too. The guarantees name what remains. |
+| A barrier never accepted the alias of a lossy `Close`, which a replica reports while it installs a state delta. | Barriers, state deltas, lost logs | The alias is decided with its `Close`. |
+
+For the first three, refusing to serve without the restored data was rejected: a replica can learn the catalog after it has begun to serve.
+
 ## Found and not fixed
 
 - G2 is [missed](../docs/performance.md#convergence) after long partitions with 30 million keys on two-core machines.
@@ -144,3 +159,16 @@ The history has four more changes that the previous section omits.
 | `d0c8d80`: `single_copy` exempts a stream with two destroyed holders | Needed, since such batches are applied by design. It was weaker, because no check required that they are answered `UNKNOWN`. A scripted test now does. |
 | `04da57c`: the operator refreshes the survivors' join catalog | It avoids a real limit, listed under "Found and not fixed". The guarantees had promised that an empty disk needs no operator. |
 | `123e24e`: the mutation `forward_twice` was dropped | No schedule detects it, so that fix is untested, as [the simulator's journal](simulator.md) says. |
+
+These changes came with urgent sections, shared state deltas, cold data and races.
+
+| Change | Verdict |
+|---|---|
+| `feb037d`: no start and no retry of a removal outlives its round | As strict. It changes which faults a round has, and no check. |
+| A key of a race with a lost update counts as a possible winner | Needed, since a claim can outlive its key's updates. After a destruction that may lose updates it covers every key so far, so only the positions of those are checked, not their delivery. |
+| A block of a ranking has up to 16,384 members | That is the new limit. The member counts were still those around the old one, and now follow it. |
+| Keepalives and stripe owners include assistants | As strict, and stricter. |
+| The buffer of a state delta is tested between regions | It left local transfers untested. Both are tested now. |
+| Reordered shares needed 3 deltas instead of 6 | Weaker. The test now repeats its partition until it has 6. |
+| `frontier_regressed` looks streams up by ID | It missed a stream that left the table. Such a stream must now be forgotten. |
+| A flipped bit in a cold file deletes that file | Schedules thus never read a damaged block. Only scripted tests do. |
