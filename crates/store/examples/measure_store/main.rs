@@ -6,6 +6,9 @@ mod partition;
 mod timer;
 mod workload;
 
+use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
+
 use clap::{Parser, ValueEnum};
 use latchdb_command::{
     ClusterId, Condition, PackedUpdates, Path, Query, QueryPacker, RegionId, RegionSet, StreamId, Threshold, Timestamp,
@@ -48,6 +51,12 @@ struct Arguments {
     /// The number of batches in one call of `join_batches`.
     #[arg(long, default_value_t = 20)]
     turn_batches: usize,
+    /// Sleeps between the calls of `join_batches`, to join this many updates a second. Caches cool meanwhile.
+    #[arg(long)]
+    rate: Option<NonZeroU32>,
+    /// The number of times that `--updates` updates are joined before the measurement, so that hot values have grown.
+    #[arg(long, default_value_t = 1)]
+    warmups: usize,
     #[arg(long, value_enum, default_value_t = KeyDistribution::Uniform)]
     distribution: KeyDistribution,
     /// Names keys with 36-byte UUIDs instead of `player:12345678`.
@@ -65,7 +74,7 @@ struct Arguments {
     /// Measures CPU time instead of wall time, so that two builds can be compared at once on one core.
     #[arg(long)]
     cpu_time: bool,
-    /// Stops after the joins and the queries.
+    /// Stops after the joins and the queries, and prints the digest.
     #[arg(long)]
     skip_scans: bool,
     /// Creates keys in order of popularity, as `latchdb bench preload` does. Otherwise hot keys are scattered in memory.
@@ -156,9 +165,14 @@ fn measure_joins(store: &mut Store, workload: &mut Workload, phase: &str, mut be
         .map(|(batch, payload)| UpdateBatch { region: batch.0, timestamp: START_TIMESTAMP, payload })
         .collect();
     let (mut timer, initial_count) = (Timer::default(), store.get_statistics().applied_update_count);
-    for turn in batches.chunks(workload.arguments.turn_batches) {
+    let Arguments { turn_batches, batch_items, rate, .. } = workload.arguments;
+    let turn_interval =
+        rate.map_or(Duration::ZERO, |rate| Duration::from_secs((turn_batches * batch_items) as u64) / rate.get());
+    for turn in batches.chunks(turn_batches) {
+        let started_at = Instant::now();
         timer.time_call(|| store.join_batches(turn)).unwrap();
         between_turns(store);
+        std::thread::sleep(turn_interval.saturating_sub(started_at.elapsed()));
     }
     let applied_count = (store.get_statistics().applied_update_count - initial_count) as usize;
     timer.print_report(phase, applied_count);
@@ -187,6 +201,18 @@ fn measure_queries(store: &mut Store, workload: &mut Workload) {
         assert!(results.iter().all(Result::is_ok));
     }
     timer.print_report("query", requests.len() * workload.arguments.batch_items);
+}
+
+/// Leaves the watches of a few waiting queries on `wins`, after many have been answered.
+fn add_watches(store: &mut Store) {
+    let (mut packer, mut watches) = (QueryPacker::default(), Vec::new());
+    for index in 0..1000 {
+        let (key, threshold) = (&format!("wins:waiting:{index}").into_bytes(), Threshold::AtLeast(100));
+        packer.push(&Query::Condition(Condition::Threshold { key, path: Path::ROOT, threshold })).unwrap();
+        store.evaluate_queries(&packer.finish(), false, &mut Vec::new(), Some(&mut watches));
+    }
+    watches.iter().for_each(|&watch| store.add_watch(watch));
+    watches[10..].iter().for_each(|&watch| store.remove_watch(watch));
 }
 
 fn measure_digest(store: &mut Store) -> u128 {
@@ -260,10 +286,14 @@ fn main() {
     if let Some(partition_s) = workload.arguments.partition_s {
         partition::measure_repair(&mut store, &mut workload, partition_s);
     }
-    measure_joins(&mut store, &mut workload, "first join", |_| {});
+    add_watches(&mut store);
+    for _ in 0..workload.arguments.warmups {
+        measure_joins(&mut store, &mut workload, "warmup", |_| {});
+    }
     measure_joins(&mut store, &mut workload, "join", |_| {});
     measure_queries(&mut store, &mut workload);
     if workload.arguments.skip_scans {
+        println!("state digest {:032x}", measure_digest(&mut store));
         return;
     }
     let (mut scan, mut timer) = (Some(store.begin_snapshot(0)), Timer::default());

@@ -131,13 +131,13 @@ impl Workload {
             }
             "board" => {
                 path = Path::pack([&key["board:".len()..]], &mut path_buffer);
-                key = b"board:season".to_vec();
+                key = b"board:player:season".to_vec();
                 Operation::Max(score)
             }
             _ => {
                 self.fill_count += 1;
                 let (step, lane) = (self.fill_count / OPEN_ROUND_COUNT, self.fill_count % OPEN_ROUND_COUNT);
-                key = format!("rounds:{}", step / 64 * OPEN_ROUND_COUNT + lane).into_bytes();
+                key = format!("rounds:player:0:{}", step / 64 * OPEN_ROUND_COUNT + lane).into_bytes();
                 Operation::Fill { index: (step * 37 % 64) as u32, value: &event_id }
             }
         };
