@@ -60,19 +60,15 @@ pub struct Probe<'a> {
 }
 
 impl Probe<'_> {
-    /// A probe that finds nothing.
-    pub const EMPTY: Probe<'static> =
-        Probe { bucket: &Bucket { tags: [0; BUCKET_SLOTS], entries: [0; BUCKET_SLOTS] }, tag: Tag::MIN };
-
     #[inline(always)]
     pub fn get_address(&self) -> *const u8 {
         std::ptr::from_ref(self.bucket).cast()
     }
 
-    /// Returns the address of the bucket into which the first one overflows, unless that is the last of its segment.
+    /// Returns the addresses of the next two buckets that the search reads, unless it wraps at the end of the segment.
     #[inline(always)]
-    pub fn get_next_address(&self) -> *const u8 {
-        self.get_address().wrapping_add(size_of::<Bucket>())
+    pub fn get_overflow_addresses(&self) -> [*const u8; 2] {
+        [1, 2].map(|distance| self.get_address().wrapping_add(distance * size_of::<Bucket>()))
     }
 
     /// Returns the first entry with the tag in the first bucket. Its name may differ.

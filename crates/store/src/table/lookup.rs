@@ -2,11 +2,12 @@
 //! cache misses and page walks of the group overlap.
 
 use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use arrayvec::ArrayVec;
 
 use super::index::Probe;
-use super::{EntryId, HashedName, KeyTable, prefetch_address};
+use super::{EntryId, HashedName, KeyTable, PrefetchQueue, prefetch_address};
 use crate::short_slice::is_same_slice;
 use crate::{Epoch, GROUP_LENGTH};
 
@@ -38,32 +39,35 @@ pub struct Target<'a> {
     pub candidate: Candidate,
 }
 
-/// What the next stage reads for one target: the cache lines of its entry, or one bucket.
-type Addresses = [*const u8; 2];
-
 impl KeyTable {
-    /// Starts a probe for each of the leading `targets` that are in the keyspace of the first. Returns their number.
+    /// Starts a probe for each of the leading `targets` that are in the keyspace of the first.
     #[inline(never)]
-    fn begin_probes<'a>(&'a self, targets: &[Target<'_>], probes: &mut [Probe<'a>]) -> usize {
+    fn begin_probes<'a>(&'a self, targets: &[Target<'_>], probes: &mut ArrayVec<Probe<'a>, GROUP_LENGTH>) {
         let keyspace_index = targets[0].keyspace_index;
-        let run = targets.iter().zip(probes).take_while(|(target, _)| target.keyspace_index == keyspace_index);
-        run.map(|(target, probe)| *probe = self.index.begin_probe(target.key.get_tag())).count()
+        for target in targets.iter().take_while(|target| target.keyspace_index == keyspace_index) {
+            probes.push(self.index.begin_probe(target.key.get_tag()));
+        }
     }
 
-    /// Reads the first bucket of each probe. Returns whether any probe continues in another bucket.
+    /// Reads the first bucket of each probe in `run`, and queues what the next stage reads: the entry, or the following
+    /// buckets. In that case it adds the index of the probe to `overflows`.
     #[inline(never)]
-    fn read_home_buckets(&self, targets: &mut [Target<'_>], probes: &[Probe<'_>], addresses: &mut [Addresses]) -> bool {
-        let mut has_overflow = false;
-        for ((target, probe), addresses) in targets.iter_mut().zip(probes).zip(addresses) {
-            *addresses = match probe.find_in_bucket() {
-                Some(id) => self.set_candidate(target, id),
-                None => {
-                    has_overflow |= probe.is_bucket_full();
-                    [if probe.is_bucket_full() { probe.get_next_address() } else { probe.get_address() }; 2]
-                }
-            };
+    fn read_home_buckets(
+        &self,
+        run: Range<usize>,
+        targets: &mut [Target<'_>],
+        probes: &[Probe<'_>],
+        queue: &mut PrefetchQueue,
+        overflows: &mut ArrayVec<usize, GROUP_LENGTH>,
+    ) {
+        for (index, (target, probe)) in (run.start..).zip(targets[run.clone()].iter_mut().zip(&probes[run])) {
+            if let Some(id) = probe.find_in_bucket() {
+                self.set_candidate(target, id, queue);
+            } else if probe.is_bucket_full() {
+                queue.push_pair(probe.get_overflow_addresses());
+                overflows.push(index);
+            }
         }
-        has_overflow
     }
 
     /// If the candidates of the first and last of `targets` are close, sets the candidates of the targets between
@@ -88,9 +92,9 @@ impl KeyTable {
     }
 
     #[inline(always)]
-    fn set_candidate(&self, target: &mut Target<'_>, id: EntryId) -> Addresses {
+    fn set_candidate(&self, target: &mut Target<'_>, id: EntryId, queue: &mut PrefetchQueue) {
         target.candidate = Candidate(id);
-        self.arena.get_entry_addresses(id, target.key.name.len())
+        queue.push_pair(self.arena.get_entry_addresses(id, target.key.name.len()));
     }
 }
 
@@ -100,33 +104,30 @@ impl KeyTable {
 /// `PrefetchQueue` explains why the prefetches have loops of their own.
 #[inline(always)]
 pub fn find_candidates<'a>(targets: &mut [Target<'_>], get_table: impl Fn(u32) -> &'a KeyTable) {
-    let mut probes: ArrayVec<Probe<'_>, GROUP_LENGTH> = targets.iter().map(|_| Probe::EMPTY).collect();
-    let (mut runs, mut start) = (ArrayVec::<_, GROUP_LENGTH>::new(), 0);
-    while let Some(first) = targets.get(start) {
-        let table = get_table(first.keyspace_index);
-        let end = start + table.begin_probes(&targets[start..], &mut probes[start..]);
-        runs.push((table, std::mem::replace(&mut start, end)..end));
+    let mut probes = ArrayVec::new();
+    let mut runs = ArrayVec::<_, GROUP_LENGTH>::new();
+    while let Some(first) = targets.get(probes.len()) {
+        let (table, start) = (get_table(first.keyspace_index), probes.len());
+        table.begin_probes(&targets[start..], &mut probes);
+        runs.push((table, start..probes.len()));
     }
     probes.iter().for_each(|probe| prefetch_address(probe.get_address()));
 
-    let mut addresses: ArrayVec<Addresses, GROUP_LENGTH> = targets.iter().map(|_| [std::ptr::null(); 2]).collect();
-    runs.retain(|(table, run)| {
-        table.read_home_buckets(&mut targets[run.clone()], &probes[run.clone()], &mut addresses[run.clone()])
-    });
-    addresses.as_flattened().iter().copied().for_each(prefetch_address);
+    let mut queue = PrefetchQueue::default();
+    let mut overflows = ArrayVec::new();
+    for (table, run) in &runs {
+        table.read_home_buckets(run.clone(), targets, &probes, &mut queue, &mut overflows);
+    }
+    queue.issue_prefetches();
 
-    addresses.clear();
-    for (table, run) in runs {
-        for (target, probe) in targets[run.clone()].iter_mut().zip(&probes[run]) {
-            if target.candidate.get_id().is_none()
-                && probe.is_bucket_full()
-                && let Some(id) = table.index.find_entry(target.key.get_tag(), |_| true)
-            {
-                addresses.push(table.set_candidate(target, id));
-            }
+    for &index in &overflows {
+        let target = &mut targets[index];
+        let table = get_table(target.keyspace_index);
+        if let Some(id) = table.index.find_entry(target.key.get_tag(), |_| true) {
+            table.set_candidate(target, id, &mut queue);
         }
     }
-    addresses.as_flattened().iter().copied().for_each(prefetch_address);
+    queue.issue_prefetches();
 }
 
 /// Does what `find_candidates` does, faster if the targets are in about the order of their entries.

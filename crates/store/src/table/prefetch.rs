@@ -25,6 +25,15 @@ impl PrefetchQueue {
         self.addresses.push(address);
     }
 
+    /// Skips `second` if it is in the cache line of `first`, without a branch. The queue must have space for both.
+    #[inline(always)]
+    pub(super) fn push_pair(&mut self, [first, second]: [*const u8; 2]) {
+        let length = self.addresses.len() + 1 + usize::from(first.addr() ^ second.addr() >= CACHE_LINE_BYTES);
+        self.addresses.try_extend_from_slice(&[first, second]).expect("the queue has space for two addresses");
+        // SAFETY: `length` is at most the present length.
+        unsafe { self.addresses.set_len(length) };
+    }
+
     #[inline(always)]
     pub fn push_range(&mut self, range: Range<*const u8>) {
         let mut address = range.start;
