@@ -112,7 +112,10 @@ impl Watches {
         if watch.is_feed() {
             return self.feed_watches.remove(&watch);
         }
-        let Some(shard) = self.shards.get_mut(watch.get_shard_index()) else { return false };
+        // Most shards are usually empty, and their buckets are not in the cache.
+        let Some(shard) = self.shards.get_mut(watch.get_shard_index()).filter(|shard| !shard.is_empty()) else {
+            return false;
+        };
         let Ok(entry) = shard.find_entry(watch.compute_hash(), |&other| other == watch) else { return false };
         entry.remove();
         self.watch_counts[watch.get_table_class()] -= 1;

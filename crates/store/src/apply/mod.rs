@@ -179,9 +179,11 @@ impl Store {
         }));
         self.keyspaces.prefetch_targets(&mut targets, |index| get_access(&records[index]));
         let observers = &mut self.observers;
+        let mut queue = PrefetchQueue::default();
         for run in targets.chunk_by(|left, right| left.keyspace_index == right.keyspace_index) {
-            self.keyspaces[run[0].keyspace_index as usize].prefetch_events(run, observers);
+            self.keyspaces[run[0].keyspace_index as usize].queue_event_addresses(run, observers, &mut queue);
         }
+        queue.issue_prefetches();
         for (record, target) in records.iter().zip(&targets) {
             let keyspace = &mut self.keyspaces[target.keyspace_index as usize];
             if let Change::Update(Update::Increment { amount, .. }) = record.change {

@@ -42,14 +42,19 @@ impl Observers {
 }
 
 impl Keyspace {
-    /// Prefetches what the events of `targets` need if they fire.
+    /// Queues what the events of `targets` need if they fire.
     #[inline(always)]
-    pub fn prefetch_events(&self, targets: &[Target<'_>], observers: &Observers) {
+    pub fn queue_event_addresses(&self, targets: &[Target<'_>], observers: &Observers, queue: &mut PrefetchQueue) {
         for trigger in &self.triggers {
-            let mut queue = PrefetchQueue::default();
-            targets.iter().for_each(|target| observers.feeds.prefetch_event(trigger.index, target.key, &mut queue));
-            queue.issue_prefetches();
+            targets.iter().for_each(|target| observers.feeds.prefetch_event(trigger.index, target.key, queue));
         }
+    }
+
+    #[inline(always)]
+    fn prefetch_events(&self, targets: &[Target<'_>], observers: &Observers) {
+        let mut queue = PrefetchQueue::default();
+        self.queue_event_addresses(targets, observers, &mut queue);
+        queue.issue_prefetches();
     }
 
     /// Adds each of `increments`, as `(column, amount)`, to its target. The keyspace has `Layout::Counter`.
