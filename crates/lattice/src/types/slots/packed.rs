@@ -1,5 +1,7 @@
 //! A small slot array without conflicts, stored as its encoding.
 
+use std::ops::Range;
+
 use latchdb_encoding::Reader;
 use latchdb_encoding::varint::MAX_VARINT_BYTES;
 
@@ -13,8 +15,12 @@ const MAX_BYTES: usize = 4 << 10;
 /// Covers a header, and what [`EncodedCandidate::copy_bytes`] writes past the end.
 const SPARE_BYTES: usize = 48;
 const BOTTOM_ENCODING: &[u8] = &[0, 0];
+const LENGTH_BYTES: usize = size_of::<u16>();
+/// An array that is filled slot by slot doubles up to this size, and then grows by it.
+const CAPACITY_STEP: usize = 256;
 
-/// The canonical encoding of an array that has at most one value in each slot. It is empty for bottom.
+/// An array that has at most one value in each slot: the length of its canonical encoding, that encoding, and spare
+/// capacity. It is empty for bottom.
 #[derive(Clone, Debug, Default)]
 pub struct PackedSlots(Box<[u8]>);
 
@@ -36,9 +42,15 @@ impl<'a> Iterator for PackedCandidates<'a> {
 }
 
 impl PackedSlots {
+    fn from_encoding(encoding: &[u8]) -> PackedSlots {
+        PackedSlots([&(encoding.len() as u16).to_le_bytes(), encoding].concat().into())
+    }
+
     #[inline]
     pub fn get_encoding(&self) -> &[u8] {
-        if self.0.is_empty() { BOTTOM_ENCODING } else { &self.0 }
+        self.0
+            .split_first_chunk()
+            .map_or(BOTTOM_ENCODING, |(&length, bytes)| &bytes[..u16::from_le_bytes(length).into()])
     }
 
     #[inline]
@@ -98,7 +110,7 @@ impl PackedSlots {
         let mut frozen = Vec::new();
         write_header(&mut frozen, Some(close_timestamp));
         self.write_list_without_timestamps(&mut frozen);
-        self.0 = frozen.as_slice().into();
+        *self = PackedSlots::from_encoding(&frozen);
     }
 
     /// Returns whether `self` changed, or `None`, without a change, if the result cannot be packed.
@@ -117,18 +129,30 @@ impl PackedSlots {
             }
         };
         let candidate_count = self.get_encoding()[count_offset] + u8::from(replaced.is_empty());
-        if candidate_count > MAX_CANDIDATE_COUNT || self.0.len() + new.value.len() > MAX_BYTES {
+        if candidate_count > MAX_CANDIDATE_COUNT || self.get_encoding().len() + new.value.len() > MAX_BYTES {
             return None;
         }
         let mut inserted = Vec::with_capacity(new.value.len() + 3 * MAX_VARINT_BYTES);
         new.encode(&mut inserted, has_timestamps);
-        // The allocator usually grows the bytes in place.
-        let mut bytes = if self.0.is_empty() { BOTTOM_ENCODING.to_vec() } else { std::mem::take(&mut self.0).into() };
-        bytes.reserve_exact(inserted.len().saturating_sub(replaced.len()));
-        bytes.splice(replaced, inserted);
-        bytes[count_offset] = candidate_count;
-        self.0 = bytes.into();
+        self.replace_range(replaced, &inserted);
+        self.0[LENGTH_BYTES + count_offset] = candidate_count;
         Some(true)
+    }
+
+    /// Replaces the bytes at `range` of the encoding with `inserted`.
+    fn replace_range(&mut self, range: Range<usize>, inserted: &[u8]) {
+        let old_length = self.get_encoding().len();
+        let length = old_length - range.len() + inserted.len();
+        let size = LENGTH_BYTES + length;
+        if size > self.0.len() {
+            let mut grown = vec![0; size.next_power_of_two().min(size.next_multiple_of(CAPACITY_STEP))];
+            grown[LENGTH_BYTES..][..old_length].copy_from_slice(self.get_encoding());
+            self.0 = grown.into();
+        }
+        let (length_bytes, encoding) = self.0.split_at_mut(LENGTH_BYTES);
+        length_bytes.copy_from_slice(&(length as u16).to_le_bytes());
+        encoding.copy_within(range.end..old_length, range.start + inserted.len());
+        encoding[range.start..][..inserted.len()].copy_from_slice(inserted);
     }
 
     /// Joins the candidates of `reader` in one pass, and returns whether `self` changed. Returns `None`, without a
@@ -171,7 +195,7 @@ impl PackedSlots {
         joined[count_offset] = candidate_count as u8;
         let is_changed = joined != self.get_encoding();
         if is_changed {
-            self.0 = joined.as_slice().into();
+            *self = PackedSlots::from_encoding(&joined);
         }
         Some(is_changed)
     }
