@@ -8,7 +8,7 @@ use latchdb_lattice::Update;
 use super::dot_runs::DotRuns;
 use crate::GROUP_LENGTH;
 use crate::codec::name::{NameDecoder, NameSpan};
-use crate::codec::payload::{Change, NumberKind, RecordHead, UpdateBatch};
+use crate::codec::payload::{Change, NumberKind, RecordHead, ShortRecord, UpdateBatch};
 use crate::keyspace::{Keyspace, Layout};
 
 /// An increment of an inline counter, or an update to an inline `max` or `min`.
@@ -81,7 +81,11 @@ impl Scratch {
     ) -> Option<()> {
         // The reader stays in registers as long as only inlined functions borrow it.
         let mut reader = input.clone();
-        while self.number_count < GROUP_LENGTH && !reader.is_empty() && self.names.has_capacity() {
+        loop {
+            reader = Reader::new(self.decode_short_numbers(reader.get_remainder(), batch.region.0));
+            if !self.has_capacity() || reader.is_empty() {
+                break;
+            }
             let head = RecordHead::read(&mut reader, &mut self.names)?;
             let kind = self.number_lists.get(head.keyspace_index as usize)?.kind;
             if kind.is_some_and(|kind| head.is_number(kind)) {
@@ -96,6 +100,32 @@ impl Scratch {
         }
         *input = reader;
         Some(())
+    }
+
+    #[inline(always)]
+    fn has_capacity(&self) -> bool {
+        self.number_count < GROUP_LENGTH && self.names.has_capacity()
+    }
+
+    /// Decodes the leading records of `input` that are short numbers for an active list with spare capacity, and returns
+    /// the remainder. The loop makes no call, so its state stays in registers.
+    #[inline(never)]
+    fn decode_short_numbers<'a>(&mut self, mut input: &'a [u8], column: u8) -> &'a [u8] {
+        let mut previous_name = self.names.get_previous_head();
+        while self.has_capacity()
+            && let Some(record) = input.first_chunk().and_then(|input| ShortRecord::decode(input, previous_name))
+            && let Some(NumberList { kind: Some(kind), records }) =
+                self.number_lists.get_mut(record.keyspace_index as usize)
+            && record.is_number(*kind)
+            && (1..records.capacity()).contains(&records.len())
+        {
+            let (name, dot_index) =
+                (self.names.push_short_name(record.name), self.dots.extend_run(*kind == NumberKind::Increment));
+            records.push(NumberRecord { operand: record.operand.into(), name, dot_index, column });
+            self.number_count += 1;
+            (input, previous_name) = (&input[record.size..], record.name);
+        }
+        input
     }
 
     #[inline(always)]

@@ -207,6 +207,29 @@ fn read_short_word(reader: &mut Reader<'_>, length: usize) -> Option<u64> {
     })
 }
 
+/// The first `HEAD_BYTES` of a name, and the length of all of it.
+#[derive(Clone, Copy)]
+pub struct NameHead {
+    bytes: u8x16,
+    length: usize,
+}
+
+impl NameHead {
+    /// Decodes the following name from `input` if it is of the usual form: it fits a head, and its suffix is decimal.
+    /// Returns it and its encoded size, at most 8.
+    #[inline(always)]
+    pub fn decode_next(self, &[lengths, nibbles @ ..]: &[u8; 9]) -> Option<(NameHead, usize)> {
+        let (prefix_length, digit_count) = (usize::from(lengths >> 4), usize::from(lengths & 0xf));
+        let length = prefix_length + digit_count;
+        if prefix_length == ESCAPE || digit_count >= UUID_SUFFIX || length > HEAD_BYTES || prefix_length > self.length {
+            return None;
+        }
+        let mask = load_vector(PREFIX_MASK_BYTES.as_flattened(), HEAD_BYTES - prefix_length);
+        let digits = expand_decimal(u64::from_le_bytes(nibbles) << (4 * prefix_length));
+        Some((NameHead { bytes: digits ^ ((digits ^ self.bytes) & mask), length }, (digit_count + 3) / 2))
+    }
+}
+
 impl Default for NameDecoder {
     fn default() -> NameDecoder {
         NameDecoder { buffer: [0; BUFFER_BYTES + COPY_BYTES], previous: NameSpan::default(), end: 0 }
@@ -242,28 +265,30 @@ impl NameDecoder {
 
     #[inline(always)]
     pub fn read_name(&mut self, reader: &mut Reader<'_>) -> Option<NameSpan> {
-        // The usual name is short and ends in digits. It is written with one store, which the next name's load can reuse.
-        if let Some(&[lengths, nibbles @ ..]) = reader.get_remainder().first_chunk::<9>() {
-            let (prefix_length, digit_count) = (usize::from(lengths >> 4), usize::from(lengths & 0xf));
-            if prefix_length < ESCAPE
-                && digit_count < UUID_SUFFIX
-                && prefix_length + digit_count <= HEAD_BYTES
-                && prefix_length <= self.previous.length.into()
-            {
-                let previous = load_vector(&self.buffer, usize::from(self.previous.start) % BUFFER_BYTES);
-                let mask = load_vector(PREFIX_MASK_BYTES.as_flattened(), HEAD_BYTES - prefix_length);
-                let digits = expand_decimal(u64::from_le_bytes(nibbles) << (4 * prefix_length));
-                let name = digits ^ ((digits ^ previous) & mask);
-                self.buffer[self.end % BUFFER_BYTES..][..HEAD_BYTES].copy_from_slice(name.as_array());
-                *reader = Reader::new(&reader.get_remainder()[(digit_count + 3) / 2..]);
-                return Some(self.complete_name(prefix_length + digit_count));
-            }
+        if let Some(input) = reader.get_remainder().first_chunk()
+            && let Some((name, encoded_size)) = self.get_previous_head().decode_next(input)
+        {
+            *reader = Reader::new(&reader.get_remainder()[encoded_size..]);
+            return Some(self.push_short_name(name));
         }
         // Passing a copy lets the caller's reader stay in registers.
         let mut copy = reader.clone();
         let span = self.read_any_name(&mut copy);
         *reader = copy;
         span
+    }
+
+    #[inline(always)]
+    pub fn get_previous_head(&self) -> NameHead {
+        let bytes = load_vector(&self.buffer, usize::from(self.previous.start) % BUFFER_BYTES);
+        NameHead { bytes, length: self.previous.length.into() }
+    }
+
+    /// Adds a name from `NameHead::decode_next`, with one store, which later loads can reuse.
+    #[inline(always)]
+    pub fn push_short_name(&mut self, name: NameHead) -> NameSpan {
+        self.buffer[self.end % BUFFER_BYTES..][..HEAD_BYTES].copy_from_slice(name.bytes.as_array());
+        self.complete_name(name.length)
     }
 
     #[inline(always)]

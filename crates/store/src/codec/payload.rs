@@ -6,10 +6,11 @@
 use std::collections::BTreeSet;
 
 use latchdb_command::{Dot, Path, RegionId, StreamId, Timestamp, WriterId};
+use latchdb_encoding::varint::{HIGH_BITS, gather_septets};
 use latchdb_encoding::{Reader, put_bytes, put_fixed, put_signed, put_varint};
 use latchdb_lattice::Update;
 
-use super::name::{NameDecoder, NameEncoder, NameSpan};
+use super::name::{NameDecoder, NameEncoder, NameHead, NameSpan};
 use super::sections::encode_sections;
 use crate::decision::Proposal;
 use crate::keyspace::Keyspace;
@@ -313,6 +314,38 @@ pub enum NumberKind {
     Increment = INCREMENT,
     Max = MAX,
     Min = MIN,
+}
+
+/// A record of the usual size, if its `format` turns out to be a [`NumberKind`].
+pub struct ShortRecord {
+    pub keyspace_index: u32,
+    format: u8,
+    pub name: NameHead,
+    pub operand: u32,
+    pub size: usize,
+}
+
+impl ShortRecord {
+    /// Returns `None` unless the keyspace index is in the header, the name is short, and a varint of up to 4 bytes follows.
+    /// It has no branch on the size of that varint, which would be mispredicted wherever keyspaces alternate.
+    #[inline(always)]
+    pub fn decode(input: &[u8; 16], previous_name: NameHead) -> Option<ShortRecord> {
+        let (keyspace_index, format) = (u32::from(input[0]) >> KEYSPACE_SHIFT, input[0] & (KIND_MASK | PATH_FLAG));
+        let (name, name_size) = previous_name.decode_next(input[1..].first_chunk()?)?;
+        let word = u32::from_le_bytes(*input[1 + name_size..].first_chunk()?);
+        let last_bytes = !word & HIGH_BITS as u32;
+        if keyspace_index == KEYSPACE_ESCAPE || last_bytes == 0 {
+            return None;
+        }
+        let operand = gather_septets((word & (last_bytes ^ (last_bytes - 1))).into()) as u32;
+        let size = 2 + name_size + last_bytes.trailing_zeros() as usize / 8;
+        Some(ShortRecord { keyspace_index, format, name, operand, size })
+    }
+
+    #[inline(always)]
+    pub fn is_number(&self, kind: NumberKind) -> bool {
+        self.format == kind as u8
+    }
 }
 
 /// The fields that every record starts with.
