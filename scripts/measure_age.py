@@ -80,6 +80,7 @@ def start_cluster(options: argparse.Namespace, directory: Path, port_offset: int
     schema_path.write_text(SCHEMA)
     ports = [f"--base-port={options.base_port + port_offset}"] if options.base_port else []
     settings = ["--set=settings.checkpoint_interval_ms=2000", "--set=limits.shutdown_timeout_ms=1"]
+    settings += [f"--set={setting}" for setting in options.set]
     try:
         cluster.run_command("start", "--schema", str(schema_path), "--no-proxy", *settings, *ports)
         yield cluster
@@ -179,6 +180,7 @@ def main() -> None:
     parser.add_argument("--trigger-count", type=int, default=1, help="of each retired keyspace")
     parser.add_argument("--key-count", type=int, default=1_000_000)
     parser.add_argument("--run-count", type=int, default=3)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="for both clusters")
     parser.add_argument("--base-port", type=int)
     parser.add_argument("--binary", default=DEFAULT_BINARY)
     options = parser.parse_args()

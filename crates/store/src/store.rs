@@ -178,20 +178,22 @@ impl Store {
                 self.refresh_definitions();
                 self.announce_seal(keyspace);
             }
-            // One file can have thousands of these changes, so they must not visit every keyspace.
+            // A catalog can have thousands of these changes, so they must not visit every keyspace.
             SchemaChange::RequireSeal { keyspace }
             | SchemaChange::LimitAmount { keyspace, .. }
             | SchemaChange::AddProgressCap { keyspace, .. }
-            | SchemaChange::AddProgressTop { keyspace, .. } => {
-                let definition = self.schema.find_keyspace(keyspace.as_bytes()).expect("the keyspace was changed");
-                self.keyspaces[Keyspaces::convert_schema_index(definition.index)].definition.clone_from(definition);
+            | SchemaChange::AddProgressTop { keyspace, .. }
+            | SchemaChange::BeginRetirement { keyspace }
+            | SchemaChange::CancelRetirement { keyspace } => _ = self.refresh_definition(keyspace),
+            SchemaChange::RetireKeyspace { keyspace } => {
+                let index = self.refresh_definition(keyspace);
+                self.retire_keyspace(index);
+                // A replay of the catalog runs no maintenance.
+                self.collect_retired_keyspaces();
             }
-            SchemaChange::BeginRetirement { .. }
-            | SchemaChange::BeginSeal { .. }
-            | SchemaChange::CancelRetirement { .. }
-            | SchemaChange::RetireKeyspace { .. }
-            | SchemaChange::FinishMove { .. }
-            | SchemaChange::CancelMove { .. } => self.refresh_definitions(),
+            SchemaChange::BeginSeal { .. } | SchemaChange::FinishMove { .. } | SchemaChange::CancelMove { .. } => {
+                self.refresh_definitions()
+            }
         }
         Ok(())
     }
@@ -208,6 +210,14 @@ impl Store {
         while self.observers.feeds.get_group_count() < self.schema.get_groups().len() {
             self.add_feed();
         }
+    }
+
+    /// Copies the definition of the keyspace `name` from the schema, and returns its index.
+    fn refresh_definition(&mut self, name: &str) -> usize {
+        let definition = self.schema.find_keyspace(name.as_bytes()).expect("the keyspace was changed");
+        let index = Keyspaces::convert_schema_index(definition.index);
+        self.keyspaces[index].definition.clone_from(definition);
+        index
     }
 
     /// Copies each keyspace's definition from the schema, and retires those that are retired there.

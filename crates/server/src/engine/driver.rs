@@ -12,7 +12,7 @@ use latchdb_replica::{
 };
 
 use super::cold::ColdWorkers;
-use super::handle::{Route, TriggerIndex};
+use super::handle::Route;
 use super::{Completion, EngineHandle, Event, disk};
 use crate::ServerError;
 use crate::metrics::Metrics;
@@ -225,14 +225,11 @@ impl Driver {
         let is_schema_current = self.replica.is_schema_current();
         let catalog = (catalog_version, is_schema_current);
         if self.published_catalog.replace(catalog) != Some(catalog) {
-            let schema = self.replica.get_schema();
-            let get_keyspace_name = |index: u32| schema.get_keyspaces()[index as usize].name.clone();
-            let keyspace_by_trigger = schema
-                .iter_named_triggers()
-                .map(|trigger| (trigger.name.clone(), get_keyspace_name(trigger.keyspace_index)))
-                .collect();
-            *self.handle.triggers.write().unwrap() =
-                Arc::new(TriggerIndex { catalog_version, is_schema_current, keyspace_by_trigger });
+            let mut published = self.handle.triggers.write().unwrap();
+            // It is copied only while a client thread is authorizing a request.
+            let index = Arc::make_mut(&mut published);
+            (index.catalog_version, index.is_schema_current) = catalog;
+            index.update_triggers(self.replica.get_schema());
         }
     }
 

@@ -1,6 +1,5 @@
 //! How other threads reach the engine.
 
-use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Instant;
@@ -15,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::caller_budget::try_charge_queries;
 use super::driver::Driver;
 use super::mailbox::Mailbox;
+use super::trigger_index::TriggerIndex;
 use crate::budget::ByteBudget;
 
 /// The bytes of unanswered requests of each `RequestKind`. Waiting queries cannot starve updates or operators.
@@ -86,14 +86,6 @@ pub(crate) enum Event {
     Input(Input),
     /// A turn on another thread has made the replica's deadline earlier.
     Wake,
-}
-
-/// The part of the catalog that authorization needs. It is published before any response that reflects it.
-#[derive(Default)]
-pub(crate) struct TriggerIndex {
-    pub catalog_version: u32,
-    pub is_schema_current: bool,
-    pub keyspace_by_trigger: HashMap<String, String>,
 }
 
 pub(crate) struct EngineHandle {

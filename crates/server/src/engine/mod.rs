@@ -6,9 +6,9 @@ mod disk;
 mod driver;
 mod handle;
 mod mailbox;
+mod trigger_index;
 
 pub(crate) use caller_budget::refill_caller_budget;
 pub(crate) use driver::start_engine;
-pub(crate) use handle::{
-    Completion, EngineHandle, Event, REQUEST_OVERHEAD_BYTES, ReplySender, RequestKind, TriggerIndex,
-};
+pub(crate) use handle::{Completion, EngineHandle, Event, REQUEST_OVERHEAD_BYTES, ReplySender, RequestKind};
+pub(crate) use trigger_index::TriggerIndex;

@@ -8,6 +8,7 @@ mod activation;
 mod cursor;
 mod events;
 mod hash_sums;
+mod lazy_box;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -19,6 +20,7 @@ pub use activation::{InactiveGroup, MARK_PAYLOAD};
 pub use cursor::Cursor;
 pub use events::{Events, PARTITION_COUNT};
 use events::{Location, compute_partition};
+use lazy_box::LazyBox;
 
 use crate::Epoch;
 use crate::table::{EntryId, HashedName, KeyTable, PrefetchQueue};
@@ -44,12 +46,12 @@ impl Shard {
 struct TriggerState {
     keyspace_index: usize,
     group_indexes: Vec<u32>,
-    events: Events,
+    events: LazyBox<Events>,
 }
 
 struct GroupState {
     trigger_index: u32,
-    acknowledgements: Acknowledgements,
+    acknowledgements: LazyBox<Acknowledgements>,
 }
 
 /// Triggers and groups have the indexes of the schema.
@@ -70,12 +72,12 @@ pub struct Feed<'a> {
 
 impl Feeds {
     pub fn add_trigger(&mut self, keyspace_index: usize) {
-        self.triggers.push(TriggerState { keyspace_index, group_indexes: Vec::new(), events: Events::default() });
+        self.triggers.push(TriggerState { keyspace_index, group_indexes: Vec::new(), events: LazyBox::default() });
     }
 
     pub fn add_group(&mut self, trigger_index: u32) {
         self.triggers[trigger_index as usize].group_indexes.push(self.groups.len() as u32);
-        self.groups.push(GroupState { trigger_index, acknowledgements: Acknowledgements::default() });
+        self.groups.push(GroupState { trigger_index, acknowledgements: LazyBox::default() });
     }
 
     pub fn get_group_count(&self) -> usize {
@@ -169,9 +171,9 @@ impl Feeds {
     pub fn take_events(&mut self, trigger_index: u32) -> Events {
         let trigger = &mut self.triggers[trigger_index as usize];
         for group_index in take(&mut trigger.group_indexes) {
-            self.groups[group_index as usize].acknowledgements = Acknowledgements::default();
+            self.groups[group_index as usize].acknowledgements = LazyBox::default();
         }
-        take(&mut trigger.events)
+        trigger.events.take_value()
     }
 }
 
@@ -225,5 +227,24 @@ impl<'a> Feed<'a> {
                 let epoch = self.acknowledgements.find_epoch(Location::decode(entry.value));
                 epoch.filter(|epoch| epochs.contains(epoch)).map_or(1, |epoch| visit(entry.name, epoch))
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::lazy_box::SharedDefault;
+    use super::*;
+
+    #[test]
+    fn retired_trigger_keeps_no_events_or_acknowledgements_of_its_own() {
+        let (mut feeds, key) = (Feeds::default(), HashedName::new(b"key", 0));
+        feeds.add_trigger(1);
+        feeds.add_group(0);
+        feeds.add_event(0, key, 1);
+        feeds.acknowledge_event(0, key, 1);
+        assert_eq!(feeds.take_events(0).get_event_count(), 1);
+        let Feed { events, acknowledgements, .. } = feeds.get_feed(0);
+        assert!(std::ptr::eq(events, Events::get_default()));
+        assert!(std::ptr::eq(acknowledgements, Acknowledgements::get_default()));
     }
 }

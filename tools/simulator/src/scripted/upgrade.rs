@@ -2,7 +2,7 @@
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode};
-use latchdb_replica::{Settings, WireVersions};
+use latchdb_replica::{Settings, WireVersions, describe_message};
 
 use super::script::{Script, run_scripts};
 use super::two_copies::{stop_nodes, wipe_disk, write_scores};
@@ -90,6 +90,8 @@ fn replica_that_skips_an_activation_raises_an_alarm_and_is_ignored() {
         let status = script.get_status(2);
         assert!(!status.is_serving && status.alarms.iter().any(|alarm| alarm.contains("wire version")), "{status:?}");
         assert_eq!(script.get_status(0).members[2].is_reachable, Some(false));
+        let mut received = script.cluster.get_node(2).recent_messages.iter();
+        assert!(!received.any(|(_, message)| describe_message(message).contains("ProbeReply")));
         script.time_seal(0);
 
         install_release(script, [2], OLD_RELEASE);
