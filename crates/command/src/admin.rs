@@ -39,6 +39,13 @@ pub enum AdminRequest {
     CancelMove { source: String },
     /// Adds replicas, and any region that they name for the first time. Returns `Done`.
     AddReplicas { replicas: Vec<MemberDefinition> },
+    /// Gives members another `peer_address`. Returns `Done`.
+    SetAddresses { replicas: Vec<MemberDefinition> },
+    /// Irreversibly makes the members of `region` refuse updates. Returns `Done` once this replica, which is in another
+    /// region, has every update that they accepted. That needs every member.
+    DrainRegion { region: String },
+    /// Removes the members of a drained region, once two failure groups here have its updates on disk. Returns `Done`.
+    RemoveRegion { region: String },
     /// Lets this process vote on the start of its region. Returns `Done` once the region has started. Only `latchdb
     /// bootstrap` may send it, because a region that starts twice has lost its data.
     StartRegion,

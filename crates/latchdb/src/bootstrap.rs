@@ -50,11 +50,14 @@ fn start_region(replicas: &[(Permit, ClientOptions)]) -> Result<(), CommandError
     thread::scope(|scope| {
         let threads =
             Vec::from_iter(replicas.iter().map(|(permit, options)| scope.spawn(|| send_permit(permit, options))));
-        let mut reasons = Vec::new();
+        let mut names_by_reason = BTreeMap::<_, Vec<_>>::new();
         for ((permit, _), thread) in replicas.iter().zip(threads) {
             let Err(error) = thread.join().expect("send_permit does not panic") else { return Ok(()) };
-            reasons.push(format!("{}: {error:#}", permit.name));
+            let reason = format!("{error:#}").replace(&permit.resp_address, "resp_address");
+            names_by_reason.entry(reason).or_default().push(permit.name.as_str());
         }
+        let reasons =
+            Vec::from_iter(names_by_reason.iter().map(|(reason, names)| format!("{}: {reason}", names.join(", "))));
         Err(CommandError::new(ErrorCode::Refused, reasons.join("; ")))
     })
 }
@@ -62,10 +65,7 @@ fn start_region(replicas: &[(Permit, ClientOptions)]) -> Result<(), CommandError
 fn send_permit(permit: &Permit, options: &ClientOptions) -> anyhow::Result<()> {
     let connection = Connection::open_without_retries(options.clone())?;
     let (actual_id, Permit { cluster_id, resp_address, .. }) = (connection.get_status()?.cluster_id, permit);
-    ensure!(
-        actual_id == *cluster_id,
-        "resp_address {resp_address} leads to cluster {actual_id}: expected {cluster_id}"
-    );
+    ensure!(actual_id == *cluster_id, "{resp_address} leads to cluster {actual_id}: expected {cluster_id}");
     Ok(connection.send_request(AdminRequest::StartRegion).map(drop)?)
 }
 

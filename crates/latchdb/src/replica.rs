@@ -7,12 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use latchdb_client::{CommandError, ErrorCode};
-use latchdb_command::admin::{AdminRequest, AdminResponse, Status};
-use latchdb_server::{ClusterDirectory, JoinOptions, Topology, TopologyReplica};
+use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition, Status};
+use latchdb_server::{ClusterDirectory, JoinOptions, ListenConfig, Topology, TopologyReplica};
 
 use crate::bootstrap::print_start_steps;
 use crate::confirmation::require_confirmation;
 use crate::connection::{Connection, ConnectionArguments, build_response_error, retry_until_timeout};
+use crate::input_file::InputFile;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -25,18 +26,29 @@ pub struct Arguments {
 #[derive(Subcommand)]
 enum Action {
     /// Add replicas or a region, and write a directory for each new replica.
-    Add(Addition),
+    Add(TopologyChange),
+    /// Give members the addresses in --topology, and write a certificate for each.
+    SetAddress(TopologyChange),
     /// Remove a stopped replica. No acknowledged update is lost.
     Remove {
         name: String,
         #[command(flatten)]
         removal: Removal,
     },
+    /// Remove a running region, through a replica of another one. No acknowledged update is lost.
+    RemoveRegion {
+        region: String,
+        #[command(flatten)]
+        removal: Removal,
+        /// Do not ask for confirmation.
+        #[arg(long)]
+        yes: bool,
+    },
     /// Add replicas, wait until they have been started and are ready, and then remove the stopped replica NAME.
     Replace {
         name: String,
         #[command(flatten)]
-        addition: Addition,
+        addition: TopologyChange,
         /// How long to wait for the new replicas.
         #[arg(long, default_value_t = 3600, value_parser = clap::value_parser!(u64).range(1..=86_400))]
         start_timeout_seconds: u64,
@@ -71,8 +83,8 @@ enum Action {
 }
 
 #[derive(Args)]
-struct Addition {
-    /// A TOML file with one [[replicas]] table per new replica. A new region needs three failure groups.
+struct TopologyChange {
+    /// A TOML file with one [[replicas]] table per new or moved replica. A new region needs three failure groups.
     #[arg(long, value_name = "FILE")]
     topology: PathBuf,
     /// The output directory of `latchdb init`.
@@ -91,8 +103,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let connection = arguments.connection.open_connection()?;
     match arguments.action {
         Action::Add(addition) => drop(add_replicas(&connection, &addition)?),
+        Action::SetAddress(change) => set_addresses(&connection, &change)?,
+        Action::RemoveRegion { region, removal, yes } => {
+            if !yes {
+                let warning = format!(
+                    "the replicas of region {region} will refuse updates, and then exit. They can never rejoin"
+                );
+                require_confirmation(&warning, &region)?;
+            }
+            let requests =
+                [AdminRequest::DrainRegion { region: region.clone() }, AdminRequest::RemoveRegion { region }];
+            remove_replicas(&connection, &requests, removal.cluster_directory.as_deref())?
+        }
         Action::Remove { name, removal } => {
-            remove_replicas(&connection, &AdminRequest::RemoveReplica { name }, removal.cluster_directory.as_deref())?
+            remove_replicas(&connection, &[AdminRequest::RemoveReplica { name }], removal.cluster_directory.as_deref())?
         }
         Action::Replace { name, addition, start_timeout_seconds } => {
             let is_member = connection.get_status()?.members.iter().any(|member| member.name == name);
@@ -100,7 +124,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             for replica in add_replicas(&connection, &addition)? {
                 wait_until_ready(&arguments.connection, &replica, Duration::from_secs(start_timeout_seconds))?;
             }
-            remove_replicas(&connection, &AdminRequest::RemoveReplica { name }, Some(&addition.cluster_directory))?;
+            remove_replicas(&connection, &[AdminRequest::RemoveReplica { name }], Some(&addition.cluster_directory))?;
         }
         Action::DeclareDestroyed { names, removal, yes } => {
             if !yes {
@@ -108,7 +132,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             }
             remove_replicas(
                 &connection,
-                &AdminRequest::DeclareDestroyed { names },
+                &[AdminRequest::DeclareDestroyed { names }],
                 removal.cluster_directory.as_deref(),
             )?;
         }
@@ -176,23 +200,47 @@ fn write_join_catalog(directory: &ClusterDirectory, catalog: &[u8]) -> anyhow::R
 
 fn remove_replicas(
     connection: &Connection,
-    request: &AdminRequest,
+    requests: &[AdminRequest],
     cluster_directory: Option<&Path>,
 ) -> anyhow::Result<()> {
-    let Some(path) = cluster_directory else { return apply_change(connection, request) };
-    let directory = open_cluster_directory(connection, path)?;
-    apply_change(connection, request)?;
+    let directory = cluster_directory.map(|path| open_cluster_directory(connection, path)).transpose()?;
+    requests.iter().try_for_each(|request| apply_change(connection, request))?;
+    directory.map_or(Ok(()), |directory| write_join_catalog(&directory, &fetch_join_catalog(connection)?.0))
+}
+
+/// Validates the topology together with the current members, and only then changes the cluster.
+fn apply_topology(
+    connection: &Connection,
+    change: &TopologyChange,
+    build_request: fn(Vec<MemberDefinition>) -> AdminRequest,
+) -> anyhow::Result<(Topology, ClusterDirectory)> {
+    let topology = Topology::load(&InputFile::open(&change.topology)?.path)?;
+    ensure!(!topology.replicas.is_empty(), "{:?} lists no replica", change.topology);
+    let (directory, status) =
+        (open_cluster_directory(connection, &change.cluster_directory)?, connection.get_status()?);
+    let member_names = Vec::from_iter(status.members.iter().map(|member| member.name.as_str()));
+    let members = directory.plan_members(&member_names, &topology)?;
+    apply_change(connection, &build_request(topology.replicas.iter().map(TopologyReplica::to_member).collect()))?;
+    directory.record_members(&members)?;
+    Ok((topology, directory))
+}
+
+fn set_addresses(connection: &Connection, change: &TopologyChange) -> anyhow::Result<()> {
+    let (topology, directory) = apply_topology(connection, change, |replicas| AdminRequest::SetAddresses { replicas })?;
+    for replica in &topology.replicas {
+        let ListenConfig { resp, http, peer } = replica.get_listen_config()?;
+        println!("Before you restart {}:", replica.name);
+        if let Some(path) = directory.reissue_certificate(replica)? {
+            println!("  copy the files of {} into its directory", path.display());
+        }
+        println!("  set [listen] in its latchdb.toml to resp = \"{resp}\", http = \"{http}\", peer = \"{peer}\"");
+    }
     write_join_catalog(&directory, &fetch_join_catalog(connection)?.0)
 }
 
-fn add_replicas(connection: &Connection, addition: &Addition) -> anyhow::Result<Vec<TopologyReplica>> {
-    let topology = Topology::load(&addition.topology)?;
-    topology.validate()?;
-    ensure!(!topology.replicas.is_empty(), "{:?} lists no replica", addition.topology);
-    let directory = open_cluster_directory(connection, &addition.cluster_directory)?;
-    let replicas = topology.replicas.iter().map(TopologyReplica::to_member).collect();
-    apply_change(connection, &AdminRequest::AddReplicas { replicas })?;
-
+fn add_replicas(connection: &Connection, addition: &TopologyChange) -> anyhow::Result<Vec<TopologyReplica>> {
+    let (topology, directory) =
+        apply_topology(connection, addition, |replicas| AdminRequest::AddReplicas { replicas })?;
     let (catalog, founders) = fetch_join_catalog(connection)?;
     for replica in topology.replicas.iter().filter(|replica| !directory.get_config_path(&replica.name).exists()) {
         let options = JoinOptions {

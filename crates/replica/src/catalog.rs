@@ -16,6 +16,7 @@ use latchdb_stream::Membership;
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::departure::Departure;
 use crate::encoding::encode_value;
 use crate::genesis::{Genesis, StartError};
 use crate::wire_version::WireVersions;
@@ -40,6 +41,14 @@ pub(crate) enum CatalogChange {
     },
     /// Replicas send this wire version from now on. Later changes may have variants that only it has.
     ActivateWireVersion(u16),
+    /// The name and the new `peer_address` of some members.
+    SetAddresses(Vec<(String, String)>),
+    /// See `Departure`.
+    BeginDrain(RegionId),
+    FinishDrain {
+        region: RegionId,
+        frontier: Frontier,
+    },
 }
 
 /// A `CatalogChange` as the history keeps it. In postcard, both have the same encoding.
@@ -76,6 +85,9 @@ pub(crate) struct Catalog {
     member_ids: BTreeMap<String, ReplicaId>,
     /// Indexed by `RegionId`.
     regions: Vec<String>,
+    departures: BTreeMap<RegionId, Departure>,
+    /// Increases whenever `members` changes.
+    member_version: usize,
     deferred_activations: Vec<(Frontier, Vec<SchemaChange>)>,
     /// 0 until the first `ActivateWireVersion`.
     activated_wire_version: u16,
@@ -181,6 +193,35 @@ impl Catalog {
         &self.regions
     }
 
+    /// Returns the regions that a new keyspace can have as its `home_region`.
+    pub fn list_home_regions(&self) -> Vec<String> {
+        let regions = self.regions.iter().zip(0..).filter(|(_, index)| self.get_departure(RegionId(*index)).is_none());
+        regions.map(|(name, _)| name.clone()).collect()
+    }
+
+    pub fn get_member_version(&self) -> usize {
+        self.member_version
+    }
+
+    pub fn get_departure(&self, region: RegionId) -> Option<&Departure> {
+        self.departures.get(&region)
+    }
+
+    fn find_member_departure(&self, replica: ReplicaId) -> Option<&Departure> {
+        let index = self.regions.iter().position(|region| *region == self.get_member(replica).region)?;
+        self.get_departure(RegionId(index as u8)).filter(|departure| usize::from(replica.0) < departure.member_count)
+    }
+
+    /// Whether `replica` refuses updates for good.
+    pub fn is_draining(&self, replica: ReplicaId) -> bool {
+        self.find_member_departure(replica).is_some()
+    }
+
+    /// Whether a `Departure` has a frontier that covers every update of `replica`.
+    pub fn is_drained(&self, replica: ReplicaId) -> bool {
+        self.find_member_departure(replica).is_some_and(|departure| departure.frontier.is_some())
+    }
+
     pub fn has_deferred_activations(&self) -> bool {
         !self.deferred_activations.is_empty()
     }
@@ -236,6 +277,7 @@ impl Catalog {
             self.member_ids.insert(member.name.clone(), ReplicaId(self.members.len() as u16));
             self.members.push(member.clone());
         }
+        self.member_version += 1;
         let find_or_add_region = |member: &MemberDefinition| {
             let index = self.regions.iter().position(|region| *region == member.region).unwrap_or_else(|| {
                 store.add_region(&member.region);
@@ -267,6 +309,20 @@ impl Catalog {
                 added_members = self.add_members(added, store).into_iter().zip(groups).collect();
             }
             CatalogChange::AddReplicas(_) => {}
+            CatalogChange::SetAddresses(addresses) => {
+                for (name, address) in addresses {
+                    if let Some(id) = self.find_member(name) {
+                        self.members[usize::from(id.0)].peer_address = address.clone();
+                    }
+                }
+                self.member_version += 1;
+            }
+            CatalogChange::BeginDrain(region) => {
+                self.departures.insert(*region, Departure { member_count: self.members.len(), frontier: None });
+            }
+            CatalogChange::FinishDrain { region, frontier } => {
+                self.departures.entry(*region).and_modify(|departure| departure.frontier = Some(frontier.clone()));
+            }
             CatalogChange::HoldFinality { watermarks } => {
                 store.hold_finality(self.get_version() + 1, watermarks.clone())
             }

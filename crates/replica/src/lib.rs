@@ -10,6 +10,7 @@ mod backup;
 mod catalog;
 mod checkpoint;
 mod cold_monitor;
+mod departure;
 mod disk;
 mod disk_losses;
 mod encoding;

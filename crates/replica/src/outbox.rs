@@ -25,8 +25,8 @@ pub(crate) struct Outbox {
     logged_catalog_version: u32,
     synced_catalog_version: u32,
     has_catalog_suffixes: bool,
-    /// The length of the last `Output::Members`.
-    announced_member_count: usize,
+    /// `Catalog::get_member_version` at the last `Output::Members`.
+    announced_member_version: usize,
     peer_bytes_sent: Arc<AtomicU64>,
 }
 
@@ -76,16 +76,16 @@ impl Outbox {
         self.outputs.push_back(Output::ShutdownReady);
     }
 
-    /// Outputs the members if the catalog has added any.
-    pub fn announce_added_members(&mut self, state: &ReplicatedState) {
-        if self.announced_member_count < state.get_catalog().get_members().len() {
+    /// Outputs the members if the catalog has changed any.
+    pub fn announce_changed_members(&mut self, state: &ReplicatedState) {
+        if self.announced_member_version < state.get_catalog().get_member_version() {
             self.announce_members(state);
         }
     }
 
     fn announce_members(&mut self, state: &ReplicatedState) {
         let (definitions, membership) = (state.get_catalog().get_members(), state.get_membership());
-        self.announced_member_count = definitions.len();
+        self.announced_member_version = state.get_catalog().get_member_version();
         let members = definitions.iter().zip(0..);
         let members = members.map(|(member, index)| membership.is_member(ReplicaId(index)).then(|| member.clone()));
         self.outputs.push_back(Output::Members(members.collect()));

@@ -15,6 +15,7 @@ use latchdb_command::{CommandError, ErrorCode, Frontier, ReplicaId};
 use latchdb_replication::Micros;
 use rand_chacha::ChaCha8Rng;
 
+use crate::departure::{checkpoint_drained_updates, find_other_region};
 use crate::disk_losses::{DiskLossTracker, UnverifiedLoss};
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
@@ -28,6 +29,8 @@ enum Phase {
     /// Nothing has changed yet.
     FirstCheck,
     SecondCheck,
+    /// The members of a drained region stay until its updates are in two checkpoints here. Then they count as destroyed.
+    Drained,
     /// The disks are declared destroyed, and the response waits until the removal, and what the reachable members have
     /// applied, are on two disks.
     Destroyed,
@@ -78,7 +81,24 @@ impl Removals {
         } else {
             Phase::SecondCheck
         };
-        let (deadline, collector) = (state.get_time() + REQUEST_TIMEOUT, create_collector(&mut self.random));
+        self.start_removal(state, id, replicas, phase);
+    }
+
+    pub fn remove_region(&mut self, state: &ReplicatedState, id: RequestId, name: &str) -> Result<(), CommandError> {
+        let replicas = state.get_membership().get_region_members(find_other_region(state, name)?).to_vec();
+        if !replicas.iter().all(|&replica| state.get_catalog().is_drained(replica)) {
+            return Err(CommandError::new(ErrorCode::Refused, format!("region {name:?} is not drained")));
+        }
+        self.start_removal(state, id, replicas, Phase::Drained);
+        Ok(())
+    }
+
+    fn start_removal(&mut self, state: &ReplicatedState, id: RequestId, replicas: Vec<ReplicaId>, phase: Phase) {
+        let collector = match phase {
+            Phase::Drained => ReportCollector::new(&mut self.random, |report| report.has_drained_updates),
+            _ => create_collector(&mut self.random),
+        };
+        let deadline = state.get_time() + REQUEST_TIMEOUT;
         let logged = state.get_replicator().get_held_streams().get_lengths();
         let (losses, responders) = Default::default();
         self.pending.push(PendingRemoval { id, replicas, phase, deadline, collector, logged, losses, responders });
@@ -99,6 +119,7 @@ impl Removals {
             are_removals_durable: state.get_replicator().are_removals_durable(),
             log_lengths: state.get_replicator().get_held_streams().get_lengths(),
             is_awaiting_copies: state.get_replicator().is_awaiting_copies(),
+            has_drained_updates: state.is_local(source) && checkpoint_drained_updates(state),
             losses: self.loss_tracker.list_losses(),
             newest_wire_version: state.get_supported_wire_versions().newest,
         };
@@ -173,6 +194,17 @@ fn create_collector(random: &mut ChaCha8Rng) -> ReportCollector {
 impl PendingRemoval {
     /// Fails with what the removal waits for.
     fn advance(&mut self, state: &mut ReplicatedState, random: &mut ChaCha8Rng) -> Result<(), String> {
+        if self.phase == Phase::Drained {
+            let has_second_copy =
+                state.get_membership().spans_failure_groups(state.get_id(), |peer| self.collector.has_report(peer));
+            if !(checkpoint_drained_updates(state) && has_second_copy) {
+                return Err(
+                    "two failure groups of this region have not yet checkpointed the drained updates".to_owned()
+                );
+            }
+            state.remove_members(&self.replicas);
+            (self.phase, self.collector) = (Phase::Destroyed, create_collector(random));
+        }
         if self.phase == Phase::FirstCheck {
             self.check_copies(state)?;
             self.check_losses(state)?;

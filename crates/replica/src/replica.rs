@@ -96,7 +96,7 @@ impl Replica {
         if !state.get_membership().is_member(state.get_id()) {
             return Err(StartError::Removed(format!("replica {:?} has been removed from the cluster", options.name)));
         }
-        outbox.announce_added_members(&state);
+        outbox.announce_changed_members(&state);
         state.configure_writers(options.settings.memory_limit_bytes);
         let mut random = ChaCha8Rng::from_seed(options.seed);
         // `load_state` draws from stream 0 of the same seed.
@@ -310,6 +310,10 @@ impl Replica {
             AdminRequest::DeclareDestroyed { names } => {
                 return self.removals.submit_request(state, outbox, id, names, true);
             }
+            AdminRequest::RemoveRegion { region } => match self.removals.remove_region(state, id, &region) {
+                Ok(()) => return,
+                Err(error) => Err(error),
+            },
             AdminRequest::BeginBackup { allow_incomplete } => {
                 return self.backups.begin_backup(state, outbox, id, allow_incomplete);
             }
@@ -332,6 +336,8 @@ impl Replica {
             | AdminRequest::CancelMove { .. }
             | AdminRequest::AcceptLoss
             | AdminRequest::ActivateWireVersion { .. }
+            | AdminRequest::SetAddresses { .. }
+            | AdminRequest::DrainRegion { .. }
             | AdminRequest::AddReplicas { .. } => {
                 return self.operations.submit_request(state, outbox, id, request);
             }
@@ -474,7 +480,7 @@ impl Replica {
     fn handle_catalog_changes(&mut self) {
         let catalog_version = self.state.get_catalog().get_version();
         if std::mem::replace(&mut self.postponed.catalog_version, catalog_version) != catalog_version {
-            self.outbox.announce_added_members(&self.state);
+            self.outbox.announce_changed_members(&self.state);
             self.alarms.clear_alarm(WIRE_VERSION_ALARM_KIND);
             self.postponed.byte_count = 0;
             for (source, encoded) in std::mem::take(&mut self.postponed.messages) {

@@ -166,6 +166,8 @@ pub(crate) struct PeerReport {
     pub log_lengths: Frontier,
     /// `Replicator::is_awaiting_copies`.
     pub is_awaiting_copies: bool,
+    /// `checkpoint_drained_updates`, at a peer in the requester's region.
+    pub has_drained_updates: bool,
     pub losses: Vec<UnverifiedLoss>,
     /// The newest wire version that its executable supports.
     pub newest_wire_version: u16,

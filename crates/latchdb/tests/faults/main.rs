@@ -21,6 +21,7 @@ mod removal;
 mod run;
 mod session_tokens;
 mod standings;
+mod topology_changes;
 mod tournament;
 mod transfer;
 mod two_copies;

@@ -63,7 +63,7 @@ async fn failed_bootstrap_keeps_its_permits_and_the_last_voter_needs_none() {
     initialize_production(&cluster, " --insecure");
     let fail_bootstrap =
         || run_latchdb(cluster.get_directory(), &format!("{BOOTSTRAP} --timeout-seconds 1")).unwrap_err();
-    assert_contains(&fail_bootstrap(), "leads to cluster");
+    assert_contains(&fail_bootstrap(), "eu-1, eu-2, eu-3: resp_address leads to cluster");
     deploy_copies(&cluster, &["eu-2", "eu-3"]).await;
     assert_contains(&fail_bootstrap(), "the region needs the votes of eu-1, eu-2, eu-3");
 

@@ -57,6 +57,11 @@ fn init_names_the_error_in_a_topology_and_writes_nothing() {
         ("db2.invalid:7379", "db2.invalid", "resp_address \"db2.invalid\" is not a host:port"),
         ("db2.invalid:7400", "0.0.0.0:7400", "peer_address \"0.0.0.0:7400\""),
         ("db2.invalid:7380", "db1.invalid:7380", "is used twice"),
+        (
+            "[[replicas]]\nname = 'eu-1'",
+            "load_balancer_hosts = ['lb:1']\n[[replicas]]\nname = 'eu-1'",
+            "without a port",
+        ),
         ("region", "zone", "unknown field `zone`"),
     ] {
         let directory = create_working_directory(&format_topology().replace(original, replacement));

@@ -43,7 +43,9 @@ async fn serves_stock_clients_in_both_protocol_versions() {
         let error = redis::pipe().atomic().cmd("MAX").arg(("best:atomic", 1)).exec(&mut connection).unwrap_err();
         assert_contains(&error.to_string(), "transactions are not supported");
         let reply = redis::cmd("ATLEAST").arg(("best:atomic", 1, "AFTER", "new")).query(&mut connection);
-        assert_eq!(reply, Ok(redis::Value::Nil));
+        assert_eq!(reply, Ok(None::<(i64, String)>));
+        let reply = redis::cmd("ATLEAST").arg(("wins:atomic", 0, "AFTER", "new")).query(&mut connection);
+        assert!(matches!(reply, Ok(Some::<(i64, String)>((1, _)))), "{reply:?}");
     }
 }
 

@@ -152,7 +152,10 @@ impl BackupHeader {
         let defer_changes = |changes| CatalogChange::Activate { changes, frontier: visible.clone() };
         // Each change keeps its version, because the snapshot holds the `$catalog` keys.
         let translate_change = |change: &CatalogChange| match change.clone() {
-            CatalogChange::AddReplicas(_) => CatalogChange::Void,
+            CatalogChange::AddReplicas(_)
+            | CatalogChange::SetAddresses(_)
+            | CatalogChange::BeginDrain(_)
+            | CatalogChange::FinishDrain { .. } => CatalogChange::Void,
             CatalogChange::Activate { changes, .. } => defer_changes(changes),
             CatalogChange::Schema(changes) if matches!(changes[..], [SchemaChange::FinishSeal { .. }, ..]) => {
                 defer_changes(changes)

@@ -40,7 +40,8 @@ impl CatalogOperation {
             ));
         }
         let regions = (state.get_membership().list_regions().zip(state.get_catalog().get_regions()))
-            .filter(|&(region, _)| !state.get_membership().get_region_members(region).is_empty());
+            .filter(|&(region, _)| !state.get_membership().get_region_members(region).is_empty())
+            .filter(|&(region, _)| state.get_catalog().get_departure(region).is_none());
         let regions = Vec::from_iter(regions.map(|(_, name)| name.clone()));
         let changes =
             schema.plan_move(source_name, destination_name, schema_text, &regions).map_err(convert_schema_error)?;

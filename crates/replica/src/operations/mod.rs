@@ -1,4 +1,4 @@
-//! Operator requests that change the schema or add members.
+//! Operator requests that change the schema or the members.
 //!
 //! Each step plans against the current catalog, so a request that timed out or lost a race can simply be repeated.
 
@@ -6,10 +6,11 @@ mod barrier;
 mod completion;
 mod key_move;
 mod keyspace_seal;
+mod members;
 mod task;
 mod upgrade;
 
-use latchdb_command::admin::{AdminRequest, AdminResponse, Binary, MemberDefinition};
+use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
 use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, ReplicaId, Update, UpdatePacker};
 use latchdb_replication::{Micros, SECOND};
 use latchdb_schema::{Schema, SchemaChange, SchemaError};
@@ -19,6 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use self::completion::Completion;
 use self::key_move::{KeyMover, plan_move_cancellation};
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
+use self::members::{plan_additions, plan_address_changes};
 use self::task::Task;
 use self::upgrade::VersionActivation;
 use crate::catalog::CatalogChange;
@@ -246,9 +248,15 @@ impl CatalogOperation {
             return activation.plan_step(state, outbox, &mut self.task.report);
         }
         match &self.request {
-            AdminRequest::AddReplicas { replicas } => plan_additions(state, replicas),
+            AdminRequest::AddReplicas { replicas } => {
+                plan_additions(state, replicas).map_err(CommandError::new_malformed)
+            }
+            AdminRequest::SetAddresses { replicas } => {
+                plan_address_changes(state, replicas).map_err(CommandError::new_malformed)
+            }
+            AdminRequest::DrainRegion { region } => self.plan_drain(state, outbox, &region.clone()),
             AdminRequest::ApplySchema { schema: text, backfill } if self.awaited_changes.is_empty() => {
-                let (schema, regions) = (state.get_store().get_schema(), state.get_catalog().get_regions());
+                let (schema, regions) = (state.get_store().get_schema(), &state.get_catalog().list_home_regions());
                 let changes = schema.plan_changes(text, regions, *backfill).map_err(convert_schema_error)?;
                 if !changes.is_empty() {
                     return Ok(propose_schema_changes(changes));
@@ -258,7 +266,7 @@ impl CatalogOperation {
             }
             AdminRequest::ApplySchema { .. } => Ok(self.await_activations(state, outbox)),
             AdminRequest::PlanSchema { schema: text, backfill } => {
-                let (schema, regions) = (state.get_store().get_schema(), state.get_catalog().get_regions());
+                let (schema, regions) = (state.get_store().get_schema(), &state.get_catalog().list_home_regions());
                 let mut changes = schema.plan_changes(text, regions, *backfill).map_err(convert_schema_error)?;
                 changes.extend(list_activations(schema, text, regions)?);
                 self.task.report.extend(changes.iter().map(|change| format!("would have {change}")));
@@ -365,24 +373,6 @@ fn plan_loss_acceptance(state: &ReplicatedState) -> Result<Step, CommandError> {
     let mut packer = UpdatePacker::default();
     packer.push(&Update { key, path: Path::ROOT, operation: Operation::Fill { index: 0, value: b"" } })?;
     Ok(Step::Submit(packer.finish()))
-}
-
-fn plan_additions(state: &ReplicatedState, replicas: &[MemberDefinition]) -> Result<Step, CommandError> {
-    let membership = state.get_membership();
-    let is_present = |replica: &MemberDefinition| {
-        state
-            .get_catalog()
-            .find_member(&replica.name)
-            .is_some_and(|id| membership.is_member(id) && state.get_catalog().get_member(id) == replica)
-    };
-    let added: Vec<MemberDefinition> = replicas.iter().filter(|replica| !is_present(replica)).cloned().collect();
-    if added.is_empty() {
-        return Ok(Step::Done);
-    }
-    state.get_catalog().validate_members(&added).map_err(CommandError::new_malformed)?;
-    let description =
-        added.iter().map(|replica| format!("added replica {} to region {}", replica.name, replica.region)).collect();
-    Ok(Step::Propose(CatalogChange::AddReplicas(added), description))
 }
 
 /// Returns what the directory of a new replica needs.

@@ -86,7 +86,12 @@ impl ReplicatedState {
             cluster_id,
             wire_versions,
             issuer,
-            replicator: Replicator::new(options, now),
+            replicator: {
+                let is_draining = catalog.is_draining(options.replica);
+                let mut replicator = Replicator::new(options, now);
+                replicator.set_draining(is_draining);
+                replicator
+            },
             store,
             catalog,
             bulk: BulkQueue::default(),

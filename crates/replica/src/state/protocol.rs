@@ -53,6 +53,10 @@ impl ReplicatedState {
         self.replicator.has_two_copies_without(replicas)
     }
 
+    pub fn checkpoint_frontier(&mut self, frontier: &Frontier) -> bool {
+        self.replicator.checkpoint_frontier(frontier)
+    }
+
     pub fn remove_members(&mut self, replicas: &[ReplicaId]) {
         self.replicator.remove_members(replicas);
     }

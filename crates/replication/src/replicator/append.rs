@@ -14,6 +14,8 @@ pub enum Refusal {
     LogFailed,
     #[error("this replica is shutting down")]
     Leaving,
+    #[error("this region is being removed; use another region")]
+    Draining,
     #[error("this replica is catching up")]
     CatchingUp,
     #[error(
@@ -50,6 +52,15 @@ impl Replicator {
 
     /// Returns why updates may be neither appended nor forwarded, if that is so.
     pub fn find_refusal(&self) -> Option<Refusal> {
+        if self.is_draining { Some(Refusal::Draining) } else { self.find_temporary_refusal() }
+    }
+
+    /// A draining replica refuses updates, but keeps its role and commits heartbeats.
+    pub fn set_draining(&mut self, is_draining: bool) {
+        self.is_draining = is_draining;
+    }
+
+    pub(super) fn find_temporary_refusal(&self) -> Option<Refusal> {
         if let Some(refusal) = self.find_local_refusal() {
             Some(refusal)
         } else if self.find_forwarding_target().is_some() {

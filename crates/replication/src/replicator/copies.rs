@@ -61,6 +61,16 @@ impl Replicator {
         view.has_unreachable_region() && view.table.get_frontier().get_positions().iter().any(is_unsaved)
     }
 
+    /// Returns whether the checkpoint covers `frontier`. Otherwise requests one, once `frontier` is applied.
+    pub fn checkpoint_frontier(&mut self, frontier: &Frontier) -> bool {
+        let checkpoint = self.view.table.expand_frontier(self.disk.get_checkpoint(), frontier.list_streams());
+        let is_covered = checkpoint.dominates(frontier);
+        if !is_covered && self.view.table.dominates(frontier) {
+            self.disk.request_checkpoint(&self.view);
+        }
+        is_covered
+    }
+
     pub(super) fn report_disk(&mut self, auditor: ReplicaId, audit_id: u64) {
         if self.disk.is_log_working() {
             let report = self.held.build_disk_report(self.disk.get_checkpoint(), self.catch_up.is_voter());

@@ -89,6 +89,7 @@ pub struct Replicator {
     refiller: LogRefiller,
     /// Heartbeats may exceed the log limit, so that seals continue, but only by half. The mirrors then close the stream.
     is_log_overfull: bool,
+    is_draining: bool,
     /// The applied bytes of this region when a majority of it was last reachable.
     majority_bytes: Option<u64>,
     /// Since when `apply_entries` has always left work.
@@ -156,6 +157,7 @@ impl Replicator {
             redundancy: RedundancyMonitor::default(),
             refiller: LogRefiller::default(),
             is_log_overfull: false,
+            is_draining: false,
             majority_bytes: None,
             backlogged_since: None,
             bulk_backlog_bytes: 0,

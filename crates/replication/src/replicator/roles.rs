@@ -161,6 +161,6 @@ impl Replicator {
             }
             self.origin.abandon_stream();
         }
-        self.view.status.role.accepts_updates = self.find_refusal().is_none();
+        self.view.status.role.accepts_updates = self.find_temporary_refusal().is_none();
     }
 }

@@ -1,8 +1,9 @@
 //! The output directory of `latchdb init`.
 //!
 //! ```text
-//! genesis.json  ca.pem  tokens.toml
+//! genesis.json  ca.pem  tokens.toml  members.toml
 //! secrets/{ca.key, admin.token, application.token, consumer.token, monitor.token}
+//! certificates/NAME/{replica.pem, replica.key}
 //! permits/NAME.toml
 //! replicas/NAME/{latchdb.toml, genesis.json, ca.pem, tokens.toml, replica.pem, replica.key, data/}
 //! ```
@@ -23,6 +24,8 @@ use crate::security::{ALL_GROUPS, ALL_KEYSPACES, Right, TokenEntry, TokensFile};
 use crate::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, PeerTlsConfig, ServerError};
 
 const GENESIS_FILE: &str = "genesis.json";
+const MEMBERS_FILE: &str = "members.toml";
+const CERTIFICATES_DIRECTORY: &str = "certificates";
 const CA_FILE: &str = "ca.pem";
 const TOKENS_FILE: &str = "tokens.toml";
 const CERTIFICATE_FILE: &str = "replica.pem";
@@ -93,7 +96,8 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
     if is_secure {
         directory.create_secrets()?;
     }
-    let Topology { replicas, limits, settings } = topology;
+    directory.record_members(&topology)?;
+    let Topology { replicas, limits, settings, .. } = topology;
     let join_options = JoinOptions { join_catalog: Vec::new(), is_region_founder: true, backup_file, limits, settings };
     for replica in &replicas {
         directory.create_replica_directory(replica, &join_options)?;
@@ -137,6 +141,51 @@ impl ClusterDirectory {
     /// Returns the file with the secret of the initial token `admin`, `application`, `consumer` or `monitor`.
     pub fn get_token_path(&self, token_name: &str) -> PathBuf {
         self.path.join(SECRETS_DIRECTORY).join(format!("{token_name}.token"))
+    }
+
+    /// Returns the recorded topology, which is empty in a directory of version 0.1.0.
+    fn load_members(&self) -> Result<Topology, ServerError> {
+        let path = self.path.join(MEMBERS_FILE);
+        if path.exists() { Topology::load(&path) } else { Ok(Topology::default()) }
+    }
+
+    /// Returns the topology of the current members `member_names` with the new or moved replicas of `change`. Fails if
+    /// `initialize_cluster` would reject it, or if no certificate can be issued.
+    pub fn plan_members(&self, member_names: &[&str], change: &Topology) -> Result<Topology, ServerError> {
+        let mut members = self.load_members()?;
+        members.replicas.retain(|TopologyReplica { name, .. }| {
+            member_names.contains(&name.as_str()) && change.replicas.iter().all(|replica| replica.name != *name)
+        });
+        members.replicas.extend(change.replicas.iter().cloned());
+        members.load_balancer_hosts.retain(|host| !change.load_balancer_hosts.contains(host));
+        members.load_balancer_hosts.extend(change.load_balancer_hosts.iter().cloned());
+        members.validate()?;
+        if self.get_ca_path().is_some() {
+            change.replicas.iter().try_for_each(|replica| self.issue_certificate(replica, &members).map(drop))?;
+        }
+        Ok(members)
+    }
+
+    /// Records the addresses that later changes must not reuse, and the load balancers for later certificates.
+    pub fn record_members(&self, members: &Topology) -> Result<(), ServerError> {
+        let members = Topology { limits: Limits::default(), settings: Settings::default(), ..members.clone() };
+        let text = toml::to_string(&members).map_err(ServerError::wrap_system("format the members"))?;
+        files::replace_file(&self.path, MEMBERS_FILE, text.as_bytes())
+    }
+
+    /// Writes a certificate for the addresses of `replica`, and returns its directory, or `None` without TLS.
+    pub fn reissue_certificate(&self, replica: &TopologyReplica) -> Result<Option<PathBuf>, ServerError> {
+        if self.get_ca_path().is_none() {
+            return Ok(None);
+        }
+        replica.validate()?;
+        let path = self.path.join(CERTIFICATES_DIRECTORY).join(&replica.name);
+        for name in [CERTIFICATE_FILE, PRIVATE_KEY_FILE] {
+            // A file that remains fails the next step.
+            let _ = std::fs::remove_file(path.join(name));
+        }
+        files::create_empty_directory(&path)?;
+        self.create_certificate_files(replica, &path).map(|()| Some(path))
     }
 
     /// Writes the directory of `replica`, with a new certificate if the cluster has TLS, and returns its path.
@@ -239,16 +288,65 @@ impl ClusterDirectory {
         files::create_toml_file(&self.path.join(TOKENS_FILE), &TokensFile { tokens })
     }
 
-    fn create_credentials(&self, replica: &TopologyReplica, replica_directory: &Path) -> Result<(), ServerError> {
+    fn issue_certificate(
+        &self,
+        replica: &TopologyReplica,
+        members: &Topology,
+    ) -> Result<authority::CertificateWithKey, ServerError> {
         let key_path = self.path.join(CA_KEY_FILE);
-        let (authority_key, hosts) = (files::read_text(&key_path)?, replica.list_client_hosts()?);
-        let identity = authority::issue_certificate(self.genesis.cluster_id, &authority_key, &replica.name, &hosts)
-            .map_err(|error| ServerError::from_file(&key_path, format!("cannot issue a certificate: {error}")))?;
-        files::create_file(&replica_directory.join(CERTIFICATE_FILE), identity.certificate, PUBLIC_MODE)?;
-        files::create_file(&replica_directory.join(PRIVATE_KEY_FILE), identity.private_key, SECRET_MODE)?;
+        let mut hosts = replica.list_client_hosts()?.to_vec();
+        hosts.extend(members.load_balancer_hosts.iter().map(String::as_str));
+        authority::issue_certificate(self.genesis.cluster_id, &files::read_text(&key_path)?, &replica.name, &hosts)
+            .map_err(|error| ServerError::from_file(&key_path, format!("cannot issue a certificate: {error}")))
+    }
+
+    fn create_certificate_files(&self, replica: &TopologyReplica, directory: &Path) -> Result<(), ServerError> {
+        let identity = self.issue_certificate(replica, &self.load_members()?)?;
+        files::create_file(&directory.join(CERTIFICATE_FILE), identity.certificate, PUBLIC_MODE)?;
+        files::create_file(&directory.join(PRIVATE_KEY_FILE), identity.private_key, SECRET_MODE)
+    }
+
+    fn create_credentials(&self, replica: &TopologyReplica, replica_directory: &Path) -> Result<(), ServerError> {
+        self.create_certificate_files(replica, replica_directory)?;
         for name in [CA_FILE, TOKENS_FILE] {
             files::create_file(&replica_directory.join(name), files::read_bytes(&self.path.join(name))?, PUBLIC_MODE)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::client::verify_server_name;
+    use rustls::pki_types::CertificateDer;
+    use rustls::pki_types::pem::PemObject;
+
+    use super::*;
+    use crate::testing::TestDeployment;
+
+    #[test]
+    fn certificates_of_initial_added_and_moved_replicas_name_the_load_balancers() {
+        let mut topology = TestDeployment::create(false).directory.load_members().unwrap();
+        topology.load_balancer_hosts = vec!["first.invalid".to_owned()];
+        let (root, moved) = (tempfile::tempdir().unwrap(), topology.replicas[1].clone());
+        let added = TopologyReplica { name: "added".to_owned(), ..topology.replicas[2].clone() };
+        let options = InitOptions { topology, is_secure: true, ..InitOptions::default() };
+        let directory = initialize_cluster(root.path(), options).unwrap();
+        let change = Topology {
+            load_balancer_hosts: vec!["192.0.2.1".to_owned()],
+            replicas: vec![added.clone()],
+            ..Topology::default()
+        };
+        directory.record_members(&directory.plan_members(&["eu-0", "eu-1"], &change).unwrap()).unwrap();
+        for (path, expected) in [
+            (directory.get_replica_directory("eu-0"), [true, false]),
+            (directory.create_replica_directory(&added, &JoinOptions::default()).unwrap(), [true, true]),
+            (directory.reissue_certificate(&moved).unwrap().unwrap(), [true, true]),
+        ] {
+            let certificate = CertificateDer::from_pem_file(path.join(CERTIFICATE_FILE)).unwrap();
+            let is_valid_for =
+                |host: &str| verify_server_name(&(&certificate).try_into().unwrap(), &host.try_into().unwrap()).is_ok();
+            assert_eq!(["first.invalid", "192.0.2.1"].map(is_valid_for), expected, "{path:?}");
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The topology file: the replicas of a new cluster and their addresses.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 
@@ -10,11 +10,15 @@ use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 
 use crate::config::is_default;
+use crate::security::format_peer_name;
 use crate::{Limits, ListenConfig, ServerError, files};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Topology {
+    /// The host names and IP addresses of load balancers. Every replica's certificate is valid for them too.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub load_balancer_hosts: Vec<String>,
     pub replicas: Vec<TopologyReplica>,
     /// Copied to every replica's configuration.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -44,12 +48,29 @@ impl Topology {
     }
 
     pub fn validate(&self) -> Result<(), ServerError> {
-        let mut addresses = HashSet::new();
+        // A peer is recognized by a name in its certificate.
+        let is_peer_name =
+            |host: &str| host.to_ascii_lowercase().trim_end_matches('.').ends_with(&format_peer_name(""));
+        if let Some(host) = self
+            .load_balancer_hosts
+            .iter()
+            .find(|host| ServerName::try_from(host.as_str()).is_err() || is_peer_name(host))
+        {
+            return Err(ServerError::InvalidConfiguration(format!(
+                "load_balancer_hosts has {host:?}: expected a host name or an IP address, without a port"
+            )));
+        }
+        let (mut names, mut owners) = (HashSet::new(), HashMap::new());
         for replica in &self.replicas {
             replica.validate()?;
+            if !names.insert(&replica.name) {
+                return Err(replica.build_error("name is used twice".to_owned()));
+            }
             for (parameter, address) in replica.list_addresses() {
-                if !addresses.insert(address) {
-                    return Err(replica.build_error(format!("{parameter} {address:?} is used twice")));
+                if let Some(owner) = owners.insert(address.to_ascii_lowercase(), &replica.name) {
+                    return Err(
+                        replica.build_error(format!("{parameter} {address:?} is used twice, also by {owner:?}"))
+                    );
                 }
             }
         }
@@ -83,7 +104,7 @@ impl TopologyReplica {
         self.parse_addresses().map(drop)
     }
 
-    pub(super) fn get_listen_config(&self) -> Result<ListenConfig, ServerError> {
+    pub fn get_listen_config(&self) -> Result<ListenConfig, ServerError> {
         let [peer, resp, http] = self.parse_addresses()?.map(|(host, port)| {
             let default_ip = if host == "localhost" { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
             SocketAddr::new(host.parse().unwrap_or(IpAddr::V4(default_ip)), port)

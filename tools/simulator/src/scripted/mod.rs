@@ -14,6 +14,7 @@ mod heavy_requests;
 mod lost_logs;
 mod outages;
 mod probes;
+mod region_removal;
 mod removal;
 mod repair;
 mod roles;
