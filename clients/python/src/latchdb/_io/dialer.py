@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ipaddress
 import itertools
 import os
 import selectors
@@ -56,6 +57,10 @@ class Dialer:
 
     def start_lookup(self) -> Future[None] | None:
         """Starts a lookup unless one is running. Returns it if `connect_socket` needs its result."""
+        with suppress(ValueError):
+            ipaddress.ip_address(self.address.host)
+            self._resolve_address()
+            return None
         with self._lock.get_value():
             lookups = self._lookups.get_value()
             if not lookups or lookups[0].done():
