@@ -10,6 +10,7 @@ import threading
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor, wait
+from dataclasses import replace
 from pathlib import Path
 
 import redis
@@ -87,14 +88,16 @@ def main() -> int:
     parser.add_argument("--binary", type=Path, default=Path("target/release/latchdb"))
     parser.add_argument("--output-directory", type=Path, required=True, help="keeps the files of failed runs")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="repeatable; for every replica")
     arguments = parser.parse_args()
     exit_code = 0
     for name in arguments.scenario or SCENARIOS:
         print(f"{name}, seed {arguments.seed}")
         output_directory = arguments.output_directory.resolve() / f"{name}-{arguments.seed}"
         cluster = LocalCluster(arguments.binary.resolve(), output_directory)
+        scenario = replace(SCENARIOS[name], settings=(*SCENARIOS[name].settings, *arguments.set))
         try:
-            violations = record_scenario(cluster, SCENARIOS[name], arguments.seed)
+            violations = record_scenario(cluster, scenario, arguments.seed)
         except (AssertionError, CommandFailedError, OSError, redis.RedisError):
             violations = [traceback.format_exc()]
         finally:
