@@ -14,6 +14,8 @@ mod departure;
 mod disk;
 mod disk_losses;
 mod encoding;
+#[cfg(test)]
+mod formats;
 mod forward;
 mod frame_router;
 mod genesis;

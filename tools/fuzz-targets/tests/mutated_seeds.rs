@@ -85,3 +85,17 @@ define_tests! {
     checkpoint_file: 10_000,
     checkpoint_chunks: 2_000,
 }
+
+/// Another release reads these formats from files, messages or its clients. See `docs/compatibility.md`.
+#[test]
+fn seeds_of_versioned_formats_keep_their_encoding() {
+    let names =
+        "packed_items session_token peer_frames batch_payloads snapshot_chunks log_segment cold_file checkpoint_file";
+    let mut actual = String::new();
+    for name in names.split(' ') {
+        for seed in (find_target(name).build_seeds)() {
+            actual += &format!("{name}: {} bytes, xxh3 {:016x}\n", seed.len(), xxhash_rust::xxh3::xxh3_64(&seed));
+        }
+    }
+    assert!(actual == include_str!("pinned_seeds.txt"), "the seeds differ from pinned_seeds.txt:\n{actual}");
+}

@@ -1,0 +1,109 @@
+//! Pins the bytes of every stored type and of every message. See `docs/compatibility.md`.
+
+mod samples;
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use bytes::Bytes;
+use latchdb_stream::LogId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use self::samples::build_samples;
+use crate::checkpoint::FirstChunk;
+use crate::disk::LogPayload;
+use crate::encoding::encode_value;
+use crate::identity::Identity;
+use crate::wire::{Envelope, MessageHeader, PeerMessage};
+use crate::{BackupHeader, WireVersions};
+
+const FIRST_PINNED_VERSION: u16 = 4;
+
+fn format_samples<T: DeserializeOwned>(root_label: &str, encode: impl Fn(&T) -> Bytes) -> BTreeSet<String> {
+    let format_line = |(label, sample)| {
+        format!("{label} {}", String::from_iter(encode(&sample).iter().map(|byte| format!("{byte:02x}"))))
+    };
+    build_samples(root_label).into_iter().map(format_line).collect()
+}
+
+fn format_values<T: DeserializeOwned + Serialize>(root_label: &str) -> BTreeSet<String> {
+    format_samples(root_label, |value: &T| encode_value(value))
+}
+
+/// Asserts that `lines` has every line of the versions from `oldest_version` on, and no other than those of the newest.
+fn assert_pinned(kind: &str, oldest_version: u16, lines: &BTreeSet<String>) {
+    let list_labels = |left: &BTreeSet<String>, right| {
+        Vec::from_iter(left.difference(right).filter_map(|line| line.split(' ').next())).join(", ")
+    };
+    let newest_version = WireVersions::SUPPORTED.newest;
+    let files = Vec::from_iter((oldest_version..=newest_version).map(|version| {
+        let path = format!("{}/formats/{kind}-{version}.txt", env!("CARGO_MANIFEST_DIR"));
+        if version == newest_version && !fs::exists(&path).unwrap() {
+            fs::write(&path, String::from_iter(lines.iter().map(|line| format!("{line}\n")))).unwrap();
+            panic!("created {path}: review and commit it");
+        }
+        (BTreeSet::from_iter(fs::read_to_string(&path).unwrap().lines().map(str::to_owned)), path)
+    }));
+    for (pinned, path) in &files {
+        let changed = list_labels(pinned, lines);
+        assert!(changed.is_empty(), "these encodings differ from {path}; see docs/compatibility.md: {changed}");
+    }
+    let added = list_labels(lines, &files.last().unwrap().0);
+    assert!(added.is_empty(), "these variants need a new wire version; see docs/compatibility.md: {added}");
+}
+
+#[test]
+fn stored_types_keep_their_encoding() {
+    let lines = [
+        format_values::<LogPayload>("log"),
+        format_values::<FirstChunk>("checkpoint"),
+        format_values::<BackupHeader>("backup"),
+        format_values::<Identity>("identity"),
+        format_values::<LogId>("log_id"),
+    ];
+    assert_pinned("stored", FIRST_PINNED_VERSION, &lines.into_iter().flatten().collect());
+}
+
+#[test]
+fn messages_keep_their_encoding() {
+    let WireVersions { oldest, newest } = WireVersions::SUPPORTED;
+    let header = encode_value(&MessageHeader { wire_version: newest, catalog_version: 0, history_ids: &[] });
+    let lines = format_samples("message", |message: &PeerMessage| {
+        let encoded = message.encode(&header);
+        let envelope = Envelope::decode(&encoded).unwrap();
+        assert_eq!(envelope.decode_body().unwrap().encode(&header), encoded);
+        assert_eq!(envelope.is_catalog(), matches!(message, PeerMessage::Catalog { .. }));
+        assert_ne!(envelope.is_versioned(), envelope.is_catalog() || matches!(message, PeerMessage::RequestCatalog));
+        encoded.slice(header.len()..)
+    });
+    assert_pinned("messages", oldest, &lines);
+}
+
+#[test]
+fn message_header_keeps_its_encoding() {
+    let header = MessageHeader { wire_version: 4, catalog_version: 300, history_ids: &[7, 8] };
+    assert_eq!(encode_value(&header)[..], [4, 0xac, 2, 2, 7, 8]);
+}
+
+#[test]
+fn samples_show_every_change_of_a_nested_type() {
+    macro_rules! format_variants {
+        ($($variants:tt)*) => {{
+            #[derive(Serialize, Deserialize)]
+            enum Inner { Empty, $($variants)* }
+            format_values::<Result<u8, Vec<Option<Inner>>>>("root")
+        }};
+    }
+    let original = format_variants!(Fields { count: u32, is_first: bool, is_last: bool });
+    for changed in [
+        format_variants!(Fields { count: u64, is_first: bool, is_last: bool }),
+        format_variants!(Fields { count: u32, is_last: bool, is_first: bool }),
+        format_variants!(Fields { count: u32, is_first: bool }),
+        format_variants!(Inserted, Fields { count: u32, is_first: bool, is_last: bool }),
+    ] {
+        assert!(!original.is_subset(&changed), "{changed:?}");
+    }
+    let extended = format_variants!(Fields { count: u32, is_first: bool, is_last: bool }, Appended);
+    assert!(original.is_subset(&extended) && extended.len() == original.len() + 1);
+}
