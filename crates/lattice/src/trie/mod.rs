@@ -216,12 +216,11 @@ impl<E: Entry> Trie<E> {
         get_leaf_search_range(entries, depth_bits, hash)
     }
 
-    /// Starts a search for `hash`. It passes the top two levels of a large trie, which are probably in the cache.
+    /// Starts a search for `hash`. It passes the root of a large trie, which is probably in the cache.
     #[inline]
     pub fn begin_descent(&self, hash: u64) -> Descent<'_, E> {
         let mut descent = Descent { node: &self.root, depth_bits: 0, hash };
         if self.entry_count >= LARGE_ENTRY_COUNT {
-            descent.advance_level(|_| {});
             descent.advance_level(|_| {});
         }
         descent

@@ -26,6 +26,8 @@ use crate::{GROUP_LENGTH, Store};
 const PAYLOAD_PREFETCH_BYTES: usize = 512;
 /// The number of payloads whose page walks overlap.
 const PAYLOAD_PREFETCH_COUNT: usize = 16;
+/// A cache miss that nothing prefetched takes about as long as this many prefetches.
+const PREFETCHES_PER_MISS: u64 = 8;
 
 #[cold]
 fn reject_payload() -> DecodeError {
@@ -102,7 +104,7 @@ impl Store {
                     break;
                 }
                 self.join_numbers(&mut cell_records, scratch)?;
-                if cell_records.len() >= GROUP_LENGTH / 2 {
+                if cell_records.is_full() {
                     self.join_cell_records(&mut cell_records, scratch)?;
                 }
             }
@@ -179,11 +181,14 @@ impl Store {
         }));
         self.keyspaces.prefetch_targets(&mut targets, |index| get_access(&records[index]));
         let observers = &mut self.observers;
-        let mut queue = PrefetchQueue::default();
-        for run in targets.chunk_by(|left, right| left.keyspace_index == right.keyspace_index) {
-            self.keyspaces[run[0].keyspace_index as usize].queue_event_addresses(run, observers, &mut queue);
+        // The previous group predicts how many triggers this one fires.
+        if observers.feeds.take_firing_count() * PREFETCHES_PER_MISS >= targets.len() as u64 {
+            let mut queue = PrefetchQueue::default();
+            for run in targets.chunk_by(|left, right| left.keyspace_index == right.keyspace_index) {
+                self.keyspaces[run[0].keyspace_index as usize].queue_event_addresses(run, observers, &mut queue);
+            }
+            queue.issue_prefetches();
         }
-        queue.issue_prefetches();
         for (record, target) in records.iter().zip(&targets) {
             let keyspace = &mut self.keyspaces[target.keyspace_index as usize];
             if let Change::Update(Update::Increment { amount, .. }) = record.change {

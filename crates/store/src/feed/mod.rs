@@ -57,6 +57,8 @@ struct GroupState {
 /// Triggers and groups have the indexes of the schema.
 #[derive(Default)]
 pub struct Feeds {
+    /// The number of calls of `add_event` since `take_firing_count`.
+    firing_count: u64,
     triggers: Vec<TriggerState>,
     groups: Vec<GroupState>,
 }
@@ -102,8 +104,14 @@ impl Feeds {
         queue.push_address(events.get_partition(compute_partition(key)).as_ptr_range().end.cast());
     }
 
+    /// Returns how often triggers have fired since the last call, repetitions included.
+    pub fn take_firing_count(&mut self) -> u64 {
+        std::mem::take(&mut self.firing_count)
+    }
+
     /// Records that the trigger has fired for `key`. Returns the partition of the event, if it is new.
     pub fn add_event(&mut self, trigger_index: u32, key: HashedName<'_>, epoch: Epoch) -> Option<usize> {
+        self.firing_count += 1;
         let trigger = &mut self.triggers[trigger_index as usize];
         let (location, was_stored) = trigger.events.add_event(key, epoch)?;
         // Only an acknowledgement stores a key that has not fired.
