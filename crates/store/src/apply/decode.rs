@@ -82,7 +82,9 @@ impl Scratch {
         // The reader stays in registers as long as only inlined functions borrow it.
         let mut reader = input.clone();
         loop {
-            reader = Reader::new(self.decode_short_numbers(reader.get_remainder(), batch.region.0));
+            if self.names.is_previous_short() {
+                reader = Reader::new(self.decode_short_numbers(reader.get_remainder(), batch.region.0));
+            }
             if !self.has_capacity() || reader.is_empty() {
                 break;
             }

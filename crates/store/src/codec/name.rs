@@ -6,7 +6,7 @@
 
 use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_encoding::{Reader, put_bytes, put_varint};
-use wide::u8x16;
+use wide::{i8x16, u8x16, u16x8};
 
 use crate::short_slice::copy_short_slice;
 
@@ -100,11 +100,16 @@ fn pack_uuid(uuid: &[u8; UUID_LENGTH]) -> Option<[u8; 16]> {
 
 #[inline]
 fn unpack_uuid(packed: &[u8; 16], uuid: &mut [u8; UUID_LENGTH]) {
+    let low = u8x16::from_array(*packed);
+    let high: u8x16 = bytemuck::cast(bytemuck::cast::<_, u16x8>(low) >> 4);
+    let text = [u8x16::interleave_low(low, high), u8x16::interleave_high(low, high)].map(|nibbles| {
+        let values: i8x16 = bytemuck::cast(nibbles & u8x16::splat(0xf));
+        let letter_offsets = values.simd_gt(i8x16::splat(9)) & i8x16::splat((b'a' - b'0' - 10) as i8);
+        values + i8x16::splat(b'0' as i8) + letter_offsets
+    });
     UUID_HYPHENS.iter().for_each(|&offset| uuid[offset] = b'-');
-    for (nibbles, &[low, high]) in packed.as_chunks().0.iter().zip(UUID_GROUPS.as_chunks().0) {
-        let text = expand_hexadecimal(u32::from_le_bytes(*nibbles));
-        uuid[low..low + 4].copy_from_slice(&text[..4]);
-        uuid[high..high + 4].copy_from_slice(&text[4..]);
+    for (group, offset) in bytemuck::cast::<_, [[u8; 4]; 8]>(text).iter().zip(UUID_GROUPS) {
+        uuid[offset..offset + 4].copy_from_slice(group);
     }
 }
 
@@ -276,6 +281,11 @@ impl NameDecoder {
         let span = self.read_any_name(&mut copy);
         *reader = copy;
         span
+    }
+
+    #[inline(always)]
+    pub fn is_previous_short(&self) -> bool {
+        usize::from(self.previous.length) <= HEAD_BYTES
     }
 
     #[inline(always)]

@@ -415,3 +415,34 @@ impl RecordHead {
         Some((path, change, dot))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_record_decodes_exactly_the_records_within_its_limits() {
+        let names = ["player:", "player:7", "player:123456789", "player:1234567890", "1234567890123", "player:x"];
+        let operands = (0..6).flat_map(|size| [(1 << (7 * size)) - 1, 1 << (7 * size)]);
+        for (operand, keyspace_index) in operands.flat_map(|operand| [(operand, 6), (operand, KEYSPACE_ESCAPE)]) {
+            for name in names {
+                let (mut section, mut decoder) = (SectionBuilder::default(), NameDecoder::default());
+                let change = Change::Update(Update::Max(latchdb_encoding::decode_zigzag(operand)));
+                section.put_record(1, b"player:99", Path::ROOT, &change, None);
+                let start = section.payload.len();
+                section.put_record(keyspace_index, name.as_bytes(), Path::ROOT, &change, None);
+                RecordHead::read(&mut Reader::new(&section.payload), &mut decoder).unwrap();
+                let input = [&section.payload[start..], &[0xff; 16]].concat();
+                let record = ShortRecord::decode(input.first_chunk().unwrap(), decoder.get_previous_head());
+                let is_short = operand < 1 << 28 && keyspace_index == 6 && name.len() <= 16 && !name.ends_with('x');
+                assert_eq!(record.is_some(), is_short, "name {name}, operand {operand}");
+                if let Some(record) = record {
+                    let span = decoder.push_short_name(record.name);
+                    assert_eq!((decoder.get_name(span), u64::from(record.operand)), (name.as_bytes(), operand));
+                    assert_eq!((record.keyspace_index, start + record.size), (6, section.payload.len()));
+                    assert!(record.is_number(NumberKind::Max));
+                }
+            }
+        }
+    }
+}
