@@ -61,3 +61,35 @@ tests:
         eval_time: 10m
         exp_samples:
           - { labels: '{alertname="LatchdbMemoryNearLimit", region="eu"}', value: 1 }
+
+  - name: a feed is stalled if most replicas of a region have an old event
+    interval: 1m
+    input_series:
+      - { series: 'latchdb_feed_oldest_event_age_seconds{region="eu", group="payer", instance="1"}', values: 0+60x10 }
+      - { series: 'latchdb_feed_oldest_event_age_seconds{region="eu", group="payer", instance="2"}', values: 0+60x10 }
+      - { series: 'latchdb_feed_oldest_event_age_seconds{region="eu", group="payer", instance="3"}', values: 0x10 }
+      - { series: 'latchdb_feed_oldest_event_age_seconds{region="us", group="payer", instance="1"}', values: 0+60x10 }
+      - { series: 'latchdb_feed_oldest_event_age_seconds{region="us", group="payer", instance="2"}', values: 2x10 }
+      - { series: 'latchdb_feed_oldest_event_age_seconds{region="us", group="payer", instance="3"}', values: 2x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="LatchdbFeedStalled", region="eu"}', value: 1 }
+
+  - name: each lasting reason has its own alert, and a failover has none
+    interval: 1m
+    input_series:
+      - { series: 'latchdb_refusals_total{region="eu", reason="memory_limit"}', values: 0+1x10 }
+      - { series: 'latchdb_refusals_total{region="eu", reason="waiting_limit"}', values: 0+1x10 }
+      - { series: 'latchdb_refusals_total{region="us", reason="no_origin"}', values: 0x7 9000x2 }
+      - { series: 'latchdb_impaired{region="eu", reason="slow_disk"}', values: 1x10 }
+      - { series: 'latchdb_impaired{region="us", reason="none"}', values: 0x10 }
+      - { series: 'latchdb_routable{region="eu"}', values: 0x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="LatchdbRequestsRefused", region="eu"}', value: 2 }
+          - { labels: '{alertname="LatchdbReplicaImpaired", region="eu"}', value: 1 }
+          - { labels: '{alertname="LatchdbReplicaNotReady", region="eu"}', value: 1 }

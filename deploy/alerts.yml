@@ -18,11 +18,34 @@ groups:
           summary: "No replica in {{ $labels.region }} accepts every update. Its status page gives the reason."
 
       - alert: LatchdbReplicaNotReady
-        expr: latchdb_ready == 0
+        expr: latchdb_routable == 0
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is catching up or refusing updates."
+          summary: "{{ $labels.instance }} gets no traffic from load balancers. Its /ready gives the reason."
+
+      - alert: LatchdbReplicaImpaired
+        expr: latchdb_impaired == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is impaired: {{ $labels.reason }}. docs/monitoring.md lists the reasons."
+
+      - alert: LatchdbRequestsRefused
+        expr: sum by (region, reason) (rate(latchdb_refusals_total[2m])) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.region }} refuses requests: {{ $labels.reason }}. docs/monitoring.md lists the reasons."
+
+      # The median ignores replicas that have restarted, or are cut off from the acknowledgements.
+      - alert: LatchdbFeedStalled
+        expr: quantile by (region, trigger, group) (0.5, latchdb_feed_oldest_event_age_seconds) > 300
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            Group {{ $labels.group }} has not acknowledged an event of {{ $labels.trigger }} for
+            {{ $value | humanizeDuration }}, as seen in {{ $labels.region }}. Check its consumers.
 
       - alert: LatchdbUpdatesFailing
         expr: >-

@@ -162,3 +162,27 @@ def test_sequential_commands_are_correct_and_timed(
         for command, values in durations.items()
     ]
     record_property("timing", f"{interface:16}" + "    ".join(columns))
+
+
+@pytest.mark.parametrize("token_name", ["admin", None])
+def test_every_http_path_replies_as_documented(token_name: str | None) -> None:
+    bodies: dict[str, Step | None] = {
+        "/health": None,
+        "/ready": None,
+        "/status": None,
+        "/metrics": None,
+        "/v1/writers": {},
+        "/v1/admin": {"request": "get_schema"},
+        "/v1/updates": {"updates": [{"command": "tally", "key": "wins:ada", "event_id": "a", "amount": "1000"}]},
+        "/v1/queries": {"queries": [{"command": "progress", "key": "wins:ada"}], "after": "new"},
+        "/v1/feeds/{trigger}/{group}": None,
+    }
+    with start_suite_cluster([]) as cluster:
+        for path, body in bodies.items():
+            # A replica may close a connection whose request it has refused without reading the body.
+            driver = HttpDriver(build_endpoint(cluster, "eu-1", token_name), None)
+            assert driver.document.list_paths() == set(bodies)
+            response = driver.send_request(path.format(trigger="prize", group="payer?after=new"), body)
+            reply = driver.document.read_valid_reply(path, response)
+            assert response.status == (200 if token_name or path in ("/health", "/ready") else 401), reply
+            driver.close_connection()

@@ -9,6 +9,7 @@ import ssl
 from typing import Any
 
 from .driver import UPDATE_COMMANDS, Driver, Endpoint, Step, decode_byte_strings, encode_byte_fields
+from .openapi import OpenApiDocument
 
 _DECIMAL_STRING_FIELDS = {"amount", "writer_id", "sequence", "value", "score", "threshold", "cursor"}
 
@@ -83,6 +84,7 @@ class HttpDriver(Driver):
         if endpoint.auth_token is not None:
             self._headers["Authorization"] = f"Bearer {endpoint.auth_token}"
         self._session = session
+        self.document = OpenApiDocument(self._connection)
 
     def run_command(self, step: Step) -> object:
         if step["command"] == "writer":
@@ -104,9 +106,14 @@ class HttpDriver(Driver):
     def close_connection(self) -> None:
         self._connection.close()
 
+    def send_request(self, path: str, body: dict[str, Any] | None) -> http.client.HTTPResponse:
+        method, content = ("GET", None) if body is None else ("POST", json.dumps(body).encode())
+        self._connection.request(method, path, content, self._headers)
+        return self._connection.getresponse()
+
     def _post_json(self, path: str, body: dict[str, Any]) -> dict[str, Any]:
-        self._connection.request("POST", path, json.dumps(body).encode(), self._headers)
-        response = self._connection.getresponse()
-        reply: dict[str, Any] = json.load(response)
+        response = self.send_request(path, body)
+        reply = self.document.read_valid_reply(path, response)
+        assert isinstance(reply, dict)
         assert (response.status == 200) == ("error" not in reply), f"status {response.status} with the body {reply}"
         return reply

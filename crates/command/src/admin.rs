@@ -1,11 +1,14 @@
 //! Operator requests and their reports. They travel as JSON.
 
+use std::collections::BTreeMap;
+
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::CommandError;
+use crate::explanation::Explanation;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "request", rename_all = "snake_case")]
@@ -13,7 +16,10 @@ pub enum AdminRequest {
     /// Returns `Status`. The digest costs a scan of every key, unless the state is unchanged since the last scan.
     GetStatus { include_digest: bool },
     /// Returns `Explanation`.
-    Explain { key: String },
+    Explain {
+        #[serde(with = "crate::byte_string")]
+        key: Vec<u8>,
+    },
     /// Returns `Writer`.
     CreateWriter,
     /// Returns `Origins`.
@@ -79,7 +85,7 @@ pub enum AdminRequest {
 #[serde(rename_all = "snake_case")]
 pub enum AdminResponse {
     Status(Box<Status>),
-    Explanation(Explanation),
+    Explanation(Box<Explanation>),
     Writer {
         writer_id: String,
         region: String,
@@ -150,6 +156,9 @@ pub struct Status {
     pub is_serving: bool,
     /// Whether the replica serves, keeps up with the cluster, and accepts updates to every keyspace, sealable ones included.
     pub is_ready: bool,
+    /// Whether a load balancer should send traffic here. An impaired replica stays routable unless others can replace it.
+    pub is_routable: bool,
+    pub impairment: Option<ImpairmentReport>,
     /// Whether the replica owns a stream. Otherwise it is a learner, which forwards updates to an origin.
     #[serde(default)]
     pub is_origin: bool,
@@ -185,6 +194,8 @@ pub struct Status {
     pub newest_wire_version: u16,
     /// Keys that are closed and not yet final, or that await the decision of a ruling or a race.
     pub closed_key_count: u64,
+    /// How long ago the oldest key closed that is not yet final.
+    pub seal_wait_ms: u64,
     pub waiting_request_count: u64,
     pub writer_count: u64,
     pub frontier_stream_count: u64,
@@ -194,9 +205,18 @@ pub struct Status {
     /// The streams that hold the finality watermark back.
     pub seal_blockers: Vec<SealBlocker>,
     pub members: Vec<MemberStatus>,
-    pub feed_backlogs: Vec<FeedBacklog>,
+    pub feed_backlogs: Vec<FeedStatus>,
     pub alarms: Vec<String>,
     pub counters: Counters,
+    /// The updates and query requests that this process has refused, by reason.
+    pub refusals: BTreeMap<String, u64>,
+}
+
+/// The worst reason why clients may be better off at another replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImpairmentReport {
+    pub reason: String,
+    pub description: String,
 }
 
 /// Whether the updates that a replica has applied from its region are on disk in two failure groups.
@@ -216,9 +236,9 @@ pub struct MemberStatus {
     pub name: String,
     pub region: String,
     pub failure_group: String,
-    /// `None` for a replica in another region that this replica does not probe.
+    /// A member of another region counts as reachable if its own region reaches it. `None` until the first probes return.
     pub is_reachable: Option<bool>,
-    /// How far the last applied batch of the member is behind the newest applied update.
+    /// How long this replica has had an update that is newer than the last applied batch of the member's stream.
     pub lag_ms: u64,
 }
 
@@ -237,6 +257,16 @@ pub struct FeedBacklog {
     pub trigger: String,
     pub group: String,
     pub event_count: u64,
+}
+
+/// A `FeedBacklog` with its age.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedStatus {
+    pub trigger: String,
+    pub group: String,
+    pub event_count: u64,
+    /// How long this process has had the oldest unacknowledged event.
+    pub oldest_age_ms: u64,
 }
 
 /// Totals since the process started.
@@ -265,17 +295,4 @@ pub struct Counters {
     pub state_deltas: u64,
     pub state_delta_bytes: u64,
     pub digest_mismatches: u64,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Explanation {
-    pub key: String,
-    /// `not_sealable`, `open`, `closed`, `sealing` during `SealKeyspace`, or `final`.
-    pub state: String,
-    pub slot_count: Option<u32>,
-    pub missing_slots: Vec<u32>,
-    /// For a closed key, the streams whose watermarks have not reached its close timestamp.
-    pub waiting_for: Vec<SealBlocker>,
-    /// Whether the key is closed, and waits for `AcceptLoss` after a restore.
-    pub is_held: bool,
 }

@@ -3,13 +3,16 @@
 //! RESP, HTTP and the client libraries all translate to a [`Request`], whose items are in one packed encoding.
 
 pub mod admin;
+pub mod byte_string;
 mod error;
+pub mod explanation;
 mod frontier;
 mod ids;
 mod item;
 pub mod limits;
 mod packed;
 mod query_codec;
+mod refusal;
 mod request;
 mod ruling;
 mod token;
@@ -20,6 +23,7 @@ pub use frontier::Frontier;
 pub use ids::{ClusterId, Dot, RegionId, RegionSet, ReplicaId, StreamId, Timestamp, WriterId};
 pub use item::{Condition, Operation, Path, PathBuffer, Query, StandingsQuery, Threshold, Update, get_keyspace};
 pub use packed::{PackedQueries, PackedUpdates, QueryPacker, UpdatePacker};
+pub use refusal::RefusalKind;
 pub use request::{Answer, FeedEvent, FinalValue, Request, Response, ResponseBody};
 pub use ruling::Ruling;
 pub use token::SessionToken;

@@ -1,17 +1,21 @@
 //! `latchdb explain`: says why a key is pending.
 
+use std::ffi::OsString;
 use std::process::ExitCode;
 
+use anyhow::Context;
 use clap::Args;
-use latchdb_command::admin::{AdminRequest, AdminResponse, Explanation};
+use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::explanation::{Explanation, KeySummary, ValueExcerpt};
+use latchdb_protocol::unquote_text;
 
 use crate::connection::{ConnectionArguments, build_response_error};
 use crate::status::format_seal_blockers;
 
 #[derive(Args)]
 pub struct Arguments {
-    /// The key, as keyspace:name.
-    key: String,
+    /// The key, as keyspace:name. Within double quotes, \xFF stands for any byte.
+    key: OsString,
     #[command(flatten)]
     connection: ConnectionArguments,
     /// Print the explanation as one JSON object.
@@ -20,7 +24,8 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    match arguments.connection.send_request(AdminRequest::Explain { key: arguments.key })? {
+    let key = unquote_text(arguments.key.as_encoded_bytes()).context("cannot parse KEY")?;
+    match arguments.connection.send_request(AdminRequest::Explain { key })? {
         AdminResponse::Explanation(explanation) if arguments.json => {
             println!("{}", serde_json::to_string_pretty(&explanation)?)
         }
@@ -31,7 +36,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 fn format_explanation(explanation: &Explanation) -> String {
-    let Explanation { key, state, slot_count, missing_slots, waiting_for, is_held } = explanation;
+    let Explanation { key, state, slot_count, missing_slots, waiting_for, is_held, summary } = explanation;
     let description = match (state.as_str(), slot_count) {
         ("not_sealable", _) => "is not sealable: it becomes final only through `latchdb schema seal`.".to_owned(),
         ("open", Some(slot_count)) if !missing_slots.is_empty() => format!(
@@ -53,7 +58,38 @@ fn format_explanation(explanation: &Explanation) -> String {
         ),
         (state, _) => format!("is {state}."),
     };
-    format!("{} {description}", key.escape_debug())
+    format!("{} {description}{}", format_bytes(key), format_summary(summary))
+}
+
+fn format_summary(summary: &KeySummary) -> String {
+    let mut text = if summary.has_updates { "" } else { "\nThis replica has seen no update to it." }.to_owned();
+    text.extend(summary.progress.iter().map(|progress| format!("\nProgress: {progress} in {}", summary.lattice_type)));
+    if !summary.disputed_slots.is_empty() {
+        text += &format!("\nDisputed slots: {}", format_ranges(&summary.disputed_slots));
+    }
+    let format_value = |value: &ValueExcerpt| format_bytes(&value.prefix) + if value.is_truncated { "..." } else { "" };
+    for dispute in &summary.disputes {
+        let values = Vec::from_iter(dispute.values.iter().map(format_value)).join(", ");
+        text += &format!("\nSlot {} has {} values: {values}", dispute.index, dispute.value_count);
+        text.extend(dispute.ruled_value.iter().map(|value| format!("; ruled: {}", format_value(value))));
+    }
+    for trigger in &summary.triggers {
+        let state = match (trigger.has_fired, trigger.pending_groups.as_slice()) {
+            (false, _) => "has not fired".to_owned(),
+            (true, []) => "has fired, and is acknowledged".to_owned(),
+            (true, groups) => format!("has fired, and is not acknowledged by {}", groups.join(", ")),
+        };
+        text += &format!("\nTrigger {} ({}) {state}.", trigger.name, trigger.condition);
+    }
+    text
+}
+
+/// Returns printable text as it is, and anything else in the quoted form that `unquote_text` reads.
+fn format_bytes(bytes: &[u8]) -> String {
+    match str::from_utf8(bytes) {
+        Ok(text) if !text.is_empty() && text.escape_debug().eq(text.chars()) => text.to_owned(),
+        _ => format!("\"{}\"", bytes.escape_ascii()),
+    }
 }
 
 /// Formats ascending `indexes` as in `0-3, 7`.

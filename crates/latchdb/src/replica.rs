@@ -266,7 +266,7 @@ fn check_readiness(status: anyhow::Result<Status>) -> Result<Status, CommandErro
     if status.is_ready {
         return Ok(status);
     }
-    let reason = status.refusal_reason.unwrap_or_else(|| "its stream is not admitted yet".to_owned());
+    let reason = status.impairment.map(|impairment| impairment.description).unwrap_or_default();
     Err(build_transient_error(format!("{} is not ready: {reason}", status.name)))
 }
 

@@ -50,6 +50,8 @@ fn format_status(status: &Status) -> String {
         ("wire_version", Some(format!("{} (supports up to {})", status.wire_version, status.newest_wire_version))),
         ("state", Some(format!("{state}{}", if status.is_repairing { ", repairing" } else { "" }))),
         ("role", Some(if status.is_origin { "origin" } else { "learner" }.to_owned())),
+        ("routable", Some(if status.is_routable { "yes" } else { "no" }.to_owned())),
+        ("impairment", status.impairment.as_ref().map(|impairment| impairment.reason.clone())),
         ("refusal_reason", status.refusal_reason.clone()),
         ("restart_blocker", status.restart_blocker.clone()),
         ("digest", status.digest.clone()),
@@ -70,6 +72,17 @@ fn format_status(status: &Status) -> String {
         [member.name, member.region, member.failure_group, reachability.into(), format!("{} ms", member.lag_ms)]
     });
     text += &format!("\n{}", format_table(["MEMBER", "REGION", "FAILURE GROUP", "REACHABLE", "LAG"], member_rows));
+    if !status.feed_backlogs.is_empty() {
+        let rows = status.feed_backlogs.iter().cloned().map(|backlog| {
+            [
+                backlog.trigger,
+                backlog.group,
+                backlog.event_count.to_string(),
+                format!("{} s", backlog.oldest_age_ms / 1000),
+            ]
+        });
+        text += &format!("\n{}", format_table(["TRIGGER", "GROUP", "UNACKNOWLEDGED", "OLDEST"], rows));
+    }
     if !status.seal_blockers.is_empty() {
         text += &format!("\nSeals are waiting for these streams:\n{}", format_seal_blockers(&status.seal_blockers));
     }

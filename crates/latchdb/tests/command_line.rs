@@ -192,7 +192,7 @@ async fn names_the_replicas_that_a_closed_round_waits_for() {
     assert_contains(&run_latchdb(cluster.get_directory(), &command).unwrap(), "us-2");
     cluster.heal_network().await.unwrap();
     connection.run_command::<Vec<String>>(&format!("FINAL rounds:1 WAIT {WAIT_MS}")).await;
-    assert_eq!(run_latchdb(cluster.get_directory(), &command).unwrap(), "rounds:1 is final.\n");
+    assert_eq!(run_latchdb(cluster.get_directory(), &command).unwrap().lines().next(), Some("rounds:1 is final."));
 }
 
 #[tokio::test]

@@ -59,7 +59,7 @@ impl CommandParser {
             b"SESSION" => Command::Session(arguments.next().map(SessionStart::parse_text).transpose()?),
             b"WRITER" => Command::Writer,
             b"ADMIN" => Command::Admin(parse_admin_request(arguments.take_bytes("json")?)?),
-            b"EXPLAIN" => Command::Admin(AdminRequest::Explain { key: arguments.take_text("key")?.to_owned() }),
+            b"EXPLAIN" => Command::Admin(AdminRequest::Explain { key: arguments.take_bytes("key")?.to_owned() }),
             _ => Command::Connection(
                 parse_connection_command(name, arguments)?
                     .ok_or_else(|| build_unsupported_error(name, original_name))?,

@@ -37,6 +37,14 @@ fn reject_other_protocols(line: &[u8]) -> Result<(), FrameError> {
     Ok(())
 }
 
+/// Returns the bytes for which `text` stands: its content if it starts with a double quote, and otherwise itself.
+pub fn unquote_text(text: &[u8]) -> Result<Vec<u8>, FrameError> {
+    let Some(content) = text.strip_prefix(b"\"") else { return Ok(text.to_vec()) };
+    let mut bytes = Vec::new();
+    let is_balanced = unquote_argument(content, b'"', &mut bytes).is_some_and(<[u8]>::is_empty);
+    is_balanced.then_some(bytes).ok_or(FrameError::UnbalancedQuotes)
+}
+
 /// Appends `text` up to the closing `quote` to `output`, and returns what follows that quote.
 fn unquote_argument<'a>(mut text: &'a [u8], quote: u8, output: &mut Vec<u8>) -> Option<&'a [u8]> {
     loop {

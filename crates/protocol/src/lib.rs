@@ -29,6 +29,7 @@ pub use connection_command::{ConnectionCommand, Describe, Secret};
 pub use feed_cursor::{format_feed_cursor, parse_feed_cursor};
 pub use frame::{FrameError, MAX_ARGUMENT_COUNT, MAX_FRAME_BYTES, MAX_INLINE_BYTES, RespVersion, write_request};
 pub use identity::ReplicaIdentity;
+pub use inline::unquote_text;
 pub use reply_parser::{Reply, parse_reply};
 pub use reply_writer::ReplyWriter;
 pub use request_parser::RequestParser;

@@ -35,6 +35,7 @@ mod removal;
 mod removal_marker;
 mod repair_host;
 mod replica;
+mod replication_alarms;
 mod settings;
 mod shedding;
 mod startup;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{
-    CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, Response, ResponseBody, UpdatePacker,
+    CommandError, ErrorCode, Frontier, PackedUpdates, RefusalKind, ReplicaId, Response, ResponseBody, UpdatePacker,
 };
 use latchdb_replication::Micros;
 use serde::{Deserialize, Serialize};
@@ -102,6 +102,10 @@ impl Part {
 
     fn get_index(&self, offset: u32) -> u32 {
         self.indexes.as_ref().map_or(offset, |indexes| indexes[offset as usize])
+    }
+
+    pub fn count_updates(&self) -> u32 {
+        self.updates.get_count() - self.excluded.len() as u32
     }
 
     pub fn list_offsets(&self) -> impl Iterator<Item = u32> {
@@ -248,6 +252,9 @@ impl OpenRequests {
     }
 
     pub fn fail_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, part: &Part, error: &CommandError) {
+        if error.code == ErrorCode::WrongRegion {
+            outbox.count_refusals(RefusalKind::HomeRegionUnreachable, part.count_updates());
+        }
         // Refusing a whole request must cost much less than accepting it, so this case takes constant time.
         let update_count = part.updates.get_count();
         if let Requester::Client(id) = self.get_request(part).requester

@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use latchdb_command::{Answer, CommandError, ErrorCode, PackedQueries, Response, ResponseBody, SessionToken};
+use latchdb_command::{
+    Answer, CommandError, ErrorCode, PackedQueries, RefusalKind, Response, ResponseBody, SessionToken,
+};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{QueryBudget, WatchId};
 
@@ -156,6 +158,7 @@ impl QueryPipeline {
                 ErrorCode::Overloaded,
                 "the number of waiting queries has reached max_waiting_requests",
             );
+            outbox.count_refusals(RefusalKind::WaitingLimit, 1);
             return outbox.send_response(state, id, ResponseBody::Failed(error));
         }
         let wait_until = state.get_time() + u64::from(wait_ms) * MILLISECOND;

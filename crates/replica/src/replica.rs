@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use latchdb_command::admin::{AdminRequest, AdminResponse, Counters, MemberDefinition, Redundancy, Status};
+use latchdb_command::admin::{AdminRequest, AdminResponse, Counters, MemberDefinition, Status};
 use latchdb_command::{Frontier, PackedUpdates, ReplicaId, Request};
 use latchdb_repair::DeltaExchange;
-use latchdb_replication::{MILLISECOND, Micros, Refusal, Replicator};
+use latchdb_replication::{Impairment, MILLISECOND, Micros, Replicator};
 use latchdb_schema::Schema;
 use latchdb_storage::FileSystem;
-use latchdb_store::ColdJob;
+use latchdb_store::{ColdJob, MemoryPressure};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -34,10 +34,11 @@ use crate::queries::QueryPipeline;
 use crate::region_start::{check_region_start, start_region};
 use crate::removal::Removals;
 use crate::repair_host::RepairHost;
+use crate::replication_alarms::check_replication;
 use crate::settings::Settings;
 use crate::startup::{StartOptions, load_state};
 use crate::state::ReplicatedState;
-use crate::status::{build_status, explain_key};
+use crate::status::{ArrivalTimes, build_status, explain_key};
 use crate::updates::{UpdatePipeline, WriterRequester};
 use crate::wire::{Envelope, MessageHeader, PeerMessage};
 
@@ -54,11 +55,6 @@ struct PostponedMessages {
     next_request_at: Micros,
 }
 
-const SINGLE_COPY_ALARM: &str = "some updates are on disk in only one reachable failure group of this region: replace no \
-                                 disk until they are copied, which needs a running replica in a second failure group";
-const SLOW_DISK_ALARM: &str = "syncs of the log are blocked, or much slower than at the other origins of this region: \
-                               this replica forwards its updates, and mirrors no new stream";
-
 pub struct Replica {
     settings: Settings,
     state: ReplicatedState,
@@ -73,6 +69,7 @@ pub struct Replica {
     cold_monitor: ColdMonitor,
     deltas: DeltaExchange,
     auditor: Auditor,
+    arrivals: ArrivalTimes,
     postponed: PostponedMessages,
     next_timer_at: Micros,
     has_store_maintenance: bool,
@@ -81,6 +78,7 @@ pub struct Replica {
     peer_bytes_received: u64,
     cross_region_bytes_received: u64,
     was_serving: bool,
+    is_at_connection_limit: bool,
     is_shutting_down: bool,
 }
 
@@ -111,6 +109,7 @@ impl Replica {
             cold_monitor: ColdMonitor::new(directory.clone()),
             deltas: DeltaExchange::new(now, history, &mut random),
             auditor: Auditor::new(ChaCha8Rng::from_rng(&mut random)),
+            arrivals: ArrivalTimes::default(),
             postponed: PostponedMessages::default(),
             next_timer_at: now,
             has_store_maintenance: true,
@@ -119,6 +118,7 @@ impl Replica {
             peer_bytes_received: 0,
             cross_region_bytes_received: 0,
             was_serving: false,
+            is_at_connection_limit: false,
             is_shutting_down: false,
             settings: options.settings,
             state,
@@ -151,6 +151,11 @@ impl Replica {
         replicator.is_in_minority()
             || replicator.is_lagging()
             || replicator.is_backlogged() && !replicator.is_region_backlogged()
+    }
+
+    /// Reports whether a client listener refuses connections, which makes other replicas preferable.
+    pub fn set_connection_limit_reached(&mut self, is_reached: bool) {
+        self.is_at_connection_limit = is_reached;
     }
 
     /// Returns every member ever added, indexed by `ReplicaId`.
@@ -210,7 +215,8 @@ impl Replica {
             memory_limit_bytes: self.settings.memory_limit_bytes,
             alarms: self.alarms.list_descriptions(),
             counters: self.collect_counters(),
-            ..build_status(&self.state, digest)
+            refusals: self.outbox.list_refusal_counts().collect(),
+            ..build_status(&self.state, &self.arrivals, digest)
         }
     }
 
@@ -293,7 +299,9 @@ impl Replica {
                     None => self.auditor.request_digest(state, id),
                 };
             }
-            AdminRequest::Explain { key } => explain_key(state, key).map(AdminResponse::Explanation),
+            AdminRequest::Explain { key } => {
+                explain_key(state, &self.arrivals, key).map(Box::new).map(AdminResponse::Explanation)
+            }
             AdminRequest::CreateWriter => {
                 return self.updates.writer_issuer.submit_request(WriterRequester::Client(id), state.get_time());
             }
@@ -549,6 +557,9 @@ impl Replica {
         self.removals.run_timers(state, outbox);
         self.backups.run_timers(state, outbox);
         self.updates.memory_pressure = check_memory(state, alarms, self.settings.memory_limit_bytes);
+        let memory_limit = (self.updates.memory_pressure != MemoryPressure::Normal).then_some(Impairment::MemoryLimit);
+        state.set_reached_limit(memory_limit.or(self.is_at_connection_limit.then_some(Impairment::ConnectionLimit)));
+        self.arrivals.run_timers(state);
         self.cold_monitor.run_timers(state, alarms, &self.settings);
         check_region_start(state, alarms);
         self.deltas.run_timers(&mut RepairHost { state, outbox });
@@ -561,19 +572,7 @@ impl Replica {
         self.checkpointer.run_timers(state, outbox, &self.deltas);
         check_lost_logs(state, alarms);
         check_restore_hold(state, alarms);
-        if state.get_replicator().find_refusal() != Some(Refusal::LogFailed) {
-            alarms.clear_alarm("log_failed");
-        }
-        if state.get_replicator().get_redundancy() == Redundancy::SingleCopy {
-            alarms.raise_alarm("single_copy", SINGLE_COPY_ALARM.to_owned());
-        } else {
-            alarms.clear_alarm("single_copy");
-        }
-        if state.get_replicator().has_slow_disk() {
-            alarms.raise_alarm("slow_disk", SLOW_DISK_ALARM.to_owned());
-        } else {
-            alarms.clear_alarm("slow_disk");
-        }
+        check_replication(state, alarms);
         if self.is_shutting_down && self.updates.is_idle() && !state.get_replicator().is_handover_pending() {
             self.is_shutting_down = false;
             outbox.announce_shutdown();

@@ -1,22 +1,50 @@
 //! Reports for operators.
 
-use latchdb_command::admin::{Explanation, MemberStatus, SealBlocker, Status};
+use latchdb_command::admin::{ImpairmentReport, MemberStatus, SealBlocker, Status};
+use latchdb_command::explanation::Explanation;
 use latchdb_command::{CommandError, RegionId, ReplicaId, Timestamp};
-use latchdb_replication::{MILLISECOND, SECOND};
-use latchdb_store::KeyState;
+use latchdb_replication::{MILLISECOND, Micros, SECOND};
+use latchdb_store::{GrowthHistory, KeyState};
 
 use crate::state::ReplicatedState;
 
 /// A healthy stream lags by a network delay or two, and is not reported.
 const SEAL_BLOCKER_LAG: u64 = SECOND;
 const MAX_BLOCKER_COUNT: usize = 64;
+const EVENT_SAMPLE_INTERVAL: Micros = SECOND;
+
+/// When this replica applied its updates. Idle streams commit nothing, so the difference between two timestamps would
+/// count a pause in the updates as lag.
+#[derive(Default)]
+pub(crate) struct ArrivalTimes {
+    updates: GrowthHistory,
+    sealable_updates: GrowthHistory,
+    next_event_sample_at: Micros,
+}
+
+impl ArrivalTimes {
+    pub fn run_timers(&mut self, state: &mut ReplicatedState) {
+        let now = state.get_time();
+        self.updates.add_sample(now, state.get_table().get_update_timestamp());
+        self.sealable_updates.add_sample(now, state.get_table().get_sealable_timestamp());
+        if now >= self.next_event_sample_at {
+            self.next_event_sample_at = now + EVENT_SAMPLE_INTERVAL;
+            state.sample_events();
+        }
+    }
+}
 
 fn list_seal_blockers(
     state: &ReplicatedState,
+    arrivals: &ArrivalTimes,
     close_timestamp: Timestamp,
     home_region: Option<RegionId>,
 ) -> Vec<SealBlocker> {
     let blocking = state.get_table().list_blocking_streams(close_timestamp, home_region);
+    let measure_wait = |lag_us: u64| {
+        let bound = state.get_table().get_max_timestamp() - lag_us;
+        arrivals.sealable_updates.measure_time_above(state.get_time(), bound)
+    };
     let describe = |stream: &latchdb_stream::BlockingStream| SealBlocker {
         replica: state.get_member_name(stream.get_origin()).to_owned(),
         holders: stream
@@ -25,7 +53,7 @@ fn list_seal_blockers(
             .iter()
             .map(|holder| state.get_member_name(holder.replica).to_owned())
             .collect(),
-        lag_ms: stream.lag_us / MILLISECOND,
+        lag_ms: measure_wait(stream.lag_us) / MILLISECOND,
     };
     blocking.iter().take(MAX_BLOCKER_COUNT).map(describe).collect()
 }
@@ -42,8 +70,7 @@ fn describe_restart_blocker(state: &ReplicatedState) -> Option<String> {
     Some(format!("the updates that {name} has applied are not yet known to be on disk in two failure groups"))
 }
 
-fn list_member_statuses(state: &ReplicatedState) -> Vec<MemberStatus> {
-    let table = state.get_table();
+fn list_member_statuses(state: &ReplicatedState, arrivals: &ArrivalTimes) -> Vec<MemberStatus> {
     let describe = |replica: ReplicaId| {
         let member = state.get_catalog().get_member(replica);
         let timestamp = state.get_origin_timestamp(replica);
@@ -51,11 +78,11 @@ fn list_member_statuses(state: &ReplicatedState) -> Vec<MemberStatus> {
             name: member.name.clone(),
             region: member.region.clone(),
             failure_group: member.failure_group.clone(),
-            is_reachable: state.get_replicator().is_reachable(replica),
+            is_reachable: state.get_replicator().is_reported_reachable(replica),
             lag_ms: if timestamp == 0 {
                 0
             } else {
-                table.get_update_timestamp().saturating_sub(timestamp) / MILLISECOND
+                arrivals.updates.measure_time_above(state.get_time(), timestamp) / MILLISECOND
             },
         }
     };
@@ -63,13 +90,13 @@ fn list_member_statuses(state: &ReplicatedState) -> Vec<MemberStatus> {
 }
 
 /// Returns the status with only the fields that follow from `state`.
-pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Status {
+pub(crate) fn build_status(state: &ReplicatedState, arrivals: &ArrivalTimes, digest: Option<u128>) -> Status {
     let (replicator, table) = (&state.get_replicator(), state.get_table());
     let member = state.get_catalog().get_member(state.get_id());
     let (statistics, cold) = (state.get_store().get_statistics(), state.get_store().get_cold_statistics());
     let refusal = replicator.find_refusal();
-    let blocked_timestamp =
-        table.get_sealable_timestamp().min(table.get_max_timestamp().saturating_sub(SEAL_BLOCKER_LAG));
+    let blocked_timestamp = arrivals.sealable_updates.get_value(state.get_time().saturating_sub(SEAL_BLOCKER_LAG));
+    let oldest_close_timestamp = state.get_store().find_oldest_close_timestamp().unwrap_or(Timestamp::MAX);
 
     Status {
         cluster_id: format!("{:016x}", state.get_cluster_id().0),
@@ -81,6 +108,11 @@ pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Sta
             && replicator.accepts_sealable_updates()
             && !replicator.is_backlogged()
             && !replicator.is_lagging(),
+        is_routable: replicator.is_routable(),
+        impairment: replicator.find_impairment().map(|impairment| ImpairmentReport {
+            reason: impairment.get_name().to_owned(),
+            description: impairment.to_string(),
+        }),
         is_origin: replicator.is_origin(),
         refusal_reason: refusal.map(|refusal| refusal.to_string()),
         restart_blocker: describe_restart_blocker(state),
@@ -97,22 +129,27 @@ pub(crate) fn build_status(state: &ReplicatedState, digest: Option<u128>) -> Sta
         wire_version: state.get_wire_version(),
         newest_wire_version: state.get_supported_wire_versions().newest,
         closed_key_count: statistics.closed_key_count,
+        seal_wait_ms: replicator.read_clock().saturating_sub(oldest_close_timestamp) / MILLISECOND,
         writer_count: statistics.writer_count,
         frontier_stream_count: table.list_active_streams().count() as u64,
-        seal_blockers: list_seal_blockers(state, blocked_timestamp, None),
-        members: list_member_statuses(state),
-        feed_backlogs: state.get_store().list_backlogs().collect(),
+        seal_blockers: list_seal_blockers(state, arrivals, blocked_timestamp, None),
+        members: list_member_statuses(state, arrivals),
+        feed_backlogs: state.get_store().list_feed_statuses().collect(),
         ..Status::default()
     }
 }
 
-pub(crate) fn explain_key(state: &ReplicatedState, key: String) -> Result<Explanation, CommandError> {
-    let report = state.get_store().describe_key(key.as_bytes())?;
+pub(crate) fn explain_key(
+    state: &ReplicatedState,
+    arrivals: &ArrivalTimes,
+    key: Vec<u8>,
+) -> Result<Explanation, CommandError> {
+    let report = state.get_store().describe_key(&key)?;
     let (key_state, missing_slots, waiting_for) = match report.state {
         KeyState::NotSealable => ("not_sealable", Vec::new(), Vec::new()),
         KeyState::Open { missing_slots } => ("open", missing_slots, Vec::new()),
         KeyState::Closed { close_timestamp, home_region } => {
-            ("closed", Vec::new(), list_seal_blockers(state, close_timestamp, home_region))
+            ("closed", Vec::new(), list_seal_blockers(state, arrivals, close_timestamp, home_region))
         }
         KeyState::Sealing { missing_slots } => ("sealing", missing_slots, Vec::new()),
         KeyState::Incomplete { missing_slots } => ("final", missing_slots, Vec::new()),
@@ -126,5 +163,6 @@ pub(crate) fn explain_key(state: &ReplicatedState, key: String) -> Result<Explan
         missing_slots,
         waiting_for,
         is_held,
+        summary: report.summary,
     })
 }

@@ -10,7 +10,9 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, RegionId, ReplicaId, StreamId, Timestamp};
+use latchdb_command::{
+    CommandError, ErrorCode, Frontier, PackedUpdates, RefusalKind, RegionId, ReplicaId, StreamId, Timestamp,
+};
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
 use latchdb_store::{Exception, MemoryPressure, WriterOwner};
 use latchdb_stream::{BatchOutcome, Scope};
@@ -147,6 +149,7 @@ impl UpdatePipeline {
 
     fn admit_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, part: Part) {
         if self.queue_bytes + self.forwarder.get_sent_bytes() > self.max_queue_bytes {
+            outbox.count_refusals(RefusalKind::UpdateQueue, part.count_updates());
             self.open.fail_part(
                 state,
                 outbox,
@@ -171,6 +174,7 @@ impl UpdatePipeline {
             offsets.into_iter().for_each(|offset| part.exclude_update(offset));
         }
         let error = CommandError::new(ErrorCode::Overloaded, "this replica is behind on applying updates");
+        outbox.count_refusals(RefusalKind::Backlogged, part.count_updates());
         self.open.fail_part(state, outbox, &part, &error);
     }
 
@@ -216,6 +220,7 @@ impl UpdatePipeline {
                 if part.is_privileged() && refusal == Refusal::SingleFailureGroup {
                     self.enqueue_part(part);
                 } else {
+                    outbox.count_refusals(refusal.get_kind(), part.count_updates());
                     self.open.fail_part(state, outbox, &part, &error);
                 }
             }
@@ -237,6 +242,7 @@ impl UpdatePipeline {
             if self.open.get_hop_count(&part) < MAX_HOP_COUNT {
                 self.forwarder.send_part(state, outbox, &self.open, part, target);
             } else {
+                outbox.count_refusals(RefusalKind::NoOrigin, part.count_updates());
                 self.open.fail_part(state, outbox, &part, &describe_refusal(Refusal::NoOrigin));
             }
         }
@@ -248,6 +254,7 @@ impl UpdatePipeline {
                 self.enqueue_part(part);
             } else {
                 let error = CommandError::new(ErrorCode::Refused, "an earlier update to the key took too long");
+                outbox.count_refusals(RefusalKind::UpdateQueue, part.count_updates());
                 self.open.fail_part(state, outbox, &part, &error);
             }
         }
@@ -361,7 +368,14 @@ impl UpdatePipeline {
         for (offset, exception) in exceptions {
             part.exclude_update(offset);
             match exception {
-                Exception::Rejected(error) => self.open.reject_update(part, offset, error),
+                Exception::Rejected(error) => {
+                    match error.code {
+                        ErrorCode::Overloaded => outbox.count_refusals(RefusalKind::MemoryLimit, 1),
+                        ErrorCode::Refused => outbox.count_refusals(RefusalKind::KeyspaceUnavailable, 1),
+                        _ => {}
+                    }
+                    self.open.reject_update(part, offset, error)
+                }
                 Exception::Undecided(owner) => offsets_by_owner.entry(owner).or_default().push(offset),
                 Exception::AwaitsRuling => ruling_offsets.push(offset),
                 Exception::Blocked => blocked_offsets.push(offset),
@@ -439,6 +453,9 @@ impl UpdatePipeline {
             )
         };
         for part in self.deferred.take_expired_polled_parts(now, timeout) {
+            if error.code == ErrorCode::Refused {
+                outbox.count_refusals(RefusalKind::NotAdmitted, part.count_updates());
+            }
             self.open.fail_part(state, outbox, &part, &error);
         }
         while let Some(part) = self.deferred.pop_expired_late_part(now, REQUEST_TIMEOUT) {
@@ -463,6 +480,7 @@ impl UpdatePipeline {
     fn expire_undecided_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let now = state.get_time();
         for (part, error) in self.undecided.extract_if(.., |(part, _)| now >= part.received_at + OWNER_TIMEOUT) {
+            outbox.count_refusals(RefusalKind::WriterUnavailable, part.count_updates());
             self.open.fail_part(state, outbox, &part, &error);
         }
     }
@@ -476,6 +494,7 @@ impl UpdatePipeline {
                 + if part.is_original() && !part.is_privileged() { timeout } else { REQUEST_TIMEOUT }
         };
         while let Some(part) = self.dequeue_part(is_expired) {
+            outbox.count_refusals(RefusalKind::UpdateQueue, part.count_updates());
             self.open.fail_part(state, outbox, &part, &error);
         }
     }

@@ -22,6 +22,10 @@ pub(crate) struct SyncMeter {
 }
 
 impl SyncMeter {
+    pub fn get_current_delay(&self) -> Micros {
+        self.current_delay
+    }
+
     /// Returns the duration of the last sync, or of the current one if that is longer.
     pub fn measure_delay(&mut self, now: Micros, written: SyncTicket, synced: SyncTicket) -> Micros {
         if self.watched.is_none_or(|(ticket, _)| ticket <= synced) {

@@ -117,6 +117,11 @@ impl FailureDetector {
         })
     }
 
+    /// Returns a lower bound on the time of the last status of `replica`, or 0.
+    pub fn get_status_time(&self, replica: ReplicaId) -> Micros {
+        self.get_peer(replica).map_or(0, |peer| peer.reported_at.unwrap_or(peer.confirmed_at))
+    }
+
     pub fn is_probed(&self, replica: ReplicaId) -> bool {
         self.get_peer(replica).is_some()
     }

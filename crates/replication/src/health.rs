@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::readiness::ReadinessStatus;
 use crate::role::RoleStatus;
 
 /// A round trip within a region takes this long only if its messages wait in queues. It is more than a hub's tick, so that
@@ -49,6 +50,7 @@ pub struct PeerStatus {
     /// Whether it has verified two copies of what it has applied from its region.
     pub has_two_copies: bool,
     pub role: RoleStatus,
+    pub readiness: ReadinessStatus,
 }
 
 #[derive(Default)]

@@ -20,6 +20,7 @@
 //! | `disk`, `truncation` | Tracks this replica's log and checkpoint, and collects the checkpoint frontiers of its region |
 //! | `redundancy`, `refill` | Finds what has lost its second copy, and copies it |
 //! | `prober`, `detector`, `overload` | Probes peers, and lengthens intervals and timeouts when their replies are late |
+//! | `readiness`, `member_monitor` | Derives signals for load balancers and operators from the probes |
 
 mod broadcast;
 mod cache;
@@ -39,12 +40,14 @@ mod health;
 mod hub;
 mod inbox;
 mod lag;
+mod member_monitor;
 mod message;
 mod mirrors;
 mod origin;
 mod outbox;
 mod overload;
 mod prober;
+mod readiness;
 mod redundancy;
 mod refill;
 mod repair;
@@ -63,6 +66,6 @@ pub use inbox::Pause;
 pub use lag::StateDeltaCost;
 pub use message::{Hop, Lane, Message};
 pub use outbox::{Output, SyncTicket};
-pub use replicator::{Refusal, ReplicationCounters, Replicator, ReplicatorOptions};
+pub use replicator::{Impairment, Refusal, ReplicationCounters, Replicator, ReplicatorOptions};
 pub use router::SharedRouter;
 pub use settings::ReplicationSettings;

@@ -74,6 +74,8 @@ pub enum Message {
         /// A reading of the sender's hybrid logical clock.
         clock: Timestamp,
         members: Option<Vec<MemberReport>>,
+        /// For a receiver in another region, the members of the sender's region that it does not reach.
+        unreachable: Vec<ReplicaId>,
     },
     /// The sender's status has changed, and the receiver should not wait for its next probe to learn that.
     RequestProbe,

@@ -1,23 +1,32 @@
 //! A limit on bytes that is shared between threads.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 pub(crate) struct ByteBudget {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
+    refusal_count: AtomicU64,
 }
 
 impl ByteBudget {
     pub fn new(limit_bytes: usize) -> ByteBudget {
-        ByteBudget { limit_bytes, used_bytes: AtomicUsize::new(0) }
+        ByteBudget { limit_bytes, used_bytes: AtomicUsize::new(0), refusal_count: AtomicU64::new(0) }
     }
 
     /// Succeeds while usage is below the limit, so small items cannot starve a large one, and usage exceeds the limit
     /// by one item at most.
     pub fn try_acquire(&self, byte_count: usize) -> bool {
         let add_bytes = |used_bytes| (used_bytes < self.limit_bytes).then_some(used_bytes + byte_count);
-        self.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).is_ok()
+        let is_acquired = self.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).is_ok();
+        if !is_acquired {
+            self.refusal_count.fetch_add(1, Ordering::Relaxed);
+        }
+        is_acquired
+    }
+
+    pub fn get_refusal_count(&self) -> u64 {
+        self.refusal_count.load(Ordering::Relaxed)
     }
 
     pub fn release_bytes(&self, byte_count: usize) {

@@ -1,12 +1,13 @@
 //! The accept loop of the RESP and HTTP listeners.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use latchdb_command::{CommandError, ErrorCode};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
@@ -14,9 +15,10 @@ use crate::gateway::Gateway;
 use crate::metrics::Listener;
 use crate::socket::{Stream, accept_client_tls, accept_connection};
 
-/// Beyond this many pending rejections, a connection over the limit is closed without a reply.
+/// Beyond this many pending rejections, the oldest is closed without a reply. Idle connections thus cannot keep a
+/// health check out.
 pub(crate) const MAX_CONCURRENT_REJECTIONS: usize = 64;
-const REJECTION_TIMEOUT: Duration = Duration::from_secs(1);
+const REJECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a client may accept none of its pending replies.
 #[cfg(target_os = "linux")]
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -24,8 +26,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) trait ClientProtocol: Send + Sync + 'static {
     const LISTENER: Listener;
 
-    /// Returns the bytes that tell a client why its connection is closed.
-    fn format_rejection(error: &CommandError) -> Vec<u8>;
+    /// Sends one reply on a connection over the limit, and closes it.
+    fn reject_connection(&self, stream: Stream, error: CommandError) -> impl Future<Output = ()> + Send;
 
     /// Returns when the client disconnects, or soon after `Gateway::draining` is cancelled.
     fn serve_connection(&self, stream: Stream) -> impl Future<Output = ()> + Send;
@@ -40,17 +42,22 @@ pub(crate) async fn serve_clients<P: ClientProtocol>(
 ) {
     let protocol = Arc::new(protocol);
     let connections = TaskTracker::new();
-    let rejection_limit = Arc::new(Semaphore::new(MAX_CONCURRENT_REJECTIONS));
+    gateway.metrics.client_connection_limits[P::LISTENER as usize].set(max_connections as i64);
+    let mut rejections: VecDeque<JoinHandle<_>> = VecDeque::new();
     while let Some((socket, address)) = gateway.draining.run_until_cancelled(accept_connection(&listener)).await {
         let (protocol, gateway) = (protocol.clone(), gateway.clone());
         if connections.len() >= max_connections {
             gateway.metrics.rejected_client_connections.inc();
-            if let Ok(permit) = rejection_limit.clone().try_acquire_owned() {
-                tokio::spawn(async move {
-                    let _ = timeout(REJECTION_TIMEOUT, reject_connection::<P>(socket, &gateway, max_connections)).await;
-                    drop(permit);
-                });
+            rejections.retain(|task| !task.is_finished());
+            if rejections.len() >= MAX_CONCURRENT_REJECTIONS
+                && let Some(oldest) = rejections.pop_front()
+            {
+                oldest.abort();
+                // Its descriptor is free once it has ended.
+                let _ = oldest.await;
             }
+            let rejection = async move { reject_socket(socket, &*protocol, &gateway, max_connections).await };
+            rejections.push_back(tokio::spawn(timeout(REJECTION_TIMEOUT, rejection)));
             continue;
         }
         // It fails only if the connection is already reset, which the first read reports.
@@ -72,15 +79,15 @@ pub(crate) async fn serve_clients<P: ClientProtocol>(
     connections.wait().await;
 }
 
-async fn reject_connection<P: ClientProtocol>(
+async fn reject_socket(
     socket: TcpStream,
+    protocol: &impl ClientProtocol,
     gateway: &Gateway,
     limit: usize,
 ) -> std::io::Result<()> {
-    let mut stream = accept_client_tls(socket, gateway.security.get_credentials().client_tls.clone()).await?;
+    let stream = accept_client_tls(socket, gateway.security.get_credentials().client_tls.clone()).await?;
     let error = CommandError::new(ErrorCode::Overloaded, format!("the limit of {limit} connections is reached"));
-    stream.write_all(&P::format_rejection(&error)).await?;
-    close_stream(stream).await;
+    protocol.reject_connection(stream, error).await;
     Ok(())
 }
 
@@ -108,9 +115,7 @@ mod tests {
     impl ClientProtocol for TimeoutReporter {
         const LISTENER: Listener = Listener::Http;
 
-        fn format_rejection(_: &CommandError) -> Vec<u8> {
-            Vec::new()
-        }
+        async fn reject_connection(&self, _: Stream, _: CommandError) {}
 
         async fn serve_connection(&self, stream: Stream) {
             self.0.send(socket2::SockRef::from(stream.get_socket()).tcp_user_timeout().unwrap()).unwrap();

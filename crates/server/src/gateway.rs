@@ -31,8 +31,6 @@ pub(crate) struct Gateway {
     pub client_buffers: Arc<ByteBudget>,
     /// Bounds the large HTTP replies that are being built at once.
     pub large_reply_permits: Semaphore,
-    /// Cancelled when the replica starts to hand over its streams. It still serves.
-    pub shutdown_started: CancellationToken,
     /// Cancelled when connections must stop reading, send their last replies, and close.
     pub draining: CancellationToken,
 }
@@ -77,7 +75,6 @@ impl Gateway {
             metrics,
             client_buffers: Arc::new(ByteBudget::new(CLIENT_BUFFER_BUDGET_BYTES)),
             large_reply_permits: Semaphore::new(MAX_CONCURRENT_LARGE_REPLIES),
-            shutdown_started: CancellationToken::new(),
             draining: CancellationToken::new(),
         }
     }
@@ -204,14 +201,13 @@ impl Gateway {
     }
 
     /// Returns the status without a digest, which needs no right.
-    pub async fn get_status(&self) -> Result<Status, CommandError> {
-        match self
-            .execute_admin(&Rights::new_unrestricted(), AdminRequest::GetStatus { include_digest: false }, 0)
-            .await?
-        {
-            AdminResponse::Status(status) => Ok(*status),
-            response => unreachable!("GetStatus returned {response:?}"),
-        }
+    pub async fn get_status(&self) -> Status {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        self.engine.request_status(sender);
+        let Some((_, Completion::Admin(Ok(AdminResponse::Status(status))))) = receiver.recv().await else {
+            unreachable!("GetStatus returns a status")
+        };
+        *status
     }
 }
 

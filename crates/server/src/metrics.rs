@@ -8,9 +8,11 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use crate::engine::{EngineHandle, RequestKind};
+use crate::engine::RequestKind;
+use crate::gateway::Gateway;
 
 const PREFIX: &str = "latchdb";
+const LISTENER_NAMES: [&str; 2] = ["resp", "http"];
 const LANE_NAMES: [&str; 3] = ["control", "broadcast", "repair"];
 
 type Label = [(&'static str, &'static str); 1];
@@ -30,6 +32,7 @@ pub(crate) struct Metrics {
     pub cold_read_seconds: Histogram,
     /// Indexed by `Listener`.
     pub client_connections: [Gauge; 2],
+    pub client_connection_limits: [Gauge; 2],
     pub rejected_client_connections: Counter,
     pub failed_authentications: Counter,
     pub denied_commands: Counter,
@@ -51,6 +54,8 @@ impl Metrics {
         );
         let connections = Family::<Label, Gauge>::default();
         registry.register("client_connections", "Open client connections", connections.clone());
+        let limits = Family::<Label, Gauge>::default();
+        registry.register("client_connection_limit", "The limit on client connections", limits.clone());
         let dropped = Family::<Label, Counter>::default();
         registry.register(
             "dropped_peer_messages",
@@ -73,7 +78,8 @@ impl Metrics {
             engine_turn_seconds,
             log_sync_seconds,
             cold_read_seconds,
-            client_connections: ["resp", "http"].map(|name| connections.get_or_create_owned(&[("listener", name)])),
+            client_connections: LISTENER_NAMES.map(|name| connections.get_or_create_owned(&[("listener", name)])),
+            client_connection_limits: LISTENER_NAMES.map(|name| limits.get_or_create_owned(&[("listener", name)])),
             rejected_client_connections: register_counter("rejected_client_connections", "Connections over the limit"),
             failed_authentications: register_counter("failed_authentications", "Access tokens that were not valid"),
             denied_commands: register_counter("denied_commands", "Commands whose token lacked a right"),
@@ -84,11 +90,17 @@ impl Metrics {
         }
     }
 
+    pub fn is_at_connection_limit(&self) -> bool {
+        let mut listeners = self.client_connections.iter().zip(&self.client_connection_limits);
+        // A limit is 0 until its listener has started.
+        listeners.any(|(count, limit)| (1..=count.get()).contains(&limit.get()))
+    }
+
     /// Returns all metrics in the OpenMetrics text format.
-    pub fn format_text(&self, status: &Status, engine: &EngineHandle) -> String {
+    pub fn format_text(&self, status: &Status, gateway: &Gateway) -> String {
         let mut text = String::new();
         encode_registry(&mut text, &self.registry)
-            .and_then(|()| encode_registry(&mut text, &build_status_registry(status, engine)))
+            .and_then(|()| encode_registry(&mut text, &build_status_registry(status, gateway)))
             .and_then(|()| encode_eof(&mut text))
             .expect("writing to a String cannot fail");
         text
@@ -100,13 +112,15 @@ fn create_histogram() -> Histogram {
     Histogram::new(exponential_buckets(25e-6, 2.0, 19))
 }
 
-fn build_status_registry(status: &Status, engine: &EngineHandle) -> Registry {
+fn build_status_registry(status: &Status, gateway: &Gateway) -> Registry {
+    let engine = &gateway.engine;
     let mut registry = Registry::with_prefix(PREFIX);
     let unreachable_count = status.members.iter().filter(|member| member.is_reachable == Some(false)).count();
     let unanswered_bytes: usize = RequestKind::ALL.into_iter().map(|kind| engine.get_unanswered_bytes(kind)).sum();
     let gauges = [
         ("serving", "1 if the replica answers queries", status.is_serving.into()),
         ("ready", "1 if the replica accepts updates to every keyspace", status.is_ready.into()),
+        ("routable", "1 if /ready answers 200", status.is_routable.into()),
         ("refusing_updates", "1 if the replica refuses updates", status.refusal_reason.is_some().into()),
         ("safe_to_restart", "1 if a restart would stall nothing", status.restart_blocker.is_none().into()),
         ("repairing", "1 if the replica is fetching a state delta", status.is_repairing.into()),
@@ -132,7 +146,7 @@ fn build_status_registry(status: &Status, engine: &EngineHandle) -> Registry {
         ("writers", "Writers in the dot tables", status.writer_count),
         ("frontier_streams", "Streams in the frontier", status.frontier_stream_count),
         ("members", "Members of the cluster", status.members.len() as u64),
-        ("unreachable_members", "Probed members that do not respond", unreachable_count as u64),
+        ("unreachable_members", "Members that do not respond", unreachable_count as u64),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
@@ -146,22 +160,46 @@ fn build_status_registry(status: &Status, engine: &EngineHandle) -> Registry {
             "Lag of the slowest stream that holds seals back",
             status.seal_blockers.iter().map(|blocker| blocker.lag_ms).max(),
         ),
+        ("seal_wait_seconds", "Age of the oldest closed key that is not final", Some(status.seal_wait_ms)),
         ("member_lag_seconds", "Lag of the slowest member", status.members.iter().map(|member| member.lag_ms).max()),
     ];
     for (name, help, lag_ms) in lags {
         registry.register(name, help, ConstGauge::new(lag_ms.unwrap_or(0) as f64 / 1e3));
     }
     let backlogs = Family::<[(&str, String); 2], Gauge>::default();
+    let ages = Family::<[(&str, String); 2], Gauge>::default();
     for backlog in &status.feed_backlogs {
         let labels = [("trigger", backlog.trigger.clone()), ("group", backlog.group.clone())];
         backlogs.get_or_create(&labels).set(backlog.event_count as i64);
+        ages.get_or_create(&labels).set((backlog.oldest_age_ms / 1000) as i64);
     }
     registry.register("feed_backlog", "Events that have fired and are not acknowledged", backlogs);
+    registry.register("feed_oldest_event_age_seconds", "Age of the oldest unacknowledged event", ages);
+    register_reasons(&mut registry, status, gateway);
     for (name, value) in list_counters(status) {
         let help = format!("Total of {} since the process started", name.replace('_', " "));
         registry.register(name, help, ConstCounter::new(value));
     }
     registry
+}
+
+/// Registers the metrics that have the label `reason`.
+fn register_reasons(registry: &mut Registry, status: &Status, gateway: &Gateway) {
+    let build_label = |reason: &str| [("reason", reason.to_owned())];
+    let impaired = Family::<_, Gauge>::default();
+    let reason = status.impairment.as_ref().map_or("none", |impairment| &impairment.reason);
+    impaired.get_or_create(&build_label(reason)).set(status.impairment.is_some().into());
+    registry.register("impaired", "1 with the worst reason why another replica may serve clients better", impaired);
+
+    let refusals = Family::<_, Counter>::default();
+    let server_counts = [
+        ("request_budget", gateway.engine.count_refused_requests()),
+        ("buffer_budget", gateway.client_buffers.get_refusal_count()),
+    ];
+    for (reason, count) in status.refusals.iter().map(|(reason, &count)| (&**reason, count)).chain(server_counts) {
+        refusals.get_or_create(&build_label(reason)).inc_by(count);
+    }
+    registry.register("refusals", "Updates and query requests that this replica refused", refusals);
 }
 
 /// Returns the name and value of each field of `status.counters`.

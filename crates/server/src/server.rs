@@ -220,7 +220,6 @@ impl Server {
         }
         tracing::info!("shutting down: handing over streams");
         let shut_down = async {
-            gateway.shutdown_started.cancel();
             gateway.engine.push_event(Event::Input(Input::BeginShutdown));
             let timeout_ms = config.limits.shutdown_timeout_ms;
             if timeout(Duration::from_millis(timeout_ms), gateway.engine.shutdown_ready.cancelled()).await.is_err() {

@@ -97,7 +97,7 @@ pub(crate) fn build_batch_seeds() -> Vec<Vec<u8>> {
         vec![BatchRequest::Updates(pack_commands(&UPDATES).0)],
         vec![build_queries(None), build_queries(Some(SessionStart::New))],
         [2, 2, 4, 1].map(build_session_queries).into(),
-        vec![BatchRequest::Admin(AdminRequest::Explain { key: "rounds:1".to_owned() })],
+        vec![BatchRequest::Admin(AdminRequest::Explain { key: "rounds:1".into() })],
     ];
     let encode_connection = |requests: Vec<BatchRequest>| {
         let mut encoder = BatchRequestEncoder::default();

@@ -158,7 +158,7 @@ impl Browser {
 
     /// Writes `target/tmp/NAME.png`.
     pub fn save_screenshot(&mut self, name: &str) {
-        let reply = self.send_command("Page.captureScreenshot", json!({}));
+        let reply = self.send_command("Page.captureScreenshot", json!({"captureBeyondViewport": true}));
         let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{name}.png"));
         std::fs::write(path, STANDARD.decode(reply["data"].as_str().unwrap()).unwrap()).unwrap();
     }

@@ -1,8 +1,14 @@
-//! The alert rules and the manual, against the metrics of a real replica.
+//! The metrics and alarms of real replicas, and the alert rules and the manual against them.
 
 use std::collections::BTreeSet;
+use std::ops::RangeBounds;
+use std::process::Stdio;
+
+use latchdb_cluster::{Cluster, wait_until};
+use tokio::process::Command;
 
 use crate::clients::HttpClient;
+use crate::common::{BINARY, RespConnection, assert_contains, run_against_cluster};
 use crate::start_cluster;
 
 const ALERT_RULES: &str = include_str!("../../../../deploy/alerts.yml");
@@ -11,6 +17,19 @@ const MANUAL: &str = include_str!("../../../../docs/monitoring.md");
 fn list_metric_names(text: &str) -> BTreeSet<&str> {
     let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     words.filter(|word| word.starts_with("latchdb_")).collect()
+}
+
+pub fn read_metric(cluster: &Cluster, name: &str, series: &str) -> Option<f64> {
+    let (_, text) = HttpClient::new(cluster, name).get_text("/metrics");
+    text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
+}
+
+pub async fn wait_for_metric(cluster: &Cluster, name: &str, series: &str, expected: impl RangeBounds<f64>) {
+    wait_until(&format!("{series} of {name} is in its expected range"), async || {
+        let value = read_metric(cluster, name, series);
+        value.filter(|value| expected.contains(value)).map(drop).ok_or(format!("{value:?}"))
+    })
+    .await
 }
 
 #[tokio::test]
@@ -32,4 +51,69 @@ async fn alert_rules_and_manual_name_only_exported_metrics() {
         let is_exported = series.contains(name) || series.contains(&*format!("{name}_bucket"));
         assert!(is_exported, "docs/monitoring.md names {name}, which is not exported");
     }
+}
+
+#[tokio::test]
+async fn age_of_a_backlog_follows_its_oldest_unacknowledged_event() {
+    const AGE: &str = r#"latchdb_feed_oldest_event_age_seconds{trigger="prize",group="payer"}"#;
+    let cluster = start_cluster().await;
+    let connection = RespConnection::open(&cluster, "eu-1").await;
+    let get_backlog = async || {
+        cluster
+            .get_status("eu-1", false)
+            .await
+            .unwrap()
+            .feed_backlogs
+            .into_iter()
+            .find(|backlog| backlog.group == "payer")
+            .unwrap()
+    };
+    connection.retry_update("TALLY wins:old first 2").await;
+    wait_for_metric(&cluster, "eu-2", AGE, 2.0..).await;
+
+    let started_at = std::time::Instant::now();
+    connection.retry_update("TALLY wins:new first 2").await;
+    assert_eq!(get_backlog().await.event_count, 2);
+    assert_contains(&run_against_cluster(&cluster, "status --no-digest").unwrap(), "payer");
+    connection.retry_update("FEEDACK prize payer wins:old").await;
+    let backlog = get_backlog().await;
+    assert!(
+        backlog.event_count == 1 && u128::from(backlog.oldest_age_ms) <= started_at.elapsed().as_millis(),
+        "{backlog:?}"
+    );
+    wait_for_metric(&cluster, "eu-1", AGE, 1.0..).await;
+    connection.retry_update("FEEDACK prize payer wins:new").await;
+    assert_eq!(read_metric(&cluster, "eu-1", AGE), Some(0.0));
+}
+
+#[tokio::test]
+async fn running_clone_raises_an_alarm_until_it_stops() {
+    let cluster = start_cluster().await;
+    let (replica, clone_directory) = (cluster.find_replica("eu-1").unwrap(), cluster.get_directory().join("clone"));
+    cluster.stop_replicas(&["eu-1"]).await.unwrap();
+    let copy = Command::new("cp").arg("-r").args([replica.config_file.parent().unwrap(), &clone_directory]).status();
+    assert!(copy.await.unwrap().success());
+    cluster.restart_replicas(&["eu-1"]).await.unwrap();
+    let config_file = clone_directory.join(replica.config_file.file_name().unwrap());
+    let mut config = std::fs::read_to_string(&config_file).unwrap();
+    for address in [replica.resp_address, replica.http_address, replica.peer_listen_address] {
+        config = config.replace(&address.to_string(), "127.0.0.1:0");
+    }
+    std::fs::write(&config_file, config).unwrap();
+    let mut command = Command::new(BINARY);
+    let mut clone =
+        command.args(["serve", "--config"]).arg(config_file).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+
+    let wait_for_alarm = async |is_expected: bool| {
+        wait_until(&format!("the presence of the alarm is {is_expected}"), async || {
+            let alarms = cluster.get_status("eu-2", false).await.unwrap().alarms.concat();
+            (alarms.contains("two processes are running as replica \"eu-1\"") == is_expected)
+                .then_some(())
+                .ok_or(alarms)
+        })
+        .await
+    };
+    wait_for_alarm(true).await;
+    clone.kill().await.unwrap();
+    wait_for_alarm(false).await;
 }

@@ -1,7 +1,7 @@
 //! The methods of the `Replicator` that leave the frontier unchanged, and so need no matching change to the store.
 
 use latchdb_command::{Frontier, ReplicaId, StreamId};
-use latchdb_replication::{Message, Micros, Output, Pause, SyncTicket};
+use latchdb_replication::{Impairment, Message, Micros, Output, Pause, SyncTicket};
 use latchdb_stream::{Batch, Record};
 
 use super::ReplicatedState;
@@ -43,6 +43,10 @@ impl ReplicatedState {
 
     pub fn request_entries(&mut self, stream: StreamId, sequence: u64) {
         self.replicator.request_entries(stream, sequence);
+    }
+
+    pub fn set_reached_limit(&mut self, limit: Option<Impairment>) {
+        self.replicator.set_reached_limit(limit);
     }
 
     pub fn set_pause(&mut self, pause: Pause) {

@@ -66,6 +66,11 @@ impl ReplicatedState {
         self.store.run_maintenance()
     }
 
+    /// See `Store::sample_events`.
+    pub fn sample_events(&mut self) {
+        self.store.sample_events();
+    }
+
     /// See `Store::limit_ranking_memory`.
     pub fn limit_ranking_memory(&mut self, max_bytes: u64) {
         self.store.limit_ranking_memory(max_bytes);

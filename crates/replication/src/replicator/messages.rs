@@ -6,6 +6,7 @@ use latchdb_stream::{Entry, StreamState};
 use super::Replicator;
 use crate::gossip::{build_gossip, build_gossip_reply};
 use crate::health::PeerStatus;
+use crate::member_monitor::list_unreachable_members;
 use crate::message::{Gossip, Hop, Message};
 use crate::refill::read_chunk;
 use crate::repair::{CHUNK_BYTES, FetchRange, FetchReply};
@@ -43,19 +44,23 @@ impl Replicator {
                 let status = PeerStatus { active_generation: self.origin.get_active_generation(), ..view.status };
                 let members = requests_report.then(|| view.detector.build_reports(view.list_local_peers(), now));
                 let clock = self.origin.clock.read(now);
-                outbox.send_message(source, Message::ProbeReply { incarnation, sent_at, status, clock, members });
+                let unreachable = list_unreachable_members(view, source);
+                let reply = Message::ProbeReply { incarnation, sent_at, status, clock, members, unreachable };
+                outbox.send_message(source, reply);
                 if requests_report {
                     outbox.send_message(source, Message::Gossip(build_gossip(view)));
                 }
+                self.members.handle_probe(view, source, incarnation);
                 self.view.detector.handle_probe(source, incarnation, now);
                 if self.view.detector.poll_early_probe(source, now) {
                     self.multicast_probe(vec![source]);
                 }
             }
-            Message::ProbeReply { incarnation, sent_at, status, clock, members } => {
+            Message::ProbeReply { incarnation, sent_at, status, clock, members, unreachable } => {
                 if incarnation == view.status.incarnation {
                     self.view.detector.handle_reply(source, sent_at, status, now);
                     members.inspect(|reports| self.view.detector.handle_reports(reports, sent_at));
+                    self.members.handle_reply(source, unreachable);
                     self.prober.record_round_trip(&self.view, source);
                     let region = self.view.membership.get_region(source);
                     self.origin.clock.synchronize_with_peer(now, region, clock, now.saturating_sub(sent_at));

@@ -11,6 +11,7 @@ mod holding;
 mod messages;
 mod roles;
 mod shutdown;
+mod signals;
 mod state_delta;
 mod timers;
 
@@ -21,6 +22,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::append::Refusal;
+pub use self::signals::Impairment;
 use crate::broadcast::Broadcaster;
 use crate::cache::BatchCache;
 use crate::catch_up::CatchUp;
@@ -33,10 +35,12 @@ use crate::gossip::Gossiper;
 use crate::growth::GrowthMeter;
 use crate::health::{Health, HealthMeter, LagMeter, PeerStatus};
 use crate::inbox::Inbox;
+use crate::member_monitor::MemberMonitor;
 use crate::origin::Origin;
 use crate::outbox::{Outbox, Output};
 use crate::overload::OverloadEstimate;
 use crate::prober::Prober;
+use crate::readiness::{ReadinessMonitor, ReadinessStatus};
 use crate::redundancy::RedundancyMonitor;
 use crate::refill::LogRefiller;
 use crate::repair::Repairer;
@@ -99,6 +103,9 @@ pub struct Replicator {
     bulk_growth: GrowthMeter,
     health: HealthMeter,
     lag: LagMeter,
+    readiness: ReadinessMonitor,
+    reached_limit: Option<Impairment>,
+    members: MemberMonitor,
     next_timer_at: Micros,
     next_retirement_at: Micros,
     counters: ReplicationCounters,
@@ -124,6 +131,7 @@ impl Replicator {
                 joined_bytes: 0,
                 has_two_copies: false,
                 role: RoleStatus::default(),
+                readiness: ReadinessStatus::default(),
             },
             settings: options.settings,
             table: StreamTable::new(&options.membership, options.initial_region_count),
@@ -164,6 +172,9 @@ impl Replicator {
             bulk_growth: GrowthMeter::default(),
             health: HealthMeter::default(),
             lag: LagMeter::default(),
+            readiness: ReadinessMonitor::default(),
+            reached_limit: None,
+            members: MemberMonitor::default(),
             next_timer_at: now,
             next_retirement_at: now,
             counters: ReplicationCounters::default(),

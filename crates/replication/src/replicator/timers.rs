@@ -51,6 +51,7 @@ impl Replicator {
         self.disk.retry_log(now, &mut self.outbox);
         self.update_write_limits();
         self.update_role();
+        self.update_readiness();
         let relays = self.broadcaster.list_remote_peers(&self.view);
         self.send_probes(&relays);
         self.view.local_stream_count = self.view.table.list_open_streams(self.view.region).count();

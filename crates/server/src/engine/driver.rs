@@ -87,6 +87,8 @@ fn run_engine_turns(handle: &EngineHandle) {
     let mut events = Vec::new();
     loop {
         let mut driver = handle.driver.wait().lock().unwrap();
+        let is_at_connection_limit = driver.metrics.is_at_connection_limit();
+        driver.replica.set_connection_limit_reached(is_at_connection_limit);
         let turn_end = driver.run_turn(events.drain(..));
         driver.wake_time = driver.get_next_deadline();
         driver.expected_repair_bytes.store(driver.replica.get_expected_repair_bytes(), Ordering::Relaxed);

@@ -161,6 +161,25 @@ impl EngineHandle {
         self.submit_input(RequestKind::Admin, charged_bytes, sender, false, |id| Input::Admin { id, request })
     }
 
+    /// Requests the status for a monitoring endpoint, which no budget may refuse. The connection limit bounds these.
+    pub fn request_status(&self, sender: ReplySender) {
+        let id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let input = Input::Admin { id, request: AdminRequest::GetStatus { include_digest: false } };
+        let route = Route {
+            sender,
+            kind: RequestKind::Admin,
+            charged_bytes: 0,
+            submitted_at: Instant::now(),
+            can_move_wait: false,
+        };
+        self.push_event(Event::Request { id, input, route });
+    }
+
+    /// Returns the number of requests that exceeded a budget.
+    pub fn count_refused_requests(&self) -> u64 {
+        self.budgets.iter().map(ByteBudget::get_refusal_count).sum()
+    }
+
     /// Abandons queries. A request that the replica has already answered is ignored.
     pub fn cancel_requests(&self, ids: impl IntoIterator<Item = RequestId>) {
         self.mailbox.push_all(Some(Vec::from_iter(ids)).filter(|ids| !ids.is_empty()).map(Event::Cancel));

@@ -16,12 +16,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::response::IntoResponse;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use latchdb_command::CommandError;
 
-use crate::client_listener::ClientProtocol;
+use self::error::ApiError;
+use crate::client_listener::{ClientProtocol, close_stream};
 use crate::gateway::Gateway;
 use crate::metrics::Listener;
 use crate::socket::Stream;
@@ -30,6 +34,8 @@ use crate::socket::Stream;
 const HEADER_TIMEOUT: Duration = Duration::from_secs(75);
 /// Bounds the request line and the headers, which may hold a session token.
 const MAX_HEADER_BYTES: usize = 128 << 10;
+/// These are also served on a connection over the limit.
+const MONITORING_PATHS: [&str; 4] = ["/health", "/ready", "/metrics", "/status"];
 
 pub(crate) struct HttpProtocol {
     gateway: Arc<Gateway>,
@@ -42,23 +48,34 @@ impl HttpProtocol {
     }
 }
 
+fn configure_connection() -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MAX_HEADER_BYTES);
+    builder
+}
+
 impl ClientProtocol for HttpProtocol {
     const LISTENER: Listener = Listener::Http;
 
-    fn format_rejection(error: &CommandError) -> Vec<u8> {
-        let body = serde_json::to_string(&error::ErrorReply::from(error)).expect("an error is serializable");
-        let headers = format!("content-type: application/json\r\ncontent-length: {}\r\nconnection: close", body.len());
-        format!("HTTP/1.1 {}\r\n{headers}\r\n\r\n{body}", error::get_status_code(error.code)).into_bytes()
+    async fn reject_connection(&self, mut stream: Stream, error: CommandError) {
+        let router = TowerToHyperService::new(self.router.clone());
+        let service = service_fn(move |request: hyper::Request<Incoming>| {
+            let response = MONITORING_PATHS.contains(&request.uri().path()).then(|| router.call(request));
+            let error = ApiError::from(error.clone());
+            async move {
+                match response {
+                    Some(response) => response.await,
+                    None => Ok(error.into_response()),
+                }
+            }
+        });
+        let _ = configure_connection().keep_alive(false).serve_connection(TokioIo::new(&mut stream), service).await;
+        close_stream(stream).await;
     }
 
     async fn serve_connection(&self, stream: Stream) {
-        let mut connection = pin!(
-            http1::Builder::new()
-                .timer(TokioTimer::new())
-                .header_read_timeout(HEADER_TIMEOUT)
-                .max_buf_size(MAX_HEADER_BYTES)
-                .serve_connection(TokioIo::new(stream), TowerToHyperService::new(self.router.clone()))
-        );
+        let service = TowerToHyperService::new(self.router.clone());
+        let mut connection = pin!(configure_connection().serve_connection(TokioIo::new(stream), service));
         let result = match self.gateway.draining.run_until_cancelled(connection.as_mut()).await {
             Some(result) => result,
             None => {

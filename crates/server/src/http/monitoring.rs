@@ -8,7 +8,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use latchdb_command::admin::Status;
 
-use super::error::{ApiError, ErrorReply};
+use super::error::ErrorReply;
 use crate::gateway::Gateway;
 use crate::security::Identity;
 
@@ -19,9 +19,9 @@ use crate::security::Identity;
     security(()),
     responses((status = 200, description = "The engine thread responds.", body = String)),
 )]
-pub(super) async fn check_health(State(gateway): State<Arc<Gateway>>) -> Result<&'static str, ApiError> {
-    gateway.get_status().await?;
-    Ok("ok\n")
+pub(super) async fn check_health(State(gateway): State<Arc<Gateway>>) -> &'static str {
+    gateway.get_status().await;
+    "ok\n"
 }
 
 /// Checks that the replica should get traffic. Needs no token.
@@ -30,21 +30,19 @@ pub(super) async fn check_health(State(gateway): State<Arc<Gateway>>) -> Result<
     path = "/ready",
     security(()),
     responses(
-        (status = 200, description = "The replica answers queries and accepts updates.", body = String),
-        (status = 503, description = "It is catching up, refusing updates or shutting down.", body = String),
+        (status = 200, description = "Send traffic here. The text names any impairment.", body = String),
+        (status = 503, description = "Other replicas serve clients better. The text says why.", body = String),
     ),
 )]
-pub(super) async fn check_readiness(State(gateway): State<Arc<Gateway>>) -> Result<impl IntoResponse, ApiError> {
-    let status = gateway.get_status().await?;
-    Ok(if gateway.shutdown_started.is_cancelled() {
-        (StatusCode::SERVICE_UNAVAILABLE, "shutting down\n")
-    } else if status.is_ready {
-        (StatusCode::OK, "ready\n")
-    } else if status.is_serving {
-        (StatusCode::SERVICE_UNAVAILABLE, "not accepting every update\n")
+pub(super) async fn check_readiness(State(gateway): State<Arc<Gateway>>) -> (StatusCode, String) {
+    let status = gateway.get_status().await;
+    let cause = status.impairment.map(|impairment| format!("{}: {}", impairment.reason, impairment.description));
+    if status.is_routable {
+        (StatusCode::OK, cause.map_or("ready\n".to_owned(), |cause| format!("ready, despite {cause}\n")))
     } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "catching up\n")
-    })
+        let cause = cause.as_deref().unwrap_or("recovering: an impairment has just ended");
+        (StatusCode::SERVICE_UNAVAILABLE, format!("{cause}\n"))
+    }
 }
 
 /// Returns the replica's status, without the digest.
@@ -56,8 +54,8 @@ pub(super) async fn check_readiness(State(gateway): State<Arc<Gateway>>) -> Resu
         (status = "default", description = "The request failed.", body = ErrorReply),
     ),
 )]
-pub(super) async fn get_status(State(gateway): State<Arc<Gateway>>, _: Identity) -> Result<Json<Status>, ApiError> {
-    Ok(Json(gateway.get_status().await?))
+pub(super) async fn get_status(State(gateway): State<Arc<Gateway>>, _: Identity) -> Json<Status> {
+    Json(gateway.get_status().await)
 }
 
 /// Returns the metrics for Prometheus.
@@ -69,10 +67,7 @@ pub(super) async fn get_status(State(gateway): State<Arc<Gateway>>, _: Identity)
         (status = "default", description = "The request failed.", body = ErrorReply),
     ),
 )]
-pub(super) async fn get_metrics(
-    State(gateway): State<Arc<Gateway>>,
-    _: Identity,
-) -> Result<impl IntoResponse, ApiError> {
-    let text = gateway.metrics.format_text(&gateway.get_status().await?, &gateway.engine);
-    Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+pub(super) async fn get_metrics(State(gateway): State<Arc<Gateway>>, _: Identity) -> impl IntoResponse {
+    let text = gateway.metrics.format_text(&gateway.get_status().await, &gateway);
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }

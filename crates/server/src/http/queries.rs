@@ -12,7 +12,9 @@ use latchdb_command::{
 };
 use latchdb_protocol::{DEFAULT_FEED_COUNT, format_feed_cursor, parse_feed_cursor};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::openapi::schema::{AnyOfBuilder, ArrayBuilder, ObjectBuilder, Type};
+use utoipa::openapi::{Ref, RefOr, Schema};
+use utoipa::{PartialSchema, ToSchema};
 
 use super::error::{ApiError, ErrorDetail, ErrorReply, add_item_context};
 use super::guard::{JsonBody, build_reserved_response};
@@ -182,14 +184,32 @@ enum QueryResult {
     },
 }
 
-/// An integer, `null` for a `max` or `min` that was never written, a list, or ordered entries.
-#[derive(Serialize, ToSchema)]
+#[derive(Serialize)]
 #[serde(untagged)]
 enum SealedValue {
     Empty,
     Integer(Integer),
     List(Vec<ByteString>),
     Entries(Vec<Entry>),
+}
+
+/// The derived schema would be a `oneOf`, which rejects an empty array because that matches two variants.
+impl PartialSchema for SealedValue {
+    fn schema() -> RefOr<Schema> {
+        let description = "An integer, `null` for a `max` or `min` that was never written, a list, or ordered entries.";
+        let variants = AnyOfBuilder::new()
+            .item(ObjectBuilder::new().schema_type(Type::Null))
+            .item(Ref::from_schema_name(Integer::name()))
+            .item(ArrayBuilder::new().items(Ref::from_schema_name(ByteString::name())))
+            .item(ArrayBuilder::new().items(Ref::from_schema_name(Entry::name())));
+        Schema::AnyOf(variants.description(Some(description)).build()).into()
+    }
+}
+
+impl ToSchema for SealedValue {
+    fn schemas(schemas: &mut Vec<(String, RefOr<Schema>)>) {
+        schemas.push((Entry::name().into(), Entry::schema()));
+    }
 }
 
 #[derive(Serialize, ToSchema)]

@@ -3,11 +3,9 @@
 use std::fmt;
 use std::sync::Arc;
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use latchdb_command::{CommandError, ErrorCode, Path, SessionToken};
 use latchdb_protocol::SessionStart;
-use serde::de::{self, MapAccess, Unexpected, Visitor};
+use serde::de::{self, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::openapi::schema::{ObjectBuilder, OneOfBuilder, Type};
 use utoipa::openapi::{RefOr, Schema};
@@ -75,47 +73,9 @@ impl PartialSchema for Integer {
 impl ToSchema for Integer {}
 
 /// A string if the bytes are UTF-8, else `{"base64": ".."}`.
-pub(super) struct ByteString(pub Vec<u8>);
-
 #[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Base64Object {
-    base64: String,
-}
-
-impl Serialize for ByteString {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match str::from_utf8(&self.0) {
-            Ok(text) => serializer.serialize_str(text),
-            Err(_) => Base64Object { base64: STANDARD.encode(&self.0) }.serialize(serializer),
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for ByteString {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<ByteString, D::Error> {
-        deserializer.deserialize_any(ByteStringVisitor)
-    }
-}
-
-struct ByteStringVisitor;
-
-impl<'de> Visitor<'de> for ByteStringVisitor {
-    type Value = ByteString;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("a string, or an object with the field base64")
-    }
-
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<ByteString, E> {
-        Ok(ByteString(text.into()))
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<ByteString, A::Error> {
-        let object = Base64Object::deserialize(de::value::MapAccessDeserializer::new(map))?;
-        STANDARD.decode(object.base64).map(ByteString).map_err(|error| de::Error::custom(format!("base64: {error}")))
-    }
-}
+#[serde(transparent)]
+pub(super) struct ByteString(#[serde(with = "latchdb_command::byte_string")] pub Vec<u8>);
 
 impl PartialSchema for ByteString {
     fn schema() -> RefOr<Schema> {

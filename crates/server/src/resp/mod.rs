@@ -21,8 +21,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use latchdb_command::CommandError;
 use latchdb_protocol::{ReplyWriter, RespVersion};
+use tokio::io::AsyncWriteExt;
 
-use crate::client_listener::ClientProtocol;
+use crate::client_listener::{ClientProtocol, close_stream};
 use crate::gateway::Gateway;
 use crate::metrics::Listener;
 use crate::socket::Stream;
@@ -41,10 +42,12 @@ impl RespProtocol {
 impl ClientProtocol for RespProtocol {
     const LISTENER: Listener = Listener::Resp;
 
-    fn format_rejection(error: &CommandError) -> Vec<u8> {
+    async fn reject_connection(&self, mut stream: Stream, error: CommandError) {
         let mut output = Vec::new();
-        ReplyWriter::new(&mut output, RespVersion::Resp2).write_error(error);
-        output
+        ReplyWriter::new(&mut output, RespVersion::Resp2).write_error(&error);
+        if stream.write_all(&output).await.is_ok() {
+            close_stream(stream).await;
+        }
     }
 
     async fn serve_connection(&self, stream: Stream) {

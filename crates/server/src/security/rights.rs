@@ -96,7 +96,7 @@ impl Rights {
             AdminRequest::GetStatus { include_digest: true } => {
                 self.require_right(Right::Read, ALL_KEYSPACES.as_bytes())
             }
-            AdminRequest::Explain { key } => self.require_right(Right::Read, get_keyspace(key.as_bytes())),
+            AdminRequest::Explain { key } => self.require_right(Right::Read, get_keyspace(key)),
             AdminRequest::CreateWriter if self.by_keyspace.values().any(|rights| rights.contains(&Right::Write)) => {
                 Ok(())
             }

@@ -22,8 +22,8 @@ pub use events::{Events, PARTITION_COUNT};
 use events::{Location, compute_partition};
 use lazy_box::LazyBox;
 
-use crate::Epoch;
 use crate::table::{EntryId, HashedName, KeyTable, PrefetchQueue};
+use crate::{Epoch, GrowthHistory};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EventState {
@@ -47,6 +47,8 @@ struct TriggerState {
     keyspace_index: usize,
     group_indexes: Vec<u32>,
     events: LazyBox<Events>,
+    /// When the events fired, by sequence number.
+    history: GrowthHistory,
 }
 
 struct GroupState {
@@ -74,7 +76,12 @@ pub struct Feed<'a> {
 
 impl Feeds {
     pub fn add_trigger(&mut self, keyspace_index: usize) {
-        self.triggers.push(TriggerState { keyspace_index, group_indexes: Vec::new(), events: LazyBox::default() });
+        self.triggers.push(TriggerState {
+            keyspace_index,
+            group_indexes: Vec::new(),
+            events: LazyBox::default(),
+            history: GrowthHistory::default(),
+        });
     }
 
     pub fn add_group(&mut self, trigger_index: u32) {
@@ -94,6 +101,18 @@ impl Feeds {
 
     pub fn get_feed(&self, group_index: u32) -> Feed<'_> {
         self.find_feed(group_index).expect("every group of the schema has a feed")
+    }
+
+    pub fn sample_events(&mut self, trigger_index: u32, now: u64) {
+        let trigger = &mut self.triggers[trigger_index as usize];
+        trigger.history.add_sample(now, trigger.events.get_last_sequence());
+    }
+
+    /// Returns the time since `sample_events` first saw the oldest pending event of the group, or 0.
+    pub fn measure_oldest_age(&self, group_index: u32, now: u64) -> u64 {
+        let history = &self.triggers[self.groups[group_index as usize].trigger_index as usize].history;
+        let oldest = self.get_feed(group_index).list_events(Shard::ALL, 0).next();
+        oldest.map_or(0, |(sequence, _)| history.measure_time_above(now, sequence - 1))
     }
 
     /// Queues the memory that `add_event` accesses for `key`.
@@ -181,6 +200,7 @@ impl Feeds {
         for group_index in take(&mut trigger.group_indexes) {
             self.groups[group_index as usize].acknowledgements = LazyBox::default();
         }
+        trigger.history = GrowthHistory::default();
         trigger.events.take_value()
     }
 }

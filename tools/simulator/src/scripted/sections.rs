@@ -248,3 +248,22 @@ fn keyspace_is_not_sealed_at_a_replica_that_has_its_updates_queued() {
         assert_answer(&run_query(script, 2, &build_threshold(1), None), Answer::Pending);
     });
 }
+
+#[test]
+fn one_short_lag_moves_no_traffic_but_repeated_ones_do() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let list_routable = |script: &Script| Vec::from_iter(script.list_statuses().map(|status| status.is_routable));
+        for score in 1..=10 {
+            script.cluster.pause_bulk_joins(2, true);
+            commit_score(script, 0, score);
+            script.wait_until(|script| script.get_status(2).impairment.is_some());
+            script.run_for(SECOND * 3 / 4);
+            script.cluster.pause_bulk_joins(2, false);
+            script.wait_until(|script| script.get_status(2).impairment.is_none());
+            assert!(score > 1 || list_routable(script) == [true; 3]);
+        }
+        assert_eq!(list_routable(script), [true, true, false]);
+        script.run_for(11 * SECOND);
+        assert_eq!(list_routable(script), [true; 3]);
+    });
+}

@@ -37,3 +37,20 @@ function patchChildren(current, next) {
 export function createLegendEntry(className, label, value) {
   return createElement("span", {}, createElement("i", `swatch ${className}`), label, createElement("b", {}, value));
 }
+
+export function createPlaceholder(text) {
+  return createElement("p", "placeholder", text);
+}
+
+/** A long table scrolls, also by keyboard. */
+export function createTable(headings, rows) {
+  const createRow = (tag, cells) =>
+    createElement(
+      "tr",
+      {},
+      cells.map((cell) => createElement(tag, {}, cell)),
+    );
+  const body = rows.map((cells) => createRow("td", cells));
+  const table = createElement("table", {}, createRow("th", headings), body);
+  return createElement("div", { class: "scroll", tabindex: 0 }, table);
+}

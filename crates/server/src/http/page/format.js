@@ -3,6 +3,7 @@
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const PLAIN_FORMAT = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
+const MAX_RANGE_COUNT = 32;
 
 /** Sorts eu-2 before eu-10. */
 export const compareNames = new Intl.Collator("en", { numeric: true }).compare;
@@ -25,4 +26,12 @@ export function formatDuration(durationMs) {
 
 export function formatQuantity(count, noun) {
   return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** Formats ascending `indexes` as in "0–3, 7". */
+export function formatRanges(indexes) {
+  const firsts = indexes.filter((index, position) => indexes[position - 1] !== index - 1);
+  const lasts = indexes.filter((index, position) => indexes[position + 1] !== index + 1);
+  const ranges = firsts.map((first, position) => (first === lasts[position] ? first : `${first}–${lasts[position]}`));
+  return ranges.slice(0, MAX_RANGE_COUNT).join(", ") + (ranges.length > MAX_RANGE_COUNT ? ", …" : "");
 }

@@ -3,9 +3,11 @@
 import { fetchJson, getToken, pollRepeatedly, setToken } from "./api.js";
 import { renderCharts } from "./charts.js";
 import { createElement, getElement, setContent } from "./dom.js";
+import { describeStalledFeeds, renderFeeds } from "./feeds.js";
 import { formatBytes, formatCount } from "./format.js";
-import { renderReplicas } from "./replicas.js";
-import { renderBlockers, watchKey } from "./sealing.js";
+import { watchKey } from "./key.js";
+import { listUnreachable, renderReplicas } from "./replicas.js";
+import { describeStalledSeals, renderBlockers } from "./sealing.js";
 
 const STATUS_POLL_INTERVAL_MS = 1000;
 
@@ -17,22 +19,33 @@ function renderState(label, color) {
   setContent("replica-state", label);
 }
 
-function describeState(status) {
+function describeState(status, notices) {
   if (!status.is_serving) return ["Catching up", "amber"];
   if (status.refusal_reason) return ["Refusing updates", "red"];
-  return status.is_ready ? ["Ready", "green"] : ["Awaiting admission", "amber"];
+  if (!status.is_routable) return ["Not ready", "red"];
+  const hasProblem = status.impairment || notices.some(([color]) => color === "red");
+  return hasProblem ? ["Serving, with problems", "amber"] : ["Ready", "green"];
 }
 
 function createNotice(color, title, text) {
-  return createElement("p", `notice ${color}`, createElement("b", {}, title), text);
+  return createElement("p", `notice ${color}`, createElement("b", {}, title), " ", text);
 }
 
+/** Returns the color, the title and the text of each notice. */
 function listNotices(status) {
+  const unreachable = listUnreachable(status);
+  const impairment = status.impairment?.description;
   return [
     ...status.alarms.map((alarm) => ["red", "Alarm", alarm]),
-    ["red", "Refusing updates", status.refusal_reason],
+    ["red", "Unreachable regions", unreachable.regions.join(", ")],
+    ["red", "Unreachable replicas", unreachable.replicas.join(", ")],
+    ["red", "Seals stalled", describeStalledSeals(status)],
+    ["red", "Feed stalled", describeStalledFeeds(status)],
+    status.is_routable
+      ? ["amber", "Impaired", impairment]
+      : ["red", "Not ready", impairment ?? "An impairment has just ended. Traffic returns within 10 s."],
     ["amber", "Not safe to restart", status.restart_blocker],
-  ].flatMap(([color, title, text]) => (text ? [createNotice(color, title, text)] : []));
+  ].filter(([, , text]) => text);
 }
 
 function listTotals(status) {
@@ -48,17 +61,22 @@ function listTotals(status) {
 
 function renderStatus(status) {
   document.title = `${status.name} · latchdb`;
-  renderState(...describeState(status));
+  const notices = listNotices(status);
+  renderState(...describeState(status, notices));
   setContent("replica-name", status.name);
   setContent(
     "replica-location",
     `region ${status.region} · failure group ${status.failure_group} · cluster ${status.cluster_id}`,
   );
-  setContent("notices", listNotices(status));
+  setContent(
+    "notices",
+    notices.map((notice) => createNotice(...notice)),
+  );
   setContent("totals", listTotals(status));
   renderReplicas(status);
   renderCharts(status);
   renderBlockers(status);
+  renderFeeds(status);
   getElement("dashboard").hidden = false;
   getElement("dashboard").classList.remove("stale");
   getElement("token-button").hidden = !getToken();

@@ -12,14 +12,17 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// The path, the content type and the content of each file.
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/page/icon.svg", "image/svg+xml", include_str!("icon.svg")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("style.css")),
     ("/page/api.js", JAVASCRIPT, include_str!("api.js")),
+    ("/page/bytes.js", JAVASCRIPT, include_str!("bytes.js")),
     ("/page/charts.js", JAVASCRIPT, include_str!("charts.js")),
     ("/page/dom.js", JAVASCRIPT, include_str!("dom.js")),
+    ("/page/feeds.js", JAVASCRIPT, include_str!("feeds.js")),
     ("/page/format.js", JAVASCRIPT, include_str!("format.js")),
+    ("/page/key.js", JAVASCRIPT, include_str!("key.js")),
     ("/page/main.js", JAVASCRIPT, include_str!("main.js")),
     ("/page/replicas.js", JAVASCRIPT, include_str!("replicas.js")),
     ("/page/sealing.js", JAVASCRIPT, include_str!("sealing.js")),

@@ -1,13 +1,12 @@
 // The members, by region and failure group, as this replica sees them.
 
 import { createElement, createLegendEntry, setContent } from "./dom.js";
-import { compareNames, formatDuration, formatQuantity } from "./format.js";
+import { compareNames, formatDuration } from "./format.js";
 
 /** Well above a wide-area round trip. */
 const LAGGING_MS = 2000;
-/** In a larger cluster, each replica is a square whose tooltip has its name. */
+/** In a larger cluster, each replica shows only its name. */
 const MAX_LABELED_COUNT = 30;
-const MAX_LISTED_NAME_COUNT = 4;
 
 const STATE_LABELS = { reachable: "Reachable", unprobed: "Not probed", lagging: "Lagging", unreachable: "Unreachable" };
 
@@ -29,29 +28,27 @@ function createReplica(member, status) {
   const description = `${member.name}${isLocal ? " (this replica)" : ""}: ${STATE_LABELS[state]}, lag ${lag}`;
   const attributes = { class: `replica ${state}${isLocal ? " local" : ""}`, "data-name": member.name };
   if (status.members.length > MAX_LABELED_COUNT) {
-    return createElement("li", { ...attributes, title: description, "aria-label": description });
+    const label = state === "lagging" ? `${member.name} · ${lag}` : member.name;
+    return createElement("li", { ...attributes, "aria-label": description }, label);
   }
-  const detail = isLocal ? "this replica" : state === "unreachable" ? `unreachable · ${lag}` : lag;
+  const detail = isLocal ? "this replica" : state === "unreachable" ? "unreachable" : lag;
   return createElement("li", attributes, createElement("b", {}, member.name), createElement("span", {}, detail));
 }
 
-/** Names the replicas that need attention, which squares do not. */
-function listProblems(members) {
-  return ["unreachable", "lagging"].flatMap((state) => {
-    const names = members.filter((member) => getState(member) === state).map((member) => member.name);
-    const omittedCount = names.length - MAX_LISTED_NAME_COUNT;
-    const labels = [`${STATE_LABELS[state]}:`, ...names.slice(0, MAX_LISTED_NAME_COUNT)];
-    if (omittedCount > 0) labels.push(`and ${omittedCount} more`);
-    const spans = labels.map((label) => createElement("span", {}, label));
-    return names.length > 0 ? [createElement("p", `problem ${state}`, spans)] : [];
-  });
+/** Returns the regions of which no member is reachable, and the unreachable members of the others. */
+export function listUnreachable({ members }) {
+  const isUnreachable = (member) => member.is_reachable === false;
+  const regions = groupByField(members, "region").flatMap(([name, group]) => (group.every(isUnreachable) ? [name] : []));
+  const replicas = members.filter((member) => isUnreachable(member) && !regions.includes(member.region));
+  return { regions, replicas: replicas.map(({ name }) => name) };
 }
 
 function createRegion([region, members], status) {
   const isCompact = status.members.length > MAX_LABELED_COUNT;
   const lag = formatDuration(Math.max(...members.map((member) => member.lag_ms)));
+  const reachableCount = members.filter((member) => member.is_reachable).length;
   const groups = groupByField(members, "failure_group").flatMap(([failureGroup, groupMembers]) => [
-    createElement("span", { class: "group-name", title: `Failure group ${failureGroup}` }, failureGroup),
+    createElement("span", "group-name", failureGroup),
     createElement(
       "ul",
       isCompact ? "compact" : "labeled",
@@ -65,10 +62,9 @@ function createRegion([region, members], status) {
       "h3",
       {},
       region,
-      createElement("span", {}, `${formatQuantity(members.length, "replica")} · lag ${lag}`),
+      createElement("span", {}, `${reachableCount} of ${members.length} reachable`, reachableCount ? ` · lag ${lag}` : ""),
     ),
     createElement("div", "groups", groups),
-    isCompact ? listProblems(members) : [],
   );
 }
 

@@ -1,0 +1,118 @@
+//! What this replica tells load balancers and operators about itself and its peers.
+
+use latchdb_command::{RefusalKind, ReplicaId, Timestamp};
+
+use super::{Refusal, Replicator};
+use crate::readiness::ServiceLevel;
+
+/// Why clients may be better off at another replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Impairment {
+    #[error("{0}")]
+    Refusing(Refusal),
+    #[error("syncs of the log are blocked, or much slower than at other replicas")]
+    SlowDisk,
+    #[error("this replica reaches only a minority of its region")]
+    Minority,
+    #[error("this replica trails its region by more than failure_timeout_ms")]
+    Lagging,
+    #[error("this replica applies updates more slowly than they arrive")]
+    Backlogged,
+    #[error("the store is at or near memory_limit_bytes, and refuses updates that allocate")]
+    MemoryLimit,
+    #[error("a client listener is at its connection limit")]
+    ConnectionLimit,
+    #[error("this replica does not yet accept updates to sealable keys")]
+    NotAdmitted,
+}
+
+impl Impairment {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Impairment::Refusing(refusal) => refusal.get_kind().get_name(),
+            Impairment::SlowDisk => "slow_disk",
+            Impairment::Minority => "minority",
+            Impairment::Lagging => RefusalKind::Lagging.get_name(),
+            Impairment::Backlogged => RefusalKind::Backlogged.get_name(),
+            Impairment::MemoryLimit => RefusalKind::MemoryLimit.get_name(),
+            Impairment::ConnectionLimit => "connection_limit",
+            Impairment::NotAdmitted => RefusalKind::NotAdmitted.get_name(),
+        }
+    }
+}
+
+impl Refusal {
+    pub fn get_kind(self) -> RefusalKind {
+        match self {
+            Refusal::LogFailed => RefusalKind::LogFailed,
+            Refusal::Leaving | Refusal::Draining => RefusalKind::ShuttingDown,
+            Refusal::CatchingUp => RefusalKind::CatchingUp,
+            Refusal::RegionNotStarted => RefusalKind::RegionNotStarted,
+            Refusal::NoMirror => RefusalKind::NoMirror,
+            Refusal::NoOrigin => RefusalKind::NoOrigin,
+            Refusal::SingleFailureGroup => RefusalKind::SingleFailureGroup,
+            Refusal::MinorityBacklog => RefusalKind::MinorityBacklog,
+            Refusal::LogFull => RefusalKind::LogFull,
+        }
+    }
+}
+
+impl Replicator {
+    /// Reports a limit that this replica has reached outside replication.
+    pub fn set_reached_limit(&mut self, limit: Option<Impairment>) {
+        self.reached_limit = limit;
+    }
+
+    /// Returns the worst current impairment.
+    pub fn find_impairment(&self) -> Option<Impairment> {
+        let is_sync_blocked = self.roles.sync_meter.get_current_delay() > self.view.get_failure_timeout();
+        (self.find_refusal().map(Impairment::Refusing))
+            .or((self.has_slow_disk() || is_sync_blocked).then_some(Impairment::SlowDisk))
+            .or(self.is_in_minority().then_some(Impairment::Minority))
+            .or(self.is_lagging().then_some(Impairment::Lagging))
+            .or(self.is_backlogged().then_some(Impairment::Backlogged))
+            .or(self.reached_limit)
+            .or((!self.accepts_sealable_updates()).then_some(Impairment::NotAdmitted))
+    }
+
+    fn get_service_level(&self) -> ServiceLevel {
+        match self.find_impairment() {
+            _ if !self.is_serving() || self.view.status.is_leaving || self.find_open_genesis().is_some() => {
+                ServiceLevel::Unavailable
+            }
+            Some(Impairment::Refusing(Refusal::Draining)) => ServiceLevel::Unavailable,
+            Some(Impairment::Refusing(_)) => ServiceLevel::QueriesOnly,
+            Some(_) => ServiceLevel::Degraded,
+            None => ServiceLevel::Full,
+        }
+    }
+
+    /// Whether a load balancer should send traffic to this replica.
+    pub fn is_routable(&self) -> bool {
+        self.readiness.is_routable(self.get_service_level())
+    }
+
+    pub(super) fn update_readiness(&mut self) {
+        let (level, has_majority) = (self.get_service_level(), self.is_serving() && !self.is_in_minority());
+        self.view.status.readiness = self.readiness.update_status(&self.view, level, has_majority);
+    }
+
+    /// Extends `is_reachable` by what other regions report of their own members.
+    pub fn is_reported_reachable(&self, member: ReplicaId) -> Option<bool> {
+        if self.view.is_local(member) {
+            return self.is_reachable(member);
+        }
+        Some(self.members.is_reported_reachable(&self.view, member))
+            .filter(|&is_reachable| is_reachable || self.has_probed_peers())
+    }
+
+    /// Returns a member of which two processes are running.
+    pub fn find_cloned_member(&self) -> Option<ReplicaId> {
+        self.members.find_cloned_member(self.view.now)
+    }
+
+    /// Reads the hybrid logical clock.
+    pub fn read_clock(&self) -> Timestamp {
+        self.origin.clock.read(self.view.now)
+    }
+}
