@@ -160,6 +160,20 @@ def test_concurrent_tasks_share_one_request_and_fail_separately(cluster: LocalCl
         asyncio.run(run_test(proxy))
 
 
+def test_ruling_shares_no_request_with_a_concurrent_fill(cluster: LocalCluster, name: str) -> None:
+    async def run_test(proxy: DroppingProxy) -> None:
+        async with latchdb.AsyncClient(proxy.address, FAULT_OPTIONS) as client:
+            key = f"rounds:{name}"
+            await client.fill_slot(key, 0, "bob")
+            await client.submit_updates([latchdb.Fill(key, index, "ada") for index in range(4)])
+            assert await client.get_final(key, wait_seconds=WAIT_SECONDS) == latchdb.CONFLICT
+            await asyncio.gather(client.submit_ruling(key, {0: "forfeit"}), client.fill_slot(f"{key}/2", 0, "forfeit"))
+            assert proxy.count_requests(b"forfeit") >= 2
+
+    with DroppingProxy(cluster.list_addresses("eu-1")[0]) as proxy:
+        asyncio.run(run_test(proxy))
+
+
 def test_waiting_and_cancelled_queries_do_not_block_a_connection(cluster: LocalCluster, name: str) -> None:
     async def run_test() -> None:
         async with latchdb.AsyncClient(cluster.list_addresses("eu-1"), FAULT_OPTIONS) as client:

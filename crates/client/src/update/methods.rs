@@ -25,7 +25,10 @@ impl Client {
             Operation::Rule(ruling) => ruling.as_bytes().len(),
             _ => 0,
         };
-        self.submit_batched_update(update.key, operand_bytes, |batch| batch.push(update)).await
+        // A ruling waits for every region, and the other updates of its keyspace do not.
+        let partition =
+            if matches!(update.operation, Operation::Rule(_)) { update.key } else { get_keyspace(update.key) };
+        self.submit_batched_update(partition, update.key.len() + operand_bytes, |batch| batch.push(update)).await
     }
 
     /// Counts `amount` once for `event_id`, however often and wherever it is submitted.
@@ -41,8 +44,10 @@ impl Client {
     /// Adds `amount` to a counter. Each call is a new increment: retry an unknown one through its `retry` batch.
     pub async fn increment_counter(&self, target: impl Into<Target<'_>>, amount: u64) -> UpdateOutcome {
         let target = target.into();
-        self.submit_batched_update(target.key, 0, |batch| batch.push_increment(target.key, target.get_path(), amount))
-            .await
+        self.submit_batched_update(get_keyspace(target.key), target.key.len(), |batch| {
+            batch.push_increment(target.key, target.get_path(), amount)
+        })
+        .await
     }
 
     pub async fn raise_max(&self, target: impl Into<Target<'_>>, value: i64) -> UpdateOutcome {
@@ -85,16 +90,16 @@ impl Client {
     /// distant or unreachable, or whose seals are stalled, delays no other.
     async fn submit_batched_update(
         &self,
-        key: &[u8],
-        operand_bytes: usize,
+        partition: &[u8],
+        byte_count: usize,
         push_update: impl FnOnce(&mut UpdateBatch) -> Result<(), CommandError>,
     ) -> UpdateOutcome {
-        let permit = self.shared.request_limit.acquire_permit(1, key.len() + operand_bytes).await;
+        let permit = self.shared.request_limit.acquire_permit(1, byte_count).await;
         let build_executor = || {
             let shared = self.shared.clone();
             |batch| async move { run_submission(&shared, batch).await }
         };
-        let ticket = match self.shared.update_batcher.add_item(get_keyspace(key), permit, push_update, build_executor) {
+        let ticket = match self.shared.update_batcher.add_item(partition, permit, push_update, build_executor) {
             Ok(ticket) => ticket,
             Err(error) => return UpdateOutcome::Refused(error),
         };

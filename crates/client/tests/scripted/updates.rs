@@ -333,6 +333,21 @@ async fn stalled_update_does_not_delay_a_concurrent_call_for_another_keyspace() 
 }
 
 #[tokio::test]
+async fn waiting_ruling_does_not_delay_a_concurrent_fill() {
+    let replicas = start_replicas(["eu-a-1"]).await;
+    replicas[0].set_script(|request| match request {
+        BatchRequest::Updates(updates) if updates.iter().any(|update| update.key == b"rounds:1") => Reaction::Hold,
+        _ => Reaction::Succeed,
+    });
+    let client = connect_client(&replicas, |_| {}).await;
+    tokio::select! {
+        biased;
+        outcome = client.submit_ruling("rounds:1", [(0, "ada")]) => panic!("the ruling ended first: {outcome:?}"),
+        outcome = client.fill_slot("rounds:2", 0, "bob") => assert!(outcome.is_acknowledged(), "{outcome:?}"),
+    }
+}
+
+#[tokio::test]
 async fn cancelled_call_does_not_affect_the_others_in_its_batch() {
     let replicas = start_replicas(["eu-a-1"]).await;
     replicas[0].set_reaction(Reaction::Hold);
