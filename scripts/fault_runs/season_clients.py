@@ -149,7 +149,9 @@ class SeasonRecord:
         for index in range(SESSION_COUNT):
             results = [exchange.results[-1] for exchange in exchanges if exchange.session_index == index]
             answers = [result for result in results if result == "NEVER" or isinstance(result, int | list)]
-            for earlier, later in pairwise([*answers, final_answer]):
+            # A page of a feed need not have every event that has fired.
+            successions = [] if query.startswith("FEED") else pairwise(answers)
+            for earlier, later in [*successions, *((answer, final_answer) for answer in answers)]:
                 if not is_answer_kept(query, earlier, later):
                     yield f"G3, G4, G5: session {index} read {earlier}, and a later read gave {later}"
 
@@ -160,6 +162,9 @@ class SeasonRecord:
             case ["MAX", key, score, _, member]:
                 final_score = dict(self.final_answers[f"FINAL {key}"]).get(member, 0)
                 is_included, has_effect = final_score >= int(score), final_score == int(score)
+            case ["FILL", key, "1", _] if self.final_answers[f"OUTCOME {key}"] is None:
+                # No query shows the undisputed slot of a round that awaits its ruling.
+                return
             case ["FILL" | "RULE", key, _, value] if self.final_answers[f"OUTCOME {key}"] != "NEVER":
                 candidates = [text for _, texts in self.final_answers[f"CONFLICTS {key}"] for text in texts]
                 is_included = has_effect = value in candidates + (self.final_answers[f"OUTCOME {key}"] or [])

@@ -44,6 +44,10 @@ impl LoadRequests {
         self.priorities.len()
     }
 
+    pub fn has_priority(&self, priority: LoadPriority) -> bool {
+        self.priorities.values().any(|&other| other == priority)
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         self.get_count() * REQUEST_BYTES
     }

@@ -55,6 +55,11 @@ impl Keyspace {
     pub fn has_unevaluated_keys(&self) -> bool {
         needs_sweep(self) || self.cold.requests.borrow().get_count() > 0
     }
+
+    /// Whether a key is being loaded that no request waits for.
+    pub fn has_background_loads(&self) -> bool {
+        self.cold.requests.borrow().has_priority(LoadPriority::Background)
+    }
 }
 
 impl Store {

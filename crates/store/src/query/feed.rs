@@ -1,7 +1,7 @@
 //! Pages of feed events, and their number.
 
 use latchdb_command::admin::FeedBacklog;
-use latchdb_command::{Answer, CommandError, FeedEvent};
+use latchdb_command::{Answer, CommandError, ErrorCode, FeedEvent};
 use latchdb_schema::{Keyspace as Definition, SealState, Trigger};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -43,6 +43,13 @@ impl Evaluation<'_> {
         }
         if events.is_empty() {
             self.add_watch(WatchId::for_shard(group.trigger_index, shard));
+            // A consumer that reads until an empty page after a schema change must not stop early.
+            if store.maintenance.is_backfilling(group.trigger_index)
+                || (keyspace.definition.seal_state == SealState::Sealed && keyspace.has_background_loads())
+            {
+                let message = format!("this replica is still evaluating trigger {trigger:?} on existing keys");
+                return Err(CommandError::new(ErrorCode::Lagging, message));
+            }
         }
         Ok(Answer::Feed { cursor: cursor.format_text(), events })
     }

@@ -1,11 +1,15 @@
 //! The seal of a whole keyspace.
 
-use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Query, Threshold};
+use std::sync::Arc;
+
+use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Query, QueryPacker, Threshold};
 use latchdb_schema::SchemaChange;
+use latchdb_storage::MemoryFileSystem;
 use latchdb_store::Exception;
 
 use crate::harness::{
-    Outcome, Replica, create_fill, create_final_query, create_increment, create_tally, create_threshold, create_update,
+    Outcome, Replica, create_feed_query, create_fill, create_final_query, create_increment, create_tally,
+    create_threshold, create_update,
 };
 use crate::rulings::{create_list_answer, create_ruling};
 
@@ -99,4 +103,34 @@ fn unfinished_seal_accepts_replayed_updates_after_a_restore() {
         replica.validate_update(create_update("wins:a", create_tally("1"))),
         Outcome::Rejected(ErrorCode::Refused)
     );
+}
+
+#[test]
+fn feed_is_not_empty_before_the_events_of_the_seal_are_evaluated() {
+    // Unlike `run_query`, this runs no deferred work.
+    let assert_lagging = |replica: &mut Replica| {
+        let (mut packer, mut results) = (QueryPacker::default(), Vec::new());
+        packer.push(&create_feed_query("round_disputed", "referee", b"", 10)).unwrap();
+        replica.evaluate_queries(&packer.finish(), false, &mut results, None);
+        assert_eq!(results.remove(0).unwrap_err().code, ErrorCode::Lagging);
+    };
+    for is_evicted in [false, true] {
+        let mut replica = Replica::new(0);
+        (0..2).for_each(|index| _ = replica.commit_update("rounds:1", create_fill(index, "ada"), 2));
+        if is_evicted {
+            replica.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 1000);
+            replica.finish_eviction();
+        }
+        replica.apply_batches([&Replica::new(1).commit_update("rounds:1", create_fill(0, "bob"), 1)]);
+        begin_seal(&mut replica, "rounds");
+        finish_seal(&mut replica, "rounds");
+        assert_lagging(&mut replica);
+        replica.finish_maintenance();
+        if is_evicted {
+            assert_lagging(&mut replica);
+            replica.finish_eviction();
+        }
+        assert_eq!(replica.read_feed("round_disputed", "referee"), ["rounds:1"]);
+        assert_eq!(replica.read_feed("round_sealed", "brackets"), [""; 0]);
+    }
 }
