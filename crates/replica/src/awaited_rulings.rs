@@ -9,7 +9,7 @@ use latchdb_command::{CommandError, ErrorCode};
 use crate::open_requests::{OpenRequests, Part};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
-use crate::timing::REQUEST_TIMEOUT;
+use crate::timing::RULING_TIMEOUT;
 
 const NOT_DECIDED: CommandError = CommandError {
     code: ErrorCode::Unknown,
@@ -44,7 +44,7 @@ impl AwaitedRulings {
     }
 
     pub fn expire_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
-        self.answer_parts(state, outbox, open, |state, part| state.get_time() >= part.received_at + REQUEST_TIMEOUT);
+        self.answer_parts(state, outbox, open, |state, part| state.get_time() >= part.received_at + RULING_TIMEOUT);
     }
 
     fn answer_parts(

@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 
-use latchdb_command::{CommandError, ErrorCode, Frontier, RegionId, ReplicaId};
+use latchdb_command::{CommandError, ErrorCode, Frontier, Operation, RegionId, ReplicaId};
+use latchdb_replication::Micros;
 use latchdb_stream::Membership;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -11,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::open_requests::{OpenRequests, Part};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
-use crate::timing::REQUEST_TIMEOUT;
+use crate::timing::{REQUEST_TIMEOUT, RULING_TIMEOUT};
 use crate::wire::PeerMessage;
 
 /// No copy of a message outlives this many restarts of its sender: a new connection replaces the old one.
@@ -169,7 +170,7 @@ impl Forwarder {
         let (now, replicator) = (state.get_time(), state.get_replicator());
         // The sooner a client retries after the failure of an origin, the sooner it reaches another.
         let has_failed = |&SentPart { ref part, target, incarnation, .. }: &SentPart| {
-            now >= part.received_at + REQUEST_TIMEOUT
+            is_expired(part, now)
                 || state.is_local(target)
                     && (replicator.is_reachable(target) == Some(false)
                         || replicator.has_lost_streams(target)
@@ -182,6 +183,11 @@ impl Forwarder {
         failed.extend(unapplied.map(|answered| answered.sent.part));
         failed.iter().for_each(|part| open.fail_part(state, outbox, part, &NOT_CONFIRMED));
     }
+}
+
+fn is_expired(part: &Part, now: Micros) -> bool {
+    let has_ruling = || part.updates.iter().any(|update| matches!(update.operation, Operation::Rule(_)));
+    now >= part.received_at + RULING_TIMEOUT || (now >= part.received_at + REQUEST_TIMEOUT && !has_ruling())
 }
 
 #[cfg(test)]
