@@ -9,6 +9,8 @@ use latchdb_client::{AdminRequest, AdminResponse, BatchOutcome, Client, ClientOp
 use latchdb_command::admin::Status;
 use tokio::runtime::{Builder, Runtime};
 
+/// A replica replies within this time. A shorter attempt would miss the error that names what the request waits for.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
@@ -70,7 +72,9 @@ impl Connection {
     }
 
     pub fn open_without_retries(options: ClientOptions) -> anyhow::Result<Connection> {
-        Connection::open(ClientOptions { max_retry_count: 0, is_hedging_enabled: false, ..options })
+        let (timeout, request_timeout) = (options.request_timeout, options.request_timeout.max(REPLY_TIMEOUT));
+        let options = ClientOptions { max_retry_count: 0, is_hedging_enabled: false, request_timeout, ..options };
+        Ok(Connection { timeout, ..Connection::open(options)? })
     }
 
     /// Returns the value of `--timeout-seconds`.

@@ -72,7 +72,7 @@ async fn season_has_one_result_across_a_partition_a_restart_and_a_restore() {
     assert_contains(&refusal, "--yes");
     wait_until("the seal names the stopped replica", async || {
         let error =
-            run_operator_command(&cluster, "eu-2", "schema seal wins --yes --timeout-seconds 6").await.unwrap_err();
+            run_operator_command(&cluster, "eu-2", "schema seal wins --yes --timeout-seconds 2").await.unwrap_err();
         error.contains("waits for these replicas: us-3").then_some(()).ok_or(error)
     })
     .await;

@@ -43,6 +43,13 @@ impl CatalogOperation {
             _ => self.await_completion(state, outbox, "the keyspace refuses updates, and its seal"),
         })
     }
+
+    /// Makes a timeout name the missing replicas while a partition keeps `BeginSeal` undecided.
+    pub(super) fn explain_proposed_seal(&mut self, state: &ReplicatedState, outbox: &mut Outbox) {
+        if let Step::Wait(error) = self.await_completion(state, outbox, "the keyspace is still open, and its seal") {
+            self.timeout_error = error;
+        }
+    }
 }
 
 impl Completion<'_> {

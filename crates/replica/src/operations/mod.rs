@@ -205,6 +205,9 @@ impl CatalogOperation {
             return Ok(self.poll_confirmations(state, outbox));
         }
         if !self.task.poll_ready(state, outbox, updates)? {
+            if matches!(self.request, AdminRequest::SealKeyspace { .. }) && self.task.has_proposal() {
+                self.explain_proposed_seal(state, outbox);
+            }
             return Ok(false);
         }
         match self.plan_step(state, outbox)? {
