@@ -1,10 +1,14 @@
 //! Rulings, races and the seal of a keyspace, while a pair of replicas commits updates on a stream that is not counted.
 
+use std::sync::Arc;
+
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Path, Query, RegionId, Ruling};
 use latchdb_replica::Settings;
+use latchdb_storage::MemoryFileSystem;
 
 use super::script::{Script, run_scripts};
+use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk};
 use crate::cluster::{NodeIndex, StopKind};
 use crate::time::{MILLISECOND, SECOND};
 
@@ -19,9 +23,15 @@ const SECOND_REGION: [NodeIndex; 6] = [3, 4, 5, 6, 7, 8];
 const MAJORITY: [NodeIndex; 7] = [0, 1, 2, 3, 4, 5, 6];
 const PAIR: [NodeIndex; 2] = [7, 8];
 const FINAL_LAP_COUNT: Query<'static> = Query::Final { key: b"laps:ada", path: Path::ROOT, cursor: None, count: None };
+const FINAL_SCORE: Query<'static> = Query::Final { key: b"best:ada", path: Path::ROOT, cursor: None, count: None };
+const OUTCOME: Query<'static> = Query::Outcome { key: b"matches:1", cursor: None, count: None };
 
 fn run_tournaments(test: impl Fn(&mut Script)) {
-    run_scripts(&REGION_SIZES, &Settings::default(), |script| {
+    run_tournaments_with_settings(&Settings::default(), test);
+}
+
+fn run_tournaments_with_settings(settings: &Settings, test: impl Fn(&mut Script)) {
+    run_scripts(&REGION_SIZES, settings, |script| {
         script.run_admin_request(0, AdminRequest::ApplySchema { schema: SCHEMA.to_owned(), backfill: None }).unwrap();
         test(script);
     });
@@ -41,6 +51,22 @@ fn finish_race(script: &mut Script, name: &str, nodes: [NodeIndex; 2]) {
         assert_eq!(script.run_update(node, &format!("laps:{name}"), build_lap(event_id)), None);
     }
     script.run_for(SECOND);
+}
+
+/// Makes `matches:1` final in conflict.
+fn dispute_match(script: &mut Script) {
+    let [first, second] = [b"ada", b"bob"].map(|value| Operation::Fill { index: 0, value });
+    for operation in [first, second, Operation::Seal] {
+        assert_eq!(script.run_update(0, "matches:1", operation), None);
+    }
+    script.run_for(SECOND);
+}
+
+fn restart_with_old_disk(script: &mut Script, node: NodeIndex, old_disk: MemoryFileSystem) {
+    stop_nodes(script, &[node]);
+    old_disk.lose_power();
+    script.cluster.damage_disk(node, |disk| *disk = Arc::new(old_disk));
+    start_nodes(script, &[node]);
 }
 
 /// Returns the position and the key of each event at `node`, or none if it does not answer.
@@ -130,11 +156,7 @@ fn only_the_home_region_claims_a_finisher() {
 #[test]
 fn ruling_on_an_uncounted_stream_overturns_no_outcome() {
     run_tournaments(|script| {
-        let [first, second] = [b"ada", b"bob"].map(|value| Operation::Fill { index: 0, value });
-        for operation in [first, second, Operation::Seal] {
-            assert_eq!(script.run_update(0, "matches:1", operation), None);
-        }
-        script.run_for(SECOND);
+        dispute_match(script);
         script.isolate_pair(PAIR, &MAJORITY);
         let mut buffers = [Vec::new(), Vec::new()];
         let [early_buffer, late_buffer] = &mut buffers;
@@ -143,8 +165,7 @@ fn ruling_on_an_uncounted_stream_overturns_no_outcome() {
         assert_eq!(script.run_update(7, "matches:1", early), Some(ErrorCode::Refused));
         assert_eq!(script.run_update(0, "matches:1", late), None);
         script.heal(&MAJORITY, &PAIR);
-        let query = Query::Outcome { key: b"matches:1", cursor: None, count: None };
-        wait_for_final_value(script, &query, FinalValue::List(vec![b"bob".to_vec()]));
+        wait_for_final_value(script, &OUTCOME, FinalValue::List(vec![b"bob".to_vec()]));
         assert_eq!(script.run_update(7, "matches:1", early), Some(ErrorCode::Sealed));
     });
 }
@@ -213,5 +234,144 @@ fn pair_that_restarts_in_isolation_after_a_seal_accepts_no_update() {
         PAIR.iter().for_each(|&node| script.cluster.start_process(node, 0).unwrap());
         script.wait_until(|script| script.run_update(7, "best:ada", Operation::Max(1)).is_none());
         assert!(script.run_update(7, "laps:ada", build_lap("1")).is_some());
+    });
+}
+
+/// The old disk lacks the seal, so only the messages of the mirror tell the origin of it.
+#[test]
+fn origin_with_an_old_disk_learns_of_the_seal_from_its_mirror() {
+    run_tournaments(|script| {
+        let old_disk = script.cluster.get_node(7).disk.clone_disk();
+        script.run_admin_request(0, build_seal()).unwrap();
+        script.cut(&MAJORITY, &PAIR);
+        script.restart_node(8);
+        restart_with_old_disk(script, 7, old_disk);
+        script.wait_until(|script| script.run_update(7, "best:ada", Operation::Max(1)).is_none());
+        assert!(script.run_update(7, "laps:ada", build_lap("1")).is_some());
+    });
+}
+
+/// An origin with an old disk can open a stream after its report, and its mirror can report before the first batch arrives.
+/// The seal would miss an update in that stream.
+#[test]
+fn stream_carries_no_update_before_its_mirror_has_replied() {
+    run_tournaments(|script| {
+        script.restart_node(7);
+        while script.cluster.get_replica(7).unwrap().get_replicator().get_own_stream().is_none() {
+            script.run_for(MILLISECOND / 100);
+        }
+        script.cut(&[3, 4, 5, 6, 8], &[7]);
+        // An update in a batch would end as `UNKNOWN`.
+        let code = script.run_update(7, "laps:ada", build_lap("1"));
+        assert!(matches!(code, Some(ErrorCode::Refused | ErrorCode::Overloaded)), "{code:?}");
+    });
+}
+
+/// No origin sees its own lap reach the threshold, and no update follows the heal.
+#[test]
+fn concurrent_laps_finish_a_race() {
+    run_tournaments(|script| {
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        ["ada", "bob", "cy"].into_iter().for_each(|name| finish_race(script, name, [0, 4]));
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        let mut winners = wait_for_winners(script);
+        winners.sort();
+        assert_eq!(winners, ["laps:ada", "laps:bob", "laps:cy"]);
+    });
+}
+
+#[test]
+fn ruling_at_an_origin_or_a_learner_outlasts_the_timeout_of_other_updates() {
+    let mut settings = Settings::default();
+    settings.replication.origins_per_failure_group = Some(std::num::NonZeroUsize::MIN);
+    run_tournaments_with_settings(&settings, |script| {
+        dispute_match(script);
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        let (learner, mut buffer) = (script.list_statuses().position(|status| !status.is_origin).unwrap(), Vec::new());
+        let ruling = Operation::Rule(Ruling::pack([(0, "ada")], &mut buffer));
+        for node in [0, learner] {
+            let started_at = script.cluster.get_time();
+            assert_eq!(script.run_update(node, "matches:1", ruling), Some(ErrorCode::Unknown));
+            assert!(script.cluster.get_time() - started_at > 4500 * MILLISECOND);
+        }
+    });
+}
+
+#[test]
+fn seal_names_the_replicas_of_a_cut_off_region() {
+    run_tournaments(|script| {
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        let error = script.run_admin_request(4, build_seal()).unwrap_err();
+        assert!(error.message.contains("waits for these replicas: n0, n1, n2;"), "{error}");
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        wait_for_final_value(script, &FINAL_LAP_COUNT, FinalValue::Integer(0));
+    });
+}
+
+#[test]
+fn evicted_keys_keep_their_positions_and_take_a_ruling_and_a_seal() {
+    let settings = Settings { eviction_threshold_bytes: Some(0), checkpoint_interval_ms: 500, ..Settings::default() };
+    run_tournaments_with_settings(&settings, |script| {
+        dispute_match(script);
+        ["zed", "ada", "cy", "bob"].into_iter().for_each(|name| finish_race(script, name, [0, 4]));
+        // A smaller tally stays in memory.
+        (3..=20).for_each(|lap| assert_eq!(script.run_update(0, "laps:ada", build_lap(&lap.to_string())), None));
+        let mut buffer = Vec::new();
+        let ruling = Operation::Rule(Ruling::pack([(0, "cy")], &mut buffer));
+        // Each keyspace has its own files.
+        script.wait_until(|script| script.list_statuses().all(|status| status.cold_file_count >= 2));
+        assert_eq!(script.run_update(4, "laps:ada", build_lap("1")), None);
+        assert_eq!(script.run_update(4, "matches:1", ruling), None);
+        script.run_admin_request(0, build_seal()).unwrap();
+        script.run_for(2 * SECOND);
+        (0..9).for_each(|node| script.restart_node(node));
+        assert_eq!(wait_for_winners(script), ["laps:zed", "laps:ada", "laps:cy"]);
+        wait_for_final_value(script, &OUTCOME, FinalValue::List(vec![b"cy".to_vec()]));
+        wait_for_final_value(script, &FINAL_LAP_COUNT, FinalValue::Integer(20));
+        script.wait_until(|script| script.run_update(1, "laps:ada", build_lap("2")).is_none());
+        assert_eq!(script.run_update(1, "laps:ada", build_lap("21")), Some(ErrorCode::Sealed));
+    });
+}
+
+#[test]
+fn seal_includes_a_bulk_section_that_the_other_replicas_have_queued() {
+    run_tournaments(|script| {
+        (0..9).for_each(|node| script.cluster.pause_bulk_joins(node, true));
+        assert_eq!(script.run_update(8, "best:ada", Operation::Max(7)), None);
+        script.cluster.submit_admin_request(1, AdminRequest::SealKeyspace { keyspace: "best".to_owned() });
+        // The origin does not queue its own sections.
+        for node in 0..8 {
+            script.run_for(SECOND);
+            assert!(count_final_answers(script, &FINAL_SCORE, &FinalValue::Integer(7)) <= node + 1);
+            script.cluster.pause_bulk_joins(node, false);
+        }
+        wait_for_final_value(script, &FINAL_SCORE, FinalValue::Integer(7));
+    });
+}
+
+#[test]
+fn seal_whose_updates_are_lost_waits_until_the_loss_is_accepted() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let is_final = |script: &mut Script, node| matches!(script.run_query(node, &FINAL_SCORE), Ok(Answer::Final(_)));
+        // Node 2 neither logs nor joins the update.
+        script.cluster.pause_bulk_joins(2, true);
+        script.cut(&[0], &[2]);
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(7)), None);
+        script.heal(&[0], &[2]);
+        script.run_admin_request(0, AdminRequest::SealKeyspace { keyspace: "best".to_owned() }).unwrap();
+        script.time_seal(2);
+        let sealed_version = script.get_status(0).catalog_version;
+        stop_nodes(script, &FIRST_REGION);
+        script.cluster.suspend_region_checks(0, true);
+        [0, 1].into_iter().for_each(|node| wipe_disk(script, node));
+        start_nodes(script, &FIRST_REGION);
+        script.cluster.pause_bulk_joins(2, false);
+
+        script.wait_until(|script| count_loss_alarms(script) == 3);
+        script.run_for(3 * SECOND);
+        assert!(script.list_statuses().all(|status| status.catalog_version == sealed_version));
+        assert!((0..3).all(|node| !is_final(script, node)));
+        script.run_admin_request(1, AdminRequest::AcceptLoss).unwrap();
+        script.wait_until(|script| (0..3).all(|node| is_final(script, node)));
     });
 }
