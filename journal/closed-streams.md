@@ -97,5 +97,28 @@ in pages of 4 MiB. It is not compacted: indexes are positions in it, and retired
 | 2,000, after | 0.84 | 0.90 | 1.26 | 1.29 | 1.08 |
 
 The new cluster rejoins by replay, and one that has forgotten streams by a state delta. The first memory column includes the
-cache of batches, which aging fills up to 96 MiB; that probably explains the writers. A retired keyspace still costs about 13 KB, which
-was not profiled. A million streams would take 80 minutes here, and 100 million writers two hours.
+cache of batches, which aging fills up to 96 MiB; that probably explains the writers.
+A million streams would take 80 minutes here, and 100 million writers two hours.
+
+## Retired keyspaces
+
+A retired keyspace seemed to cost 13 KB for good, and the catalog's history was blamed. A counting allocator found 1,945 bytes in the store, 545 of
+them in the schema, for a keyspace with one trigger of two groups. All 10,000 add 0.7 MiB to a checkpoint.
+
+| Change | Gain, in the store alone, one run |
+|---|---|
+| A trigger or group without events keeps no table | 1,560 bytes instead of 1,945 |
+| A retirement copies one definition, not all live ones | With the first, 8,160 are replayed in 101 ms instead of 229 ms |
+| The client threads' index of triggers is updated, not rebuilt for each change | Not measured by itself |
+
+With 10,000, in a development build at a load average of 50 to 90, as ratios to a new cluster:
+
+| | Write p50 | Seal p50 | Resident | Resident after a rejoin | Rejoin |
+|---|---|---|---|---|---|
+| Before | 0.76 | 0.98 | 1.92 | 2.37 | 2.03 |
+| After | 0.86 | 1.00 | 1.84 | 2.22 | 2.15 |
+| After, with `cache_bytes_per_region` of 4 MB in both clusters | 0.96 | 0.99 | 1.44 | 1.34 | 1.14 |
+
+So the changes gain little, and the target of 1.2 is missed. Half the excess, and most of the rejoin, is the cache of batches: ten minutes of
+catalog changes fill it with empty batches, and an empty replica replays them. That part is bounded. About 3 KB a keyspace remain
+after a rejoin. Removing them needs sparse indexes in the store and the schema, which adds a lookup to every update, and was not built.

@@ -48,7 +48,8 @@ async fn wait_for_version(run: &Run, expected: u16) {
     }
 }
 
-async fn assert_exits_as_outdated(run: &Run, name: &str) {
+/// Returns whether the replica had started, and so learned of the activation from its peers.
+async fn run_outdated_replica(run: &Run, name: &str) -> bool {
     let config_file = run.cluster.find_replica(name).unwrap().config_file;
     let mut command = tokio::process::Command::new(BINARY);
     let output = command.args(["serve", "--config"]).arg(config_file).kill_on_drop(true).output();
@@ -56,6 +57,14 @@ async fn assert_exits_as_outdated(run: &Run, name: &str) {
     let log = String::from_utf8(output.stderr).unwrap();
     assert!(log.contains(&format!("error: the cluster has activated wire version {NEW_VERSION}")), "{log}");
     assert!(output.status.code() == Some(3) && !log.contains("caught up"), "{log}");
+    log.contains("replica started")
+}
+
+fn delete_log(run: &Run, name: &str) {
+    let entries = fs::read_dir(run.cluster.find_replica(name).unwrap().data_directory).unwrap().map(Result::unwrap);
+    for segment in entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("log-")) {
+        fs::remove_file(segment.path()).unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -82,9 +91,12 @@ async fn upgrades_downgrades_and_activates_under_load() {
 
     run.kill_replicas(&["us-2"]);
     set_newest_version(&run, "us-2", OLD_VERSION);
-    for change_disk in [|_: &Run, _: &str| {}, restore_disk, wipe_disk] {
+    assert!(!run_outdated_replica(&run, "us-2").await);
+    delete_log(&run, "us-2");
+    assert!(!run_outdated_replica(&run, "us-2").await);
+    for change_disk in [restore_disk, wipe_disk] {
         change_disk(&run, "us-2");
-        assert_exits_as_outdated(&run, "us-2").await;
+        assert!(run_outdated_replica(&run, "us-2").await);
     }
     set_newest_version(&run, "us-2", NEW_VERSION);
     run.heal_faults().await;
@@ -92,7 +104,7 @@ async fn upgrades_downgrades_and_activates_under_load() {
 
     let command = format!("replica add {}", prepare_addition(&run, "eu", &[("eu-4", "eu-a")]).await);
     run_operator_command(&run.cluster, "eu-1", &command).await.unwrap();
-    assert_exits_as_outdated(&run, "eu-4").await;
+    assert!(!run_outdated_replica(&run, "eu-4").await);
     set_newest_version(&run, "eu-4", NEW_VERSION);
     run.names.push("eu-4".into());
     run.heal_faults().await;
