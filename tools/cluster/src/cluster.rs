@@ -178,12 +178,13 @@ impl Cluster {
     /// Shuts the replicas down gracefully with SIGTERM, and returns when they have exited.
     pub async fn stop_replicas(&self, names: &[impl AsRef<str>]) -> Result<()> {
         let processes = self.select_processes(names)?;
+        let exits = Vec::from_iter(processes.iter().map(|process| (process.get_name(), process.watch_exit())));
         for signal in [Signal::TERM, Signal::CONT] {
             processes.iter().try_for_each(|process| process.send_signal(signal))?;
         }
         poll_until("the replicas exit after SIGTERM", WAIT_TIMEOUT, async || {
-            let running = processes.iter().find(|process| process.is_running());
-            Ok(running.map_or(Ok(()), |process| Err(format!("{} is running", process.get_name()))))
+            let running = exits.iter().find(|(_, has_exited)| !has_exited());
+            Ok(running.map_or(Ok(()), |(name, _)| Err(format!("{name} is running"))))
         })
         .await
     }

@@ -42,6 +42,11 @@ fn poll_blocking(timeout: Duration, mut is_done: impl FnMut() -> bool) -> bool {
     true
 }
 
+fn has_live_thread(pid: Pid) -> bool {
+    fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()))
+        .is_ok_and(|status| !status.contains("State:\tZ") || !status.contains("Threads:\t1\n"))
+}
+
 impl Process {
     pub fn new(cluster_directory: &Path, name: &str) -> Process {
         Process {
@@ -103,6 +108,13 @@ impl Process {
         self.find_pid().is_some()
     }
 
+    /// Returns a function that tells whether the current process has exited. The kernel can release its lock before it
+    /// closes its listeners, so `is_running` becomes false too early for a successor on the same addresses.
+    pub fn watch_exit(&self) -> impl Fn() -> bool {
+        let pid = self.find_pid();
+        move || !self.is_running() && !pid.is_some_and(has_live_thread)
+    }
+
     /// Fails with the end of the log if the process is not running.
     pub fn check_running(&self) -> Result<()> {
         match self.is_running() {
@@ -137,9 +149,10 @@ fn open_for_append(path: &Path) -> Result<File> {
 
 /// Sends SIGKILL to all `processes`, and then blocks until they have exited.
 pub(crate) fn kill_processes(processes: &[Process]) -> Result<()> {
+    let exits = Vec::from_iter(processes.iter().map(|process| (&process.name, process.watch_exit())));
     processes.iter().try_for_each(|process| process.send_signal(Signal::KILL))?;
-    match processes.iter().find(|process| !poll_blocking(KILL_TIMEOUT, || !process.is_running())) {
-        Some(process) => Err(ClusterError::Timeout(format!("process {} did not exit after SIGKILL", process.name))),
+    match exits.iter().find(|(_, has_exited)| !poll_blocking(KILL_TIMEOUT, has_exited)) {
+        Some((name, _)) => Err(ClusterError::Timeout(format!("process {name} did not exit after SIGKILL"))),
         None => Ok(()),
     }
 }
@@ -152,6 +165,23 @@ mod tests {
         let mut command = Command::new("sleep");
         command.arg("60");
         command
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn process_that_has_only_released_its_lock_has_not_exited() {
+        let directory = tempfile::tempdir().unwrap();
+        let script =
+            "until [ -e marker ]; do sleep 0.01; done; for fd in {3..254}; do exec {fd}>&-; done; exec sleep 60";
+        let (process, mut command) = (Process::new(directory.path(), "exiting"), Command::new("bash"));
+        command.args(["-c", script]).current_dir(directory.path());
+        process.spawn(command).unwrap();
+        let (pid, has_exited) = (process.find_pid().unwrap(), process.watch_exit());
+        fs::write(directory.path().join("marker"), "").unwrap();
+        assert!(poll_blocking(KILL_TIMEOUT, || !process.is_running()));
+        assert!(!has_exited());
+        kill_process(pid, Signal::KILL).unwrap();
+        assert!(poll_blocking(KILL_TIMEOUT, has_exited));
     }
 
     #[test]
