@@ -156,6 +156,11 @@ impl Broadcaster {
         }
     }
 
+    #[cfg(test)]
+    pub fn confirm_all_entries(&mut self, now: Micros) {
+        self.window.confirm_entries(now, |_| true);
+    }
+
     pub fn prune_closed_streams(&mut self, view: &ClusterView) {
         self.router.lock_router().retain_streams(|stream| !view.table.is_closed(stream));
     }

@@ -178,3 +178,40 @@ fn list_delegated_regions(view: &ClusterView, since: Micros) -> RegionSet {
     let remote_regions = view.membership.list_regions().filter(|&region| region != view.region);
     remote_regions.filter(|&region| view.membership.get_region_members(region).iter().any(reports_two_copies)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::clock::{MILLISECOND, SECOND};
+    use crate::detector::ProbeTarget;
+    use crate::health::PeerStatus;
+    use crate::replicator::testing::build_view;
+
+    /// Answers a probe of replica 3, the first member of the second region.
+    fn report_two_copies(view: &mut ClusterView) {
+        view.now += MILLISECOND;
+        let target = ProbeTarget { replica: ReplicaId(3), interval: MILLISECOND, lease: SECOND };
+        assert!(view.detector.poll_probe(&target, view.now, &mut Random::seed_from_u64(0)));
+        let status = PeerStatus { incarnation: 1, has_two_copies: true, ..PeerStatus::default() };
+        view.detector.handle_reply(target.replica, view.now, status, view.now);
+    }
+
+    #[test]
+    fn report_of_two_copies_counts_only_after_the_last_removal_and_with_two_failure_groups() {
+        let mut view = build_view(&[3, 3]);
+        let mut monitor = RedundancyMonitor::default();
+        monitor.observe_processes(&view);
+        monitor.verified.insert(view.region);
+        report_two_copies(&mut view);
+        for removed in [5, 4].map(ReplicaId) {
+            assert!(monitor.covers_state(&view, &Frontier::default()));
+            view.membership.remove_member(removed);
+            monitor.observe_processes(&view);
+            assert!(!monitor.covers_state(&view, &Frontier::default()));
+            report_two_copies(&mut view);
+        }
+        assert!(!monitor.covers_state(&view, &Frontier::default()));
+    }
+}

@@ -9,10 +9,14 @@ mod durability;
 mod forgetting;
 mod holding;
 mod messages;
+#[cfg(test)]
+mod replay_tests;
 mod roles;
 mod shutdown;
 mod signals;
 mod state_delta;
+#[cfg(test)]
+pub(crate) mod testing;
 mod timers;
 
 use latchdb_command::admin::Redundancy;

@@ -1,0 +1,64 @@
+//! Fetches and the send window of a replica that lacks the backlog of another region.
+
+use latchdb_command::{RegionId, StreamId};
+use latchdb_stream::{Batch, Descriptor, Entry};
+
+use super::Replicator;
+use super::testing::{build_batch, build_replicator};
+use crate::Output;
+use crate::clock::{MILLISECOND, SECOND};
+use crate::message::Message;
+
+const BACKLOG_LENGTH: u64 = 10_000;
+
+/// Advertises a backlog for `duration_ms`, and answers no fetch. Returns `last` and `max_bytes` of each fetch.
+fn advertise_backlog(replicator: &mut Replicator, duration_ms: u64) -> Vec<(u64, u32)> {
+    let Replicator { view, outbox, inbox, held, repairer, .. } = replicator;
+    let origin = view.membership.get_region_members(RegionId(1))[0];
+    for _ in 0..duration_ms {
+        view.now += MILLISECOND;
+        repairer.record_supplier(view, StreamId::new(origin, 1), BACKLOG_LENGTH, origin);
+        repairer.run_timers(view, outbox, inbox, held);
+    }
+    let extract_limits = |output| match output {
+        Output::Send { message: Message::Fetch { last, max_bytes, .. }, .. } => Some((last, max_bytes)),
+        _ => None,
+    };
+    std::iter::from_fn(|| outbox.pop_output()).filter_map(extract_limits).collect()
+}
+
+#[test]
+fn fetch_does_not_cover_the_batches_that_are_committed_during_a_cut() {
+    let fetches = advertise_backlog(&mut build_replicator(&[3, 3]), 1_000);
+    assert!(!fetches.is_empty() && fetches.iter().all(|&(last, _)| last < BACKLOG_LENGTH + 100), "{fetches:?}");
+}
+
+#[test]
+fn only_the_first_unanswered_fetch_of_each_route_is_large() {
+    let fetches = advertise_backlog(&mut build_replicator(&[3, 3]), 20_000);
+    let large_count = fetches.iter().filter(|&&(_, max_bytes)| max_bytes > 64 << 10).count();
+    assert!(fetches.len() > 10 && large_count == 2, "{fetches:?}");
+}
+
+#[test]
+fn late_batches_shrink_the_send_window_only_outside_a_replay() {
+    let get_window_bytes = |has_late_batch: bool, is_replaying: bool| {
+        let mut replicator = build_replicator(&[15, 3]);
+        if has_late_batch {
+            let Replicator { view, broadcaster, .. } = &mut replicator;
+            let genesis = view.membership.get_genesis_descriptor(view.region);
+            let batch = build_batch(Descriptor { stream: StreamId::new(view.replica, 1), ..genesis }, 1);
+            broadcaster.publish_entry(view, Entry::Batch(Batch { payload: vec![0; 1000].into(), ..batch }));
+            broadcaster.confirm_all_entries(SECOND);
+            view.now = 2 * SECOND;
+            broadcaster.run_timers(view, true);
+        }
+        advertise_backlog(&mut replicator, if is_replaying { 300 } else { 0 });
+        assert_eq!(replicator.is_replaying(), is_replaying);
+        replicator.get_window_bytes()
+    };
+    let initial_bytes = get_window_bytes(false, false);
+    assert!(get_window_bytes(true, false) < initial_bytes);
+    assert!(get_window_bytes(true, true) >= initial_bytes);
+    assert_eq!(get_window_bytes(true, true), get_window_bytes(false, true));
+}
