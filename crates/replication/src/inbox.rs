@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use latchdb_command::{Frontier, RegionId, RegionSet, StreamId};
-use latchdb_stream::{Close, Entry, HeldStreams, StreamMap};
+use latchdb_stream::{Batch, Close, Entry, HeldStreams, StreamMap};
 
 use crate::clock::Micros;
 use crate::view::ClusterView;
@@ -221,6 +221,13 @@ impl Inbox {
         self.queues.get(&stream)?.entries.iter().rev().find_map(|entry| match entry {
             Entry::Close(close) => Some(&**close),
             Entry::Batch(_) => None,
+        })
+    }
+
+    pub fn list_batches(&self, stream: StreamId) -> impl Iterator<Item = &Batch> {
+        self.queues.get(&stream).into_iter().flat_map(|queue| &queue.entries).filter_map(|entry| match entry {
+            Entry::Batch(batch) => Some(batch),
+            Entry::Close(_) => None,
         })
     }
 

@@ -24,6 +24,9 @@ impl Replicator {
             Request::Prepare { forced, .. } => {
                 self.remove_members(forced.as_ref().map_or(&[], |forced| &forced.removed));
                 let unapplied_close = forced.as_ref().and_then(|forced| forced.unapplied_close);
+                if forced.is_some() {
+                    self.log_queued_entries(descriptor.stream, unapplied_close);
+                }
                 self.execute_request(source, request);
                 // A promise may freeze the stream until its `Close` is logged, and a queued one will not arrive again.
                 if let Some(close) = self.inbox.find_close(descriptor.stream).copied().or(unapplied_close) {
@@ -35,6 +38,20 @@ impl Replicator {
                 }
             }
             Request::Accept { .. } => self.execute_request(source, request),
+        }
+    }
+
+    /// A forced promise does not freeze a stream that has a `Close`, so its queued batches may still be applied. Logging
+    /// them first makes the promise report them, and no shorter `Close` can then be decided.
+    fn log_queued_entries(&mut self, stream: StreamId, unapplied_close: Option<Close>) {
+        let table = &self.view.table;
+        let close = self.held.find_close(table, stream).or(self.inbox.find_close(stream).copied()).or(unapplied_close);
+        let Some(close) = close.filter(|_| !table.is_closed(stream) && !table.is_forgotten(stream)) else { return };
+        let close_record = self.held.store_close_copy(Box::new(close));
+        let batch_records = (self.inbox.list_batches(stream))
+            .filter_map(|batch| self.held.store_batch_copy(table, close.descriptor, batch.clone()));
+        for record in close_record.into_iter().chain(batch_records) {
+            self.outbox.write_record(record);
         }
     }
 

@@ -332,6 +332,19 @@ mod tests {
     }
 
     #[test]
+    fn forced_promise_covers_the_queued_batches_of_a_stream_that_it_does_not_freeze() {
+        let (mut replicator, descriptor) = build_holder();
+        (1..=2).for_each(|sequence| replicator.receive_entry(PEER, Entry::Batch(build_batch(descriptor, sequence))));
+        let mut prepare = build_prepare(descriptor, vec![ReplicaId(0)], false);
+        if let Message::Request(Request::Prepare { forced: Some(forced), .. }) = &mut prepare {
+            forced.unapplied_close = Some(latchdb_stream::Close { descriptor, length: 3, successor: None, loss: None });
+        }
+        replicator.handle_message(PEER, prepare);
+        assert!(!replicator.held.is_frozen(descriptor.stream));
+        assert_eq!(collect_promises(&mut replicator)[0].length, 2);
+    }
+
+    #[test]
     fn fetches_a_forced_close_whose_sequence_a_queued_batch_has() {
         let (mut replicator, descriptor) = build_holder();
         replicator.handle_message(PEER, build_prepare(descriptor, vec![ReplicaId(0)], false));
