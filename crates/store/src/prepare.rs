@@ -279,7 +279,7 @@ impl Preparation<'_> {
                 return Err(reject_update(ErrorCode::Malformed, update.key, "is not in the destination of a move"));
             }
             Operation::Seal
-                if keyspace.definition.seal_state != SealState::Open
+                if keyspace.definition.seal_state == SealState::Sealed
                     && (keyspace.accepts_seal() || keyspace.definition.requires_seal) =>
             {
                 return Ok(());

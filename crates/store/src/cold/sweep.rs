@@ -71,6 +71,19 @@ impl Store {
         self.observers.feeds.get_feed(index).get_pending_count().saturating_sub(marked_count)
     }
 
+    fn is_sweep_paused(&self, keyspace: &Keyspace) -> bool {
+        let max_event_count = (self.get_batch_bytes() / EVENT_BYTES).max(WINDOW_KEY_COUNT as u64);
+        self.cold.is_over_threshold() && self.count_swept_events(keyspace) >= max_event_count
+    }
+
+    /// Whether the sweep may add events to the group `group_index` without waiting for acknowledgements in `keyspace`.
+    pub(crate) fn is_group_awaiting_sweep(&self, keyspace: &Keyspace, group_index: u32) -> bool {
+        let group_indexes = keyspace.triggers.iter().flat_map(|trigger| &trigger.group_indexes);
+        needs_sweep(keyspace)
+            && group_indexes.filter(|&&index| index < group_index).count() >= keyspace.cold.totals.swept_group_count
+            && !self.is_sweep_paused(keyspace)
+    }
+
     pub(super) fn advance_sweep(&mut self) -> Option<usize> {
         self.cold.sweep.take_if(|sweep| self.keyspaces[sweep.keyspace_index].is_retired());
         if self.cold.sweep.is_none() {
@@ -78,10 +91,7 @@ impl Store {
         }
         let keyspace = &self.keyspaces[self.cold.sweep.as_ref()?.keyspace_index];
         let request_count = keyspace.cold.requests.borrow().get_count();
-        let max_event_count = (self.get_batch_bytes() / EVENT_BYTES).max(WINDOW_KEY_COUNT as u64);
-        if request_count >= WINDOW_KEY_COUNT
-            || self.cold.is_over_threshold() && self.count_swept_events(keyspace) >= max_event_count
-        {
+        if request_count >= WINDOW_KEY_COUNT || self.is_sweep_paused(keyspace) {
             return None;
         }
         let sweep = self.cold.sweep.as_mut()?;

@@ -45,6 +45,7 @@ impl Evaluation<'_> {
             self.add_watch(WatchId::for_shard(group.trigger_index, shard));
             // A consumer that reads until an empty page after a schema change must not stop early.
             if store.maintenance.is_backfilling(group.trigger_index)
+                || store.is_group_awaiting_sweep(keyspace, group.index)
                 || (keyspace.definition.seal_state == SealState::Sealed && keyspace.has_background_loads())
             {
                 let message = format!("this replica is still evaluating trigger {trigger:?} on existing keys");

@@ -21,6 +21,14 @@ fn finish_seal(replica: &mut Replica, keyspace: &str) {
     replica.apply_schema_change(&SchemaChange::FinishSeal { keyspace: keyspace.to_owned() }).unwrap();
 }
 
+/// Unlike `run_query`, this runs no deferred work.
+fn assert_feed_lagging(replica: &mut Replica, trigger: &str, group: &str) {
+    let (mut packer, mut results) = (QueryPacker::default(), Vec::new());
+    packer.push(&create_feed_query(trigger, group, b"", 10)).unwrap();
+    replica.evaluate_queries(&packer.finish(), false, &mut results, None);
+    assert_eq!(results.remove(0).unwrap_err().code, ErrorCode::Lagging);
+}
+
 #[test]
 fn seal_closes_and_then_finalizes_written_and_unwritten_keys_of_every_layout() {
     for (keyspace, accepted, late, unwritten_value) in [
@@ -107,13 +115,6 @@ fn unfinished_seal_accepts_replayed_updates_after_a_restore() {
 
 #[test]
 fn feed_is_not_empty_before_the_events_of_the_seal_are_evaluated() {
-    // Unlike `run_query`, this runs no deferred work.
-    let assert_lagging = |replica: &mut Replica| {
-        let (mut packer, mut results) = (QueryPacker::default(), Vec::new());
-        packer.push(&create_feed_query("round_disputed", "referee", b"", 10)).unwrap();
-        replica.evaluate_queries(&packer.finish(), false, &mut results, None);
-        assert_eq!(results.remove(0).unwrap_err().code, ErrorCode::Lagging);
-    };
     for is_evicted in [false, true] {
         let mut replica = Replica::new(0);
         (0..2).for_each(|index| _ = replica.commit_update("rounds:1", create_fill(index, "ada"), 2));
@@ -124,13 +125,44 @@ fn feed_is_not_empty_before_the_events_of_the_seal_are_evaluated() {
         replica.apply_batches([&Replica::new(1).commit_update("rounds:1", create_fill(0, "bob"), 1)]);
         begin_seal(&mut replica, "rounds");
         finish_seal(&mut replica, "rounds");
-        assert_lagging(&mut replica);
+        assert_feed_lagging(&mut replica, "round_disputed", "referee");
         replica.finish_maintenance();
         if is_evicted {
-            assert_lagging(&mut replica);
+            assert_feed_lagging(&mut replica, "round_disputed", "referee");
             replica.finish_eviction();
         }
         assert_eq!(replica.read_feed("round_disputed", "referee"), ["rounds:1"]);
         assert_eq!(replica.read_feed("round_sealed", "brackets"), [""; 0]);
+    }
+}
+
+#[test]
+fn feed_of_a_new_group_is_not_empty_before_the_cold_keys_are_evaluated() {
+    let mut replica = Replica::new(0);
+    replica.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 1000);
+    replica.extend_schema("keyspaces.matches.type = 'slots(1)'", None);
+    replica.commit_update("matches:1", create_fill(0, "ada"), 1);
+    replica.finalize_keys(1);
+    replica.finish_eviction();
+    let trigger = "triggers.result = { outcome = 'decided', groups = ['brackets'] }";
+    replica.extend_schema(&format!("keyspaces.matches = {{ type = 'slots(1)', {trigger} }}"), Some(true));
+    replica.finish_maintenance();
+    assert_feed_lagging(&mut replica, "result", "brackets");
+    replica.finish_eviction();
+    assert_eq!(replica.read_feed("result", "brackets"), ["matches:1"]);
+}
+
+/// The key would stay pending for as long as the seal of its keyspace waits for a member.
+#[test]
+fn seal_of_an_open_key_is_refused_until_its_keyspace_is_sealed() {
+    for settings in ["type = 'max', sealable = true", "type = 'slots(1)', requires_seal = true"] {
+        let mut replica = Replica::new(0);
+        replica.extend_schema(&format!("keyspaces.matches = {{ {settings} }}"), None);
+        let validate_seal =
+            |replica: &mut Replica| replica.validate_update(create_update("matches:1", Operation::Seal));
+        begin_seal(&mut replica, "matches");
+        assert_eq!(validate_seal(&mut replica), Outcome::Rejected(ErrorCode::Refused));
+        finish_seal(&mut replica, "matches");
+        assert_eq!(validate_seal(&mut replica), Outcome::Contained);
     }
 }
