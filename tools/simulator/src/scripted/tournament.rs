@@ -198,13 +198,18 @@ fn seal_waits_for_an_acknowledged_update_that_no_running_replica_has_applied() {
         }
         script.cut(&[7], &[8]);
         script.wait_for_acknowledgement(update);
+        let replicator = script.cluster.get_replica(7).unwrap().get_replicator();
+        let stream = replicator.get_table().get_stream(replicator.get_own_stream().unwrap()).unwrap();
+        let third_holder = usize::from(stream.descriptor.holders[2].replica.0);
         script.cluster.stop_process(7, StopKind::PowerLoss).unwrap();
         script.cluster.start_process(7, 0).unwrap();
-        script.heal(&FIRST_REGION, &PAIR);
+        // Only the holders of the stream stay apart, so the seal waits for nothing but its `Close`.
+        script.cut(&[third_holder], &PAIR);
+        script.heal(&MAJORITY, &PAIR);
         assert_eq!(script.run_admin_request(1, build_seal()).map_err(|error| error.code), Err(ErrorCode::Unknown));
         assert!(script.list_statuses().all(|status| status.key_count == 0));
         script.heal(&[7], &[8]);
-        script.heal(&MAJORITY[3..], &PAIR);
+        script.heal(&[third_holder], &PAIR);
         wait_for_final_value(script, &FINAL_LAP_COUNT, FinalValue::Integer(1));
     });
 }

@@ -183,6 +183,14 @@ impl Clients {
     pub fn give_up_history(&mut self, time: Micros) {
         self.end_sessions();
         self.history.retain_mut(|event| match event {
+            // An overruled ruling may be in a batch, and wins if the earlier one is lost.
+            Event::Update(history::Update { complete_us, outcome, operation: Operation::Rule { .. }, .. })
+                if *complete_us >= time
+                    && matches!(&*outcome, Outcome::Refused(code) if code == ErrorCode::Sealed.as_str()) =>
+            {
+                *outcome = Outcome::Unknown("LOST".to_owned());
+                true
+            }
             Event::Update(history::Update { complete_us, outcome, .. })
             | Event::Retirement(history::Retirement { complete_us, outcome, .. })
             | Event::KeyspaceSeal(history::KeyspaceSeal { complete_us, outcome, .. })
