@@ -1,7 +1,5 @@
 //! The events of a small tally.
 
-use std::cell::RefCell;
-
 use arrayvec::ArrayVec;
 use latchdb_encoding::Reader;
 
@@ -10,18 +8,6 @@ const INLINE_CAPACITY: usize = 2;
 const CAPACITY_STEP: usize = 4;
 /// An amount word holds the index of its event in this many low bits, and the amount in the others.
 const INDEX_BITS: u32 = 8;
-/// An event has at most two words.
-const CAPACITY_COUNT: usize = 2 * EventList::MAX_LENGTH / CAPACITY_STEP + 1;
-const SPARES_PER_CAPACITY: usize = 4;
-
-type Spares = ArrayVec<Box<[u64]>, SPARES_PER_CAPACITY>;
-
-thread_local! {
-    /// The allocations that lists have just outgrown, by capacity. They are still in the cache, whereas the allocator
-    /// would hand them out much later, at the cost of a cache miss and a page walk each.
-    static SPARE_WORDS: RefCell<[Spares; CAPACITY_COUNT]> =
-        const { RefCell::new([const { Spares::new_const() }; CAPACITY_COUNT]) };
-}
 
 /// Events in ascending order of hash, in 24 bytes plus at most one allocation.
 ///
@@ -62,28 +48,14 @@ fn search_amount_words(amount_words: &[u64], index: usize) -> Result<usize, usiz
     amount_words.binary_search_by_key(&index, |&word| get_event_index(word))
 }
 
-/// The caller overwrites the first `used_count` words, at least one. The others are zero.
-#[inline]
-fn allocate_words(used_count: usize) -> Box<[u64]> {
-    let capacity = used_count.next_multiple_of(CAPACITY_STEP);
-    let spare = SPARE_WORDS.with_borrow_mut(|spares| spares[capacity / CAPACITY_STEP].pop());
-    let mut words = spare.unwrap_or_else(|| vec![0; capacity].into());
-    words[capacity - CAPACITY_STEP..][..CAPACITY_STEP].fill(0);
-    words
-}
-
-#[inline]
-fn release_words(words: Box<[u64]>) {
-    SPARE_WORDS.with_borrow_mut(|spares| _ = spares[words.len() / CAPACITY_STEP].try_push(words));
-}
-
 /// Inserts `word` at `position` among the first `used_count` of `words`.
 #[inline]
 fn insert_word(words: &mut Box<[u64]>, used_count: usize, position: usize, word: u64) {
     if used_count == words.len() {
-        let mut grown = allocate_words(used_count + 1);
-        grown[..used_count].copy_from_slice(words);
-        release_words(std::mem::replace(words, grown));
+        let mut grown = Vec::with_capacity(used_count + CAPACITY_STEP);
+        grown.extend_from_slice(words);
+        grown.extend([0; CAPACITY_STEP]);
+        *words = grown.into();
     }
     words.copy_within(position..used_count, position + 1);
     words[position] = word;
@@ -111,7 +83,7 @@ impl EventList {
             return EventList::Inline { length, amounts, hashes };
         }
         let weighted_count = events.iter().filter(|event| event.1 > 1).count();
-        let mut words = allocate_words(weighted_count + events.len());
+        let mut words = vec![0; (weighted_count + events.len()).next_multiple_of(CAPACITY_STEP)];
         // Writing every amount word needs no branch. The hashes overwrite the one that is left over.
         let mut position = 0;
         for (index, &(_, amount)) in events.iter().enumerate() {
@@ -119,7 +91,7 @@ impl EventList {
             position += usize::from(amount > 1);
         }
         words[weighted_count..].iter_mut().zip(events).for_each(|(word, event)| *word = event.0);
-        EventList::Heap { length, weighted_count: weighted_count as u8, total: total as u32, words }
+        EventList::Heap { length, weighted_count: weighted_count as u8, total: total as u32, words: words.into() }
     }
 
     #[inline]
@@ -206,10 +178,8 @@ impl EventList {
             return None;
         }
         let is_changed = total > self.get_total();
-        if is_changed
-            && let EventList::Heap { words, .. } = std::mem::replace(self, EventList::from_events(&joined, total))
-        {
-            release_words(words);
+        if is_changed {
+            *self = EventList::from_events(&joined, total);
         }
         *input = remainder;
         Some(is_changed)
@@ -270,7 +240,7 @@ impl EventList {
 
     /// The caller must then make a change that does not fit `Inline`.
     fn move_to_heap(&mut self) {
-        let heap = EventList::Heap { length: 0, weighted_count: 0, total: 0, words: allocate_words(1) };
+        let heap = EventList::Heap { length: 0, weighted_count: 0, total: 0, words: Box::new([0; CAPACITY_STEP]) };
         for (index, (hash, amount)) in std::mem::replace(self, heap).iter_events_from(0).enumerate() {
             self.insert_heap_event(index, hash, amount);
         }
