@@ -40,7 +40,7 @@ Zipf 0.99, in ns an update. Each row adds to the one above it. Differences of 1.
 |---|---|
 | One prefetch for an entry within one cache line, and two for overflow buckets | 122.3 -> 120.6; another run: 143.8 -> 143.5 |
 | One burst for the event prefetches of a group; empty watch shards are not probed | 120.6 -> 118.2 |
-| A tally takes the allocation that another has just outgrown | 118.2 -> 117.9 |
+| A tally takes the allocation that another has just outgrown | 118.2 -> 117.9, and 0.7% over 13 later phases. Removed after the measurements below. |
 | Packed slot arrays have spare capacity, instead of a reallocation for each fill | 117.9 -> 114.9 |
 | Short numbers are decoded in a loop without calls, and without a branch on a varint's size | 114.9 -> 112.9 |
 | Events are prefetched only while triggers fire | 104.7 -> 102.1, without any event prefetch |
@@ -65,6 +65,20 @@ Scans and installations did not change. In ns a key, from one run: a snapshot 49
 In the clusters of three replicas, whose engines also validate a third of the updates, the engine thread took 59% of a core
 before and 54 to 60% after. That one run cannot resolve the gain. It was not measured on the two-core machines.
 
+## Against Valkey
+
+`scripts/compare_valkey.py --duration-s 3 --cases updates`, once for each commit, one after the other on an idle machine.
+Figures are millions of durable updates a second: the median of three runs, and the range.
+
+| | `b70c83b` | `5df1fd4` |
+|---|---|---|
+| Valkey 9.1.0 | 0.56 (0.49-0.59) | 0.51 (0.47-0.58) |
+| Client library | 11.3 (10.7-11.8) | 9.5 (8.6-11.0) |
+| RESP; over 1% failed in two runs of the first commit and one of the second | 8.4 (7.5-10.5) | 8.0 (7.6-8.9) |
+
+That is 15 times Valkey's best trial of 0.62 million, after 18 times. The later commit was slower in 7 of 8 trials, but so
+was Valkey, so these runs do not separate a regression from a slower host.
+
 ## Not kept
 
 | Variant | Result |
@@ -78,7 +92,7 @@ before and 54 to 60% after. That one run cannot resolve the gain. It was not mea
 
 Wrong guesses:
 
-- **"Tallies cause the allocator's share."** Reusing their allocations gained nothing measurable, and the spare capacity of
+- **"Tallies cause the allocator's share."** Reusing their allocations gained under 1 ns, and the spare capacity of
   slot arrays gained 3 ns, although fills are 1% of the updates.
 - **"Two prefetches an entry halve the overlap."** A second prefetch of the same line is nearly free.
 
