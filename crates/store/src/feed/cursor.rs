@@ -58,7 +58,13 @@ impl<'a> Cursor<'a> {
     fn compute_fingerprint(&self, sequence: u64) -> Option<u64> {
         let [group_index, shard_index, shard_count] =
             [self.feed.group_index, self.shard.index, self.shard.count].map(u64::from);
-        let fields = [self.feed.events.find_hash_sum(sequence)?, group_index, shard_index, shard_count];
+        let fields = [
+            self.feed.events.find_hash_sum(sequence)?,
+            self.feed.skipped_hash_sum,
+            group_index,
+            shard_index,
+            shard_count,
+        ];
         Some(xxh3_64(fields.map(u64::to_le_bytes).as_flattened()))
     }
 

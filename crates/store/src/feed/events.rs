@@ -79,6 +79,7 @@ pub struct Events {
     partitions: Vec<Partition>,
     hash_sums: HashSums,
     event_count: u64,
+    removed_hash_sum: u64,
 }
 
 pub(super) fn compute_partition(key: HashedName<'_>) -> usize {
@@ -153,6 +154,7 @@ impl Events {
         if let Some(index) = event_index {
             self.hash_sums.remove_event(partition.events.remove(index).sequence);
             self.event_count -= 1;
+            self.removed_hash_sum = self.removed_hash_sum.wrapping_add(key.hash);
         }
         Some((location, event_index))
     }
@@ -186,6 +188,11 @@ impl Events {
     /// Returns a hash of the set of events up to `sequence`, unless that event and its neighbors are removed.
     pub(super) fn find_hash_sum(&self, sequence: u64) -> Option<u64> {
         self.hash_sums.find_sum(sequence)
+    }
+
+    /// Returns a hash of the set of events that have been removed.
+    pub(super) fn get_removed_hash_sum(&self) -> u64 {
+        self.removed_hash_sum
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {

@@ -53,6 +53,9 @@ struct TriggerState {
 
 struct GroupState {
     trigger_index: u32,
+    /// A hash of the events that were evicted before the group was added. Its cursors pass their old sequence numbers
+    /// without delivering them, so they are not valid at a replica that has kept those events.
+    skipped_hash_sum: u64,
     acknowledgements: LazyBox<Acknowledgements>,
 }
 
@@ -71,6 +74,7 @@ pub struct Feed<'a> {
     pub keyspace_index: usize,
     pub group_index: u32,
     pub events: &'a Events,
+    skipped_hash_sum: u64,
     acknowledgements: &'a Acknowledgements,
 }
 
@@ -85,8 +89,10 @@ impl Feeds {
     }
 
     pub fn add_group(&mut self, trigger_index: u32) {
-        self.triggers[trigger_index as usize].group_indexes.push(self.groups.len() as u32);
-        self.groups.push(GroupState { trigger_index, acknowledgements: LazyBox::default() });
+        let trigger = &mut self.triggers[trigger_index as usize];
+        trigger.group_indexes.push(self.groups.len() as u32);
+        let skipped_hash_sum = trigger.events.get_removed_hash_sum();
+        self.groups.push(GroupState { trigger_index, skipped_hash_sum, acknowledgements: LazyBox::default() });
     }
 
     pub fn get_group_count(&self) -> usize {
@@ -94,9 +100,15 @@ impl Feeds {
     }
 
     pub fn find_feed(&self, group_index: u32) -> Option<Feed<'_>> {
-        let GroupState { trigger_index, acknowledgements } = self.groups.get(group_index as usize)?;
+        let GroupState { trigger_index, skipped_hash_sum, acknowledgements } = self.groups.get(group_index as usize)?;
         let TriggerState { keyspace_index, events, .. } = &self.triggers[*trigger_index as usize];
-        Some(Feed { keyspace_index: *keyspace_index, group_index, events, acknowledgements })
+        Some(Feed {
+            keyspace_index: *keyspace_index,
+            group_index,
+            events,
+            skipped_hash_sum: *skipped_hash_sum,
+            acknowledgements,
+        })
     }
 
     pub fn get_feed(&self, group_index: u32) -> Feed<'_> {

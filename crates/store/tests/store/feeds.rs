@@ -6,7 +6,9 @@ use latchdb_command::admin::FeedBacklog;
 use latchdb_command::{ErrorCode, Operation, Query, RegionSet};
 use latchdb_schema::SchemaChange;
 
-use crate::harness::{Batch, Outcome, Replica, create_feed_query, create_increment, create_tally, create_update};
+use crate::harness::{
+    Batch, Outcome, Replica, create_feed_query, create_fill, create_increment, create_tally, create_update,
+};
 
 const ACKNOWLEDGEMENT: Operation<'static> = Operation::FeedAck { trigger: "prize", group: "payer" };
 
@@ -328,4 +330,30 @@ fn event_wakes_only_the_consumers_of_its_shard() {
     let mut expected = Vec::from_iter(concerned.map(|(_, watch)| watch));
     expected.reverse();
     assert_eq!((expected.len(), replica.take_triggered_watches()), (4, expected));
+}
+
+#[test]
+fn cursor_of_a_new_group_skips_no_event_that_only_its_issuer_had_evicted() {
+    let build_schema = |groups: &str| {
+        format!(
+            "keyspaces.matches = {{ type = 'slots(1)', triggers.result = {{ outcome = 'sealed', groups = {groups} }} }}"
+        )
+    };
+    let [mut issuer, mut receiver] = [0, u64::from(u32::MAX)].map(|threshold_bytes| {
+        let mut replica = Replica::new(0);
+        replica.enable_eviction(std::sync::Arc::new(latchdb_storage::MemoryFileSystem::new(0)), threshold_bytes, 1000);
+        replica.extend_schema(&build_schema("['payer']"), None);
+        for number in [1, 2] {
+            replica.commit_update(&format!("matches:{number}"), create_fill(0, "ada"), number);
+            replica.finalize_keys(number);
+        }
+        replica.commit_update("matches:1", Operation::FeedAck { trigger: "result", group: "payer" }, 3);
+        replica.finish_eviction();
+        replica.extend_schema(&build_schema("['payer', 'auditor']"), Some(true));
+        replica
+    });
+    let (cursor, events) = issuer.read_page(&create_feed_query("result", "auditor", b"", 1));
+    assert_eq!(events[0].key, b"matches:2");
+    let (_, events) = receiver.read_page(&create_feed_query("result", "auditor", &cursor, 1));
+    assert_eq!(Vec::from_iter(events.iter().map(|event| &event.key[..])), [b"matches:1"]);
 }
