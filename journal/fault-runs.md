@@ -104,3 +104,8 @@ after the heals of runs 3, 5 and 6.
 | When a failure group restarts, other replicas of its region can briefly refuse updates to sealable keys. | In run 8, 1 to 2 s after four of the six restarts, ten probes in all at surviving replicas got `REFUSED` with "this replica is behind". The seal times above exclude refused probes. |
 | **G2 has little margin after a power loss of all replicas during a partition.** | Runs 5 and 6 needed about 12 s from the heal. They meet G2 because it counts from the last update, and would probably miss it if updates had stopped at the heal. Their restarted sources sent the whole store. A source now sends only the changed keys, and the runs have not been repeated. |
 | A graceful restart can delay seals by about as much as a crash. | Seals took 1.3 and 1.5 s during two of the 27 restarts. At the slower one, a replica that was not restarting logged an engine turn of 570 ms. The cause was not established. |
+
+## Seasons
+
+The first `season` runs failed through three wrong expectations of their check: that feed cursors are equal at all replicas, that the
+undisputed slot of a round without a ruling can be read, and that one page has every event that has fired.

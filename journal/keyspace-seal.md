@@ -22,3 +22,14 @@ Failures:
 
 One run of the whole command, with the start of its process. Release build, three local replicas with their data in memory, 32 cores
 with a load average near 85: 238 ms for 10 keys, 138 ms for 2,000,000, and 139 ms for 1,000,000 with a threshold trigger.
+
+Found by an independent check:
+
+| Fault | Found by | Fix |
+|---|---|---|
+| With a region cut off, the command named no replica, because the first change was undecided. | A real cluster | The request runs its barrier meanwhile. |
+| A `SEAL` between the two changes was acknowledged without effect, and its key stayed pending. | 1 of 20,000 schedules | It is refused like other updates. |
+| A feed lacked the seal's events until they were evaluated, so a consumer could stop at an empty page. | The `season-process` run, in which a later page lacked an event | An empty page is `LAGGING` until then. |
+
+Two attempts to script the model's whole counterexample for an update in a stream's first batch failed: the barrier kept waiting for the
+pair's other streams. The test checks the rule itself instead.
