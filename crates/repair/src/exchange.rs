@@ -139,6 +139,7 @@ impl DeltaExchange {
         let messages =
             requests.map(|((supplier, id), indexes)| (vec![supplier], DeltaMessage::RequestChunks { id, indexes }));
         self.deliver_messages(host, messages.collect());
+        host.defer_eviction(self.has_priority(host.get_time()));
         self.is_memory_short = host.get_store().is_eviction_behind();
         if !is_scanning && !self.is_memory_short && self.receiver.install_chunks(host) {
             // A peer that has installed the same snapshot must not be sent its keys again.

@@ -29,6 +29,9 @@ pub trait Host {
     fn begin_snapshot(&mut self, since: Epoch, share: SnapshotShare) -> Vec<(SnapshotSection, ScanId)>;
     fn poll_snapshot(&mut self, scan: ScanId) -> SnapshotStep;
     fn cancel_scan(&mut self, scan: ScanId);
+
+    /// See `Store::defer_eviction`.
+    fn defer_eviction(&mut self, is_repairing: bool);
     /// Makes session tokens cover `visible`. Call it before installing a chunk that may have those updates.
     fn cover_positions(&mut self, visible: &Frontier);
     /// Whether `begin_install` was called, and `finish_install` not yet.

@@ -82,7 +82,7 @@ impl InstallQueue {
         let second = adopted.and_then(|_| self.select_parallel_queue(host));
         let second_key = second.map(|(section, keyspace_index)| (section, Some(keyspace_index)));
         let Some(&first_key) = self.queues.keys().find(|&&key| Some(key) != second_key) else { return };
-        let count = if host.is_busy() || host.get_store().is_near_eviction() { 1 } else { CHUNKS_PER_TURN };
+        let count = if host.is_busy() || host.get_store().is_near_install_ceiling() { 1 } else { CHUNKS_PER_TURN };
         let chunks =
             [Some(first_key), second_key].map(|key| key.map_or(Vec::new(), |key| self.take_chunks(key, count)));
         let slices = chunks.each_ref().map(|chunks| Vec::from_iter(chunks.iter().map(Bytes::as_ref)));

@@ -9,6 +9,8 @@ const ALARM: &str = "memory_limit";
 const WARNING_PERCENT: u64 = 80;
 /// The rest of the limit is reserved for keyspaces with triggers or seals.
 const RESERVE_PERCENT: u64 = 90;
+/// A repair waits for eviction here, so that it causes no refusal.
+pub(crate) const MAX_INSTALL_PERCENT: u64 = RESERVE_PERCENT - 2;
 /// Cached rankings may take this much of the limit even in a full store.
 const MIN_RANKING_PERCENT: u64 = 5;
 

@@ -71,6 +71,10 @@ impl Host for RepairHost<'_> {
         self.state.cancel_scan(scan);
     }
 
+    fn defer_eviction(&mut self, is_repairing: bool) {
+        self.state.defer_eviction(is_repairing);
+    }
+
     fn cover_positions(&mut self, visible: &Frontier) {
         self.state.cover_positions(visible);
     }
@@ -97,7 +101,9 @@ impl Host for RepairHost<'_> {
         keyspace_chunks: &[&[u8]],
         adopted: RegionSet,
     ) -> Result<(), DecodeError> {
-        self.state.install_in_parallel(chunks, keyspace_index, keyspace_chunks, adopted)
+        self.state.install_in_parallel(chunks, keyspace_index, keyspace_chunks, adopted)?;
+        self.state.measure_memory();
+        Ok(())
     }
 
     fn finish_install(&mut self, position: &SnapshotPosition, adopted: RegionSet) {

@@ -6,11 +6,17 @@ use latchdb_storage::{ColdError, FileSystem};
 use latchdb_store::{ColdJob, ColdManifest, Epoch};
 
 use super::ReplicatedState;
+use crate::memory::MAX_INSTALL_PERCENT;
 use crate::settings::Settings;
 
 impl ReplicatedState {
     pub fn enable_eviction(&mut self, file_system: Arc<dyn FileSystem>, settings: &Settings) {
         self.store.enable_eviction(file_system, settings.get_eviction_threshold(), settings.get_disk_reserve());
+        self.store.set_max_install_bytes(settings.memory_limit_bytes.unwrap_or(0) / 100 * MAX_INSTALL_PERCENT);
+    }
+
+    pub fn defer_eviction(&mut self, is_repairing: bool) {
+        self.store.defer_eviction(is_repairing);
     }
 
     pub fn open_cold_files(&mut self, manifest: &ColdManifest) -> Result<(), ColdError> {

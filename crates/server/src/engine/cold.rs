@@ -16,23 +16,32 @@ const THREADS_PER_LANE: usize = 4;
 
 pub(super) struct ColdWorkers {
     read: Sender<ColdJob>,
+    repair: Sender<ColdJob>,
     background: Sender<ColdJob>,
 }
 
 impl ColdWorkers {
     pub fn start_threads(engine: &Arc<EngineHandle>, metrics: &Arc<Metrics>) -> Result<ColdWorkers, ServerError> {
-        let [read, background] = [ColdLane::Read, ColdLane::Background].map(|lane| start_lane(lane, engine, metrics));
-        Ok(ColdWorkers { read: read?, background: background? })
+        Ok(ColdWorkers {
+            read: start_lane(ColdLane::Read, "cold-read", engine, metrics)?,
+            repair: start_lane(ColdLane::Repair, "cold-repair", engine, metrics)?,
+            background: start_lane(ColdLane::Background, "cold-write", engine, metrics)?,
+        })
     }
 
     pub fn submit_job(&self, job: ColdJob) {
-        let sender = if job.lane == ColdLane::Read { &self.read } else { &self.background };
+        let sender = match job.lane {
+            ColdLane::Read => &self.read,
+            ColdLane::Repair => &self.repair,
+            ColdLane::Background => &self.background,
+        };
         sender.send(job).expect("the cold threads are running");
     }
 }
 
 fn start_lane(
     lane: ColdLane,
+    thread_name: &'static str,
     engine: &Arc<EngineHandle>,
     metrics: &Arc<Metrics>,
 ) -> Result<Sender<ColdJob>, ServerError> {
@@ -40,7 +49,7 @@ fn start_lane(
     let receiver = Arc::new(Mutex::new(receiver));
     for _ in 0..THREADS_PER_LANE {
         let (receiver, engine, metrics) = (receiver.clone(), engine.clone(), metrics.clone());
-        spawn_thread(if lane == ColdLane::Read { "cold-read" } else { "cold-write" }, move || {
+        spawn_thread(thread_name, move || {
             if lane == ColdLane::Background {
                 lower_thread_priority();
             }

@@ -99,7 +99,9 @@ impl Store {
 
     fn is_eviction_due(&self) -> bool {
         let (time, memory_bytes) = self.cold.eviction.resume_at;
-        self.cold.is_over_threshold() && (self.wall_clock >= time || self.cold.memory_bytes >= memory_bytes)
+        self.cold.is_over_threshold()
+            && !self.cold.pacing.is_deferring()
+            && (self.wall_clock >= time || self.cold.memory_bytes >= memory_bytes)
     }
 
     fn pause_eviction(&mut self) {

@@ -129,6 +129,9 @@ impl Store {
     }
 
     pub(super) fn maintain_files(&mut self) -> Option<usize> {
+        if self.cold.pacing.is_deferring() {
+            return None;
+        }
         self.scrub_files();
         self.delete_obsolete_files();
         let position = self.cold.files.merges.iter().position(|merge| merge.task.is_finished())?;

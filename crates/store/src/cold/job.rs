@@ -9,7 +9,9 @@ use latchdb_storage::ColdError;
 pub enum ColdLane {
     /// A few reads, which a request may be waiting for.
     Read,
-    /// Writes and scans.
+    /// The scans of state deltas, which other replicas are waiting for.
+    Repair,
+    /// Writes and all other scans.
     Background,
 }
 

@@ -13,6 +13,7 @@
 //! | `load` | Brings requested keys back |
 //! | `files` | Merges, verifies and deletes files |
 //! | `manifest` | What a checkpoint records |
+//! | `pacing` | Whether a repair waits for eviction, or eviction for the repair |
 //! | `scan` | The resumable scan of the files |
 //! | `sweep` | Evaluates cold keys for a new consumer group |
 //!
@@ -24,6 +25,7 @@ mod flush;
 mod job;
 mod load;
 mod manifest;
+mod pacing;
 mod record;
 mod scan;
 mod sweep;
@@ -38,6 +40,7 @@ use load::Loads;
 pub use load::{LoadPriority, LoadRequests};
 use manifest::StampMap;
 pub use manifest::{ColdManifest, SeriesTotals};
+use pacing::Pacing;
 pub use record::{Record, Series, decode_stub, encode_stub};
 pub use scan::ColdScan;
 use sweep::Sweep;
@@ -78,6 +81,7 @@ pub struct ColdTier {
     pub jobs: Jobs,
     stamps: StampMap,
     eviction: Eviction,
+    pacing: Pacing,
     loads: Loads,
     files: FileUpkeep,
     sweep: Option<Sweep>,
@@ -89,8 +93,12 @@ impl ColdTier {
         self.disk.is_some() && self.memory_bytes >= self.threshold_bytes
     }
 
+    fn get_urgent_bytes(&self) -> u64 {
+        self.threshold_bytes.saturating_add(self.threshold_bytes / URGENCY_DIVISOR)
+    }
+
     fn is_urgent(&self) -> bool {
-        self.is_over_threshold() && self.memory_bytes - self.threshold_bytes >= self.threshold_bytes / URGENCY_DIVISOR
+        self.disk.is_some() && self.memory_bytes >= self.get_urgent_bytes()
     }
 
     /// Deletes the files of a retired keyspace once no checkpoint and no scan needs them.
@@ -115,17 +123,6 @@ impl Store {
     pub fn measure_memory(&mut self) -> u64 {
         self.cold.memory_bytes = self.get_statistics().memory_bytes - self.get_ranking_bytes();
         self.cold.memory_bytes
-    }
-
-    /// Whether the caller should install no chunk for now, because memory is short and is being freed.
-    pub fn is_eviction_behind(&self) -> bool {
-        self.cold.is_urgent() && (self.is_evicting() || self.cold.loads.is_busy(LoadPriority::Background))
-    }
-
-    /// Whether a few chunks could exceed the threshold, so that the caller should install them one at a time.
-    pub fn is_near_eviction(&self) -> bool {
-        const MARGIN_BYTES: u64 = 8 << 20;
-        self.cold.disk.is_some() && self.cold.memory_bytes + MARGIN_BYTES >= self.cold.threshold_bytes
     }
 
     /// Does one step of each kind of work on cold data. Returns the cost, or `None` if all of them wait.

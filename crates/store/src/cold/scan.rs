@@ -83,6 +83,10 @@ impl<T: Send + 'static> ColdScan<T> {
     }
 
     pub fn poll_item(&mut self, jobs: &Jobs) -> Poll<Option<T>> {
+        self.poll_item_in_lane(jobs, ColdLane::Background)
+    }
+
+    pub fn poll_item_in_lane(&mut self, jobs: &Jobs, lane: ColdLane) -> Poll<Option<T>> {
         if self.items.is_empty()
             && let Some(Ok((cursor, items))) = self.task.as_ref().and_then(Task::take_result)
         {
@@ -92,7 +96,7 @@ impl<T: Send + 'static> ColdScan<T> {
             cursor.skip_finished_files();
             if !cursor.series.is_empty() {
                 let read_step = move || cursor.read_step().map(|items| (cursor, items));
-                self.task = Some(jobs.spawn_job(ColdLane::Background, read_step));
+                self.task = Some(jobs.spawn_job(lane, read_step));
             }
         }
         match self.items.pop_front() {

@@ -328,7 +328,7 @@ impl Store {
         let is_finished = snapshot.advance(&self.keyspaces, &self.observers.feeds);
         match snapshot.sink.take_chunk(is_finished) {
             Some(chunk) => SnapshotStep::Chunk(chunk),
-            None if is_finished => match snapshot.sink.cold_chunks.poll_item(&self.cold.jobs) {
+            None if is_finished => match snapshot.sink.poll_cold_chunk(&self.cold.jobs) {
                 Poll::Pending => SnapshotStep::InProgress,
                 Poll::Ready(Some(chunk)) => SnapshotStep::Chunk(chunk),
                 Poll::Ready(None) => {

@@ -1,5 +1,7 @@
 //! The encoding of scanned entries as snapshot chunks.
 
+use std::task::Poll;
+
 use latchdb_command::{RegionId, RegionSet, Timestamp};
 use latchdb_encoding::put_signed;
 use latchdb_lattice::{DotSet, Lattice, Releaser, Splitter, inline_counter};
@@ -9,7 +11,7 @@ use super::{Selection, Sink, SnapshotSection};
 use crate::Epoch;
 use crate::cell::{Cell, RELEASE_COST};
 use crate::codec::chunk::{ChunkWriter, Stamp};
-use crate::cold::{ColdScan, Record, Series, encode_stub};
+use crate::cold::{ColdLane, ColdScan, Jobs, Record, Series, encode_stub};
 use crate::decision::ProposalScan;
 use crate::feed::{InactiveGroup, MARK_PAYLOAD};
 use crate::keyspace::{Keyspace, Keyspaces, Layout, Residency, get_inline_number};
@@ -135,6 +137,11 @@ impl SnapshotSink {
             records.retain(|record| selection.as_ref().is_none_or(|selection| selection.includes_name(&record.name)));
             encode_records(series, &records, &groups)
         });
+    }
+
+    pub fn poll_cold_chunk(&mut self, jobs: &Jobs) -> Poll<Option<Vec<u8>>> {
+        let lane = if self.selection.is_some() { ColdLane::Repair } else { ColdLane::Background };
+        self.cold_chunks.poll_item_in_lane(jobs, lane)
     }
 
     /// Returns the cost of the next proposal, or `None` after the last.

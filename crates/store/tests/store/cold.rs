@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use latchdb_command::{Answer, ErrorCode, Operation, Query, QueryPacker, RegionSet, Threshold};
 use latchdb_storage::{FileSystem, MemoryFileSystem};
-use latchdb_store::{Exception, MemoryPressure, Store};
+use latchdb_store::{ColdJob, ColdLane, Exception, MemoryPressure, SnapshotShare, SnapshotStep, Store};
 
 use crate::harness::{
     Outcome, Replica, TestUpdate, create_fill, create_final_query, create_tally, create_threshold, create_update,
@@ -264,4 +264,62 @@ fn old_event_of_an_evicted_tally_stays_old_after_a_marked_update() {
     replica.finish_eviction();
     let group_indexes = replica.list_marking_groups();
     assert_eq!(replica.list_old_events(&group_indexes).map(|updates| updates.get_count()), Some(1));
+}
+
+/// Installs over 16 MiB of rounds as a repair does. Returns the replica, its waits for eviction, and its peak memory.
+fn install_rounds(threshold_bytes: u64, max_install_bytes: u64) -> (Replica, usize, u64) {
+    let ((mut replica, _), mut source) = (create_replica(threshold_bytes), Replica::new(1));
+    close_rounds(&mut source, 0..60_000);
+    let (snapshot, mut chunks) = (source.begin_snapshot(0), Vec::new());
+    source.finish_snapshot(snapshot, &mut chunks);
+    replica.set_max_install_bytes(max_install_bytes);
+    let (mut wait_count, mut peak_bytes) = (0, 0);
+    for chunk in chunks {
+        replica.defer_eviction(true);
+        if replica.is_eviction_behind() {
+            wait_count += 1;
+            replica.finish_eviction();
+        }
+        replica.install_chunk(&chunk, RegionSet::ALL).unwrap();
+        peak_bytes = peak_bytes.max(replica.measure_memory());
+    }
+    (replica, wait_count, peak_bytes)
+}
+
+#[test]
+fn eviction_waits_for_a_repair_that_fits_in_memory() {
+    let (mut replica, wait_count, peak_bytes) = install_rounds(1 << 20, 64 << 20);
+    replica.finish_eviction();
+    assert_eq!((wait_count, replica.get_cold_statistics().flushed_bytes), (0, 0));
+    replica.defer_eviction(false);
+    replica.finish_eviction();
+    assert!(replica.measure_memory() < peak_bytes / 2, "{} of {peak_bytes} bytes remain", replica.measure_memory());
+}
+
+#[test]
+fn repair_that_exceeds_max_install_bytes_waits_for_eviction() {
+    let (_, _, unlimited_bytes) = install_rounds(1 << 20, u64::MAX);
+    let max_install_bytes = unlimited_bytes - (1 << 20);
+    let (_, wait_count, peak_bytes) = install_rounds(1 << 20, max_install_bytes);
+    assert!(wait_count > 0 && peak_bytes <= max_install_bytes, "{wait_count} waits, {peak_bytes} bytes");
+}
+
+#[test]
+fn state_delta_scans_cold_files_without_the_background_lane() {
+    let (mut replica, _) = create_replica(0);
+    complete_rounds(&mut replica, 0..1000);
+    let (expected, mut chunks) = (replica.compute_digest(), Vec::new());
+    for (_, scan) in replica.begin_snapshot_sections(0, SnapshotShare::Everything) {
+        loop {
+            match replica.poll_snapshot(scan) {
+                SnapshotStep::Chunk(chunk) => chunks.push(chunk),
+                SnapshotStep::InProgress => {}
+                SnapshotStep::Finished => break,
+            }
+            let jobs = replica.take_cold_jobs().into_iter();
+            jobs.filter(|job| job.lane == ColdLane::Repair).for_each(ColdJob::execute);
+            assert!(!replica.is_scan_waiting(scan));
+        }
+    }
+    assert_eq!(Replica::from_snapshot(1, &chunks).compute_digest(), expected);
 }

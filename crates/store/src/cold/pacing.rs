@@ -1,0 +1,67 @@
+//! Decides whether a repair waits for eviction, or eviction for the repair.
+//!
+//! Below the install ceiling, the repair goes first: eviction costs several times as much CPU as installation, and can
+//! catch up afterwards. A repair that approaches the ceiling proceeds at the rate of eviction.
+
+use super::{ColdTier, LoadPriority};
+use crate::Store;
+
+/// More than the chunks of one turn add to the store.
+const TURN_BYTES: u64 = 8 << 20;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Deferral {
+    #[default]
+    NotRequested,
+    Active,
+    /// It does not resume during this repair, so that merges keep up with the files of a snapshot of any size.
+    Exhausted,
+}
+
+#[derive(Default)]
+pub struct Pacing {
+    max_install_bytes: u64,
+    deferral: Deferral,
+}
+
+impl Pacing {
+    /// Whether no batch of eviction and no step of a merge may start.
+    pub fn is_deferring(&self) -> bool {
+        self.deferral == Deferral::Active
+    }
+}
+
+impl ColdTier {
+    /// Only urgent eviction is certain to free what it can, so the ceiling is never below `get_urgent_bytes`.
+    fn would_reach_ceiling(&self, added_bytes: u64) -> bool {
+        let ceiling_bytes = self.pacing.max_install_bytes.saturating_sub(TURN_BYTES).max(self.get_urgent_bytes());
+        self.disk.is_some() && self.memory_bytes.saturating_add(added_bytes) >= ceiling_bytes
+    }
+}
+
+impl Store {
+    /// Lets installations grow the store to `max_bytes` without waiting for eviction.
+    pub fn set_max_install_bytes(&mut self, max_bytes: u64) {
+        self.cold.pacing.max_install_bytes = max_bytes;
+    }
+
+    /// Suspends eviction and merges while `is_repairing`, until memory approaches the ceiling. Call it in every turn.
+    pub fn defer_eviction(&mut self, is_repairing: bool) {
+        self.cold.pacing.deferral = match self.cold.pacing.deferral {
+            _ if !is_repairing => Deferral::NotRequested,
+            Deferral::Exhausted => Deferral::Exhausted,
+            _ if self.cold.would_reach_ceiling(self.get_batch_bytes()) => Deferral::Exhausted,
+            _ => Deferral::Active,
+        };
+    }
+
+    /// Whether the caller should install no chunk for now, because memory is short and is being freed.
+    pub fn is_eviction_behind(&self) -> bool {
+        self.cold.would_reach_ceiling(0) && (self.is_evicting() || self.cold.loads.is_busy(LoadPriority::Background))
+    }
+
+    /// Whether the chunks of one turn could exceed the ceiling, so that the caller should install them one at a time.
+    pub fn is_near_install_ceiling(&self) -> bool {
+        self.cold.would_reach_ceiling(TURN_BYTES)
+    }
+}
