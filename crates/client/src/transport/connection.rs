@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
@@ -44,21 +44,15 @@ struct State {
     /// Requests from this ID on are still in `output`.
     first_unsent_request_id: u64,
     pending_requests: HashMap<u64, PendingRequest>,
-    /// The token issuer at the other end, or 0 until it has answered a query. A socket never changes its process.
-    process_id: u64,
-    health: Health,
-}
-
-impl State {
-    /// Whether the process is known to serve `token` at once. Its state never moves backward, so it need not be sent.
-    fn is_known_to_cover(&self, token: Option<&SessionToken>) -> bool {
-        self.process_id != 0 && token.is_none_or(|token| token.issuer == self.process_id)
-    }
 }
 
 pub(crate) struct Connection {
     pub(crate) identity: ReplicaIdentity,
+    /// It is held while a request is copied. Routing must not wait for it, because that holds the locks of the whole pool.
     state: Mutex<State>,
+    health: Mutex<Health>,
+    /// The token issuer at the other end, or 0 until it has answered a query. A socket never changes its process.
+    process_id: AtomicU64,
     output_ready: Notify,
     has_received: AtomicBool,
 }
@@ -72,18 +66,25 @@ impl Connection {
             next_request_id: 0,
             first_unsent_request_id: 0,
             pending_requests: HashMap::new(),
-            process_id: 0,
-            health,
         };
-        Connection { identity, state: Mutex::new(state), output_ready: Notify::new(), has_received: false.into() }
+        Connection {
+            identity,
+            state: Mutex::new(state),
+            health: Mutex::new(health),
+            process_id: 0.into(),
+            output_ready: Notify::new(),
+            has_received: false.into(),
+        }
     }
 
+    /// Whether the process is known to serve `token` at once. Its state never moves backward, so it need not be sent.
     pub(super) fn is_known_to_cover(&self, token: Option<&SessionToken>) -> bool {
-        lock_mutex(&self.state).is_known_to_cover(token)
+        let process_id = self.process_id.load(Ordering::Relaxed);
+        process_id != 0 && token.is_none_or(|token| token.issuer == process_id)
     }
 
     pub(super) fn access_health<T>(&self, access: impl FnOnce(&mut Health) -> T) -> T {
-        access(&mut lock_mutex(&self.state).health)
+        access(&mut lock_mutex(&self.health))
     }
 
     /// Queues `request`. Requests that are queued before the socket task next runs share one write.
@@ -107,7 +108,7 @@ impl Connection {
         state.next_request_id += 1;
         let request = match request {
             BatchRequest::Queries { queries, wait_ms, session: Some(SessionStart::After(token)) }
-                if state.is_known_to_cover(Some(token)) =>
+                if self.is_known_to_cover(Some(token)) =>
             {
                 &BatchRequest::Queries { queries: queries.clone(), wait_ms: *wait_ms, session: Some(SessionStart::New) }
             }
@@ -183,20 +184,20 @@ impl Connection {
     }
 
     fn complete_request(&self, request_id: u64, reply: BatchReply) -> io::Result<()> {
-        let mut state = lock_mutex(&self.state);
-        let request = (state.pending_requests.remove(&request_id))
+        let request = (lock_mutex(&self.state).pending_requests.remove(&request_id))
             .ok_or_else(|| io::Error::other(format!("reply to unknown request_id {request_id}")))?;
         // Only an answered query shows that the process has caught up since it started.
         if let BatchReply::Response(Response { body: ResponseBody::Queries(_), token }) = &reply {
-            state.process_id = token.issuer;
+            self.process_id.store(token.issuer, Ordering::Relaxed);
         }
-        state.health.record_reply(Instant::now());
+        let mut health = lock_mutex(&self.health);
+        health.record_reply(Instant::now());
         if has_transient_failure(&reply) {
-            state.health.record_refusal(Instant::now());
+            health.record_refusal(Instant::now());
         } else if let Some(class) = request.class {
-            state.health.record_success(class, request.sent_at, Instant::now());
+            health.record_success(class, request.sent_at, Instant::now());
         }
-        drop(state);
+        drop(health);
         // The receiver is gone if another attempt won, or if the caller was cancelled.
         let _ = request.reply_sender.send(Ok(reply));
         Ok(())
@@ -216,5 +217,26 @@ impl Connection {
             }
         }
         Err(io::Error::new(io::ErrorKind::TimedOut, format!("no reply within silence_timeout {silence_timeout:?}")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn routing_does_not_wait_for_the_copy_of_a_request() {
+        let connection = Connection::new(ReplicaIdentity::default(), Health::new(Duration::ZERO));
+        let (sender, receiver) = mpsc::channel();
+        std::thread::scope(|scope| {
+            let _state = lock_mutex(&connection.state);
+            scope.spawn(|| {
+                let is_stalled = connection.access_health(|health| health.is_stalled(Instant::now()));
+                sender.send((is_stalled, connection.is_known_to_cover(None)))
+            });
+            assert_eq!(receiver.recv_timeout(Duration::from_secs(30)), Ok((false, false)));
+        });
     }
 }
