@@ -179,21 +179,30 @@ pub enum StandingsQuery<'a> {
     Above { score: i64 },
 }
 
-impl Query<'_> {
-    /// Passes each key of the query to `visit`. A `FEED` names no key.
-    #[inline]
-    pub fn visit_keys(&self, visit: &mut impl FnMut(&[u8])) {
+impl<'a> Query<'a> {
+    /// Returns the key of a query that has exactly one.
+    #[inline(always)]
+    pub fn get_single_key(&self) -> Option<&'a [u8]> {
         match *self {
-            Query::Condition(ref condition) => visit_condition_keys(condition, visit),
-            Query::Progress { key, .. }
+            Query::Condition(Condition::Threshold { key, .. })
+            | Query::Progress { key, .. }
             | Query::Standings { key, .. }
             | Query::Filled { key }
             | Query::Disputed { key }
             | Query::Outcome { key, .. }
             | Query::Final { key, .. }
             | Query::Rank { key, .. }
-            | Query::Conflicts { key } => visit(key),
-            Query::Feed { .. } => {}
+            | Query::Conflicts { key } => Some(key),
+            Query::Condition(_) | Query::Feed { .. } => None,
+        }
+    }
+
+    /// Passes each key of the query to `visit`. A `FEED` names no key.
+    #[inline]
+    pub fn visit_keys(&self, visit: &mut impl FnMut(&[u8])) {
+        match self {
+            Query::Condition(condition) => visit_condition_keys(condition, visit),
+            _ => self.get_single_key().into_iter().for_each(visit),
         }
     }
 }

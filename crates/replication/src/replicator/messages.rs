@@ -248,41 +248,19 @@ impl Replicator {
 #[cfg(test)]
 mod tests {
     use latchdb_command::{RegionId, RegionSet};
-    use latchdb_stream::{Ballot, Batch, Control, Descriptor, Holder, Membership, Promise, Record, Reply, Request};
+    use latchdb_stream::{Ballot, Descriptor, Holder, Promise, Record, Reply, Request};
 
     use super::*;
-    use crate::{Output, ReplicatorOptions};
+    use crate::Output;
+    use crate::replicator::testing::{build_batch, build_replicator};
 
     const PEER: ReplicaId = ReplicaId(2);
 
     /// Returns replica 1 of a region of three, and the descriptor of a stream of replica 0.
     fn build_holder() -> (Replicator, Descriptor) {
-        let mut membership = Membership::default();
-        let [_, holder, _] = ["a", "b", "c"].map(|group| membership.add_member(RegionId(0), group));
-        let descriptor = membership.get_genesis_descriptor(RegionId(0));
-        let options = ReplicatorOptions {
-            replica: holder,
-            membership,
-            initial_region_count: 1,
-            may_vote_on_genesis: true,
-            log_id: latchdb_stream::LogId::UNKNOWN,
-            settings: Default::default(),
-            seed: [0; 32],
-            wall_clock: 0,
-        };
-        (Replicator::new(options, 0), descriptor)
-    }
-
-    fn build_batch(descriptor: Descriptor, sequence: u64) -> Batch {
-        Batch {
-            stream: descriptor.stream,
-            sequence,
-            timestamp: 5,
-            watermark_lags: [5; 2],
-            has_sealable_update: false,
-            control: (sequence == 1).then(|| Control { descriptor: Some(descriptor), ..Control::default() }.into()),
-            payload: Default::default(),
-        }
+        let replicator = build_replicator(&[3]);
+        let descriptor = replicator.get_membership().get_genesis_descriptor(RegionId(0));
+        (replicator, descriptor)
     }
 
     /// Syncs every record that `replicator` writes, and returns the promises that it then sends.

@@ -2,7 +2,7 @@
 
 use latchdb_command::{CommandError, Condition, ErrorCode, Query, Threshold};
 
-use super::{Evaluation, get_single_key, get_watch};
+use super::{Evaluation, get_watch};
 use crate::keyspace::{Requirement, Target};
 use crate::store::build_key_error;
 
@@ -25,7 +25,7 @@ impl Evaluation<'_> {
             }
             _ => Requirement::Value,
         };
-        self.check_key(get_single_key(query).unwrap_or_default(), target, requirement)
+        self.check_key(query.get_single_key().unwrap_or_default(), target, requirement)
     }
 
     fn check_operands(&mut self, condition: &Condition<'_>, target: Option<Target<'_>>) -> Result<(), CommandError> {

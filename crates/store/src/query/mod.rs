@@ -48,23 +48,6 @@ struct Evaluation<'a> {
     lookup_count: usize,
 }
 
-/// Returns the key of a query that has exactly one.
-#[inline(always)]
-fn get_single_key<'a>(query: &Query<'a>) -> Option<&'a [u8]> {
-    match *query {
-        Query::Condition(Condition::Threshold { key, .. })
-        | Query::Progress { key, .. }
-        | Query::Standings { key, .. }
-        | Query::Filled { key }
-        | Query::Disputed { key }
-        | Query::Outcome { key, .. }
-        | Query::Final { key, .. }
-        | Query::Rank { key, .. }
-        | Query::Conflicts { key } => Some(key),
-        Query::Condition(_) | Query::Feed { .. } => None,
-    }
-}
-
 #[inline(always)]
 fn get_access<'a>(query: &Query<'a>) -> Access<'a> {
     match *query {
@@ -125,7 +108,7 @@ impl Store {
             let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
             let (mut targets, mut accesses) = (ArrayVec::<_, GROUP_LENGTH>::new(), ArrayVec::<_, GROUP_LENGTH>::new());
             for query in remaining_queries.by_ref().take(GROUP_LENGTH) {
-                let target = get_single_key(&query).and_then(|key| self.keyspaces.locate_key(key, is_privileged));
+                let target = query.get_single_key().and_then(|key| self.keyspaces.locate_key(key, is_privileged));
                 if let Some(target) = target {
                     targets.push(target);
                     accesses.push(get_access(&query));
