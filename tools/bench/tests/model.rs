@@ -218,3 +218,18 @@ fn sealed_values_must_be_the_written_ones() {
     assert!(classify_values(&values).is_err());
     assert!(classify_answer(SeriesKind::Probe, 2, 9, &Err(CommandError::new(ErrorCode::Never, ""))).is_err());
 }
+
+#[test]
+fn ledgers_of_requests_merge_in_any_order() {
+    let (lane, source) = (Lane { region: 0, index: 0 }, Source::Series(SeriesKind::ALL[0]));
+    let get_expected = |block: u64| [Outcome::Refused, Outcome::Unknown, Outcome::Acknowledged][block as usize / 7 % 3];
+    let mut ledger = Ledger::default();
+    for blocks in [20..30, 0..10, 10..20, 30..40] {
+        let mut request_ledger = Ledger::default();
+        for block in blocks.filter(|&block| get_expected(block) != Outcome::Acknowledged) {
+            request_ledger.record_failure(lane, source, block, get_expected(block));
+        }
+        ledger.merge_ledger(request_ledger);
+    }
+    (0..40).for_each(|block| assert_eq!(ledger.get_outcome(lane, source, block), get_expected(block), "{block}"));
+}

@@ -40,12 +40,7 @@ pub struct Ledger {
 impl Ledger {
     /// Records the outcome of one update, at most once.
     pub fn record_failure(&mut self, lane: Lane, source: Source, block: u64, outcome: Outcome) {
-        let runs = self.failures.entry((lane, source)).or_default();
-        let index = runs.partition_point(|run| run.0 < block);
-        match runs[..index].last_mut() {
-            Some((start, count, previous)) if *start + *count == block && *previous == outcome => *count += 1,
-            _ => runs.insert(index, (block, 1, outcome)),
-        }
+        insert_run(self.failures.entry((lane, source)).or_default(), (block, 1, outcome));
     }
 
     pub fn get_outcome(&self, lane: Lane, source: Source, block: u64) -> Outcome {
@@ -56,9 +51,20 @@ impl Ledger {
         }
     }
 
-    /// Adds the ledger of a generator that drove other lanes.
+    /// Adds a ledger of other updates, in time proportional to its number of runs.
     pub fn merge_ledger(&mut self, other: Ledger) {
-        self.failures.extend(other.failures);
+        for (key, other_runs) in other.failures {
+            let runs = self.failures.entry(key).or_default();
+            other_runs.into_iter().for_each(|run| insert_run(runs, run));
+        }
+    }
+}
+
+fn insert_run(runs: &mut Vec<Run>, (block, block_count, outcome): Run) {
+    let index = runs.partition_point(|run| run.0 < block);
+    match runs[..index].last_mut() {
+        Some((start, count, previous)) if *start + *count == block && *previous == outcome => *count += block_count,
+        _ => runs.insert(index, (block, block_count, outcome)),
     }
 }
 

@@ -7,7 +7,7 @@ use latchdb_command::{Answer, ErrorCode};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::context::Context;
-use super::sender::{Sender, record_latencies};
+use super::sender::{LatencyGroups, Sender};
 use crate::connection::Connection;
 use crate::report::{Count, Metric};
 use crate::workload::{Cell, UpdateBuffer};
@@ -50,7 +50,11 @@ impl QueryBatch {
     }
 
     pub fn drop_queries(self, context: &Context) {
-        record_latencies(&mut context.lock_records().measurements, Metric::Query, &self.0, |query| query.time_us, None);
+        LatencyGroups::new(&self.0, |query| query.time_us).record_latencies(
+            &mut context.lock_records().measurements,
+            Metric::Query,
+            None,
+        );
     }
 
     pub async fn send_queries(self, sender: Arc<Sender>, _permit: OwnedSemaphorePermit) {
@@ -84,8 +88,12 @@ impl QueryBatch {
 
         let complete_us = context.convert_clock_time(call.get_complete_us());
         let measurements = &mut context.lock_records().measurements;
-        record_latencies(measurements, Metric::Query, &answered_times_us, |&time_us| time_us, Some(complete_us));
-        record_latencies(measurements, Metric::Query, &failures, |failure| failure.0, None);
+        LatencyGroups::new(&answered_times_us, |&time_us| time_us).record_latencies(
+            measurements,
+            Metric::Query,
+            Some(complete_us),
+        );
+        LatencyGroups::new(&failures, |failure| failure.0).record_latencies(measurements, Metric::Query, None);
         failures.iter().for_each(|failure| measurements.record_error(&failure.1));
         measurements.record_replies(complete_us, 0, answered_times_us.len() as u64);
         measurements.add_count(Count::VerifiedAnswers, answered_times_us.len() as u64);

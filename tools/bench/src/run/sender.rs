@@ -7,9 +7,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::context::Context;
 use super::queries::QueryBatch;
-use crate::connection::{Connection, Failure};
+use crate::connection::Connection;
 use crate::deployment::Target;
-use crate::model::Outcome;
+use crate::model::{Ledger, Outcome};
 use crate::report::{Count, Measurements, Metric};
 use crate::workload::{Cell, ScheduledUpdate, SplitMix, Write};
 
@@ -42,18 +42,23 @@ pub(super) async fn drive_lane(context: Arc<Context>, target: Arc<Target>) {
     }
 }
 
-/// Records a latency for each of `items`. A `complete_us` of `None` makes them misses.
-pub(super) fn record_latencies<T>(
-    measurements: &mut Measurements,
-    metric: Metric,
-    items: &[T],
-    get_scheduled_us: impl Fn(&T) -> u64,
-    complete_us: Option<u64>,
-) {
-    for group in items.chunks(items.len().div_ceil(LATENCY_GROUP_COUNT).max(1)) {
-        let scheduled_us = group.iter().map(&get_scheduled_us).min().unwrap_or(0);
-        let latency_us = complete_us.map(|complete_us| complete_us.saturating_sub(scheduled_us));
-        measurements.record_latency(metric, scheduled_us, latency_us, group.len() as u64);
+/// The earliest scheduled time and the number of items of each group of a request.
+pub(super) struct LatencyGroups(Vec<(u64, u64)>);
+
+impl LatencyGroups {
+    pub fn new<T>(items: &[T], get_scheduled_us: impl Fn(&T) -> u64) -> LatencyGroups {
+        let groups = items.chunks(items.len().div_ceil(LATENCY_GROUP_COUNT).max(1));
+        LatencyGroups(
+            groups.map(|group| (group.iter().map(&get_scheduled_us).min().unwrap_or(0), group.len() as u64)).collect(),
+        )
+    }
+
+    /// A `complete_us` of `None` makes the items misses.
+    pub fn record_latencies(&self, measurements: &mut Measurements, metric: Metric, complete_us: Option<u64>) {
+        for &(scheduled_us, item_count) in &self.0 {
+            let latency_us = complete_us.map(|complete_us| complete_us.saturating_sub(scheduled_us));
+            measurements.record_latency(metric, scheduled_us, latency_us, item_count);
+        }
     }
 }
 
@@ -104,27 +109,35 @@ impl Sender {
         let complete_us = context.convert_clock_time(call.get_complete_us());
         call.record_writes(&context.namer, updates.iter().map(|update| update.write), &failures);
 
-        let records = &mut *context.lock_records();
-        records.measurements.record_latency(Metric::GeneratorDelay, due_us, Some(delay_us), 1);
-        // Under overload most updates fail, and all lanes share this lock, so equal failures are recorded together.
-        for group in failures.chunk_by(|a, b| (a.outcome, a.error.code) == (b.outcome, b.error.code)) {
-            let (outcome, length) = (group[0].outcome, group.len() as u64);
-            for update in group.iter().map(|failure| &updates[failure.index]) {
-                records.ledger.record_failure(self.target.lane, update.source, update.block, outcome);
-            }
-            let count = if outcome == Outcome::Refused { Count::RefusedUpdates } else { Count::UnknownUpdates };
-            records.measurements.add_count(count, length);
-            records.measurements.add_errors(group[0].error.code.as_str(), length, &group[0].error.message);
-            let get_scheduled_us = |failure: &Failure| updates[failure.index].time_us;
-            record_latencies(&mut records.measurements, Metric::Acknowledgement, group, get_scheduled_us, None);
+        // Under overload most updates fail. All lanes share the lock, so failures are combined before it is taken.
+        let mut ledger = Ledger::default();
+        for failure in &failures {
+            let update = &updates[failure.index];
+            ledger.record_failure(self.target.lane, update.source, update.block, failure.outcome);
         }
+        let failure_groups = Vec::from_iter(
+            failures
+                .chunk_by(|a, b| (a.outcome, a.error.code) == (b.outcome, b.error.code))
+                .map(|group| (group, LatencyGroups::new(group, |failure| updates[failure.index].time_us))),
+        );
         if !failures.is_empty() {
             let (mut failed_indexes, mut indexes) = (failures.iter().map(|failure| failure.index).peekable(), 0..);
             updates.retain(|_| indexes.next().and_then(|index| failed_indexes.next_if_eq(&index)).is_none());
         }
-        let get_scheduled_us = |update: &ScheduledUpdate| update.time_us;
+        let acknowledged = LatencyGroups::new(&updates, |update| update.time_us);
+
+        let records = &mut *context.lock_records();
+        records.ledger.merge_ledger(ledger);
+        records.measurements.record_latency(Metric::GeneratorDelay, due_us, Some(delay_us), 1);
+        for (group, latency_groups) in failure_groups {
+            let (outcome, length) = (group[0].outcome, group.len() as u64);
+            let count = if outcome == Outcome::Refused { Count::RefusedUpdates } else { Count::UnknownUpdates };
+            records.measurements.add_count(count, length);
+            records.measurements.add_errors(group[0].error.code.as_str(), length, &group[0].error.message);
+            latency_groups.record_latencies(&mut records.measurements, Metric::Acknowledgement, None);
+        }
         for metric in [Metric::Acknowledgement, Metric::SuccessfulAcknowledgement] {
-            record_latencies(&mut records.measurements, metric, &updates, get_scheduled_us, Some(complete_us));
+            acknowledged.record_latencies(&mut records.measurements, metric, Some(complete_us));
         }
         records.measurements.record_replies(complete_us, updates.len() as u64, 0);
         *self.acknowledged_score.lock().expect("a sender panicked") =
@@ -140,6 +153,10 @@ impl Sender {
             records.ledger.record_failure(self.target.lane, update.source, update.block, Outcome::Refused);
         }
         records.measurements.add_count(Count::UnsentUpdates, updates.len() as u64);
-        record_latencies(&mut records.measurements, Metric::Acknowledgement, updates, |update| update.time_us, None);
+        LatencyGroups::new(updates, |update| update.time_us).record_latencies(
+            &mut records.measurements,
+            Metric::Acknowledgement,
+            None,
+        );
     }
 }
