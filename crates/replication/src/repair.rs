@@ -261,6 +261,10 @@ impl Repairer {
         gap.target = gap.target.max(reply.applied);
         held.raise_committed(reply.stream, gap.committed);
         inbox.schedule_stream(reply.stream);
+        // A parent answers a deferred fetch after its timeout. As a supplier, it would keep the gap of a lost batch forever.
+        if reply.entry_count == 0 {
+            gap.suppliers.retain(|known| known.0 != reply.source);
+        }
         let Some(range) = gap.requested.take_if(|range| range.first == reply.first) else { return };
         if reply.entry_count > 0 && inbox.get_received_sequence(view, held, reply.stream) < reply.first {
             // The inbox is full. Repeating the fetch at once would spin, and every duplicated reply would add a loop.
@@ -281,7 +285,6 @@ impl Repairer {
                 gap.route = if view.is_local(reply.source) { Route::Fallback } else { Route::Import };
             }
         } else {
-            gap.suppliers.retain(|known| known.0 != reply.source);
             if reply.applied >= reply.first {
                 let is_home =
                     view.membership.get_region(reply.source) == view.membership.get_stream_region(reply.stream);

@@ -8,6 +8,7 @@ use super::testing::{build_batch, build_replicator};
 use crate::Output;
 use crate::clock::{MILLISECOND, SECOND};
 use crate::message::Message;
+use crate::repair::FetchReply;
 
 const BACKLOG_LENGTH: u64 = 10_000;
 
@@ -38,6 +39,20 @@ fn only_the_first_unanswered_fetch_of_each_route_is_large() {
     let fetches = advertise_backlog(&mut build_replicator(&[3, 3]), 20_000);
     let large_count = fetches.iter().filter(|&&(_, max_bytes)| max_bytes > 64 << 10).count();
     assert!(fetches.len() > 10 && large_count == 2, "{fetches:?}");
+}
+
+#[test]
+fn gap_expires_after_a_late_empty_reply_of_its_only_supplier() {
+    let mut replicator = build_replicator(&[3, 3]);
+    advertise_backlog(&mut replicator, 1);
+    let Replicator { view, outbox, inbox, held, repairer, .. } = &mut replicator;
+    let source = view.membership.get_region_members(RegionId(1))[0];
+    let stream = StreamId::new(source, 1);
+    let reply = FetchReply { source, stream, first: 1, entry_count: 0, byte_count: 0, applied: 0, descriptor: None };
+    repairer.handle_fetched(view, outbox, inbox, held, reply);
+    view.now += 4 * SECOND;
+    repairer.run_timers(view, outbox, inbox, held);
+    assert!(!repairer.is_fetching());
 }
 
 #[test]
