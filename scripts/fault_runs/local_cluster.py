@@ -21,7 +21,7 @@ def read_output(process: subprocess.Popen[str]) -> str:
     """Waits for `process`, and returns its standard output if it has succeeded."""
     output, errors = process.communicate()
     if process.returncode != 0:
-        raise CommandFailedError(f"{str(process.args)[:200]}: {output}{errors}")
+        raise CommandFailedError(f"{str(process.args)[:200]} exited with {process.returncode}: {output}{errors}")
     return output
 
 

@@ -103,7 +103,7 @@ class SeasonRecord:
                 f"FILL {rounds} 0 report-{index % (name % 3 + 1)}",
                 f"FILL {rounds} 1 bob",
                 *[f"SEAL {rounds}"] * (generator.random() < 0.1),
-                *[f"RULE {rounds} 0 ruling-{index}"] * (index < REFEREE_COUNT),
+                *[f"RULE {rounds} 0 ruling-{index}", f"RULE {rounds} 0 appeal-{index}"] * (index < REFEREE_COUNT),
             ]
             queries = [f"FINAL {wins}", f"OUTCOME {rounds}", f"CONFLICTS {rounds}", f"DISPUTED {rounds}"]
             queries += generator.sample(list_season_queries(season), 2)
