@@ -172,6 +172,10 @@ impl Repairer {
         is_deferred
     }
 
+    pub fn has_gap(&self, stream: StreamId) -> bool {
+        self.gaps.contains_key(&stream)
+    }
+
     /// Removes and returns the deferred fetches whose first entry has arrived, or is no longer expected.
     pub fn take_due_fetches(&mut self) -> Vec<(ReplicaId, FetchRange)> {
         let is_due = |range: &FetchRange| self.gaps.get(&range.stream).is_none_or(|gap| gap.received >= range.first);

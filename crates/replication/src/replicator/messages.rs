@@ -88,7 +88,7 @@ impl Replicator {
             Message::Gossip(gossip) => self.handle_gossip(source, *gossip),
             Message::Fetch { stream, first, last, committed, max_bytes } => {
                 self.report_forgotten_streams(source, vec![stream]);
-                self.handle_fetch(source, FetchRange { stream, first, last, committed, max_bytes });
+                self.handle_fetch(source, FetchRange { stream, first, last, committed, max_bytes }, true);
             }
             Message::Fetched { stream, first, entries, applied, descriptor } => {
                 let (entry_count, byte_count) = (entries.len(), entries.iter().map(Entry::get_size).sum());
@@ -202,12 +202,14 @@ impl Replicator {
 
     pub(super) fn serve_deferred_fetches(&mut self) {
         for (source, range) in self.repairer.take_due_fetches() {
-            self.handle_fetch(source, range);
+            // Deferring it again would recreate an expired gap, so a lost batch would be fetched forever.
+            let may_defer = self.repairer.has_gap(range.stream);
+            self.handle_fetch(source, range, may_defer);
         }
     }
 
     /// Sends the chunks of `range` that are here, and defers the rest if it is on its way.
-    fn handle_fetch(&mut self, source: ReplicaId, range: FetchRange) {
+    fn handle_fetch(&mut self, source: ReplicaId, range: FetchRange, may_defer: bool) {
         let FetchRange { stream, committed, .. } = range;
         let state = self.view.table.get_stream(stream);
         let applied = state.map_or(0, StreamState::get_batch_count);
@@ -216,7 +218,7 @@ impl Replicator {
         self.inbox.schedule_stream(stream);
         let received = self.inbox.get_received_sequence(&self.view, &self.held, stream);
         let is_paused = self.inbox.get_paused_regions().contains(self.view.membership.get_stream_region(stream));
-        let may_defer = self.is_serving() && !is_paused;
+        let may_defer = may_defer && self.is_serving() && !is_paused;
         let find_entry = |sequence: u64| {
             let close = state.and_then(|state| state.close).filter(|close| close.length + 1 == sequence);
             (close.map(|close| Entry::Close(Box::new(close))))

@@ -8,7 +8,7 @@ use super::testing::{build_batch, build_replicator};
 use crate::Output;
 use crate::clock::{MILLISECOND, SECOND};
 use crate::message::Message;
-use crate::repair::FetchReply;
+use crate::repair::{FetchRange, FetchReply};
 
 const BACKLOG_LENGTH: u64 = 10_000;
 
@@ -53,6 +53,27 @@ fn gap_expires_after_a_late_empty_reply_of_its_only_supplier() {
     view.now += 4 * SECOND;
     repairer.run_timers(view, outbox, inbox, held);
     assert!(!repairer.is_fetching());
+}
+
+#[test]
+fn deferred_fetch_of_a_lost_batch_is_answered_once_its_gap_expires() {
+    let count_replies = |replicator: &mut Replicator| {
+        let outputs = std::iter::from_fn(|| replicator.outbox.pop_output());
+        outputs.filter(|output| matches!(output, Output::Send { message: Message::Fetched { .. }, .. })).count()
+    };
+    let mut replicator = build_replicator(&[3, 3]);
+    let Replicator { view, outbox, inbox, held, repairer, .. } = &mut replicator;
+    let (origin, child) = (view.membership.get_region_members(RegionId(1))[0], view.list_local_peers().next().unwrap());
+    // Each stream has another tree.
+    assert!((1..100).any(|number| {
+        let range = FetchRange { stream: StreamId::new(origin, number), first: 1, last: 1, committed: 1, max_bytes: 1 };
+        repairer.defer_fetch(view, child, range, 0)
+    }));
+    view.now += 4 * SECOND;
+    repairer.run_timers(view, outbox, inbox, held);
+    assert_eq!(count_replies(&mut replicator), 0);
+    replicator.run_timers();
+    assert_eq!(count_replies(&mut replicator), 1);
 }
 
 #[test]

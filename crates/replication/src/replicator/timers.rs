@@ -75,6 +75,8 @@ impl Replicator {
         );
         self.redundancy.run_timers(view, outbox, random, self.catch_up.is_caught_up());
         self.view.status.has_two_copies = self.get_redundancy() == Redundancy::TwoCopies;
+        // An idle replica applies nothing, and must still answer the fetches of an expired gap.
+        self.serve_deferred_fetches();
     }
 
     fn update_load_estimates(&mut self) {
