@@ -54,8 +54,11 @@ impl Cluster {
         let observer = self.get_replica(node).filter(|_| !has_later_loss);
         let positions = Vec::from_iter(self.invariants.list_batches_containing(key_suffix.as_bytes()));
         let is_durable = positions.iter().any(|&position| is_batch_stored_twice(&self.nodes, position, observer));
+        // A state delta can preserve an update of a lost batch. Its copies are then in checkpoints that omit its position.
+        let table = self.get_replica(node).map(|replica| replica.get_replicator().get_table());
+        let is_lost = |&(stream, sequence): &_| table.is_some_and(|table| table.is_lost_position(stream, sequence));
         ensure!(
-            is_durable,
+            is_durable || (!positions.is_empty() && positions.iter().all(is_lost)),
             "acknowledged_single_copy",
             "n{node} acknowledged {key_suffix}, which is only in {positions:?}"
         );
