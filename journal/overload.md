@@ -47,6 +47,29 @@ generator record failures in groups, so that row has two fixes.
   library reached 3.9 million updates/s, against 9.0 million for plain RESP. With a cost by size, and other commits in
   between, the figures were 11.3 and 9.6 million.
 
+## Timeouts that came from the client
+
+With 8 million updates/s offered to three local replicas, requests began to reach their 10 s timeout. Urgent sections were the
+first suspect, and the connection's limit on unanswered bytes the second. Neither explained it: a build from before the sections
+was as slow when the machine was as busy. While the generator measured a p50 of 2.5 s, the replicas answered updates in a mean of
+55 to 64 ms. In other runs megabytes of replies lay unread in the sockets, and stack samples showed why.
+
+| Lock | Runtime threads that waited, of 32 | Change |
+|---|---|---|
+| Routing held the pool's locks while it read a connection's health, which shared a lock with the copy of each request. | 27 and 32 | Health has its own lock. |
+| The generator entered each refused update in its ledger under the lock of all lanes. | 25, after the first change | A request's failures are combined first. |
+
+Alternating runs of 5 s, at a load average of 80 to 120 on 32 cores. Each figure is the p50 of acknowledged updates, in seconds.
+
+| Changes | Before | After | Runs with timeouts, before and after |
+|---|---|---|---|
+| The first | 6.0, 4.3 | 3.1, 1.1 | 1, 0 |
+| Both | 7.7, 8.0, 3.5 | 5.4, 2.3, 2.4 | 2, 1 |
+
+The generator lacked CPU in these runs, so they show no gain of the second change by itself, and need repeating on an idle machine.
+With three replicas on one core and 4 million offered, the generator kept up: 0.95 million/s were acknowledged at a p50 of 153 ms,
+and the rest was `OVERLOADED`, without either change.
+
 ## Still open
 
 - Admitted updates wait 50 ms in the queue by design, far above the 10 ms target. Serving the newest first would lower
@@ -54,3 +77,6 @@ generator record failures in groups, so that row has two fixes.
 - Refusals are spread over all requests, so under overload almost no round of 64 fills unless the application retries.
 - Queries have no queue timeout, only a limit in bytes. The Python client has no budget for retries after `OVERLOADED`.
 - Overload was not measured for longer than 30 s.
+- Only a backlogged replica sheds. In the simulator, at three times the capacity of three replicas, the bulk backlog of the slowest
+  grew by 0.4 MB a second, or by 1.6 MB at half its speed, for all 8 s.
+- The throttle counts updates, not bytes. With simulated updates of 1 KB, overload delayed seals by 3 s, and by over 5 s with slower joins.
