@@ -64,6 +64,8 @@ What the runs showed:
 
 - **Waiting queries took the engine.** Every turn checked up to 1,024 of them, and hot keys woke them. A backlog of 150 MB barely
   shrank for 20 s. With backoff and larger slices, it shrinks by about 45 MB a second.
+  But the backoff added up to half to each wait of over 20 ms. Queries are now indexed by a position that they wait for, so a turn
+  checks one for each stream. The index has not run on real machines.
 - **A cut leaves small gaps**, which run out of routes before the heal. Every member then fetched those streams from their region,
   890 MB for about 24. That was a side effect of using the tree for small gaps too. A gap now starts again when it becomes a backlog.
 - **Fetches queue in the transport during a cut**, and each was answered with the whole backlog: up to 12 copies of a stream. A fetch now

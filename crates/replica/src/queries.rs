@@ -5,19 +5,21 @@
 
 mod lagging;
 mod pass;
+mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use latchdb_command::{
-    Answer, CommandError, ErrorCode, PackedQueries, RefusalKind, Response, ResponseBody, SessionToken,
+    Answer, CommandError, ErrorCode, PackedQueries, RefusalKind, Response, ResponseBody, SessionToken, StreamId,
 };
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
 use latchdb_store::{QueryBudget, WatchId};
 
 use self::lagging::{LaggingQueries, LaggingQuery, has_outdated_result};
 use self::pass::Pass;
+use self::withheld::WithheldQueries;
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
@@ -28,9 +30,8 @@ const LAG_TIMEOUT: Micros = 2 * SECOND;
 const FEED_POLL_INTERVAL: Micros = SECOND;
 /// Paces the repetitions of a query that this replica may be unable to answer.
 const SHORT_WAIT: Micros = 250 * MILLISECOND;
-/// A request that has waited longer for bulk sections is polled with backoff, because checks in every turn would take the
-/// time of their joins.
-const SHORT_WITHHOLDING: Micros = 20 * MILLISECOND;
+/// A request that waits for bulk sections is also polled with backoff, because its answers may be final before all are joined.
+const MIN_POLL_INTERVAL: Micros = 10 * MILLISECOND;
 /// About half a millisecond of evaluation, for each queue. An element of a list costs about as much as a query.
 const QUERIES_PER_TURN: usize = 8192;
 /// The cost of a request, counted in queries.
@@ -50,6 +51,8 @@ struct OpenQuery {
     pass: Pass,
     /// See `ReplicatedState::list_unjoined_tokens`.
     unjoined_tokens: Vec<Arc<SessionToken>>,
+    /// With `wait_number`, the key of an entry in `withheld`.
+    awaited_position: Option<(StreamId, u64)>,
     /// Until this time, undecided answers are not returned.
     wait_until: Micros,
     /// Until this time, `LAGGING` is not returned.
@@ -92,8 +95,8 @@ pub(crate) struct QueryPipeline {
     /// A hash table would move every request in the turn in which it grows.
     open: BTreeMap<RequestId, OpenQuery>,
     lagging: LaggingQueries,
-    /// The requests that wait for their `unjoined_tokens`, each with its `wait_number`.
-    withheld: VecDeque<(RequestId, u64)>,
+    /// The requests that wait for their `unjoined_tokens`.
+    withheld: WithheldQueries,
     checked_version: u64,
     queues: EvaluationQueues,
     last_serial_number: u64,
@@ -111,7 +114,7 @@ impl QueryPipeline {
         QueryPipeline {
             open: BTreeMap::new(),
             lagging: LaggingQueries::default(),
-            withheld: VecDeque::new(),
+            withheld: WithheldQueries::default(),
             checked_version: 0,
             queues: EvaluationQueues::default(),
             last_serial_number: 0,
@@ -170,6 +173,7 @@ impl QueryPipeline {
             queries,
             pass: Pass::default(),
             unjoined_tokens: if is_covered { state.list_unjoined_tokens(request.token.take()) } else { Vec::new() },
+            awaited_position: None,
             wait_until,
             lag_until,
             deadline: None,
@@ -204,6 +208,9 @@ impl QueryPipeline {
         let Some(request) = self.open.get_mut(&id) else { return };
         if let Some(deadline) = request.deadline.take() {
             self.deadlines.remove(&(deadline, id));
+        }
+        if let Some(position) = request.awaited_position.take() {
+            self.withheld.remove_request(position, request.wait_number);
         }
         for watch in request.watches.drain(..) {
             self.watchers.remove(&(watch, request.wait_number));
@@ -265,19 +272,17 @@ impl QueryPipeline {
         }
     }
 
-    /// Checks a bounded number of requests, in rotation. Their deadlines wake any that remain when the turns stop.
+    /// Checks a bounded number of requests. Their deadlines wake any that remain when the turns stop.
     fn wake_withheld_requests(&mut self, state: &mut ReplicatedState) {
-        for _ in 0..self.withheld.len().min(REQUESTS_PER_TURN) {
-            let Some((id, wait_number)) = self.withheld.pop_front() else { break };
-            match self.open.get(&id).filter(|request| request.wait_number == wait_number && request.deadline.is_some())
-            {
-                Some(request) if request.unjoined_tokens.iter().all(|token| state.has_joined_token(token)) => {
-                    self.wake_request(state, id)
-                }
-                Some(request) if state.get_time() < request.received_at + SHORT_WITHHOLDING => {
-                    self.withheld.push_back((id, wait_number))
-                }
-                _ => {}
+        for id in self.withheld.list_joined_requests(REQUESTS_PER_TURN, |position| state.is_position_queued(position)) {
+            let request = self.open.get_mut(&id).expect("stop_waiting removes a request from withheld");
+            if let Some(position) = request.awaited_position {
+                self.withheld.remove_request(position, request.wait_number);
+            }
+            request.awaited_position = state.find_queued_position(&request.unjoined_tokens);
+            match request.awaited_position {
+                Some(position) => self.withheld.insert_request(position, request.wait_number, id),
+                None => self.wake_request(state, id),
             }
         }
     }
@@ -380,7 +385,7 @@ impl QueryPipeline {
         request.pass = Pass::resume_at(remaining);
         *cost += request.watches.len() * WATCH_COST;
         // A name that is missing from the schema has no watch, so a lagging request is also polled.
-        let backoff = ((state.get_time() - request.received_at) / 2).clamp(SHORT_WITHHOLDING / 2, SHORT_WAIT);
+        let backoff = ((state.get_time() - request.received_at) / 2).clamp(MIN_POLL_INTERVAL, SHORT_WAIT);
         let deadline = match lagging_index {
             Some(_) if withheld_index.is_some() => request.lag_until.min(state.get_time() + backoff),
             Some(_) => request.lag_until.min(state.get_time() + SHORT_WAIT),
@@ -390,7 +395,10 @@ impl QueryPipeline {
         self.last_wait_number += 1;
         (request.deadline, request.wait_number) = (Some(deadline), self.last_wait_number);
         self.deadlines.insert((deadline, id));
-        self.withheld.extend(withheld_index.map(|_| (id, request.wait_number)));
+        request.awaited_position = withheld_index.and_then(|_| state.find_queued_position(&request.unjoined_tokens));
+        if let Some(position) = request.awaited_position {
+            self.withheld.insert_request(position, request.wait_number, id);
+        }
         for &watch in &request.watches {
             state.add_watch(watch);
             self.watchers.insert((watch, request.wait_number), id);

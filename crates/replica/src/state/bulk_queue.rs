@@ -29,6 +29,12 @@ struct StreamQueue {
     is_closed: bool,
 }
 
+impl StreamQueue {
+    fn is_sequence_queued(&self, sequence: u64) -> bool {
+        self.is_closed || self.batches[0].sequence <= sequence
+    }
+}
+
 #[derive(Default)]
 pub(super) struct BulkQueue {
     queues: BTreeMap<StreamId, StreamQueue>,
@@ -67,8 +73,20 @@ impl BulkQueue {
 
     /// Whether `frontier` covers or may imply a queued section.
     pub fn has_section_within(&self, frontier: &Frontier) -> bool {
-        (self.queues.iter())
-            .any(|(&stream, queue)| queue.is_closed || queue.batches[0].sequence <= frontier.get_sequence(stream))
+        self.find_queued_position(frontier).is_some()
+    }
+
+    /// Returns a position of `frontier` for which `is_position_queued` holds.
+    pub fn find_queued_position(&self, frontier: &Frontier) -> Option<(StreamId, u64)> {
+        self.queues.iter().find_map(|(&stream, queue)| {
+            let sequence = frontier.get_sequence(stream);
+            queue.is_sequence_queued(sequence).then_some((stream, sequence))
+        })
+    }
+
+    /// Whether a frontier with this position covers or may imply a queued section of `stream`.
+    pub fn is_position_queued(&self, (stream, sequence): (StreamId, u64)) -> bool {
+        self.queues.get(&stream).is_some_and(|queue| queue.is_sequence_queued(sequence))
     }
 
     pub fn is_decided(&self, table: &StreamTable, (stream, sequence): (StreamId, u64)) -> bool {

@@ -230,6 +230,15 @@ impl ReplicatedState {
         !self.bulk.has_section_within(&token.frontier)
     }
 
+    /// Returns a position of `tokens` that the store lacks, unless it has joined them all.
+    pub fn find_queued_position(&self, tokens: &[Arc<SessionToken>]) -> Option<(StreamId, u64)> {
+        tokens.iter().find_map(|token| self.bulk.find_queued_position(&token.frontier))
+    }
+
+    pub fn is_position_queued(&self, position: (StreamId, u64)) -> bool {
+        self.bulk.is_position_queued(position)
+    }
+
     /// Returns the index of the first of the `results` of `queries` that a queued section could change.
     pub fn find_changeable_result(
         &self,

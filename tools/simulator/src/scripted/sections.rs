@@ -12,7 +12,7 @@ use latchdb_replica::{RequestId, Settings};
 use super::counters::{commit_increment, create_counter_dot, submit_increment};
 use super::script::{Script, run_scripts};
 use crate::cluster::NodeIndex;
-use crate::time::SECOND;
+use crate::time::{MILLISECOND, SECOND};
 
 const FILLED: Query<'_> = Query::Filled { key: b"rounds:a" };
 
@@ -90,6 +90,24 @@ fn query_waits_only_for_the_bulk_sections_that_its_session_has_seen() {
         script.run_for(SECOND);
         script.cluster.pause_bulk_joins(2, false);
         assert_answer(&script.wait_for_response(id), Answer::Yes);
+    });
+}
+
+#[test]
+fn withheld_query_is_answered_when_its_last_section_is_joined() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        for pause_ms in [400, 500, 600] {
+            script.cluster.pause_bulk_joins(2, true);
+            commit_score(script, 1, pause_ms - 1);
+            let token = commit_score(script, 0, pause_ms);
+            let id = submit_query(script, 2, &build_threshold(pause_ms), Some(token));
+            script.run_for(pause_ms as u64 * MILLISECOND);
+            script.cluster.pause_bulk_joins(2, false);
+            let resumed_at = script.cluster.get_time();
+            assert_answer(&script.wait_for_response(id), Answer::Yes);
+            let delay = script.cluster.get_time() - resumed_at;
+            assert!(delay <= 50 * MILLISECOND, "the response took {delay} us after a pause of {pause_ms} ms");
+        }
     });
 }
 
