@@ -340,10 +340,12 @@ impl QueryPipeline {
             outbox.send_response(state, id, ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, message)));
             return ControlFlow::Break(());
         }
-        // The store answers `LAGGING` for a value that it is still sorting or indexing.
+        // The store answers `LAGGING` for a value that it is still loading, sorting or indexing. That can begin just
+        // before the end of a wait.
+        let load_until = request.lag_until.max(request.wait_until + SHORT_WAIT);
         let lagging_index = (results.iter())
             .position(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging))
-            .filter(|_| state.get_time() < request.lag_until);
+            .filter(|_| state.get_time() < load_until);
         let lagging_index = lagging_index.into_iter().chain(withheld_index).min();
         let is_empty_page = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if events.is_empty());
         let has_empty_page = results.iter().any(is_empty_page);
@@ -388,7 +390,7 @@ impl QueryPipeline {
         let backoff = ((state.get_time() - request.received_at) / 2).clamp(MIN_POLL_INTERVAL, SHORT_WAIT);
         let deadline = match lagging_index {
             Some(_) if withheld_index.is_some() => request.lag_until.min(state.get_time() + backoff),
-            Some(_) => request.lag_until.min(state.get_time() + SHORT_WAIT),
+            Some(_) => load_until.min(state.get_time() + SHORT_WAIT),
             None => request.wait_until,
         };
         let deadline = if has_empty_page { deadline.min(state.get_time() + FEED_POLL_INTERVAL) } else { deadline };

@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::{Answer, Condition, Operation, Path, Query, QueryPacker, Request, ResponseBody, Threshold};
 use latchdb_replica::Settings;
 use latchdb_storage::{COLD_FILE_PREFIX, FileSystem, LABEL_BYTES};
 
@@ -123,5 +125,32 @@ fn evicting_more_than_memory_holds_causes_a_checkpoint() {
         }
         script.restart_node(1);
         assert!(script.get_status(1).cold_key_count >= 5, "{:?}", script.get_status(1));
+    });
+}
+
+#[test]
+fn wait_that_ends_during_a_load_is_answered_after_the_load() {
+    run_scripts(&[3], &build_settings(), |script| {
+        let schema = "keyspaces.wins.type = 'tally'".to_owned();
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+        for event_id in 0..100 {
+            script.submit_update(0, "wins:ada", Operation::Tally { event_id: &[event_id], amount: 1 });
+        }
+        script.run_for(5 * SECOND);
+        let load_count = script.get_status(0).counters.cold_loads;
+        let condition = Condition::Threshold { key: b"wins:ada", path: Path::ROOT, threshold: Threshold::AtLeast(101) };
+        let mut packer = QueryPacker::default();
+        packer.push(&Query::Condition(condition)).unwrap();
+        let queries = packer.finish();
+        let requests =
+            (1..200).map(|wait_ms| Request::Queries { queries: queries.clone(), after: None, wait_ms: 3000 + wait_ms });
+        let ids = Vec::from_iter(requests.map(|request| script.cluster.submit_request(0, request)));
+        script.run_for(3 * SECOND);
+        // Only the cold record shows that this event is a repetition.
+        script.submit_update(1, "wins:ada", Operation::Tally { event_id: &[0], amount: 1 });
+        for id in ids {
+            assert_eq!(script.wait_for_response(id).body, ResponseBody::Queries(vec![Ok(Answer::Pending)]));
+        }
+        assert!(script.get_status(0).counters.cold_loads > load_count);
     });
 }
