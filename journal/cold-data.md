@@ -60,6 +60,35 @@ The larger run is too short to show that memory is flat: two replicas were shrin
 While a region is down, a closed round leaves a stub of 108 bytes, or 1.9 MiB a minute at peak. With a limit of 4 GiB and 30 million keys,
 the first refusal would come after about 17 hours. That is computed, and needs about 3 GiB of disk for each hour, and as much for merges.
 
+## A heal during eviction
+
+On 200 two-core machines at peak, with 30 million keys in a limit of 2,450 MiB, a cut of 5 minutes converged after 21 s, against the promised 10.
+Installations of the same 97 MB took 2.3 s on one replica and 6.8 s on another. One of 278 MB took 9.9 s, with the engine thread idle for half of it.
+Scans took up to 4.4 s, and nothing is installed before they end.
+
+| Cause | Change |
+|---|---|
+| Installation paused whenever eviction was urgent, from 75% of the limit. Under load the store is at 73 to 80%. | It pauses 8 MiB below 88%. Refusals start at 90%. With a limit under about 64 MiB, it still pauses at 75%. |
+| From 70% on, a turn installed one chunk instead of four, and started a thread for it. | Only within 8 MiB of that ceiling |
+| Eviction and merges took up to half a core during the repair. | They wait until the repair ends, or until the store is within one batch of the ceiling. |
+| Cold files were scanned by the low-priority threads that also flush and merge. | State deltas have their own threads, at normal priority. |
+| 32 queries got `LAGGING`. A test reproduces that with a wait that ends while its key is being read. | A query waits up to 250 ms longer for the read. |
+
+`scripts/measure_repair.py heal` with 2 regions of 3 replicas, 6 million keys, a limit of 500 MB and 800,000 updates/s, at a load average of 50 to 150:
+
+| Cut | Build | Installation | CPU of each replica | Converged after |
+|---|---|---|---|---|
+| 40 s | Before | 0.7 to 0.9 s | 1.0 s | 1.8 s |
+| 40 s | After, two runs | 0.5 to 0.8 s in the first | 1.0, 1.0 s | 2.6, 2.3 s |
+| 70 s more | Before | 1.5 to 1.9 s | 1.9 s | 3.8 s |
+| 70 s more | After, two runs | 0.7 to 0.9 s in the first | 1.3, 1.4 s | 1.8, 2.6 s |
+
+The changes were not measured separately. Equal digests were confirmed about 1 s after convergence in seven runs, and 5.4 s after it on the
+200 machines. In two local runs that took 65 and 123 s. In only those two, the generator had dropped 40% of its queries, and it requests digests
+after its own backlog, so it is the likely cause. A repetition did not show it.
+
+A tally that was evicted here still needs a read if a delta repeats its events and a threshold is in range. Those reads share a queue with queries.
+
 ## Checkpoints in rotation
 
 A holder whose log was filling asked every member of its region for a checkpoint at once. It now asks the eighth with the
