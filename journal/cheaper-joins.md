@@ -79,6 +79,16 @@ Figures are millions of durable updates a second: the median of three runs, and 
 That is 15 times Valkey's best trial of 0.62 million, after 18 times. The later commit was slower in 7 of 8 trials, but so
 was Valkey, so these runs do not separate a regression from a slower host.
 
+Three alternating runs of 5 s through the client library, on an idle machine, had `6bcc24b` slower in 5 of 6 pairs:
+
+| Connections x pipeline | `b70c83b` | `6bcc24b` |
+|---|---|---|
+| 24 x 16,000 | 12.5 (11.7-12.6) | 11.6 (10.5-12.4) |
+| 48 x 2,000 | 9.8 (8.5-10.1) | 8.5 (8.4-9.4) |
+
+A profile showed one cause. The loop for short numbers rejected keyspace indexes from 7, which include the benchmark's counters, so
+each record paid for a call that decoded nothing: 5% of the engine's time. The loop now accepts indexes up to 134.
+
 ## Not kept
 
 | Variant | Result |

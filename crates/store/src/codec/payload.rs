@@ -326,19 +326,34 @@ pub struct ShortRecord {
 }
 
 impl ShortRecord {
-    /// Returns `None` unless the keyspace index is in the header, the name is short, and a varint of up to 4 bytes follows.
+    /// Returns `None` unless the keyspace index takes at most one byte after the header, the name is short, and a varint of
+    /// up to 4 bytes follows.
     /// It has no branch on the size of that varint, which would be mispredicted wherever keyspaces alternate.
     #[inline(always)]
     pub fn decode(input: &[u8; 16], previous_name: NameHead) -> Option<ShortRecord> {
-        let (keyspace_index, format) = (u32::from(input[0]) >> KEYSPACE_SHIFT, input[0] & (KIND_MASK | PATH_FLAG));
-        let (name, name_size) = previous_name.decode_next(input[1..].first_chunk()?)?;
-        let word = u32::from_le_bytes(*input[1 + name_size..].first_chunk()?);
+        match u32::from(input[0]) >> KEYSPACE_SHIFT {
+            KEYSPACE_ESCAPE if input[1] >= 0x80 => None,
+            KEYSPACE_ESCAPE => Self::decode_fields(input, KEYSPACE_ESCAPE + u32::from(input[1]), 2, previous_name),
+            keyspace_index => Self::decode_fields(input, keyspace_index, 1, previous_name),
+        }
+    }
+
+    #[inline(always)]
+    fn decode_fields(
+        input: &[u8; 16],
+        keyspace_index: u32,
+        name_offset: usize,
+        previous_name: NameHead,
+    ) -> Option<ShortRecord> {
+        let format = input[0] & (KIND_MASK | PATH_FLAG);
+        let (name, name_size) = previous_name.decode_next(input[name_offset..].first_chunk()?)?;
+        let word = u32::from_le_bytes(*input[name_offset + name_size..].first_chunk()?);
         let last_bytes = !word & HIGH_BITS as u32;
-        if keyspace_index == KEYSPACE_ESCAPE || last_bytes == 0 {
+        if last_bytes == 0 {
             return None;
         }
         let operand = gather_septets((word & (last_bytes ^ (last_bytes - 1))).into()) as u32;
-        let size = 2 + name_size + last_bytes.trailing_zeros() as usize / 8;
+        let size = name_offset + name_size + 1 + last_bytes.trailing_zeros() as usize / 8;
         Some(ShortRecord { keyspace_index, format, name, operand, size })
     }
 
@@ -424,7 +439,7 @@ mod tests {
     fn short_record_decodes_exactly_the_records_within_its_limits() {
         let names = ["player:", "player:7", "player:123456789", "player:1234567890", "1234567890123", "player:x"];
         let operands = (0..6).flat_map(|size| [(1 << (7 * size)) - 1, 1 << (7 * size)]);
-        for (operand, keyspace_index) in operands.flat_map(|operand| [(operand, 6), (operand, KEYSPACE_ESCAPE)]) {
+        for (operand, keyspace_index) in operands.flat_map(|operand| [6, 7, 134, 135].map(|index| (operand, index))) {
             for name in names {
                 let (mut section, mut decoder) = (SectionBuilder::default(), NameDecoder::default());
                 let change = Change::Update(Update::Max(latchdb_encoding::decode_zigzag(operand)));
@@ -434,12 +449,12 @@ mod tests {
                 RecordHead::read(&mut Reader::new(&section.payload), &mut decoder).unwrap();
                 let input = [&section.payload[start..], &[0xff; 16]].concat();
                 let record = ShortRecord::decode(input.first_chunk().unwrap(), decoder.get_previous_head());
-                let is_short = operand < 1 << 28 && keyspace_index == 6 && name.len() <= 16 && !name.ends_with('x');
+                let is_short = operand < 1 << 28 && keyspace_index < 135 && name.len() <= 16 && !name.ends_with('x');
                 assert_eq!(record.is_some(), is_short, "name {name}, operand {operand}");
                 if let Some(record) = record {
                     let span = decoder.push_short_name(record.name);
                     assert_eq!((decoder.get_name(span), u64::from(record.operand)), (name.as_bytes(), operand));
-                    assert_eq!((record.keyspace_index, start + record.size), (6, section.payload.len()));
+                    assert_eq!((record.keyspace_index, start + record.size), (keyspace_index, section.payload.len()));
                     assert!(record.is_number(NumberKind::Max));
                 }
             }
