@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import pytest
 import redis
 
 from latchdb.testing import LocalCluster, start_cluster
@@ -90,3 +91,17 @@ def test_balances_clients_and_moves_them_off_a_replica_that_is_not_ready() -> No
                 assert client.execute_command("TALLY", "wins:ada", fault) == b"OK"
                 assert list_used_replicas() <= others
             cluster.run_action(recovery, *([name] if fault == "kill" else []))
+
+        # HAProxy closes a connection when it marks its replica as down, so three closed ones show that none is up.
+        wait_until(lambda: len(list_used_replicas()) == 3)
+        clients: dict[str, Any] = {}
+        while len(clients) < 3:
+            client = open_client()
+            if clients.setdefault(client.info()["replica"], client) is not client:
+                client.close()
+        connections = [client.connection_pool.get_connection() for client in clients.values()]
+        cluster.run_action("partition", *clients)
+        for client, idle_connection in zip(clients.values(), connections, strict=True):
+            with client, pytest.raises(redis.ConnectionError):
+                idle_connection.can_read(timeout=60)
+        assert list_used_replicas() == set(clients)
