@@ -46,6 +46,8 @@ struct StreamHistory {
     /// The sequences of the batches that are not empty.
     update_sequences: BTreeSet<u64>,
     applied_count: u64,
+    /// The length of the `Close` that was applied last. It is below `applied_count` if applied batches were lost.
+    closed_length: Option<u64>,
     close: Option<Close>,
 }
 
@@ -137,7 +139,7 @@ impl Invariants {
     pub fn get_updates_in_table(&self, table: &StreamTable) -> Frontier {
         let streams = self.streams.iter().filter_map(|(&stream, history)| {
             let batch_count = if table.is_forgotten(stream) {
-                history.applied_count
+                history.closed_length.unwrap_or(history.applied_count)
             } else {
                 table.get_stream(stream)?.get_batch_count()
             };
@@ -228,6 +230,7 @@ impl Invariants {
         history.update_sequences.extend(is_restored.then_some(1));
         let has_new_update = history.find_last_update(batch_count) > history.applied_count;
         history.applied_count = history.applied_count.max(batch_count);
+        history.closed_length = state.close.map(|close| close.length).or(history.closed_length);
         let logged_timestamp = history.batches.get(&batch_count).map_or(0, |batch| batch.timestamp);
         ensure!(
             is_restored || logged_timestamp == state.get_timestamp(),

@@ -103,6 +103,11 @@ impl Operator {
         Operator { random, attempts, is_running: false, member_count, has_added_region: false, rival_winner: None }
     }
 
+    /// Continues with a restored cluster of `member_count` replicas, whose schema still has `rival_winner`.
+    pub fn switch_cluster(&mut self, random: Random, member_count: usize) {
+        *self = Operator { rival_winner: self.rival_winner, ..Operator::new(random, member_count) };
+    }
+
     pub fn is_awaiting(&self, id: RequestId) -> bool {
         self.attempts.contains_key(&id)
     }

@@ -84,3 +84,15 @@ fn equal_seeds_give_equal_messages() {
         fingerprints.push(outcome.fingerprint);
     }
 }
+
+/// A change to the protocol changes these schedules, and they may then miss the states that they were chosen for.
+#[test]
+fn checks_accept_rare_states() {
+    for (seed, state) in [
+        (260_816, "an undecided keyspace seal after the last reply"),
+        (224_552, "a forgotten stream that has lost applied batches"),
+        (268_865, "a repeated keyspace definition after a restore"),
+    ] {
+        assert_eq!(run_schedule(seed, false).violation, None, "seed {seed}: {state}");
+    }
+}

@@ -134,6 +134,7 @@ impl Simulation {
                 .or_else(|| simulation.find_uncovered_session())
                 .or_else(|| simulation.find_unready_replica())
                 .or_else(|| simulation.find_undecided_batch())
+                .or_else(|| simulation.find_undecided_catalog_change())
                 .or_else(|| simulation.find_different_digest())
         })?;
         self.cluster.trace_phase(|| format!("converged in {duration} us"));
@@ -146,6 +147,13 @@ impl Simulation {
         let table = self.list_replicas().next()?.get_replicator().get_table();
         let (stream, sequence) = self.cluster.get_invariants().find_undecided_update(table)?;
         Some(violation!("stream_not_closed", "batch {sequence} of {stream:?} is neither applied nor discarded"))
+    }
+
+    /// A catalog change that was answered with `UNKNOWN` shows in no schema until its proposal is final.
+    fn find_undecided_catalog_change(&self) -> Obstacle {
+        let has_all_members = self.cluster.list_nodes().count() == self.cluster.get_node_count();
+        (has_all_members && !self.list_replicas().any(Replica::is_schema_current))
+            .then(|| violation!("schema_change_stalled", "no replica knows that its schema is current"))
     }
 
     pub(super) fn wait_for_replies(&mut self) -> Result<(), Violation> {

@@ -6,7 +6,7 @@ use latchdb_command::ClusterId;
 
 use super::Simulation;
 use crate::backup::Backup;
-use crate::operator::{OperationKind, Operator};
+use crate::operator::OperationKind;
 use crate::scenario::{OutageExtent, generate_members};
 use crate::time::SECOND;
 use crate::violation::{Violation, violation};
@@ -62,7 +62,7 @@ impl Simulation {
         backup.restore_cluster(&mut self.cluster, cluster_id, members)?;
         self.clients.end_sessions();
         self.resender = Resender::new(self.random.fork());
-        self.operator = Operator::new(self.random.fork(), self.cluster.get_node_count());
+        self.operator.switch_cluster(self.random.fork(), self.cluster.get_node_count());
         Ok(())
     }
 }
