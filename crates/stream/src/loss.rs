@@ -19,10 +19,12 @@ pub(crate) fn list_uncopied_holders(acceptor: Holder, descriptor: &Descriptor, t
         return Vec::new();
     }
     // A replica catches up with its reachable peers before it opens a stream, and chooses the mirrors among them.
+    // What an earlier log of `acceptor` has copied was lost with that log.
     let is_copied = |other: &Holder| {
         table.get_streams().iter().map(|state| state.descriptor).any(|later| {
             let [origin, mirrors @ ..] = later.holders;
             later.generation > descriptor.generation
+                && !later.has_lost_log(acceptor)
                 && origin.replica == acceptor.replica
                 && descriptor.has_lost_log(origin)
                 && mirrors.iter().any(|&mirror| {
@@ -48,4 +50,35 @@ pub(crate) fn classify_loss(
     }
     let removed = descriptor.list_known_holders().filter(|holder| !membership.is_member(holder.replica));
     (removed.count() >= 2).then_some(Loss::Declared)
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_command::{RegionId, StreamId};
+
+    use super::*;
+    use crate::entry::{Close, Entry};
+    use crate::log_id::LogId;
+
+    #[test]
+    fn copy_counts_only_for_the_log_that_made_it() {
+        let mut membership = Membership::default();
+        let members = ["a", "b", "c"].map(|group| membership.add_member(RegionId(0), group));
+        let build_holder = |index: usize, log_number: u64| Holder {
+            replica: members[index],
+            incarnation: LogId::from_random_bits(log_number << 60).create_incarnation(0),
+        };
+        // The origin has a new log in each generation.
+        let build_descriptor = |generation| Descriptor {
+            stream: StreamId::new(members[0], generation),
+            generation,
+            holders: [build_holder(0, generation), build_holder(1, 1), build_holder(2, 1)],
+        };
+        let mut table = StreamTable::new(&membership, 1);
+        let descriptor = membership.get_genesis_descriptor(RegionId(0));
+        let close = Close { descriptor, length: 0, successor: Some(build_descriptor(2)), loss: None };
+        table.apply_entry(&Entry::Close(close.into()), &membership);
+        assert_eq!(list_uncopied_holders(build_holder(0, 2), &build_descriptor(1), &table), []);
+        assert_eq!(list_uncopied_holders(build_holder(0, 3), &build_descriptor(1), &table), members[1..]);
+    }
 }

@@ -56,6 +56,7 @@ impl Simulation {
         self.clients.redeliver_updates(&mut self.cluster, after_heal);
         self.run_for(after_heal)?;
         self.end_fault_phase()?;
+        self.clients.query_final_values(&mut self.cluster);
         self.give_up_history(0)?;
         self.cluster.coverage.count_event("check.answers_after_double_loss");
         // An acceptance covers only the losses that are known, so the operator lets the remaining streams close first.

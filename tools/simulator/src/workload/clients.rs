@@ -393,6 +393,22 @@ impl Clients {
         id
     }
 
+    /// Queries the final value of every key that can have one, in a new session whose token covers no lost batch.
+    pub fn query_final_values(&mut self, cluster: &mut Cluster) {
+        let mut requests = Vec::new();
+        for item in self.generator.get_items().iter().filter(|item| item.keyspace.is_closable()) {
+            let request = item.derive_final_query();
+            if !requests.contains(&request) {
+                requests.push(request);
+            }
+        }
+        if !requests.is_empty() {
+            let client = self.clients.len();
+            self.clients.push(Client::default());
+            self.send_queries(cluster, client, QueryCall { requests, ..QueryCall::default() });
+        }
+    }
+
     /// Reads back every update since the previous call, and scans every feed. The cluster must have converged.
     pub fn send_final_reads(&mut self, cluster: &mut Cluster) {
         let items = &self.generator.get_items()[self.verified_item_count..];
