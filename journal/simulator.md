@@ -143,3 +143,12 @@ appear. I chose 140% after seeing these runs; it matches the measured use of the
 | 117202 | Truncation rounds reported only the own region, so the votes of a forced close elsewhere stayed for good. | They report every region. A destroyed region's records stay until all its streams are closed and checkpointed. |
 | 124536 | The simulated operator retried a refused removal in the next round, which still expected that replica. | The simulator drops such retries. |
 | 113913, 125340 | The simulator kept the scheduled start of a node across a restore to a smaller cluster. | It drops its actions at the end of a phase. |
+
+## A loss that went undetected
+
+Seed 224552 failed only `missing_alarm`, through an error of the simulator, but hid a wrong answer. A holder counted the repair of an earlier,
+since wiped, log as its own copy. A stream of 41 batches then closed at length 0 without a recorded loss, and a key read as final with too
+low a value. A copy now counts only for the log that made it, and the round queries every closable key before `accept-loss`.
+
+Seed 305161 is open. A replica numbers a race's claims in the order in which it decides them, and neither snapshots nor digests hold those
+numbers. The likely cause is a surviving claim that arrives below a watermark that has already passed it. That is from reading, and not confirmed.
