@@ -125,6 +125,7 @@ async fn serves_data_directories_of_version_1() {
     let edited = Genesis { schema: genesis.schema.replace("slots(2)", "set"), ..genesis.clone() };
     for name in NAMES {
         fs::remove_dir_all(deployment.get_data_directory(name)).unwrap();
+        fs::remove_file(deployment.get_replica_directory(name).join("join-catalog.bin")).unwrap();
         copy_data_directory(&get_fixture_path(name), &deployment.get_data_directory(name));
         // A refused start must not assign the files to the wrong genesis.
         for (wrong_genesis, expected) in

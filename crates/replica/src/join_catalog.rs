@@ -3,10 +3,18 @@
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
 
-use crate::catalog::EncodedChange;
+use crate::catalog::{CatalogChange, EncodedChange};
 use crate::encoding::encode_value;
 use crate::genesis::StartError;
 use crate::state::ReplicatedState;
+use crate::wire_version::WireVersions;
+
+/// Returns `StartOptions::join_catalog` for the initial members of a new cluster. It activates the newest wire version,
+/// so that version's rules hold from the first message, and an older release refuses to start.
+pub fn encode_initial_catalog() -> Vec<u8> {
+    let changes = vec![CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.newest)];
+    encode_value(&(changes, Vec::<ReplicaId>::new())).into()
+}
 
 #[derive(Debug, Default, PartialEq)]
 pub(crate) struct JoinCatalog {
@@ -19,7 +27,7 @@ impl JoinCatalog {
         encode_value(&(state.get_catalog().get_changes(), state.get_membership().list_removed()))
     }
 
-    /// `bytes` is empty for an initial member, and ends after the changes in storage version 1.
+    /// `bytes` is empty if the replica has no join catalog, and ends after the changes in storage version 1.
     pub fn decode(bytes: &[u8]) -> Result<JoinCatalog, StartError> {
         let describe_error = |error| StartError::Failed(format!("the join catalog is malformed: {error}"));
         if bytes.is_empty() {
@@ -37,8 +45,7 @@ mod tests {
 
     #[test]
     fn decodes_a_join_catalog_with_and_without_removals() {
-        let build_expected =
-            |removed| JoinCatalog { changes: vec![crate::catalog::CatalogChange::Void.into()], removed };
+        let build_expected = |removed| JoinCatalog { changes: vec![CatalogChange::Void.into()], removed };
         assert_eq!(JoinCatalog::decode(&[1, 0]).unwrap(), build_expected(Vec::new()));
         assert_eq!(JoinCatalog::decode(&[1, 0, 1, 5]).unwrap(), build_expected(vec![ReplicaId(5)]));
         assert!(JoinCatalog::decode(&[1, 0, 2, 5]).is_err());

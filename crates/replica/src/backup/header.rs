@@ -166,8 +166,9 @@ impl BackupHeader {
         let watermarks = self.watermarks.iter().map(|&watermark| watermark.min(self.max_timestamp)).collect();
         // This also overrules an undecided proposal for its version, which could add members of the old cluster.
         let hold = CatalogChange::HoldFinality { watermarks };
+        let activation = CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.newest);
         Ok(encode_value(&CheckpointHeader {
-            catalog: self.catalog.iter().map(translate_change).chain([hold]).map(Into::into).collect(),
+            catalog: self.catalog.iter().map(translate_change).chain([hold, activation]).map(Into::into).collect(),
             removed: Vec::new(),
             position: SnapshotPosition { streams, visible },
         }))

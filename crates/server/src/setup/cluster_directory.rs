@@ -1,11 +1,11 @@
 //! The output directory of `latchdb init`.
 //!
 //! ```text
-//! genesis.json  ca.pem  tokens.toml  members.toml
+//! genesis.json  join-catalog.bin  ca.pem  tokens.toml  members.toml
 //! secrets/{ca.key, admin.token, application.token, consumer.token, monitor.token}
 //! certificates/NAME/{replica.pem, replica.key}
 //! permits/NAME.toml
-//! replicas/NAME/{latchdb.toml, genesis.json, ca.pem, tokens.toml, replica.pem, replica.key, data/}
+//! replicas/NAME/{latchdb.toml, genesis.json, join-catalog.bin, ca.pem, tokens.toml, replica.pem, replica.key, data/}
 //! ```
 //!
 //! A replica needs only its own directory.
@@ -13,7 +13,7 @@
 use std::path::{Path, PathBuf};
 
 use latchdb_command::ClusterId;
-use latchdb_replica::{Genesis, Settings, initialize_data_directory, validate_genesis};
+use latchdb_replica::{Genesis, Settings, encode_initial_catalog, initialize_data_directory, validate_genesis};
 
 use super::restore::{restore_checkpoint, verify_backup};
 use super::{Permit, Topology, TopologyReplica, authority};
@@ -101,6 +101,10 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
     let join_options = JoinOptions { join_catalog: Vec::new(), is_region_founder: true, backup_file, limits, settings };
     for replica in &replicas {
         directory.create_replica_directory(replica, &join_options)?;
+    }
+    // The checkpoint of a restored replica has its catalog.
+    if join_options.backup_file.is_none() {
+        directory.update_join_catalogs(&encode_initial_catalog())?;
     }
     files::sync_directory(output_directory)?;
     Ok(directory)

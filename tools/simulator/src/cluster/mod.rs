@@ -14,7 +14,7 @@ use std::hash::Hasher;
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
 use latchdb_command::{CommandError, Request, Response};
-use latchdb_replica::{Genesis, Input, Lane, Replica, RequestId, Settings};
+use latchdb_replica::{Genesis, Input, Lane, Replica, RequestId, Settings, encode_initial_catalog};
 use xxhash_rust::xxh3::Xxh3;
 
 pub use lifecycle::StopKind;
@@ -168,7 +168,7 @@ impl Cluster {
             logged_batch_count: 0,
             coverage: Coverage::default(),
         };
-        cluster.add_nodes(members, &[]);
+        cluster.add_nodes(members, &encode_initial_catalog());
         cluster
     }
 
