@@ -188,18 +188,18 @@ impl Store {
 
     /// Frees the tables of a keyspace that eviction has nearly emptied, unless a cursor refers to their entries.
     pub(crate) fn rebuild_sparse_tables(&mut self, keyspace_index: usize) {
-        let (hash_seed, keyspace) = (self.keyspaces.get_hash_seed(), &mut self.keyspaces[keyspace_index]);
+        let (hasher, keyspace) = (&self.keyspaces.get_hasher().clone(), &mut self.keyspaces[keyspace_index]);
         if self.observers.scans.is_walking(keyspace)
             || !self.maintenance.backfills.is_empty()
             || keyspace.definition.moved_to.is_some()
         {
             return;
         }
-        let key_table = keyspace.rebuild_sparse_table(hash_seed);
+        let key_table = keyspace.rebuild_sparse_table(hasher);
         let event_tables = keyspace
             .triggers
             .iter()
-            .filter_map(|trigger| self.observers.feeds.rebuild_sparse_table(trigger.index, hash_seed));
+            .filter_map(|trigger| self.observers.feeds.rebuild_sparse_table(trigger.index, hasher));
         for table in event_tables.chain(key_table) {
             keyspace.cold.table_generation += 1;
             self.maintenance.garbage.push(Garbage { table, cells: Slab::default(), events: Vec::new() });

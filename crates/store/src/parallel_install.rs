@@ -14,7 +14,7 @@ use crate::codec::chunk::{ChunkReader, ChunkWriter};
 use crate::codec::name::NameDecoder;
 use crate::install::{reject_record, visit_record_groups};
 use crate::keyspace::{Keyspace, Layout, Observers, Target};
-use crate::table::{Candidate, HashedName, find_ordered_candidates};
+use crate::table::{Candidate, NameHasher, find_ordered_candidates};
 use crate::table_id::TableId;
 use crate::{GROUP_LENGTH, Store};
 
@@ -30,7 +30,7 @@ pub fn find_chunk_keyspace(chunk: &[u8]) -> Option<u32> {
 fn install_keyspace_records(
     keyspace: &mut Keyspace,
     observers: &mut Observers,
-    hash_seed: u64,
+    hasher: &NameHasher,
     chunks: &[&[u8]],
     adopted: RegionSet,
 ) -> Result<ChunkWriter, DecodeError> {
@@ -47,7 +47,7 @@ fn install_keyspace_records(
                 let mut targets = ArrayVec::<_, GROUP_LENGTH>::new();
                 let mut payloads = ArrayVec::<_, GROUP_LENGTH>::new();
                 for record in records {
-                    let key = HashedName::new(names.get_name(record.name), hash_seed);
+                    let key = hasher.hash_name(names.get_name(record.name));
                     targets.push(Target { keyspace_index, key, candidate: Candidate::NONE });
                     payloads.push(record.payload);
                 }
@@ -85,7 +85,7 @@ impl Store {
         adopted: RegionSet,
     ) -> Result<(), DecodeError> {
         assert!(self.can_install_in_parallel(keyspace_index), "keyspace {keyspace_index} has observers");
-        let (table, hash_seed) = (TableId::Keyspace(keyspace_index), self.keyspaces.get_hash_seed());
+        let (table, hasher) = (TableId::Keyspace(keyspace_index), &self.keyspaces.get_hasher().clone());
         self.observers.watches.defer_table(table);
         let stored = &mut self.keyspaces[keyspace_index as usize];
         let mut keyspace = std::mem::replace(stored, Keyspace::new(keyspace_index, stored.definition.clone()));
@@ -93,7 +93,7 @@ impl Store {
         let mut observers = Observers { epoch: self.observers.epoch, version: 0, scans, watches, feeds, decisions };
         let outcomes = std::thread::scope(|scope| {
             let thread = scope
-                .spawn(|| install_keyspace_records(&mut keyspace, &mut observers, hash_seed, keyspace_chunks, adopted));
+                .spawn(|| install_keyspace_records(&mut keyspace, &mut observers, hasher, keyspace_chunks, adopted));
             let mut deferred = ChunkWriter::default();
             let outcome = chunks
                 .iter()

@@ -128,7 +128,7 @@ struct Preparation<'a> {
     context: &'a OriginContext<'a>,
     builder: &'a mut PayloadBuilder,
     dots: DotValidator<'a>,
-    order: RequestOrder,
+    order: RequestOrder<'a>,
 }
 
 impl Store {
@@ -180,13 +180,13 @@ impl Store {
             }
         }
         preparation.dots.finish_run(preparation.builder);
-        builder.get_size() > initial_size
+        preparation.builder.get_size() > initial_size
     }
 }
 
-impl Preparation<'_> {
+impl<'a> Preparation<'a> {
     #[inline(always)]
-    fn prepare_in_order(&mut self, update: &Update<'_>, target: &Target<'_>) -> Result<(), Exception> {
+    fn prepare_in_order(&mut self, update: &Update<'_>, target: &Target<'a>) -> Result<(), Exception> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         let is_sealable = keyspace.definition.is_sealable;
         let result = match is_sealable && self.order.is_blocked(target, &update.operation) {

@@ -10,28 +10,28 @@ use latchdb_lattice::{LatticeType, Value};
 use crate::Exception;
 use crate::keyspace::{Keyspace, Target};
 
-/// The index of a keyspace, and the seeded hash of a name.
-type KeyId = (u32, u64);
+/// The index of a keyspace, and a name.
+type KeyId<'a> = (u32, &'a [u8]);
 
-fn get_key_id(target: &Target<'_>) -> KeyId {
-    (target.keyspace_index, target.key.hash)
+fn get_key_id<'a>(target: &Target<'a>) -> KeyId<'a> {
+    (target.keyspace_index, target.key.name)
 }
 
 #[derive(Default)]
-pub struct RequestOrder {
+pub struct RequestOrder<'a> {
     /// The keys that an earlier update closes, or may close once it is validated.
-    closing_keys: HashSet<KeyId>,
+    closing_keys: HashSet<KeyId<'a>>,
     /// The keys with an earlier update that is validated later or elsewhere.
-    postponed_keys: HashSet<KeyId>,
+    postponed_keys: HashSet<KeyId<'a>>,
     /// The slots that are empty in the store and that the request fills, and their number for each key.
-    added_slots: HashSet<(KeyId, u32)>,
-    added_slot_counts: HashMap<KeyId, u32>,
+    added_slots: HashSet<(KeyId<'a>, u32)>,
+    added_slot_counts: HashMap<KeyId<'a>, u32>,
 }
 
-impl RequestOrder {
+impl<'a> RequestOrder<'a> {
     /// Whether `operation` has to wait for the outcome of earlier updates.
     #[inline]
-    pub fn is_blocked(&self, target: &Target<'_>, operation: &Operation<'_>) -> bool {
+    pub fn is_blocked(&self, target: &Target<'a>, operation: &Operation<'_>) -> bool {
         let key = get_key_id(target);
         !matches!(operation, Operation::ConcurrentFill { .. }) && self.closing_keys.contains(&key)
             || *operation == Operation::Seal && self.postponed_keys.contains(&key)
@@ -41,7 +41,7 @@ impl RequestOrder {
     pub fn record_result(
         &mut self,
         keyspace: &Keyspace,
-        target: &Target<'_>,
+        target: &Target<'a>,
         operation: &Operation<'_>,
         result: &Result<(), Exception>,
     ) {
@@ -60,7 +60,7 @@ impl RequestOrder {
         }
     }
 
-    fn record_fill(&mut self, keyspace: &Keyspace, target: &Target<'_>, index: u32) {
+    fn record_fill(&mut self, keyspace: &Keyspace, target: &Target<'a>, index: u32) {
         let LatticeType::Slots { slot_count } = *keyspace.get_type() else { return };
         let stored_count = match &keyspace.read_key(target).value {
             Value::Slots(slots) if slots.is_filled(index) => return,

@@ -70,7 +70,7 @@ pub fn build_key_error(code: ErrorCode, key: &[u8], problem: &str) -> CommandErr
 }
 
 impl Store {
-    /// `cluster_id` seeds the key table's hash. `event_seed` seeds event hashes and feed event IDs, and survives a
+    /// `cluster_id` seeds the public hash of names. `event_seed` seeds event hashes and feed event IDs, and survives a
     /// restore.
     pub fn new(cluster_id: ClusterId, event_seed: u64) -> Store {
         let (scans, watches, feeds, decisions) = Default::default();
@@ -93,6 +93,12 @@ impl Store {
             hold: None,
             region_names: Vec::new(),
         }
+    }
+
+    /// Replaces the random seed of the key tables' indexes, for a deterministic run. `index_seed` must be secret, and the
+    /// store must have no key.
+    pub fn set_index_seed(&mut self, index_seed: u64) {
+        self.keyspaces.set_index_seed(index_seed);
     }
 
     /// Sets the time that feed cursors record. It decides only when an unacknowledged event is delivered again.

@@ -32,6 +32,7 @@ use latchdb_command::{ClusterId, Frontier, RegionId, ReplicaId, SessionToken, St
 use latchdb_replication::{Micros, Replicator, ReplicatorOptions};
 use latchdb_store::{PayloadBuilder, Store};
 use latchdb_stream::{Membership, Scope, StreamTable};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::append::{OpenBatch, UpdatePermissions};
 use self::bulk_queue::BulkQueue;
@@ -72,12 +73,13 @@ impl ReplicatedState {
     pub fn new(
         options: ReplicatorOptions,
         catalog: Catalog,
-        store: Store,
+        mut store: Store,
         cluster_id: ClusterId,
         wire_versions: WireVersions,
         issuer: u64,
         now: Micros,
     ) -> ReplicatedState {
+        store.set_index_seed(xxh3_64(&options.seed));
         ReplicatedState {
             now,
             wall_clock_offset: options.wall_clock.wrapping_sub(now),

@@ -2,12 +2,13 @@
 
 use super::hash_sums::HashSums;
 use crate::Epoch;
-use crate::table::{EntryId, HashedName, KeyTable};
+use crate::table::{EntryId, HashedName, KeyTable, NameHasher};
 
 /// Keys are hashed to partitions, and partitions are assigned to shards. Shards beyond this count are empty.
 pub const PARTITION_COUNT: usize = 1024;
-/// Leaves 48 bits for the sequence number.
-const LOCATION_BYTES: usize = 10;
+const LOCATION_BYTES: usize = 12;
+/// The bits of the partition and the key index. Chosen names can put every key in one partition.
+const POSITION_BITS: u32 = 48;
 
 /// The indexes by which groups refer to a key. It is the value of the key's table entry.
 #[derive(Clone, Copy)]
@@ -24,7 +25,7 @@ impl Location {
         let mut bytes = [0; size_of::<u128>()];
         bytes[..LOCATION_BYTES].copy_from_slice(&value[..LOCATION_BYTES]);
         let word = u128::from_le_bytes(bytes);
-        let (low, high) = (word as u32 as usize, (word >> 32) as u64);
+        let (low, high) = (word as usize & ((1 << POSITION_BITS) - 1), (word >> POSITION_BITS) as u64);
         Location {
             partition: low % PARTITION_COUNT,
             key_index: low / PARTITION_COUNT,
@@ -33,8 +34,8 @@ impl Location {
     }
 
     fn encode(self, value: &mut [u8]) {
-        let word =
-            u128::from(self.sequence.unwrap_or(0)) << 32 | (self.key_index * PARTITION_COUNT + self.partition) as u128;
+        let word = u128::from(self.sequence.unwrap_or(0)) << POSITION_BITS
+            | (self.key_index * PARTITION_COUNT + self.partition) as u128;
         value[..LOCATION_BYTES].copy_from_slice(&word.to_le_bytes()[..LOCATION_BYTES]);
     }
 }
@@ -160,9 +161,9 @@ impl Events {
     }
 
     /// Frees the memory of removed keys. Returns the old table, and for each partition the old index of each key.
-    pub(super) fn rebuild_table(&mut self, hash_seed: u64) -> (KeyTable, Vec<Vec<usize>>) {
+    pub(super) fn rebuild_table(&mut self, hasher: &NameHasher) -> (KeyTable, Vec<Vec<usize>>) {
         let mut old_indexes = vec![Vec::new(); self.partitions.len()];
-        let old_table = self.table.rebuild(hash_seed, |_, id, value| {
+        let old_table = self.table.rebuild(hasher, |_, id, value| {
             let location = Location::decode(value);
             let (partition, old_indexes) =
                 (&mut self.partitions[location.partition], &mut old_indexes[location.partition]);
@@ -206,5 +207,21 @@ impl Events {
     pub fn release_part(&mut self) -> bool {
         self.partitions.pop();
         self.table.release_block()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn location_holds_the_largest_key_index_of_a_single_partition() {
+        let (mut value, key_index) = ([0; LOCATION_BYTES], EntryId::MAX as usize);
+        for sequence in [None, Some((1 << 48) - 1)] {
+            Location { partition: PARTITION_COUNT - 1, key_index, sequence }.encode(&mut value);
+            let decoded = Location::decode(&value);
+            assert_eq!((decoded.partition, decoded.key_index), (PARTITION_COUNT - 1, key_index));
+            assert_eq!(decoded.sequence, sequence);
+        }
     }
 }

@@ -22,7 +22,7 @@ pub use events::{Events, PARTITION_COUNT};
 use events::{Location, compute_partition};
 use lazy_box::LazyBox;
 
-use crate::table::{EntryId, HashedName, KeyTable, PrefetchQueue};
+use crate::table::{EntryId, HashedName, KeyTable, NameHasher, PrefetchQueue};
 use crate::{Epoch, GrowthHistory};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -190,10 +190,10 @@ impl Feeds {
     }
 
     /// Rebuilds the table of the trigger if it is sparse, and returns the old one. No scan may be running over it.
-    pub fn rebuild_sparse_table(&mut self, trigger_index: u32, hash_seed: u64) -> Option<KeyTable> {
+    pub fn rebuild_sparse_table(&mut self, trigger_index: u32, hasher: &NameHasher) -> Option<KeyTable> {
         let trigger = Some(&mut self.triggers[trigger_index as usize])
             .filter(|trigger| trigger.events.get_table().is_sparse())?;
-        let (old_table, old_indexes) = trigger.events.rebuild_table(hash_seed);
+        let (old_table, old_indexes) = trigger.events.rebuild_table(hasher);
         for &group_index in &trigger.group_indexes {
             self.groups[group_index as usize].acknowledgements.renumber_keys(&old_indexes);
         }
@@ -277,7 +277,7 @@ mod tests {
 
     #[test]
     fn retired_trigger_keeps_no_events_or_acknowledgements_of_its_own() {
-        let (mut feeds, key) = (Feeds::default(), HashedName::new(b"key", 0));
+        let (mut feeds, key) = (Feeds::default(), NameHasher::new(0).hash_name(b"key"));
         feeds.add_trigger(1);
         feeds.add_group(0);
         feeds.add_event(0, key, 1);

@@ -9,7 +9,7 @@ use latchdb_schema::{Keyspace as Definition, SealState};
 
 use super::{Keyspace, Target};
 use crate::store::build_key_error;
-use crate::table::{Candidate, HashedName};
+use crate::table::{Candidate, HashedName, NameHasher};
 
 /// A built-in `slots(1)` keyspace whose values may be 1 MiB. Only privileged requests can name it.
 pub const CATALOG_KEYSPACE: &str = "$catalog";
@@ -59,7 +59,7 @@ pub struct Keyspaces {
     indexes: HashTable<(NamePrefix, u32)>,
     /// The keyspaces that have not been retired and freed. Recurring work visits only these.
     resident_indexes: Vec<usize>,
-    hash_seed: u64,
+    hasher: NameHasher,
     /// Whether no replica can have a newer schema.
     pub is_schema_current: bool,
 }
@@ -71,7 +71,7 @@ impl Keyspaces {
             keyspaces: Vec::new(),
             indexes: HashTable::new(),
             resident_indexes: Vec::new(),
-            hash_seed,
+            hasher: NameHasher::new(hash_seed),
             is_schema_current: true,
         };
         keyspaces.add_keyspace(Definition {
@@ -136,13 +136,20 @@ impl Keyspaces {
         schema_index as usize + 1
     }
 
-    pub fn get_hash_seed(&self) -> u64 {
-        self.hash_seed
+    pub fn get_hasher(&self) -> &NameHasher {
+        &self.hasher
+    }
+
+    /// # Panics
+    /// If a keyspace has a key.
+    pub fn set_index_seed(&mut self, index_seed: u64) {
+        assert!(self.keyspaces.iter().all(|keyspace| keyspace.table.get_key_count() == 0), "a keyspace has a key");
+        self.hasher.set_secret_seed(index_seed);
     }
 
     #[inline(always)]
     pub fn hash_name<'a>(&self, name: &'a [u8]) -> HashedName<'a> {
-        HashedName::new(name, self.hash_seed)
+        self.hasher.hash_name(name)
     }
 
     #[inline(always)]

@@ -6,7 +6,7 @@ use latchdb_schema::Keyspace as Definition;
 use super::{Keyspace, Observers, Residency, Summary, Target, get_cell_index};
 use crate::cell::Cell;
 use crate::cold::{LoadPriority, decode_stub};
-use crate::table::{EntryId, HashedName, KeyTable};
+use crate::table::{EntryId, HashedName, KeyTable, NameHasher};
 use crate::watch::WatchId;
 
 /// The cache of absent names is emptied at this size. It must hold those of one request.
@@ -159,12 +159,12 @@ impl Keyspace {
     }
 
     /// Frees the memory of evicted keys if that is most of the table, and returns the old table. No key may be selected.
-    pub fn rebuild_sparse_table(&mut self, hash_seed: u64) -> Option<KeyTable> {
+    pub fn rebuild_sparse_table(&mut self, hasher: &NameHasher) -> Option<KeyTable> {
         self.table.is_sparse().then_some(())?;
         let (mut old_cells, old_closed_keys) = (std::mem::take(&mut self.cells), std::mem::take(&mut self.closed_keys));
         let old_residencies = std::mem::take(&mut self.cold.residencies);
         self.cold.free_cell_indexes = Vec::new();
-        Some(self.table.rebuild(hash_seed, |old_id, id, value| {
+        Some(self.table.rebuild(hasher, |old_id, id, value| {
             let index_bytes = value.first_chunk_mut().expect("a cell index has 4 bytes");
             let old_index = u32::from_le_bytes(*index_bytes);
             let cell = std::mem::take(&mut old_cells[old_index]);

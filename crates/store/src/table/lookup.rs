@@ -45,7 +45,7 @@ impl KeyTable {
     fn begin_probes<'a>(&'a self, targets: &[Target<'_>], probes: &mut ArrayVec<Probe<'a>, GROUP_LENGTH>) {
         let keyspace_index = targets[0].keyspace_index;
         for target in targets.iter().take_while(|target| target.keyspace_index == keyspace_index) {
-            probes.push(self.index.begin_probe(target.key.get_tag()));
+            probes.push(self.index.begin_probe(target.key.tag));
         }
     }
 
@@ -123,7 +123,7 @@ pub fn find_candidates<'a>(targets: &mut [Target<'_>], get_table: impl Fn(u32) -
     for &index in &overflows {
         let target = &mut targets[index];
         let table = get_table(target.keyspace_index);
-        if let Some(id) = table.index.find_entry(target.key.get_tag(), |_| true) {
+        if let Some(id) = table.index.find_entry(target.key.tag, |_| true) {
             table.set_candidate(target, id, &mut queue);
         }
     }

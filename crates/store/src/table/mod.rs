@@ -6,6 +6,7 @@
 mod allocator;
 mod arena;
 mod block;
+mod hasher;
 mod index;
 mod lookup;
 mod prefetch;
@@ -15,7 +16,8 @@ use std::ops::Range;
 
 pub use arena::Entry;
 use arena::{Arena, FREE_EPOCH, OpenWord};
-use index::{Index, Tag};
+pub use hasher::{HashedName, NameHasher};
+use index::Index;
 pub use lookup::{Candidate, Target, find_candidates, find_ordered_candidates};
 pub use prefetch::{CACHE_LINE_BYTES, PrefetchQueue, prefetch_address};
 pub use slab::Slab;
@@ -29,25 +31,6 @@ pub type EntryId = u32;
 
 /// Rebuilding a table of this many keys takes about 2 milliseconds.
 const MAX_REBUILT_KEY_COUNT: u64 = 32 << 10;
-
-/// A name with its seeded hash.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct HashedName<'a> {
-    pub name: &'a [u8],
-    pub hash: u64,
-}
-
-impl<'a> HashedName<'a> {
-    #[inline(always)]
-    pub fn new(name: &'a [u8], seed: u64) -> HashedName<'a> {
-        HashedName { name, hash: xxhash_rust::xxh3::xxh3_64_with_seed(name, seed) }
-    }
-
-    #[inline(always)]
-    fn get_tag(self) -> Tag {
-        index::compute_tag(self.hash as u32)
-    }
-}
 
 #[derive(Default)]
 pub struct KeyTable {
@@ -66,7 +49,7 @@ impl KeyTable {
     /// Returns the index bucket that a lookup of `key` reads first, for the caller to prefetch.
     #[inline(always)]
     pub fn get_bucket_address(&self, key: HashedName<'_>) -> *const u8 {
-        self.index.begin_probe(key.get_tag()).get_address()
+        self.index.begin_probe(key.tag).get_address()
     }
 
     /// Opens the candidate of `target` if it is the entry of its key. Every value in the table must have at least 8
@@ -91,7 +74,7 @@ impl KeyTable {
 
     #[inline(always)]
     pub fn find_entry(&self, key: HashedName<'_>) -> Option<(EntryId, Entry<'_>)> {
-        let id = self.index.find_entry(key.get_tag(), |id| is_same_slice(self.arena.get_entry(id).name, key.name))?;
+        let id = self.index.find_entry(key.tag, |id| is_same_slice(self.arena.get_entry(id).name, key.name))?;
         Some((id, self.arena.get_entry(id)))
     }
 
@@ -104,7 +87,7 @@ impl KeyTable {
     #[inline(always)]
     pub fn insert_entry(&mut self, key: HashedName<'_>, capacity: usize, epoch: Epoch) -> (EntryId, &mut [u8]) {
         let (id, value) = self.arena.allocate_entry(key.name, capacity, epoch);
-        self.index.insert_entry(key.get_tag(), id);
+        self.index.insert_entry(key.tag, id);
         self.key_count += 1;
         self.peak_key_count = self.peak_key_count.max(self.key_count);
         (id, value)
@@ -122,14 +105,14 @@ impl KeyTable {
         let value = self.arena.get_entry(id).value.to_vec();
         let (new_id, new_value) = self.arena.allocate_entry(key.name, capacity, epoch);
         new_value[..value.len()].copy_from_slice(&value);
-        self.index.replace_entry(key.get_tag(), id, new_id);
+        self.index.replace_entry(key.tag, id, new_id);
         self.arena.free_entry(id);
         new_id
     }
 
     /// Removes the entry `id` of `key`. Later entries of the same size reuse its memory.
     pub fn remove_entry(&mut self, key: HashedName<'_>, id: EntryId) {
-        self.index.remove_entry(key.get_tag(), id);
+        self.index.remove_entry(key.tag, id);
         self.arena.free_entry(id);
         self.key_count -= 1;
     }
@@ -141,12 +124,16 @@ impl KeyTable {
 
     /// Moves the entries to a new table, in their order, and returns the old one. `adapt_value` gets the old ID, the new
     /// ID and the value of each.
-    pub fn rebuild(&mut self, hash_seed: u64, mut adapt_value: impl FnMut(EntryId, EntryId, &mut [u8])) -> KeyTable {
+    pub fn rebuild(
+        &mut self,
+        hasher: &NameHasher,
+        mut adapt_value: impl FnMut(EntryId, EntryId, &mut [u8]),
+    ) -> KeyTable {
         let (old, mut budget) = (std::mem::take(self), usize::MAX);
         old.visit_entries(&mut 0, 0..Epoch::MAX, &mut budget, |id, Entry { epoch, name, value }| {
             // Without its padding, the value gets an entry of the same size.
             let value = &value[..old.arena.get_capacity(id)];
-            let (new_id, new_value) = self.insert_entry(HashedName::new(name, hash_seed), value.len(), epoch);
+            let (new_id, new_value) = self.insert_entry(hasher.hash_name(name), value.len(), epoch);
             new_value[..value.len()].copy_from_slice(value);
             adapt_value(id, new_id, new_value);
             0

@@ -183,3 +183,17 @@ proptest! {
         prop_assert_eq!(copy.get_statistics().key_count, keys.len() as u64);
     }
 }
+
+/// Returns a key whose name has the same XXH3 hash for every `index`, under the harness's cluster ID.
+fn build_colliding_key(keyspace: &str, index: u64) -> Vec<u8> {
+    let words = [0xbe4b_a423_396c_feb8 + 11, index, 0, 0].map(u64::to_le_bytes);
+    [keyspace.as_bytes(), b":", words.as_flattened()].concat()
+}
+
+#[test]
+fn request_that_closes_a_round_blocks_no_other_key_with_the_same_hash() {
+    let fills = [(1, 0), (1, 1), (2, 0)]
+        .map(|(round, slot)| create_update(build_colliding_key("rounds", round), create_fill(slot, "x")));
+    let (_, exceptions) = Replica::new(0).prepare_batch(&fills, 1);
+    assert_eq!(exceptions, []);
+}
