@@ -202,7 +202,7 @@ impl Driver {
                 Output::Send { destinations, lane, message } => self.peers.queue_message(&destinations, lane, message),
                 Output::Log(command) => log_commands.push(command),
                 Output::Checkpoint(command) => self.checkpoint.send(command).expect("the checkpoint thread is running"),
-                Output::Members(members) => self.peers.set_members(members),
+                Output::Members(members) => self.peers.set_members(members, self.replica.get_members()),
                 Output::ShutdownReady => is_shutdown_ready = true,
             }
         }

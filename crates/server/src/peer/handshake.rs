@@ -10,7 +10,6 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, BufMut};
-use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{ClusterId, ReplicaId};
 use latchdb_replica::{Lane, WireVersions};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
@@ -69,8 +68,8 @@ impl Preamble {
         })
     }
 
-    /// Returns the member that the preamble claims as its source.
-    fn find_source(self, transport: &Transport) -> Result<MemberDefinition, String> {
+    /// Returns the name of the member, removed or not, that the preamble claims as its source.
+    fn find_source(self, transport: &Transport) -> Result<String, String> {
         let Preamble { wire_versions, source, destination, cluster_id, .. } = self;
         if cluster_id != transport.cluster_id {
             Err(format!("cluster_id {:016x} belongs to another cluster", cluster_id.0))
@@ -79,10 +78,8 @@ impl Preamble {
             Err(format!("no common wire version: the dialer supports {wire_versions}, and the acceptor {supported}"))
         } else if destination != transport.local_id {
             Err(format!("the address of replica {} leads to replica {}", destination.0, transport.local_id.0))
-        } else if transport.is_removed(source) {
-            Err(REMOVED_VERDICT.to_owned())
         } else {
-            transport.get_member(source).ok_or_else(|| format!("replica {} is not a member", source.0))
+            transport.find_member_name(source).ok_or_else(|| format!("replica {} is not a member", source.0))
         }
     }
 }
@@ -127,12 +124,12 @@ pub(super) async fn accept_handshake(
     socket.read_exact(&mut bytes).await?;
     let preamble = Preamble::decode(&bytes).ok_or_else(|| build_error("not a latchdb peer connection".to_owned()))?;
     let mut verdict = preamble.find_source(transport);
-    names_member.store(verdict.is_ok(), Ordering::Relaxed);
+    names_member.store(verdict.is_ok() && !transport.is_removed(preamble.source), Ordering::Relaxed);
 
     let mut stream: Stream = match &transport.security.get_credentials().peer_tls {
         Some(tls) => match tls.accept_peer(socket).await {
             Ok((stream, certificate)) => {
-                verdict = verdict.and_then(|member| certificate.verify_name(&member.name).map(|()| member));
+                verdict = verdict.and_then(|name| certificate.verify_name(&name).map(|()| name));
                 Box::new(stream)
             }
             Err(error) => return Err(build_error(verdict.err().unwrap_or_else(|| format!("TLS failed: {error}")))),
@@ -140,7 +137,11 @@ pub(super) async fn accept_handshake(
         None => Box::new(socket),
     };
     let verdict = match verdict {
-        Ok(_) => read_hello(&mut stream, transport).await?,
+        Ok(_) => match read_hello(&mut stream, transport).await? {
+            // The preamble is not authenticated, so this verdict waits for the certificate and the genesis hash.
+            Ok(()) if transport.is_removed(preamble.source) => Err(REMOVED_VERDICT.to_owned()),
+            verdict => verdict,
+        },
         Err(reason) => Err(reason),
     };
 

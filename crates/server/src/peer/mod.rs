@@ -62,6 +62,8 @@ pub(crate) struct Transport {
     local_id: ReplicaId,
     /// Indexed by `ReplicaId`, with `None` for a removed member.
     members: watch::Sender<Vec<Option<MemberDefinition>>>,
+    /// Indexed by `ReplicaId`, removed members included.
+    member_names: Mutex<Vec<String>>,
     /// Indexed by `ReplicaId`. Its lock is taken before that of `members`.
     links: Mutex<Vec<Option<sender::PeerLinks>>>,
     resolver: Resolver,
@@ -91,6 +93,7 @@ impl Transport {
             wire_versions,
             local_id,
             members: watch::Sender::default(),
+            member_names: Mutex::default(),
             links: Mutex::default(),
             resolver: create_system_resolver(),
             started_at: Instant::now(),
@@ -121,6 +124,11 @@ impl Transport {
 
     fn is_removed(&self, id: ReplicaId) -> bool {
         self.members.borrow().get(usize::from(id.0)).is_some_and(Option::is_none)
+    }
+
+    /// Returns the name of a member or of a removed member.
+    fn find_member_name(&self, id: ReplicaId) -> Option<String> {
+        self.member_names.lock().unwrap().get(usize::from(id.0)).cloned()
     }
 
     pub fn get_member(&self, id: ReplicaId) -> Option<MemberDefinition> {

@@ -50,8 +50,9 @@ impl PeerSender {
         PeerSender { transport, runtime, links_to_wake: Vec::new() }
     }
 
-    /// Closes the connections to and from removed members, and those to a member's previous address.
-    pub fn set_members(&mut self, members: Vec<Option<MemberDefinition>>) {
+    /// Closes the connections to and from removed members, and those to a member's previous address. `definitions`
+    /// also has the removed members.
+    pub fn set_members(&mut self, members: Vec<Option<MemberDefinition>>, definitions: &[MemberDefinition]) {
         let mut links = self.transport.links.lock().unwrap();
         links.resize_with(members.len(), Default::default);
         for (peer, member) in links.iter_mut().zip(&members) {
@@ -65,7 +66,9 @@ impl PeerSender {
                 });
             }
         }
+        let names = definitions[..members.len()].iter().map(|member| member.name.clone()).collect();
         self.transport.members.send_replace(members);
+        *self.transport.member_names.lock().unwrap() = names;
     }
 
     /// Never blocks. The message may stay queued until `wake_writers`.

@@ -87,10 +87,16 @@ impl Fixture {
             .collect();
         let [dialer, acceptor] = [DIALER, ACCEPTOR].map(|id| {
             let mut endpoint = Endpoint::new(genesis, &deployment.load_config(id.0), id);
-            endpoint.sender.set_members(members.clone());
+            endpoint.sender.set_members(members.clone(), &genesis.members);
             endpoint
         });
         Fixture { deployment, members, dialer, acceptor, socket: Some(socket) }
+    }
+
+    /// Removes `member` at the acceptor.
+    fn remove_member(&mut self, member: ReplicaId) {
+        self.members[usize::from(member.0)] = None;
+        self.acceptor.sender.set_members(self.members.clone(), &self.deployment.directory.get_genesis().members);
     }
 
     fn start_listening(&mut self) -> TcpListener {
@@ -180,8 +186,7 @@ async fn reports_a_peer_that_closes_an_idle_connection() {
     fixture.dialer.send_message(Lane::Control, "first");
     fixture.acceptor.receive_messages(1).await;
 
-    fixture.members[usize::from(DIALER.0)] = None;
-    fixture.acceptor.sender.set_members(fixture.members.clone());
+    fixture.remove_member(DIALER);
     let events = fixture.dialer.wait_for_events().await;
     assert!(matches!(events[..], [Event::Input(Input::PeerDisconnected { peer: ACCEPTOR })]));
     fixture.assert_rejected(&fixture.dialer, fixture.get_preamble(), "has been removed from the cluster").await;
@@ -265,6 +270,21 @@ async fn binds_each_certificate_to_one_replica_of_one_cluster() {
 }
 
 #[tokio::test]
+async fn reports_a_removal_only_to_the_authenticated_removed_member() {
+    let mut fixture = Fixture::new(true);
+    fixture.start_acceptor();
+    let removed = ReplicaId(2);
+    fixture.remove_member(removed);
+    let preamble = Preamble { source: removed, ..fixture.get_preamble() };
+    fixture.assert_rejected(&fixture.dialer, preamble, r#"does not belong to replica \"eu-2\""#).await;
+
+    let (genesis, config) = (fixture.deployment.directory.get_genesis(), fixture.deployment.load_config(removed.0));
+    let other_genesis = Genesis { cluster_id: ClusterId(7), ..genesis.clone() };
+    fixture.assert_rejected(&Endpoint::new(&other_genesis, &config, removed), preamble, "different genesis").await;
+    fixture.assert_rejected(&Endpoint::new(genesis, &config, removed), preamble, "has been removed").await;
+}
+
+#[tokio::test]
 async fn closes_the_older_connection_of_a_lane() {
     let mut fixture = Fixture::new(false);
     fixture.start_acceptor();
@@ -316,7 +336,7 @@ async fn drops_an_oversized_message_and_delivers_the_next() {
 async fn broadcast_to_another_region_loses_nothing_when_it_moves_to_its_next_connection() {
     let mut fixture = Fixture::new(false);
     fixture.members[1].as_mut().unwrap().region = "remote".to_owned();
-    fixture.dialer.sender.set_members(fixture.members.clone());
+    fixture.dialer.sender.set_members(fixture.members.clone(), &fixture.deployment.directory.get_genesis().members);
     fixture.start_acceptor();
     let count_connections = |transport: &Transport| {
         let links = transport.links.lock().unwrap();
@@ -347,7 +367,7 @@ async fn connects_after_a_slow_lookup_and_throughout_a_dns_outage() {
     drop(sender);
     let transport = Arc::new(Transport { resolver, ..Arc::into_inner(transport).unwrap() });
     let mut dialer = Endpoint { sender: PeerSender::new(transport.clone(), Handle::current()), transport };
-    dialer.sender.set_members(fixture.members);
+    dialer.sender.set_members(fixture.members, &fixture.deployment.directory.get_genesis().members);
     for lane in LANES {
         dialer.send_message(lane, "message");
         assert_eq!(fixture.acceptor.receive_messages(1).await, ["message"]);
