@@ -12,7 +12,7 @@ use latchdb_command::{
 };
 use latchdb_schema::{Schema, SchemaChange, SchemaError};
 use latchdb_store::{CATALOG_KEYSPACE, Store};
-use latchdb_stream::Membership;
+use latchdb_stream::{Membership, Voters};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -49,6 +49,12 @@ pub(crate) enum CatalogChange {
         region: RegionId,
         frontier: Frontier,
     },
+    /// See `Voters`.
+    BeginVoterChange {
+        region: RegionId,
+        voters: Vec<ReplicaId>,
+    },
+    FinishVoterChange(RegionId),
 }
 
 /// A `CatalogChange` as the history keeps it. In postcard, both have the same encoding.
@@ -86,6 +92,8 @@ pub(crate) struct Catalog {
     /// Indexed by `RegionId`.
     regions: Vec<String>,
     departures: BTreeMap<RegionId, Departure>,
+    /// Empty before `VOTERS_WIRE_VERSION`.
+    voters: BTreeMap<RegionId, Voters>,
     /// Increases whenever `members` changes.
     member_version: usize,
     deferred_activations: Vec<(Frontier, Vec<SchemaChange>)>,
@@ -197,6 +205,17 @@ impl Catalog {
     pub fn list_home_regions(&self) -> Vec<String> {
         let regions = self.regions.iter().zip(0..).filter(|(_, index)| self.get_departure(RegionId(*index)).is_none());
         regions.map(|(name, _)| name.clone()).collect()
+    }
+
+    pub fn list_voters(&self) -> impl Iterator<Item = (RegionId, &Voters)> {
+        self.voters.iter().map(|(&region, voters)| (region, voters))
+    }
+
+    /// Returns every replica that was ever added to `region`.
+    fn list_region_replicas(&self, region: RegionId) -> Vec<ReplicaId> {
+        let name = self.regions.get(usize::from(region.0));
+        let members = self.members.iter().zip(0..).filter(|(member, _)| Some(&member.region) == name);
+        members.map(|(_, index)| ReplicaId(index)).collect()
     }
 
     pub fn get_member_version(&self) -> usize {
@@ -322,6 +341,14 @@ impl Catalog {
             }
             CatalogChange::FinishDrain { region, frontier } => {
                 self.departures.entry(*region).and_modify(|departure| departure.frontier = Some(frontier.clone()));
+            }
+            CatalogChange::BeginVoterChange { region, voters: next } => {
+                let mut replicas = self.list_region_replicas(*region);
+                replicas.retain(|replica| next.contains(replica));
+                self.voters.entry(*region).and_modify(|voters| voters.begin_change(replicas));
+            }
+            CatalogChange::FinishVoterChange(region) => {
+                self.voters.entry(*region).and_modify(Voters::finish_change);
             }
             CatalogChange::HoldFinality { watermarks } => {
                 store.hold_finality(self.get_version() + 1, watermarks.clone())

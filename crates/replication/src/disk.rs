@@ -21,6 +21,8 @@ pub(crate) struct DiskState {
     log_failure: Option<LogFailure>,
     /// The record of the newest removal, until it is synced.
     removal_ticket: Option<SyncTicket>,
+    /// A record that follows the start of a voter change in the log, until it is synced.
+    voter_change_ticket: Option<SyncTicket>,
     checkpoint: Frontier,
     /// Until then, the protocol is waiting for this replica's next checkpoint.
     checkpoint_urgent_until: Micros,
@@ -39,12 +41,22 @@ impl DiskState {
         self.removal_ticket.is_none()
     }
 
+    /// The caller logs its catalog, which has the change, before any record.
+    pub fn write_voter_change(&mut self, outbox: &mut Outbox) {
+        self.voter_change_ticket = Some(outbox.write_record(Record::Probe));
+    }
+
+    pub fn is_voter_change_durable(&self) -> bool {
+        self.voter_change_ticket.is_none()
+    }
+
     pub fn handle_sync(&mut self, view: &ClusterView, outbox: &mut Outbox, ticket: SyncTicket) {
         let ended = self.log_failure.take_if(|failure| failure.probe_ticket.is_some_and(|probe| probe <= ticket));
         if ended.is_some() && self.removal_ticket.is_some() {
             self.write_removals(outbox, view.membership.list_removed());
         }
         self.removal_ticket.take_if(|removal| self.log_failure.is_none() && *removal <= ticket);
+        self.voter_change_ticket.take_if(|change| self.log_failure.is_none() && *change <= ticket);
         outbox.handle_sync(ticket);
     }
 

@@ -66,6 +66,6 @@ pub use inbox::Pause;
 pub use lag::StateDeltaCost;
 pub use message::{Hop, Lane, Message};
 pub use outbox::{Output, SyncTicket};
-pub use replicator::{Impairment, Refusal, ReplicationCounters, Replicator, ReplicatorOptions};
+pub use replicator::{Impairment, Refusal, ReplicationCounters, Replicator, ReplicatorOptions, VoterChange};
 pub use router::SharedRouter;
 pub use settings::ReplicationSettings;

@@ -77,6 +77,10 @@ impl RedundancyMonitor {
         }
     }
 
+    pub fn cancel_audit(&mut self) {
+        self.audit = None;
+    }
+
     /// Notes that an entry of `stream`, a stream of `region`, was applied.
     pub fn observe_entry(&mut self, view: &ClusterView, region: RegionId, stream: StreamId) {
         let has_lost_process = |holder: &Holder| {

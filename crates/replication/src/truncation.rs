@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use latchdb_command::{Frontier, ReplicaId};
-use latchdb_stream::{CheckpointRound, HeldStreams, Truncation};
+use latchdb_stream::{CheckpointRound, HeldStreams, Truncation, VoterHandover};
 use rand::RngExt;
 
 use crate::clock::{Micros, SECOND};
@@ -30,6 +30,8 @@ pub(crate) struct Truncator {
     /// The members that are asked for a checkpoint if they report this frontier again in the current round.
     oldest_reports: BTreeMap<ReplicaId, Frontier>,
     truncation: Truncation,
+    /// Only the coordinator of a voter change has one.
+    handover: Option<VoterHandover>,
     retained_until: Micros,
 }
 
@@ -38,6 +40,22 @@ impl Truncator {
         if round == self.round {
             self.reports.insert(source, frontier);
         }
+    }
+
+    /// Discards the reports of the current round, and the progress of the handover.
+    pub fn cancel_round(&mut self) {
+        self.round = self.round.wrapping_add(1);
+        self.reports.clear();
+        self.handover = None;
+    }
+
+    /// Starts or continues a handover if `is_needed`, and abandons it otherwise.
+    pub fn update_handover(&mut self, view: &ClusterView, is_needed: bool) {
+        self.handover = is_needed.then(|| self.handover.take().unwrap_or_else(|| VoterHandover::new(&view.table)));
+    }
+
+    pub fn is_handover_finished(&self) -> bool {
+        self.handover.as_ref().is_some_and(VoterHandover::is_finished)
     }
 
     pub fn run_timers(
@@ -73,6 +91,7 @@ impl Truncator {
             is_urgent,
             forgettable_streams: forgetter.get_local_streams(),
         };
+        self.handover.iter_mut().for_each(|handover| handover.finish_round(&round));
         if !is_retained && let Some(frontier) = self.truncation.finish_round(&round, held) {
             forgetter.handle_truncation(view, |stream| frontier.get_sequence(stream) == u64::MAX);
             outbox.push_output(Output::Truncate { frontier });
@@ -82,7 +101,12 @@ impl Truncator {
         self.round_ends_at = view.now + view.get_round_interval();
         let is_urgent = is_table_filling || is_log_filling(view, held);
         self.oldest_reports = if is_urgent { select_oldest_reports(view, held, reports) } else { BTreeMap::new() };
+        if let Some(handover) = &self.handover {
+            let outdated = reports.iter().filter(|(_, frontier)| handover.is_outdated(&view.table, frontier));
+            self.oldest_reports.extend(outdated.map(|(&member, frontier)| (member, frontier.clone())));
+        }
         if is_urgent
+            || self.handover.is_some()
             || !forgetter.get_local_streams().is_empty()
             || held.has_truncatable_records(&view.table, &view.table.expand_frontier(checkpoint, held.list_streams()))
         {

@@ -11,6 +11,7 @@
 //! | `holder`, `proposal` | A stream has one `Close`, whose length covers every committed batch |
 //! | `table`, `counted`, `watermark` | A key is final only when no counted stream can change it |
 //! | `truncation` | Some checkpoint dominates every truncated batch of a region |
+//! | `voters` | No member change lets two majorities of a region miss each other |
 //! | `table::forgetting` | Forgetting a retired stream changes no watermark, and admits none of its entries again |
 //! | `copies` | What is applied survives the loss of any one failure group |
 //! | `log_id`, `loss` | A `Close` says so if two holders have lost their logs |
@@ -28,6 +29,7 @@
 //! 6. Report a checkpoint only once it is synced, and only if [`may_report_checkpoint`].
 //! 7. Create incarnations with [`LogId::create_incarnation`], and change the [`LogId`] exactly when records are lost.
 //! 8. Pass to [`StreamTable::forget_streams`] only streams whose `Close` has passed [`Truncation`] in their region.
+//! 9. Evaluate a report only with the [`Voters`] that its sender knew, and report during a change only once that is synced.
 
 mod copies;
 mod counted;
@@ -44,6 +46,7 @@ mod stream_map;
 mod table;
 mod truncation;
 mod validation;
+mod voters;
 mod watermark;
 
 pub use copies::{MissingCopy, RegionDisks};
@@ -59,6 +62,7 @@ pub use stream_map::StreamMap;
 pub use table::{
     BatchOutcome, BlockingStream, StreamIdSet, StreamState, StreamTable, are_valid_streams, get_urgent_alias,
 };
-pub use truncation::{CheckpointRound, Truncation, may_report_checkpoint};
+pub use truncation::{CheckpointRound, Truncation, VoterHandover, may_report_checkpoint};
 pub use validation::are_in_range;
+pub use voters::Voters;
 pub use watermark::{Scope, StreamBounds};

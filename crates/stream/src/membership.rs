@@ -5,6 +5,7 @@ use std::ops::Range;
 use latchdb_command::{RegionId, ReplicaId, StreamId};
 
 use crate::entry::{Descriptor, Holder};
+use crate::voters::Voters;
 
 /// The vote of one failure group. Every group size up to 16 divides it, so that small regions tie exactly.
 const GROUP_WEIGHT: u64 = 720_720;
@@ -22,8 +23,8 @@ struct Region {
     /// The first member of each failure group.
     founders: Vec<ReplicaId>,
     failure_groups: Vec<String>,
-    /// The number of members in each failure group.
-    group_sizes: Vec<u64>,
+    /// `None` before wire version 5, in which `members` are the voters.
+    voters: Option<Voters>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -45,11 +46,9 @@ impl Membership {
         let failure_group = entry.failure_groups.iter().position(|name| name == failure_group).unwrap_or_else(|| {
             entry.failure_groups.push(failure_group.to_owned());
             entry.founders.push(replica);
-            entry.group_sizes.push(0);
             entry.failure_groups.len() - 1
         });
         entry.members.push(replica);
-        entry.group_sizes[failure_group] += 1;
         self.members.push(Member { failure_group, is_removed: false });
         self.member_regions.push(region);
         replica
@@ -61,11 +60,18 @@ impl Membership {
             return false;
         }
         self.members[usize::from(replica.0)].is_removed = true;
-        let (region, failure_group) = (self.get_region(replica), self.get_failure_group(replica));
-        let entry = &mut self.regions[usize::from(region.0)];
-        entry.members.retain(|&member| member != replica);
-        entry.group_sizes[failure_group] -= 1;
+        let region = self.get_region(replica);
+        self.regions[usize::from(region.0)].members.retain(|&member| member != replica);
         true
+    }
+
+    pub fn get_voters(&self, region: RegionId) -> Option<&Voters> {
+        self.regions[usize::from(region.0)].voters.as_ref()
+    }
+
+    /// Returns whether `voters` differ from the previous ones of `region`.
+    pub fn set_voters(&mut self, region: RegionId, voters: &Voters) -> bool {
+        self.regions[usize::from(region.0)].voters.replace(voters.clone()).as_ref() != Some(voters)
     }
 
     pub fn is_member(&self, replica: ReplicaId) -> bool {
@@ -178,17 +184,29 @@ impl Membership {
         Descriptor { stream: StreamId::new(founders[0], 0), generation: 0, holders }
     }
 
-    /// Whether the members of `region` that satisfy `is_included` intersect every other such set.
+    /// Whether the members of `region` that satisfy `is_included` intersect every other such set, including those from
+    /// before a removal.
     ///
-    /// Each failure group has one vote, which its members share, so the loss of the largest group leaves a majority.
-    /// The first member breaks a tie.
+    /// They must outvote the rest of each set of `Voters` that still has a member, or be all members, which remains
+    /// possible after any number of removals.
     pub fn is_majority(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool) -> bool {
         let members = self.get_region_members(region);
-        let group_sizes = &self.regions[usize::from(region.0)].group_sizes;
-        let get_weight = |&member: &ReplicaId| GROUP_WEIGHT / group_sizes[self.get_failure_group(member)];
-        let included_weight: u64 = members.iter().filter(|&&member| is_included(member)).map(get_weight).sum();
-        let tie_breaker = u64::from(members.first().is_some_and(|&first| is_included(first)));
-        2 * included_weight + tie_breaker > members.iter().map(get_weight).sum()
+        let Some(voters) = self.get_voters(region) else { return self.has_most_votes(members, &is_included) };
+        let mut sets = voters.list_sets().filter(|set| set.iter().any(|&voter| self.is_member(voter))).peekable();
+        members.iter().all(|&member| is_included(member))
+            || (sets.peek().is_some() && sets.all(|set| self.has_most_votes(set, &is_included)))
+    }
+
+    /// Each failure group has one vote, which its `voters` share, so the loss of the largest group leaves a majority. The
+    /// first voter breaks a tie. A removed voter keeps its share, and is never included.
+    fn has_most_votes(&self, voters: &[ReplicaId], is_included: impl Fn(ReplicaId) -> bool) -> bool {
+        let Some(&first) = voters.first() else { return false };
+        let mut group_sizes = vec![0; self.regions[usize::from(self.get_region(first).0)].failure_groups.len()];
+        voters.iter().for_each(|&voter| group_sizes[self.get_failure_group(voter)] += 1);
+        let get_weight = |&voter: &ReplicaId| GROUP_WEIGHT / group_sizes[self.get_failure_group(voter)];
+        let is_present = |voter: ReplicaId| self.is_member(voter) && is_included(voter);
+        let included_weight: u64 = voters.iter().filter(|&&voter| is_present(voter)).map(get_weight).sum();
+        2 * included_weight + u64::from(is_present(first)) > voters.iter().map(get_weight).sum()
     }
 }
 
@@ -237,5 +255,39 @@ mod tests {
                 assert_ne!(is_majority(side), is_majority(!side), "group_sizes {group_sizes:?}, side {side:b}");
             }
         }
+    }
+
+    #[test]
+    fn no_removal_or_addition_makes_a_minority_a_majority() {
+        for group_sizes in [&[2, 1, 1][..], &[2, 2, 2], &[3, 2, 1, 1], &[1, 1, 1, 1]] {
+            let mut original = build_region(group_sizes);
+            let members = original.get_region_members(RegionId(0)).to_vec();
+            original.set_voters(RegionId(0), &Voters::new(members.clone()));
+            for (&removed, added_group) in members.iter().flat_map(|member| [(member, "0"), (member, "new")]) {
+                let mut changed = original.clone();
+                changed.remove_member(removed);
+                changed.add_member(RegionId(0), added_group);
+                for side in 0..2u32 << members.len() {
+                    let is_included = |member: ReplicaId| side >> member.0 & 1 == 1;
+                    assert!(
+                        !changed.is_majority(RegionId(0), is_included)
+                            || original.is_majority(RegionId(0), is_included),
+                        "group_sizes {group_sizes:?}, removed {removed:?}, side {side:b}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn all_members_are_a_majority_once_most_voters_are_removed() {
+        let mut membership = build_region(&[1, 1, 1]);
+        membership.set_voters(RegionId(0), &Voters::new([0, 1, 2].map(ReplicaId).to_vec()));
+        let added = membership.add_member(RegionId(0), "0");
+        membership.remove_member(ReplicaId(0));
+        membership.remove_member(ReplicaId(1));
+        assert!(membership.is_majority(RegionId(0), |_| true));
+        assert!(!membership.is_majority(RegionId(0), |member| member != added));
+        assert!(!membership.is_majority(RegionId(0), |member| member == added));
     }
 }

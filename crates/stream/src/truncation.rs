@@ -32,7 +32,7 @@ pub fn may_report_checkpoint(
 ) -> bool {
     let region = membership.get_region(replica);
     membership.get_region_members(region).iter().all(|&member| member == replica || is_matched(member))
-        || !membership.is_majority(region, |member| !is_matched(member))
+        || membership.is_majority(region, is_matched)
 }
 
 /// The answers to one query of the holder `replica`, which it sent after its previous round had ended.
@@ -151,5 +151,36 @@ impl Truncation {
                     || round.forgettable_streams.iter().any(|&stream| next.frontier.get_sequence(stream) == u64::MAX)
             });
         std::mem::replace(&mut self.pending, next).map(|truncated| truncated.frontier)
+    }
+}
+
+/// Steps 2 and 3 for the streams of every region, over rounds that were sent during a change of the `Voters`.
+///
+/// Their quorum intersects every majority of the old voters, and none of those forms afterwards, since its reporters know
+/// of the change. A majority of the new voters thus has every frontier that has passed step 1 without them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct VoterHandover(Truncation);
+
+impl VoterHandover {
+    pub fn new(table: &StreamTable) -> VoterHandover {
+        let frontier = table.list_active_streams().map(|state| (state.descriptor.stream, 1)).collect();
+        VoterHandover(Truncation { pending: Some(Pending { frontier, required: None }) })
+    }
+
+    /// Whether `Voters::finish_change` may follow.
+    pub fn is_finished(&self) -> bool {
+        self.0.pending.is_none()
+    }
+
+    pub fn finish_round(&mut self, round: &CheckpointRound<'_>) {
+        // Without records or forgettable streams, no further frontier passes step 1.
+        let _ =
+            self.0.finish_round(&CheckpointRound { forgettable_streams: &[], ..*round }, &mut HeldStreams::new(false));
+    }
+
+    /// Whether step 3 waits for a newer checkpoint than `checkpoint`.
+    pub fn is_outdated(&self, table: &StreamTable, checkpoint: &Frontier) -> bool {
+        let mut required = self.0.pending.iter().flat_map(|pending| &pending.required);
+        required.any(|(joined, _)| !table.expand_frontier(checkpoint, joined.list_streams()).dominates(joined))
     }
 }

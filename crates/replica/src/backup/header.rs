@@ -154,6 +154,8 @@ impl BackupHeader {
         let translate_change = |change: &CatalogChange| match change.clone() {
             CatalogChange::AddReplicas(_)
             | CatalogChange::SetAddresses(_)
+            | CatalogChange::BeginVoterChange { .. }
+            | CatalogChange::FinishVoterChange(_)
             | CatalogChange::BeginDrain(_)
             | CatalogChange::FinishDrain { .. } => CatalogChange::Void,
             CatalogChange::Activate { changes, .. } => defer_changes(changes),

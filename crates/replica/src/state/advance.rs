@@ -100,6 +100,7 @@ impl ReplicatedState {
         if !added_members.is_empty() {
             self.replicator.add_members(added_members.iter().map(|(region, group)| (*region, group.as_str())));
         }
+        self.catalog.list_voters().for_each(|(region, voters)| self.replicator.set_voters(region, voters));
         self.token = None;
         self.propagate_frontier();
     }

@@ -71,7 +71,7 @@ pub(crate) struct ReplicatedState {
 impl ReplicatedState {
     /// `store` has the schema of `catalog`, and no key.
     pub fn new(
-        options: ReplicatorOptions,
+        mut options: ReplicatorOptions,
         catalog: Catalog,
         mut store: Store,
         cluster_id: ClusterId,
@@ -79,6 +79,9 @@ impl ReplicatedState {
         issuer: u64,
         now: Micros,
     ) -> ReplicatedState {
+        for (region, voters) in catalog.list_voters() {
+            options.membership.set_voters(region, voters);
+        }
         store.set_index_seed(xxh3_64(&options.seed));
         ReplicatedState {
             now,

@@ -18,6 +18,7 @@ mod state_delta;
 #[cfg(test)]
 pub(crate) mod testing;
 mod timers;
+mod voters;
 
 use latchdb_command::admin::Redundancy;
 use latchdb_command::{RegionId, ReplicaId, Timestamp};
@@ -27,6 +28,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::append::Refusal;
 pub use self::signals::Impairment;
+pub use self::voters::VoterChange;
 use crate::broadcast::Broadcaster;
 use crate::cache::BatchCache;
 use crate::catch_up::CatchUp;

@@ -58,6 +58,7 @@ impl Replicator {
         self.broadcaster.run_timers(&self.view, self.catch_up.has_learned_removals(&self.view));
         self.run_forgetter();
         self.maintain_streams();
+        self.update_handover();
 
         let has_backlog = self.has_inbox_backlog();
         let (view, outbox, random) = (&self.view, &mut self.outbox, &mut self.random);

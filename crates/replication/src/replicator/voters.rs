@@ -1,0 +1,69 @@
+//! Decides when the voters of this region change. `latchdb-stream` has the rule, and the caller orders the changes.
+
+use latchdb_command::{RegionId, ReplicaId};
+use latchdb_stream::Voters;
+
+use super::Replicator;
+use crate::readiness::ServiceLevel;
+
+/// The next change to the `Voters` of a region.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum VoterChange {
+    Begin(Vec<ReplicaId>),
+    Finish,
+}
+
+impl Replicator {
+    pub fn set_voters(&mut self, region: RegionId, voters: &Voters) {
+        if !self.view.membership.set_voters(region, voters) || region != self.view.region {
+            return;
+        }
+        // A report proves something only about the voters that its sender knew, so the open queries are dropped.
+        self.truncator.cancel_round();
+        self.redundancy.cancel_audit();
+        if voters.next.is_some() {
+            self.disk.write_voter_change(&mut self.outbox);
+        }
+    }
+
+    fn is_available(&self, member: ReplicaId) -> bool {
+        let status = self.view.get_live_status(member);
+        status.is_some_and(|status| status.can_vote && status.readiness.offered_level != ServiceLevel::Unavailable)
+    }
+
+    /// Whether this replica is the first available member of its region. Two that both assume so do no harm.
+    fn is_voter_coordinator(&self) -> bool {
+        let mut members = self.view.membership.get_region_members(self.view.region).iter().copied();
+        members.find(|&member| self.is_available(member)) == Some(self.view.replica)
+    }
+
+    pub(super) fn update_handover(&mut self) {
+        let is_changing = self.view.membership.get_voters(self.view.region).is_some_and(|voters| voters.next.is_some());
+        self.truncator.update_handover(&self.view, is_changing && self.is_voter_coordinator());
+    }
+
+    /// Returns the change that this replica should propose for its region, if any.
+    pub fn plan_voter_change(&self) -> Option<VoterChange> {
+        let (membership, region) = (&self.view.membership, self.view.region);
+        let voters = membership.get_voters(region)?;
+        // The catalog decides nothing without every region.
+        if voters.next.is_none() && voters.current == membership.get_region_members(region)
+            || !self.is_voter_coordinator()
+            || self.view.has_unreachable_region()
+        {
+            return None;
+        }
+        if voters.next.is_some() {
+            return self.truncator.is_handover_finished().then_some(VoterChange::Finish);
+        }
+        let mut next = membership.get_region_members(region).to_vec();
+        next.retain(|member| voters.current.contains(member) || self.is_available(*member));
+        if next == voters.current {
+            return None;
+        }
+        // A change that cannot finish would only raise the number of members that a majority needs.
+        let mut planned = membership.clone();
+        planned.set_voters(region, &Voters { current: voters.current.clone(), next: Some(next.clone()) });
+        planned.is_majority(region, |member| self.view.is_live(member)).then_some(VoterChange::Begin(next))
+    }
+}
