@@ -8,6 +8,7 @@
 //! that they accepted is applied here.
 
 use latchdb_command::Timestamp;
+use latchdb_schema::Keyspace as Definition;
 
 use crate::Store;
 use crate::cell::Cell;
@@ -24,8 +25,12 @@ impl FinalityHold {
     pub fn get_watermark_limit(&self, keyspace: &Keyspace) -> Timestamp {
         match keyspace.index {
             CATALOG_INDEX => Timestamp::MAX,
-            _ => self.watermarks.get(keyspace.definition.index as usize).copied().unwrap_or(0),
+            _ => self.get_backup_watermark(&keyspace.definition),
         }
+    }
+
+    fn get_backup_watermark(&self, definition: &Definition) -> Timestamp {
+        self.watermarks.get(definition.index as usize).copied().unwrap_or(0)
     }
 }
 
@@ -42,6 +47,19 @@ impl Store {
         let release_key = format!("{CATALOG_KEYSPACE}:release-{hold_id}").into_bytes();
         self.hold = Some(FinalityHold { release_key, watermarks });
         self.assign_watermarks();
+    }
+
+    /// Call it during a hold, once the store has all restored keys, with the last `timestamp` of their backup. From the
+    /// next `advance_finality` on, what was final in the backup is final, even if no stream has shown a watermark yet.
+    pub fn confirm_restored_keys(&mut self, timestamp: Timestamp) {
+        self.restored_timestamp = timestamp;
+    }
+
+    /// Whether the hold would make a final key of `source` pending in `destination`.
+    pub fn is_move_held(&self, source: &Definition, destination: &Definition) -> bool {
+        self.hold
+            .as_ref()
+            .is_some_and(|hold| hold.get_backup_watermark(destination) < hold.get_backup_watermark(source))
     }
 
     /// Returns the `slots(1)` key that ends the hold once it is final, or `None` if finality is not held.

@@ -73,6 +73,14 @@ impl Store {
             .find_map(|source| Some((&source.definition, self.schema.find_move_destination(&source.definition.name)?)))
     }
 
+    /// Returns the destination of a finished move whose copy may not all be applied here. Its source is already retired.
+    pub fn find_incomplete_destination(&self) -> Option<&Definition> {
+        let destinations = self.keyspaces.iter_resident().filter(|keyspace| keyspace.lacks_keys);
+        destinations
+            .map(|keyspace| &keyspace.definition)
+            .find(|definition| !definition.is_retired && !definition.is_receiving_keys())
+    }
+
     /// Whether a move makes this replica refuse updates to the keyspace.
     pub fn is_keyspace_moving(&self, definition: &Definition) -> bool {
         self.get_keyspace(definition).is_moving

@@ -54,6 +54,8 @@ pub struct Store {
     /// Indexed by region.
     pub(crate) regional_watermarks: Vec<Timestamp>,
     pub(crate) hold: Option<FinalityHold>,
+    /// See `confirm_restored_keys`.
+    pub(crate) restored_timestamp: Timestamp,
     pub(crate) region_names: Vec<String>,
 }
 
@@ -91,6 +93,7 @@ impl Store {
             global_watermark: 0,
             regional_watermarks: Vec::new(),
             hold: None,
+            restored_timestamp: 0,
             region_names: Vec::new(),
         }
     }
@@ -141,13 +144,15 @@ impl Store {
         self.keyspaces.modify_resident_from(first_index, |keyspace| {
             let regional = keyspace.home_region.and_then(|region| self.regional_watermarks.get(usize::from(region.0)));
             // The copy is in globally counted streams, so it is applied once their watermark has passed it.
-            let lacks_keys =
-                keyspace.definition.moved_from.is_some_and(|source| self.global_watermark < source.copy_timestamp);
-            keyspace.is_moving = lacks_keys || keyspace.definition.moved_to.is_some();
+            keyspace.lacks_keys = keyspace.definition.moved_from.is_some_and(|source| {
+                self.global_watermark < source.copy_timestamp && self.restored_timestamp < source.copy_timestamp
+            });
+            keyspace.is_moving = keyspace.lacks_keys || keyspace.definition.moved_to.is_some();
             keyspace.watermark = match keyspace.definition.home_region {
-                _ if lacks_keys => 0,
-                Some(_) => regional.copied().unwrap_or(0),
-                None => self.global_watermark,
+                _ if keyspace.lacks_keys => 0,
+                _ if keyspace.index == CATALOG_INDEX => self.global_watermark,
+                Some(_) => regional.copied().unwrap_or(0).max(self.restored_timestamp),
+                None => self.global_watermark.max(self.restored_timestamp),
             };
             if let Some(hold) = &self.hold {
                 keyspace.watermark = keyspace.watermark.min(hold.get_watermark_limit(keyspace));

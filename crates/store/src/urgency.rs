@@ -6,10 +6,11 @@ use crate::Store;
 use crate::keyspace::{Keyspace, Keyspaces};
 
 impl Keyspace {
-    /// Whether a seal or an event may wait for an update to this keyspace. The catalog is sealable.
+    /// Whether a seal or an event may wait for an update to this keyspace. The catalog is sealable. The destination of a
+    /// move opens with the finality watermark, which covers only urgent sections.
     #[inline(always)]
     pub fn is_urgent(&self) -> bool {
-        self.definition.is_sealable || !self.triggers.is_empty()
+        self.definition.is_sealable || !self.triggers.is_empty() || self.definition.is_receiving_keys()
     }
 }
 

@@ -22,9 +22,10 @@ impl Backup {
     /// Returns the reason instead if the backup fails.
     pub fn download(
         requested_at: Micros,
+        allow_incomplete: bool,
         mut run_request: impl FnMut(AdminRequest) -> Result<Result<AdminResponse, CommandError>, Violation>,
     ) -> Result<Result<Backup, String>, Violation> {
-        let (backup_id, header) = match run_request(AdminRequest::BeginBackup { allow_incomplete: false })? {
+        let (backup_id, header) = match run_request(AdminRequest::BeginBackup { allow_incomplete })? {
             Ok(AdminResponse::BackupStarted { backup_id, header }) => (backup_id, header),
             response => return Ok(Err(format!("{response:?}"))),
         };

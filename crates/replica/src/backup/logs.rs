@@ -1,6 +1,7 @@
 //! Finds every update that was acknowledged before a backup began.
 //!
-//! An acknowledged batch is in the logs of two of its stream's three holders, so any two holders have it between them.
+//! An acknowledged batch is in the logs of its origin and of one mirror. A holder that has restarted may have an old
+//! disk, which nothing on that disk shows, so its log counts only together with that of the other one.
 //! The source waits until it has applied what the members report. A stream that cannot be closed may end in batches that
 //! nobody can apply, since no holder knows that they are committed. The source reads those from the holders' logs.
 
@@ -8,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, ReplicaId, StreamId};
 use latchdb_replication::Micros;
-use latchdb_stream::{Batch, BatchOutcome, Descriptor, Holder, LogId};
+use latchdb_stream::{Batch, BatchOutcome, Descriptor, Holder};
 
 use crate::outbox::Outbox;
 use crate::peer_reports::REQUEST_INTERVAL;
@@ -39,6 +40,18 @@ pub(super) fn read_logged_batches(state: &ReplicatedState, stream: StreamId, fir
     };
     let batches = state.get_replicator().get_held_streams().list_batches(stream, first_sequence..=u64::MAX);
     batches.take_while(is_within_page).cloned().collect()
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum HolderState {
+    /// The process that the descriptor names has reported.
+    Running,
+    /// A later process has reported, with the same log or with an older copy of it.
+    Restarted,
+    LostLog,
+    /// The operator has given up its disk.
+    Removed,
+    Unreachable,
 }
 
 pub(super) struct LogCollector {
@@ -144,9 +157,7 @@ impl LogCollector {
         let reported = self.reports.values().flat_map(|report| &report.descriptors);
         for descriptor in table.list_active_streams().map(|stream| &stream.descriptor).chain(reported) {
             if !descriptor.is_genesis() && !table.is_closed(descriptor.stream) {
-                let needed_holders = self.list_needed_holders(descriptor).into_iter();
-                // The operator has given up the disk of a removed holder.
-                needed_members.extend(needed_holders.filter(|&holder| membership.is_member(holder)));
+                needed_members.extend(self.list_needed_holders(state, descriptor));
             }
         }
         if !needed_members.is_empty() {
@@ -154,27 +165,38 @@ impl LogCollector {
             return Some(format!("the logs of {} are unreachable or lost", names.join(", ")));
         }
         let is_behind = !table.dominates(&self.applied) || !self.list_undecided_batches(state).1.is_empty();
-        is_behind.then(|| format!("{} is behind its peers", state.get_member_name(state.get_id())))
+        let name = state.get_member_name(state.get_id());
+        if let Some(destination) = state.get_store().find_incomplete_destination() {
+            return Some(format!("{name} has not applied the whole move to keyspace {:?}", destination.name));
+        }
+        // A restore activates every group with the snapshot, so that must hold the acknowledgements.
+        (is_behind || state.get_catalog().has_deferred_activations()).then(|| format!("{name} is behind its peers"))
     }
 
-    /// Returns the holders whose logs are unavailable, unless the others have every acknowledged batch of the stream.
-    fn list_needed_holders(&self, descriptor: &Descriptor) -> Vec<ReplicaId> {
-        let is_running = |holder: &Holder| {
-            self.reports.get(&holder.replica).is_some_and(|own| own.incarnation == holder.incarnation)
-        };
-        // An origin sends no batch to incarnation 0.
-        let has_log = |holder: &Holder| {
-            holder.incarnation == 0
-                || is_running(holder)
-                || self.reports.get(&holder.replica).is_some_and(|own| {
-                    LogId::from_incarnation(own.incarnation) == LogId::from_incarnation(holder.incarnation)
-                })
-        };
-        let unavailable = Vec::from_iter(descriptor.holders.iter().filter(|holder| !has_log(holder)));
-        // The origin applies a batch before it acknowledges it.
-        if is_running(&descriptor.holders[0]) || unavailable.len() <= 1 {
-            return Vec::new();
+    fn classify_holder(&self, state: &ReplicatedState, descriptor: &Descriptor, holder: Holder) -> HolderState {
+        match self.reports.get(&holder.replica).map(|report| Holder { incarnation: report.incarnation, ..holder }) {
+            Some(process) if process == holder => HolderState::Running,
+            Some(process) if !descriptor.has_lost_log(process) => HolderState::Restarted,
+            _ if !state.get_membership().is_member(holder.replica) => HolderState::Removed,
+            Some(_) => HolderState::LostLog,
+            None => HolderState::Unreachable,
         }
-        unavailable.into_iter().map(|holder| holder.replica).collect()
+    }
+
+    /// Returns the members whose logs are unavailable, and may have an acknowledged batch that no report covers.
+    fn list_needed_holders(&self, state: &ReplicatedState, descriptor: &Descriptor) -> Vec<ReplicaId> {
+        use HolderState::{LostLog, Restarted, Running, Unreachable};
+        // An origin sends no batch to incarnation 0.
+        let mirrors = descriptor.holders[1..].iter().filter(|mirror| mirror.incarnation != 0);
+        let pairs = mirrors.map(|&mirror| {
+            [descriptor.holders[0], mirror]
+                .map(|holder| (holder.replica, self.classify_holder(state, descriptor, holder)))
+        });
+        let is_covered = |pair: &[(ReplicaId, HolderState); 2]| {
+            let has_state = |expected| pair.iter().any(|&(_, actual)| actual == expected);
+            has_state(Running) || (has_state(Restarted) && !has_state(Unreachable))
+        };
+        let holders = pairs.filter(|pair| !is_covered(pair)).flatten();
+        holders.filter(|(_, state)| matches!(state, LostLog | Unreachable)).map(|(replica, _)| replica).collect()
     }
 }

@@ -44,7 +44,9 @@ struct Read {
 struct Transfer {
     backup_id: u64,
     scan: ScanId,
-    /// The result of the undecided batches, until its snapshot is sent.
+    is_scan_finished: bool,
+    /// The result of the undecided batches. Its snapshot follows `scan`, as those batches would follow this state: a key
+    /// must not fire before its marks are installed.
     preview: Option<(Box<Store>, ScanId)>,
     sent_chunk_count: u64,
     read: Option<Read>,
@@ -129,8 +131,6 @@ impl BackupSource {
             if (collector.list_missing_members(state).is_empty() || elapsed >= REPORT_TIMEOUT)
                 && (collector.find_omission(state).is_none() || (is_expired && preparation.allow_incomplete))
                 && state.can_take_snapshot()
-                // A restore activates every group with the snapshot, so that must hold the acknowledgements.
-                && !state.get_catalog().has_deferred_activations()
             {
                 outbox.send_admin_response(preparation.id, self.begin_transfer(state, collector));
             } else if is_expired {
@@ -167,7 +167,15 @@ impl BackupSource {
         }
         let (backup_id, (scan, _)) = (u64::from(self.random.random::<u32>()), state.begin_snapshot(0));
         let active_at = state.get_time();
-        self.transfers.push(Transfer { backup_id, scan, preview, sent_chunk_count: 0, read: None, active_at });
+        self.transfers.push(Transfer {
+            backup_id,
+            scan,
+            is_scan_finished: false,
+            preview,
+            sent_chunk_count: 0,
+            read: None,
+            active_at,
+        });
         tracing::info!(backup_id, undecided_batch_count = batches.len(), "started a backup");
         Ok(AdminResponse::BackupStarted { backup_id, header: Binary(header.encode()) })
     }
@@ -188,13 +196,11 @@ impl Transfer {
     /// Returns whether the scan is still running.
     fn advance_scan(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> bool {
         let Some(read) = &mut self.read else { return true };
-        let step = match self.preview.as_mut().map(|(preview, scan)| preview.poll_snapshot(*scan)) {
-            None | Some(SnapshotStep::Finished) => {
-                self.preview = None;
-                state.poll_snapshot(self.scan)
-            }
-            Some(step) => step,
-        };
+        let mut step = if self.is_scan_finished { SnapshotStep::Finished } else { state.poll_snapshot(self.scan) };
+        self.is_scan_finished = matches!(step, SnapshotStep::Finished);
+        if let Some((preview, scan)) = self.preview.as_mut().filter(|_| self.is_scan_finished) {
+            step = preview.poll_snapshot(*scan);
+        }
         let is_finished = matches!(step, SnapshotStep::Finished);
         if let SnapshotStep::Chunk(chunk) = step {
             read.byte_count += chunk.len();
@@ -216,7 +222,7 @@ impl Transfer {
             "its client stopped reading"
         } else if state.get_store().get_cold_damage().is_some() {
             "a cold file of this replica is damaged"
-        } else if state.get_snapshot_backlog(self.scan) as u64 > backlog_limit {
+        } else if !self.is_scan_finished && state.get_snapshot_backlog(self.scan) as u64 > backlog_limit {
             "keys change faster than its client reads them"
         } else {
             return true;

@@ -7,6 +7,7 @@ use latchdb_command::{CommandError, ReplicaId};
 use latchdb_schema::SchemaChange;
 
 use super::barrier::send_stream_report;
+use super::keyspace_seal::is_finality_held;
 use super::task::Task;
 use crate::catalog::CatalogChange;
 use crate::outbox::Outbox;
@@ -76,6 +77,13 @@ impl Completion<'_> {
     fn plan_retirements(&mut self) -> Option<CatalogChange> {
         let store = self.state.get_store();
         let keyspaces = store.list_retiring_keyspaces();
+        // A lost update may fire an event when it is replayed, and a keyspace that is being retired refuses the replay.
+        if !keyspaces.is_empty() && is_finality_held(self.state) {
+            let names = keyspaces.into_iter().map(|definition| definition.name.clone());
+            return Some(CatalogChange::Schema(
+                names.map(|keyspace| SchemaChange::CancelRetirement { keyspace }).collect(),
+            ));
+        }
         if keyspaces.is_empty()
             || self.task.poll_barrier(self.state, self.outbox, None).is_some()
             || self.state.is_installing()
@@ -96,8 +104,12 @@ impl Completion<'_> {
     pub fn handle_stream_request(&mut self, requester: ReplicaId, id: u64, check: Option<OldEventCheck>) {
         let is_passed = |check: OldEventCheck| {
             check.frontier.get_positions().iter().all(|&position| self.state.is_decided(position))
-                && self.task.poll_ready(self.state, self.outbox, self.updates) == Ok(true)
-                && self.acknowledge_old_events(&check.group_indexes)
+                && if check.group_indexes.is_empty() {
+                    self.state.checkpoint_frontier(&check.frontier)
+                } else {
+                    self.task.poll_ready(self.state, self.outbox, self.updates) == Ok(true)
+                        && self.acknowledge_old_events(&check.group_indexes)
+                }
         };
         if check.is_none_or(is_passed) {
             send_stream_report(self.state, self.outbox, requester, id);

@@ -1,16 +1,18 @@
 //! Moves the keys of a keyspace to a new one.
 //!
 //! A request only proposes `BeginMove`. The member that runs `Completion` then waits until it has applied every update
-//! to the source, copies the keys, and proposes `FinishMove`. After a restart it copies them again, which changes nothing.
+//! to the source, and copies the keys. `FinishMove` deletes the source, so it is proposed only once every region has the
+//! copy on disk. After a restart the member copies the keys again, which changes nothing.
 
 use std::ops::ControlFlow;
 
 use latchdb_command::limits::MAX_KEY_BYTES;
-use latchdb_command::{CommandError, ErrorCode, PackedUpdates, quote_bytes};
+use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId, quote_bytes};
 use latchdb_schema::SchemaChange;
 use latchdb_store::MoveCursor;
 use rand_chacha::ChaCha8Rng;
 
+use super::checkpoint_barrier::CheckpointBarrier;
 use super::completion::is_completing_member;
 use super::task::Task;
 use super::{CatalogOperation, OPERATION_TIMEOUT, Step, convert_schema_error, propose_schema_changes};
@@ -48,8 +50,13 @@ impl CatalogOperation {
         if changes.is_empty() && !destination.is_some_and(|destination| store.is_keyspace_moving(destination)) {
             return Ok(Step::Done);
         }
-        if store.get_hold_release_key().is_some() {
+        if !changes.is_empty() && store.get_hold_release_key().is_some() {
             return reject("its final keys would be pending until `replica accept-loss`: run that first".to_owned());
+        }
+        if (schema.find_keyspace(source_name.as_bytes()).zip(schema.find_move_destination(source_name)))
+            .is_some_and(|(source, destination)| store.is_move_held(source, destination))
+        {
+            return reject("an earlier release has restored it amid a move: run `schema cancel-move`".to_owned());
         }
         self.awaited_changes = vec![SchemaChange::FinishMove { source: source_name.to_owned(), copy_timestamp: 0 }];
         let Some(change) = changes.first() else {
@@ -103,6 +110,8 @@ struct CopyProgress {
     check_cursor: MoveCursor,
     copy_cursor: MoveCursor,
     submitted_updates: Option<PackedUpdates>,
+    /// Starts once the whole copy is acknowledged.
+    checkpoint_barrier: Option<CheckpointBarrier>,
 }
 
 pub(super) struct KeyMover {
@@ -113,6 +122,12 @@ pub(super) struct KeyMover {
 impl KeyMover {
     pub fn new(random: &mut ChaCha8Rng) -> KeyMover {
         KeyMover { task: Task::new(random), progress: CopyProgress::default() }
+    }
+
+    pub fn handle_checkpoint_report(&mut self, source: ReplicaId, barrier_id: u64) {
+        if let Some(barrier) = &mut self.progress.checkpoint_barrier {
+            barrier.handle_report(source, barrier_id);
+        }
     }
 
     pub fn run_step(
@@ -126,7 +141,7 @@ impl KeyMover {
         }
         let (store, progress) = (state.get_store(), &mut self.progress);
         let Some((source, destination)) = store.find_unfinished_move() else { return Ok(()) };
-        if store.get_hold_release_key().is_some() || self.task.poll_barrier(state, outbox, None).is_some() {
+        if store.is_move_held(source, destination) || self.task.poll_barrier(state, outbox, None).is_some() {
             return Ok(());
         }
         if progress.destination_index != destination.index {
@@ -151,6 +166,12 @@ impl KeyMover {
                 }
                 if let Some(packed) = progress.submitted_updates.clone() {
                     self.task.submit_updates(state, outbox, updates, packed);
+                    return Ok(());
+                }
+                let barrier = progress
+                    .checkpoint_barrier
+                    .get_or_insert_with(|| CheckpointBarrier::new(state, self.task.draw_id()));
+                if !barrier.poll_completion(state, outbox) {
                     return Ok(());
                 }
                 SchemaChange::FinishMove { source: source_name, copy_timestamp: state.get_table().get_max_timestamp() }

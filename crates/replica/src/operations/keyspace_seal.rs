@@ -14,7 +14,7 @@ use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 
 /// Whether acknowledged updates may be missing, and can still be replayed.
-fn is_finality_held(state: &ReplicatedState) -> bool {
+pub(super) fn is_finality_held(state: &ReplicatedState) -> bool {
     state.get_store().get_hold_release_key().is_some() || state.list_unaccepted_losses().next().is_some()
 }
 
@@ -25,10 +25,18 @@ impl CatalogOperation {
         outbox: &mut Outbox,
         keyspace: String,
     ) -> Result<Step, CommandError> {
-        let seal_state = state.get_store().get_schema().find_seal_state(&keyspace).map_err(convert_schema_error)?;
-        if seal_state == SealState::Sealed {
-            return Ok(Step::Done);
+        let schema = state.get_store().get_schema();
+        match schema.find_keyspace(keyspace.as_bytes()).map(|definition| (definition.seal_state, definition.is_retired))
+        {
+            Some((SealState::Sealed, _)) => return Ok(Step::Done),
+            // `FinishSeal` is deferred, so it may have taken effect at other replicas before the retirement.
+            Some((SealState::Sealing, true)) if !self.awaited_changes.is_empty() => {
+                let message = format!("keyspace {keyspace:?} was retired during its seal");
+                return Err(CommandError::new(ErrorCode::Unknown, message));
+            }
+            _ => {}
         }
+        let seal_state = schema.find_seal_state(&keyspace).map_err(convert_schema_error)?;
         if is_finality_held(state) {
             let code = if seal_state == SealState::Open { ErrorCode::Malformed } else { ErrorCode::Unknown };
             let message =

@@ -3,6 +3,7 @@
 //! Each step plans against the current catalog, so a request that timed out or lost a race can simply be repeated.
 
 mod barrier;
+mod checkpoint_barrier;
 mod completion;
 mod key_move;
 mod keyspace_seal;
@@ -19,6 +20,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::completion::Completion;
 use self::key_move::{KeyMover, plan_move_cancellation};
+use self::keyspace_seal::is_finality_held;
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
 use self::members::{plan_additions, plan_address_changes};
 use self::task::Task;
@@ -157,6 +159,7 @@ impl Operations {
         let mut streams = positions.map(|(stream, _)| stream).chain(&report.held_streams);
         if streams.all(|stream| usize::from(stream.get_origin().0) < state.get_catalog().get_members().len()) {
             self.iter_tasks().for_each(|task| task.handle_stream_report(source, barrier_id, report));
+            self.key_mover.handle_checkpoint_report(source, barrier_id);
         }
     }
 
@@ -260,7 +263,10 @@ impl CatalogOperation {
             AdminRequest::DrainRegion { region } => self.plan_drain(state, outbox, &region.clone()),
             AdminRequest::ApplySchema { schema: text, backfill } if self.awaited_changes.is_empty() => {
                 let (schema, regions) = (state.get_store().get_schema(), &state.get_catalog().list_home_regions());
-                let changes = schema.plan_changes(text, regions, *backfill).map_err(convert_schema_error)?;
+                // A keyspace of `text` can be retired or moved after the changes of this request have taken effect.
+                let code = if self.task.report.is_empty() { ErrorCode::Malformed } else { ErrorCode::Unknown };
+                let changes = (schema.plan_changes(text, regions, *backfill))
+                    .map_err(|error| CommandError::new(code, error.to_string()))?;
                 if !changes.is_empty() {
                     return Ok(propose_schema_changes(changes));
                 }
@@ -325,6 +331,14 @@ impl CatalogOperation {
         let definition = schema.find_keyspace(keyspace.as_bytes()).expect("its retirement is planned");
         if discard_events || schema.iter_triggers(definition).all(|trigger| trigger.group_indexes.is_empty()) {
             return Ok(propose_schema_changes(vec![retirement]));
+        }
+        if is_finality_held(state) {
+            let code = if definition.is_retiring { ErrorCode::Unknown } else { ErrorCode::Malformed };
+            let message = format!(
+                "replayed updates can fire events in keyspace {keyspace:?} until `replica accept-loss`: run that first, \
+                 or pass --discard-events"
+            );
+            return Err(CommandError::new(code, message));
         }
         self.awaited_changes = vec![retirement];
         if definition.is_retiring {

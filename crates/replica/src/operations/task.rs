@@ -79,6 +79,10 @@ impl Task {
         self.proposal = Some((state.get_catalog().get_version() + 1, change, description));
     }
 
+    pub fn draw_id(&mut self) -> u64 {
+        self.random.random()
+    }
+
     pub fn has_proposal(&self) -> bool {
         self.proposal.is_some()
     }

@@ -61,6 +61,8 @@ pub struct Keyspace {
     pub watermark: Timestamp,
     /// Whether this is the source of a move, or a destination whose keys may not all be applied here.
     pub is_moving: bool,
+    /// Whether this is such a destination.
+    pub lacks_keys: bool,
     /// Scans that started in this epoch or earlier still read the keys of a retired keyspace.
     pub retirement_epoch: Option<Epoch>,
     pub layout: Layout,
@@ -114,6 +116,7 @@ impl Keyspace {
             home_region: None,
             watermark: 0,
             is_moving: false,
+            lacks_keys: false,
             retirement_epoch: None,
             layout,
             table: KeyTable::default(),

@@ -1,13 +1,14 @@
 //! What an export and a restored cluster derive from a backup.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::{Answer, ClusterId, Dot, FinalValue, Operation, Path, Query, RegionSet, WriterId};
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
-use super::two_copies::start_nodes;
+use super::two_copies::{start_nodes, stop_nodes};
 use crate::backup::Backup;
 use crate::cluster::{NodeIndex, Reply};
 use crate::scenario::define_members;
@@ -16,18 +17,36 @@ use crate::time::SECOND;
 const RESTORED_NODES: [NodeIndex; 6] = [0, 1, 2, 3, 4, 5];
 const ADDED_NODES: [NodeIndex; 3] = [6, 7, 8];
 
-fn apply_schema(script: &mut Script, schema: &str) {
+pub fn apply_schema(script: &mut Script, schema: &str) {
     script.run_admin_request(0, AdminRequest::ApplySchema { schema: schema.to_owned(), backfill: Some(true) }).unwrap();
+}
+
+pub fn download_backup(script: &mut Script, node: NodeIndex, allow_incomplete: bool) -> Result<Backup, String> {
+    let backup = Backup::download(script.cluster.get_time(), allow_incomplete, |request| {
+        let id = script.cluster.submit_admin_request(node, request);
+        let Reply::Admin(result) = script.wait_for_reply(id) else { panic!("request {id} got no admin reply") };
+        Ok(result)
+    });
+    backup.unwrap()
 }
 
 fn take_backup(script: &mut Script) -> Backup {
     script.run_for(2 * SECOND);
-    let backup = Backup::download(script.cluster.get_time(), |request| {
-        let id = script.cluster.submit_admin_request(0, request);
-        let Reply::Admin(result) = script.wait_for_reply(id) else { panic!("request {id} got no admin reply") };
-        Ok(result)
-    });
-    backup.unwrap().unwrap()
+    download_backup(script, 0, false).unwrap()
+}
+
+/// Replaces the cluster with one region of three replicas, and waits until they are ready.
+pub fn restore_backup(script: &mut Script, backup: &Backup, cluster_id: ClusterId) {
+    backup.restore_cluster(&mut script.cluster, cluster_id, define_members(&[3])).unwrap();
+    start_nodes(script, &[0, 1, 2]);
+    script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+}
+
+/// Returns `None` while the feed cannot be read.
+pub fn list_event_keys(script: &mut Script, trigger: &str, group: &str) -> Option<Vec<String>> {
+    let query = Query::Feed { trigger, group, shard_index: 0, shard_count: 1, cursor: b"", count: 9 };
+    let Ok(Answer::Feed { events, .. }) = script.run_query(0, &query) else { return None };
+    Some(events.into_iter().map(|event| String::from_utf8(event.key).unwrap()).collect())
 }
 
 /// Restores a backup as two regions. Then adds a third, which serves before it has reached them.
@@ -129,5 +148,59 @@ fn export_has_the_position_of_every_winner_of_a_large_race() {
         });
         positions.sort_unstable();
         assert!(positions.iter().copied().eq(1..=900), "the export has {} positions", positions.len());
+    });
+}
+
+#[test]
+fn backup_fails_if_a_restarted_holder_may_have_an_old_disk_and_the_other_one_is_down() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.cut(&[2], &[0, 1]);
+        script.run_for(3 * SECOND);
+        let old_disk = Arc::new(script.cluster.get_node(1).disk.clone_disk());
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(1)), None);
+        stop_nodes(script, &[0, 1]);
+        script.cluster.damage_disk(1, |disk| *disk = old_disk);
+        script.run_for(3 * SECOND);
+        script.heal(&[2], &[0, 1]);
+        start_nodes(script, &[1]);
+        script.run_for(3 * SECOND);
+        let reason = download_backup(script, 2, false).err().expect("the backup lacks best:ada");
+        assert!(reason.contains("the logs of n0 are unreachable"), "{reason}");
+        assert!(download_backup(script, 2, true).unwrap().header.omission.is_some());
+
+        start_nodes(script, &[0]);
+        script.run_for(3 * SECOND);
+        assert_eq!(download_backup(script, 2, false).unwrap().header.key_count, 1);
+    });
+}
+
+#[test]
+fn backup_needs_no_third_holder_while_two_have_not_restarted() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(1)), None);
+        stop_nodes(script, &[0]);
+        assert_eq!(download_backup(script, 2, false).unwrap().header.key_count, 1);
+    });
+}
+
+#[test]
+fn restored_group_without_backfill_gets_the_new_event_of_a_key_in_an_undecided_batch() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        assert_eq!(script.run_update(0, "best:old", Operation::Max(1)), None);
+        stop_nodes(script, &[2]);
+        script.run_for(2 * SECOND);
+        let schema =
+            "keyspaces.best = { type = 'max', triggers.scored = { at_least = 1, groups = ['late'] } }".to_owned();
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: Some(false) }).unwrap_err();
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(1)), None);
+        script.run_for(2 * SECOND);
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(2)), None);
+        stop_nodes(script, &[0, 1]);
+        start_nodes(script, &[0, 1]);
+        script.run_for(5 * SECOND);
+        let backup = download_backup(script, 0, true).unwrap();
+        restore_backup(script, &backup, ClusterId(2));
+        script.wait_until(|script| list_event_keys(script, "scored", "late").is_some());
+        assert_eq!(list_event_keys(script, "scored", "late").unwrap(), ["best:ada"]);
     });
 }

@@ -1,0 +1,55 @@
+//! Waits until two failure groups of every region have checkpointed the batches that this replica has of its own region.
+//!
+//! Other regions log none of those batches, so until then they lose them together with this region.
+
+use std::collections::BTreeSet;
+
+use latchdb_command::{Frontier, ReplicaId};
+use latchdb_replication::Micros;
+
+use crate::outbox::Outbox;
+use crate::peer_reports::REQUEST_INTERVAL;
+use crate::state::ReplicatedState;
+use crate::wire::{OldEventCheck, PeerMessage};
+
+pub(super) struct CheckpointBarrier {
+    id: u64,
+    frontier: Frontier,
+    reporters: BTreeSet<ReplicaId>,
+    next_request_at: Micros,
+}
+
+impl CheckpointBarrier {
+    pub fn new(state: &ReplicatedState, id: u64) -> CheckpointBarrier {
+        let mut frontier = state.get_table().get_frontier();
+        frontier.retain(|stream, _| state.is_local(stream.get_origin()));
+        CheckpointBarrier { id, frontier, reporters: BTreeSet::new(), next_request_at: 0 }
+    }
+
+    pub fn handle_report(&mut self, source: ReplicaId, barrier_id: u64) {
+        if barrier_id == self.id {
+            self.reporters.insert(source);
+        }
+    }
+
+    /// Sends the requests that are due. The own region needs no checkpoint, because its holders have logged the batches.
+    pub fn poll_completion(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> bool {
+        let (membership, mut awaited) = (state.get_membership(), Vec::new());
+        for region in membership.list_regions().filter(|&region| region != state.get_region()) {
+            let groups = membership.list_failure_groups(region);
+            let (reported, missing): (Vec<_>, Vec<_>) =
+                groups.iter().partition(|group| group.iter().any(|member| self.reporters.contains(member)));
+            if reported.len() < 2 {
+                awaited.extend(missing.into_iter().flatten());
+            }
+        }
+        let is_complete = awaited.is_empty();
+        if !is_complete && state.get_time() >= self.next_request_at {
+            self.next_request_at = state.get_time() + REQUEST_INTERVAL;
+            let check = OldEventCheck { group_indexes: Vec::new(), frontier: self.frontier.clone() };
+            let request = PeerMessage::RequestStreams { id: self.id, old_event_check: Some(check) };
+            outbox.multicast_message(state, awaited, &request);
+        }
+        is_complete
+    }
+}

@@ -1,0 +1,83 @@
+//! Moves, retirements and seals that coincide with a fault, a restore or each other.
+
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::{ClusterId, ErrorCode, Operation};
+use latchdb_replica::Settings;
+use latchdb_schema::{Keyspace, SealState};
+
+use super::backups::{apply_schema, download_backup, list_event_keys, restore_backup};
+use super::script::{Script, run_scripts};
+use super::two_copies::{start_nodes, stop_nodes};
+use crate::cluster::{NodeIndex, Reply};
+use crate::time::{MILLISECOND, SECOND};
+
+const FIRST_REGION: [NodeIndex; 3] = [0, 1, 2];
+const SECOND_REGION: [NodeIndex; 3] = [3, 4, 5];
+
+/// Returns the request that moves `source` to the keyspace `moved`.
+fn build_move(source: &str, lattice_type: &str) -> AdminRequest {
+    let schema = format!("keyspaces.moved.type = '{lattice_type}'");
+    AdminRequest::MoveKeyspace { source: source.to_owned(), destination: "moved".to_owned(), schema }
+}
+
+fn wait_for_keyspace(script: &mut Script, node: NodeIndex, name: &str, condition: fn(&Keyspace) -> bool) {
+    script.wait_until(|script| {
+        script.cluster.get_replica(node).unwrap().get_schema().find_keyspace(name.as_bytes()).is_some_and(condition)
+    });
+}
+
+#[test]
+fn moved_keys_survive_the_loss_of_the_region_that_copied_them() {
+    run_scripts(&[3, 3], &Settings { checkpoint_interval_ms: 3_600_000, ..Settings::default() }, |script| {
+        let update = script.submit_scores(3, 10);
+        script.wait_for_acknowledgement(update);
+        script.run_for(3 * SECOND);
+        script.cluster.submit_admin_request(3, build_move("best", "max"));
+        SECOND_REGION.into_iter().for_each(|node| wait_for_keyspace(script, node, "best", |source| source.is_retired));
+        // This update logs the catalog.
+        assert_eq!(script.run_update(3, "rounds:1", Operation::Fill { index: 0, value: b"ada" }), None);
+        script.cluster.suspend_region_checks(0, true);
+        stop_nodes(script, &SECOND_REGION);
+        FIRST_REGION.into_iter().for_each(|node| script.destroy_node(node));
+        start_nodes(script, &SECOND_REGION);
+        script.wait_until(|script| script.list_statuses().all(|status| status.key_count == 11));
+    });
+}
+
+#[test]
+fn restored_cluster_cancels_a_retirement_and_accepts_the_replay() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        apply_schema(
+            script,
+            "keyspaces.best = { type = 'max', triggers.scored = { at_least = 1, groups = ['payer'] } }",
+        );
+        let retirement = AdminRequest::RetireKeyspace { keyspace: "best".to_owned(), discard_events: false };
+        script.cluster.submit_admin_request(0, retirement.clone());
+        wait_for_keyspace(script, 0, "best", |keyspace| keyspace.is_retiring);
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        let backup = download_backup(script, 0, true).unwrap();
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        restore_backup(script, &backup, ClusterId(2));
+        script.run_for(2 * SECOND);
+        let error = script.run_admin_request(1, retirement).unwrap_err();
+        assert!(error.message.contains("accept-loss"), "{error}");
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(1)), None);
+        assert_eq!(list_event_keys(script, "scored", "payer").unwrap(), ["best:ada"]);
+    });
+}
+
+#[test]
+fn seal_that_has_taken_effect_is_not_reported_as_rejected_after_a_retirement() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let seal = script.cluster.submit_admin_request(2, AdminRequest::SealKeyspace { keyspace: "best".to_owned() });
+        wait_for_keyspace(script, 2, "best", |keyspace| keyspace.seal_state != SealState::Open);
+        wait_for_keyspace(script, 0, "best", |keyspace| keyspace.seal_state != SealState::Open);
+        script.cut(&[2], &[0, 1]);
+        script.run_for(1500 * MILLISECOND);
+        let retirement = AdminRequest::RetireKeyspace { keyspace: "best".to_owned(), discard_events: true };
+        script.run_admin_request(0, retirement).unwrap();
+        script.heal(&[2], &[0, 1]);
+        let Reply::Admin(result) = script.wait_for_reply(seal) else { panic!("request {seal} got no admin reply") };
+        assert!(result.as_ref().err().is_none_or(|error| error.code == ErrorCode::Unknown), "{result:?}");
+    });
+}
