@@ -15,7 +15,7 @@ use latchdb_command::{
     Answer, CommandError, ErrorCode, PackedQueries, RefusalKind, Response, ResponseBody, SessionToken, StreamId,
 };
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
-use latchdb_store::{QueryBudget, WatchId};
+use latchdb_store::{FeedWait, QueryBudget, WatchId};
 
 use self::lagging::{LaggingQueries, LaggingQuery, has_outdated_result};
 use self::pass::Pass;
@@ -49,6 +49,7 @@ struct OpenQuery {
     received_at: Micros,
     queries: PackedQueries,
     pass: Pass,
+    feed_wait: FeedWait,
     /// See `ReplicatedState::list_unjoined_tokens`.
     unjoined_tokens: Vec<Arc<SessionToken>>,
     /// With `wait_number`, the key of an entry in `withheld`.
@@ -172,6 +173,7 @@ impl QueryPipeline {
             received_at: state.get_time(),
             queries,
             pass: Pass::default(),
+            feed_wait: FeedWait::default(),
             unjoined_tokens: if is_covered { state.list_unjoined_tokens(request.token.take()) } else { Vec::new() },
             awaited_position: None,
             wait_until,
@@ -317,7 +319,10 @@ impl QueryPipeline {
         let (id, _) = entry;
         let is_waiting = state.get_time() < request.wait_until;
         let queries = request.pass.remaining.as_ref().unwrap_or(&request.queries);
-        let mut budget = QueryBudget { remaining_cost: QUERIES_PER_TURN, reply_bytes: request.pass.reply_bytes };
+        let mut feed_wait = std::mem::take(&mut request.feed_wait);
+        feed_wait.is_timed_out = state.get_time() >= request.received_at + LAG_TIMEOUT;
+        let mut budget =
+            QueryBudget { remaining_cost: QUERIES_PER_TURN, reply_bytes: request.pass.reply_bytes, feed_wait };
         let watches = is_waiting.then_some(&mut request.watches);
         let mut results = state.evaluate_queries(queries, request.received_at, watches, &mut budget);
         *cost += QUERIES_PER_TURN - budget.remaining_cost;
@@ -334,6 +339,10 @@ impl QueryPipeline {
         request.unjoined_tokens.retain(|token| !state.has_joined_token(token));
         let withheld_index =
             request.unjoined_tokens.first().and_then(|_| state.find_changeable_result(queries, &results));
+        // A queued section can request further loads, so the wait of a feed page starts once it is joined.
+        if withheld_index.is_none() {
+            request.feed_wait = budget.feed_wait;
+        }
         if withheld_index.is_some() && state.get_time() >= request.lag_until {
             self.open.remove(&id);
             let message = "this replica is behind the session token: retry, or try another replica";
@@ -381,7 +390,7 @@ impl QueryPipeline {
         let remaining = queries.skip_queries(index as u32);
         // A hot key would wake a withheld request in every turn.
         if !is_waiting && withheld_index.is_none() {
-            let mut budget = QueryBudget { remaining_cost: 0, reply_bytes: 0 };
+            let mut budget = QueryBudget { feed_wait: request.feed_wait.clone(), ..QueryBudget::default() };
             state.evaluate_queries(&remaining, request.received_at, Some(&mut request.watches), &mut budget);
         }
         request.pass = Pass::resume_at(remaining);
@@ -390,6 +399,7 @@ impl QueryPipeline {
         let backoff = ((state.get_time() - request.received_at) / 2).clamp(MIN_POLL_INTERVAL, SHORT_WAIT);
         let deadline = match lagging_index {
             Some(_) if withheld_index.is_some() => request.lag_until.min(state.get_time() + backoff),
+            Some(_) if request.feed_wait.needs_polling => load_until.min(state.get_time() + backoff),
             Some(_) => load_until.min(state.get_time() + SHORT_WAIT),
             None => request.wait_until,
         };

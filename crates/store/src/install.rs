@@ -85,6 +85,8 @@ impl Store {
     pub fn finish_install(&mut self, adopted: RegionSet) {
         self.writers.adopt_staged_tables(adopted);
         self.observers.watches.trigger_deferred_tables();
+        let triggers = self.keyspaces.iter_resident().flat_map(|keyspace| &keyspace.triggers);
+        triggers.for_each(|trigger| self.maintenance.await_race(trigger.index));
     }
 
     fn install_records(

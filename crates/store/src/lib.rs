@@ -54,7 +54,7 @@ pub use keyspace::CATALOG_KEYSPACE;
 pub use outcome::RoundOutcome;
 pub use parallel_install::find_chunk_keyspace;
 pub use prepare::{Exception, MemoryPressure, OriginContext};
-pub use query::{KeyReport, KeyState, QueryBudget};
+pub use query::{FeedWait, KeyReport, KeyState, QueryBudget};
 pub use scan::{ScanId, SnapshotSection, SnapshotShare, SnapshotStep};
 pub use store::{Epoch, Store, StoreStatistics};
 use store::{GROUP_LENGTH, STEP_BUDGET};

@@ -1,6 +1,6 @@
 //! Finality, and the work that is deferred so that no call stalls: freezing, backfilling, ranking and freeing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use latchdb_command::Timestamp;
 use latchdb_lattice::{Lattice, LatticeType, Releaser, Value};
@@ -41,6 +41,8 @@ struct Garbage {
 pub struct Maintenance {
     freezes: VecDeque<Freeze>,
     backfills: VecDeque<Backfill>,
+    /// The triggers that were evaluated on existing keys or on a snapshot, until a race among those keys is decided.
+    backfilled_triggers: BTreeSet<u32>,
     /// The indexes of the retired keyspaces that still hold their keys, because a scan may need them.
     retired_keyspaces: Vec<usize>,
     garbage: Vec<Garbage>,
@@ -50,6 +52,12 @@ pub struct Maintenance {
 impl Maintenance {
     pub fn add_backfill(&mut self, trigger_index: u32) {
         self.backfills.push_back(Backfill { trigger_index, cursor: 0 });
+        self.await_race(trigger_index);
+    }
+
+    /// Records that existing keys may enter the race of the trigger, if it has one.
+    pub fn await_race(&mut self, trigger_index: u32) {
+        self.backfilled_triggers.insert(trigger_index);
     }
 
     pub fn release_value(&mut self, value: Value) {
@@ -58,6 +66,10 @@ impl Maintenance {
 
     pub fn add_retired_keyspace(&mut self, keyspace_index: usize) {
         self.retired_keyspaces.push(keyspace_index);
+    }
+
+    pub fn is_race_awaited(&self, trigger_index: u32) -> bool {
+        self.backfilled_triggers.contains(&trigger_index)
     }
 
     pub fn is_backfilling(&self, trigger_index: u32) -> bool {
@@ -93,6 +105,7 @@ impl Store {
 
     /// Does at most about 300 microseconds of deferred work. Returns whether more remains.
     pub fn run_maintenance(&mut self) -> bool {
+        self.forget_decided_backfills();
         let mut budget = STEP_BUDGET;
         let tasks = [
             Store::advance_cold_tier,
@@ -113,6 +126,20 @@ impl Store {
             }
         }
         true
+    }
+
+    fn forget_decided_backfills(&mut self) {
+        let mut trigger_indexes = std::mem::take(&mut self.maintenance.backfilled_triggers);
+        trigger_indexes.retain(|&index| {
+            let trigger = &self.schema.get_triggers()[index as usize];
+            let keyspace = &self.keyspaces[Keyspaces::convert_schema_index(trigger.keyspace_index)];
+            trigger.winner_count.is_some()
+                && !keyspace.is_retired()
+                && (self.maintenance.is_backfilling(index)
+                    || keyspace.has_unevaluated_keys()
+                    || self.observers.decisions.has_undecided_positions(trigger))
+        });
+        self.maintenance.backfilled_triggers = trigger_indexes;
     }
 
     fn finalize_keys(&mut self, budget: &mut usize) {

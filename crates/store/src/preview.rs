@@ -1,11 +1,8 @@
 //! The effect of batches that the store may not apply, because they are not known to be committed.
 
-use latchdb_encoding::Reader;
-
 use crate::Store;
 use crate::codec::DecodeError;
-use crate::codec::name::NameDecoder;
-use crate::codec::payload::{RecordHead, UpdateBatch};
+use crate::codec::payload::UpdateBatch;
 use crate::codec::sections::iter_sections;
 
 impl Store {
@@ -22,18 +19,15 @@ impl Store {
     }
 
     fn copy_named_keys(&self, batch: &UpdateBatch<'_>, preview: &mut Store) -> Option<()> {
-        let (mut reader, mut names) = (Reader::new(batch.payload), NameDecoder::default());
-        while !reader.is_empty() {
-            names.begin_group();
-            let head = RecordHead::read(&mut reader, &mut names)?;
-            head.read_body(&mut reader, batch)?;
-            let (index, name) = (head.keyspace_index, names.get_name(head.name));
-            let keyspace = self.keyspaces.get(index as usize)?;
+        let mut is_valid = true;
+        batch.visit_records(|record| {
+            let (index, name) = (record.keyspace_index, record.name);
+            let Some(keyspace) = self.keyspaces.get(index as usize) else { return is_valid = false };
             if let Some((_, entry)) = keyspace.find_entry(&self.keyspaces.locate_name(index, name)) {
                 let target = preview.keyspaces.locate_name(index, name);
                 preview.keyspaces[index as usize].copy_entry(&target, keyspace, entry, &mut preview.observers);
             }
-        }
-        Some(())
+        })?;
+        is_valid.then_some(())
     }
 }

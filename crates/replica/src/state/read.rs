@@ -5,7 +5,7 @@ use std::sync::Arc;
 use latchdb_command::{Answer, CommandError, Frontier, PackedQueries, PackedUpdates, SessionToken};
 use latchdb_repair::SnapshotPosition;
 use latchdb_replication::Micros;
-use latchdb_store::{Epoch, QueryBudget, ScanId, SnapshotStep, Store, WatchId};
+use latchdb_store::{Epoch, QueryBudget, ScanId, SnapshotStep, Store, UpdateBatch, WatchId};
 
 use super::ReplicatedState;
 
@@ -57,7 +57,31 @@ impl ReplicatedState {
 
     /// See `Store::list_old_events`.
     pub fn list_old_events(&mut self, group_indexes: &[u32]) -> Option<PackedUpdates> {
-        self.store.list_old_events(group_indexes)
+        let is_decided =
+            |frontier: &Frontier| frontier.get_positions().iter().all(|&position| self.is_decided(position));
+        let is_complete =
+            !self.store.has_untracked_groups() && self.store.iter_tracked_positions(group_indexes).all(is_decided);
+        self.store.list_old_events(group_indexes).filter(|updates| is_complete || updates.get_count() > 0)
+    }
+
+    /// Calls `Store::track_unmarked_values` if the inactive groups have changed.
+    pub(super) fn track_unmarked_values(&mut self) {
+        if !self.store.has_untracked_groups() {
+            return;
+        }
+        let (held, table) = (self.replicator.get_held_streams(), self.replicator.get_table());
+        let (positions, mut batches) = (held.get_lengths(), Vec::new());
+        for &(stream, length) in positions.get_positions() {
+            let region = self.replicator.get_membership().get_region(stream.get_origin());
+            let logged = held.list_batches(stream, 1..=length).rev();
+            let undecided = logged.take_while(|batch| !self.bulk.is_decided(table, (stream, batch.sequence)));
+            batches.extend(undecided.map(|batch| UpdateBatch {
+                region,
+                timestamp: batch.timestamp,
+                payload: &batch.payload,
+            }));
+        }
+        self.store.track_unmarked_values(&batches, &positions);
     }
 
     /// Does a step of the store's deferred work, and returns whether more remains.

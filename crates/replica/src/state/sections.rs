@@ -66,6 +66,7 @@ impl ReplicatedState {
     /// Joins the next committed batches into the store. Unless `is_yielding`, a replica that is falling behind joins more
     /// at once, and so spends less of its time on other work.
     pub fn apply_entries(&mut self, is_yielding: bool) {
+        self.track_unmarked_values();
         let version = self.get_version();
         let is_behind = self.replicator.is_falling_behind() || self.bulk.has_unclaimed_sections();
         let max_bytes = APPLY_BYTES_PER_TURN * if is_behind && !is_yielding { 4 } else { 1 };

@@ -75,10 +75,7 @@ impl Store {
 
     fn join_in_groups(&mut self, batches: &[UpdateBatch<'_>], scratch: &mut Scratch) -> Result<(), DecodeError> {
         if !self.inactive_groups.is_empty() {
-            batches
-                .iter()
-                .try_for_each(|batch| self.apply_marks(batch, &mut scratch.names))
-                .ok_or_else(reject_payload)?;
+            batches.iter().try_for_each(|batch| self.apply_marks(batch)).ok_or_else(reject_payload)?;
         }
         let mut cell_records = CellRecords::new();
         scratch.add_number_lists(&self.keyspaces);

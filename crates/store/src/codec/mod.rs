@@ -4,6 +4,7 @@ pub mod chunk;
 pub mod name;
 pub mod packing;
 pub mod payload;
+mod records;
 pub mod sections;
 
 /// A payload or chunk that is corrupt, or that does not match the schema. Part of it may have been joined.

@@ -56,6 +56,8 @@ pub struct Eviction {
     cursor: Option<EntryId>,
     /// The number of groups for which `FlushedKey::is_settled` holds.
     group_count: usize,
+    /// The groups whose pending events keep no key of this batch in memory. See `sweep`.
+    deferred_groups: Vec<u32>,
     /// What the current rotation has freed.
     rotation_bytes: u64,
     /// Whether the previous rotation freed less than a batch, although eviction was urgent.
@@ -154,6 +156,8 @@ impl Store {
             };
             (eviction.keyspace_index, eviction.cursor) = (next_index, Some(0));
         }
+        self.cold.eviction.deferred_groups =
+            self.list_deferrable_groups(&self.keyspaces[self.cold.eviction.keyspace_index]);
         Phase::Selecting { victims: Vec::new(), freed_bytes: 0 }
     }
 
@@ -190,8 +194,12 @@ impl Store {
                 }
                 _ => is_firing_when_final(keyspace.get_type(), trigger, cell),
             };
-            if are_events_acknowledged(&keyspace.triggers, &group_indexes, is_fired)
-                && !self.is_key_marked(keyspace, entry.name)
+            if are_events_acknowledged(
+                &keyspace.triggers,
+                &group_indexes,
+                &self.cold.eviction.deferred_groups,
+                is_fired,
+            ) && !self.is_key_marked(keyspace, entry.name)
             {
                 freed_bytes += ENTRY_BYTES + entry.name.len();
             } else if freed_bytes == 0 {
@@ -255,6 +263,7 @@ impl Store {
             file_number: self.cold.files.allocate_number(),
             series: Series::new(keyspace),
             triggers: keyspace.triggers.clone(),
+            deferred_groups: self.cold.eviction.deferred_groups.clone(),
             hasher: KeyHasher::new(&self.schema, keyspace),
         };
         Phase::Writing(self.cold.jobs.spawn_job(ColdLane::Background, move || flush.write_file(victims)))
@@ -316,12 +325,20 @@ impl Store {
             group_indexes.binary_search(&group_index).is_ok()
                 && !self.observers.scans.is_acknowledgement_needed(keyspace, epoch)
         };
+        let mut deferred_groups = self.cold.eviction.deferred_groups.clone();
+        deferred_groups.retain(|index| group_indexes.binary_search(index).is_err());
         let is_removable = is_settled
+            && deferred_groups.iter().all(|&index| self.is_group_awaiting_sweep(keyspace, index))
             && keyspace.count_groups() == self.cold.eviction.group_count
             && keyspace.iter_acknowledgements(key, &self.observers.feeds).all(can_leave)
             && !self.is_key_marked(keyspace, &name);
         let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];
         let Some(later_events) = keyspace.cold.selected.remove(&cell_index) else { return };
+        for group_index in deferred_groups.into_iter().filter(|_| is_removable) {
+            self.repeat_sweep(group_index);
+            self.observers.feeds.skip_event(group_index, key);
+        }
+        let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];
         let value = &keyspace.cells[cell_index].value;
         let evicted = match summary {
             _ if is_removable => keyspace.evict_key(key, id, &mut self.observers),

@@ -24,7 +24,8 @@ pub struct FlushedKey {
     pub name: Vec<u8>,
     pub summary: Summary,
     pub group_indexes: Vec<u32>,
-    /// Whether the key is closed, and every event that it has fired or will fire is acknowledged by every group.
+    /// Whether the key is closed, and every event that it has fired or will fire is acknowledged by every group that
+    /// is not deferred.
     pub is_settled: bool,
 }
 
@@ -42,6 +43,7 @@ pub struct Flush {
     pub file_number: u64,
     pub series: Series,
     pub triggers: Vec<Trigger>,
+    pub deferred_groups: Vec<u32>,
     pub hasher: KeyHasher,
 }
 
@@ -97,17 +99,20 @@ impl Flush {
             },
         };
         let is_fired = |trigger: &Trigger| is_firing_when_final(lattice_type, trigger, cell);
-        let is_settled = is_closed && are_events_acknowledged(&self.triggers, &record.group_indexes, is_fired);
+        let is_settled = is_closed
+            && are_events_acknowledged(&self.triggers, &record.group_indexes, &self.deferred_groups, is_fired);
         FlushedKey { name: record.name, summary, group_indexes: record.group_indexes, is_settled }
     }
 }
 
-/// Whether the ascending `group_indexes` include every group of each of `triggers` that `is_fired` selects.
+/// Whether the ascending `group_indexes` include every group of each of `triggers` that `is_fired` selects, other than
+/// `deferred_groups`.
 pub fn are_events_acknowledged(
     triggers: &[Trigger],
     group_indexes: &[u32],
+    deferred_groups: &[u32],
     is_fired: impl Fn(&Trigger) -> bool,
 ) -> bool {
     let mut required = triggers.iter().filter(|trigger| is_fired(trigger)).flat_map(|trigger| &trigger.group_indexes);
-    required.all(|index| group_indexes.binary_search(index).is_ok())
+    required.all(|index| group_indexes.binary_search(index).is_ok() || deferred_groups.contains(index))
 }

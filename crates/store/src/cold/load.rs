@@ -1,6 +1,6 @@
 //! Reads the records of requested keys, and joins them into memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use latchdb_storage::ColdLookup;
 
@@ -27,29 +27,59 @@ pub enum LoadPriority {
 #[derive(Default)]
 pub struct LoadRequests {
     /// The names that are queued or being read. One whose block is damaged stays here, and is not read again.
-    priorities: BTreeMap<Vec<u8>, LoadPriority>,
+    requests: BTreeMap<Vec<u8>, LoadRequest>,
     /// By priority.
     queues: [VecDeque<Vec<u8>>; 2],
+    /// Every `LoadRequest::trigger_load_number`.
+    trigger_load_numbers: BTreeSet<u64>,
+    next_trigger_load_number: u64,
+    /// Whether a feed page has waited for a load since the last background jobs were started.
+    pub is_feed_waiting: bool,
+}
+
+struct LoadRequest {
+    priority: LoadPriority,
+    /// Set if the key may have fired an event that the feeds lack.
+    trigger_load_number: Option<u64>,
 }
 
 impl LoadRequests {
-    pub fn add_name(&mut self, name: &[u8], priority: LoadPriority) {
-        if self.priorities.get(name).is_none_or(|&old_priority| priority < old_priority) {
-            self.priorities.insert(name.to_vec(), priority);
+    /// `may_fire` tells whether the key may have fired an event that the feeds lack.
+    pub fn add_name(&mut self, name: &[u8], priority: LoadPriority, may_fire: bool) {
+        let old_request = self.requests.get(name);
+        if old_request.is_none_or(|request| priority < request.priority) {
+            let trigger_load_number = old_request.and_then(|request| request.trigger_load_number);
+            self.requests.insert(name.to_vec(), LoadRequest { priority, trigger_load_number });
             self.queues[priority as usize].push_back(name.to_vec());
+        }
+        if may_fire && let Some(LoadRequest { trigger_load_number: number @ None, .. }) = self.requests.get_mut(name) {
+            self.trigger_load_numbers.insert(*number.insert(self.next_trigger_load_number));
+            self.next_trigger_load_number += 1;
         }
     }
 
-    pub fn get_count(&self) -> usize {
-        self.priorities.len()
+    fn remove_name(&mut self, name: &[u8]) {
+        if let Some(number) = self.requests.remove(name).and_then(|request| request.trigger_load_number) {
+            self.trigger_load_numbers.remove(&number);
+        }
     }
 
-    pub fn has_priority(&self, priority: LoadPriority) -> bool {
-        self.priorities.values().any(|&other| other == priority)
+    pub fn count_trigger_loads(&self) -> usize {
+        self.trigger_load_numbers.len()
+    }
+
+    /// Returns the argument of `has_trigger_loads_before` that selects the loads which have been requested so far.
+    pub fn get_cutoff(&self) -> u64 {
+        self.next_trigger_load_number
+    }
+
+    /// Whether a load that may add an event, and that was requested before `cutoff`, is unfinished.
+    pub fn has_trigger_loads_before(&self, cutoff: u64) -> bool {
+        self.trigger_load_numbers.first().is_some_and(|&number| number < cutoff)
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.get_count() * REQUEST_BYTES
+        self.requests.len() * REQUEST_BYTES
     }
 }
 
@@ -81,7 +111,7 @@ impl Loads {
 impl Store {
     pub(super) fn start_loads(&mut self) {
         let is_memory_short = self.cold.is_urgent() && self.is_evicting();
-        for &priority in &[LoadPriority::Request, LoadPriority::Background][..if is_memory_short { 1 } else { 2 }] {
+        for priority in [LoadPriority::Request, LoadPriority::Background] {
             // Each pass gives every keyspace one job, so that none waits for another's queue.
             let mut has_started_job = true;
             while std::mem::take(&mut has_started_job)
@@ -89,8 +119,13 @@ impl Store {
             {
                 for resident_index in 0..self.keyspaces.get_resident_indexes().len() {
                     let keyspace_index = self.keyspaces.get_resident_indexes()[resident_index];
-                    let queue = &mut self.keyspaces[keyspace_index].cold.requests.get_mut().queues[priority as usize];
-                    if !queue.is_empty() {
+                    let requests = self.keyspaces[keyspace_index].cold.requests.get_mut();
+                    // Eviction goes first, except for one job for each evaluation of a waiting feed page.
+                    let is_suspended = priority == LoadPriority::Background
+                        && !std::mem::take(&mut requests.is_feed_waiting)
+                        && is_memory_short;
+                    let queue = &mut requests.queues[priority as usize];
+                    if !queue.is_empty() && !is_suspended {
                         let names = queue.drain(..queue.len().div_ceil(job_count).min(MAX_KEYS_PER_JOB)).collect();
                         self.spawn_load(keyspace_index, priority, names);
                         has_started_job = true;
@@ -126,7 +161,7 @@ impl Store {
             Ok(records) => {
                 for (name, record) in names.iter().zip(records) {
                     let (key, keyspace) = (self.keyspaces.hash_name(name), &mut self.keyspaces[keyspace_index]);
-                    keyspace.cold.requests.get_mut().priorities.remove(name);
+                    keyspace.cold.requests.get_mut().remove_name(name);
                     keyspace.join_record(key, record, &mut self.observers);
                     self.cold.counters.load_count += 1;
                 }

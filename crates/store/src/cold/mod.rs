@@ -43,7 +43,7 @@ pub use manifest::{ColdManifest, SeriesTotals};
 use pacing::Pacing;
 pub use record::{Record, Series, decode_stub, encode_stub};
 pub use scan::ColdScan;
-use sweep::Sweep;
+use sweep::Sweeps;
 
 use crate::Store;
 
@@ -84,7 +84,7 @@ pub struct ColdTier {
     pacing: Pacing,
     loads: Loads,
     files: FileUpkeep,
-    sweep: Option<Sweep>,
+    sweeps: Sweeps,
     counters: ColdStatistics,
 }
 
@@ -130,7 +130,7 @@ impl Store {
         if !self.cold.is_in_use() {
             return self.advance_eviction();
         }
-        let tasks = [Store::finish_loads, Store::advance_eviction, Store::advance_sweep, Store::maintain_files];
+        let tasks = [Store::finish_loads, Store::advance_eviction, Store::advance_sweeps, Store::maintain_files];
         tasks.iter().filter_map(|run_task| run_task(self)).reduce(|total, cost| total + cost)
     }
 

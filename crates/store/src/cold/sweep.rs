@@ -1,108 +1,152 @@
 //! Loads the cold keys that have an event for a new consumer group. Loading a key fires its events.
 //!
-//! Pending events take memory, so while memory is short, the sweep advances only as they are acknowledged.
+//! Each group has a sweep of its own. Pending events take memory, so while memory is short, a sweep advances only as its
+//! group acknowledges them. The groups of a trigger share its events, so the sweep of one also adds to the backlog of
+//! another. Eviction may therefore **defer** the events of a group whose sweep is incomplete, which repeats that sweep.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
 use latchdb_schema::Trigger;
 
-use super::flush::are_events_acknowledged;
 use super::{ColdScan, LoadPriority, Record, Series};
 use crate::Store;
 use crate::keyspace::{Keyspace, is_firing_when_final};
 
-/// Limits the loads that the sweep has requested. It is also the lowest limit of its pending events.
+/// Limits the loads that the sweeps of a keyspace have requested. It is also the lowest limit of a group's pending events.
 const WINDOW_KEY_COUNT: usize = 1024;
 /// About the memory of a pending event with its stub.
 const EVENT_BYTES: u64 = 160;
 /// The cost of one request, in units of `STEP_BUDGET`.
 const REQUEST_COST: usize = 100;
 
-pub struct Sweep {
-    keyspace_index: usize,
-    group_count: usize,
+struct Sweep {
     names: ColdScan<Vec<u8>>,
+    /// Once `names` is exhausted, the cutoff of the loads that it has requested.
+    load_cutoff: Option<u64>,
+    /// Whether an event of the group was evicted after `names` was created.
+    is_outdated: bool,
 }
 
-fn needs_sweep(keyspace: &Keyspace) -> bool {
-    keyspace.cold.has_files()
-        && !keyspace.is_retired()
-        && keyspace.cold.totals.swept_group_count < keyspace.count_groups()
+/// Both fields are indexed by group.
+#[derive(Default)]
+pub struct Sweeps {
+    running: BTreeMap<u32, Sweep>,
+    /// The complete sweeps that `SeriesTotals::swept_group_count` cannot count, because an earlier one is incomplete.
+    complete: BTreeSet<u32>,
 }
 
 impl Sweep {
-    fn new(keyspace: &Keyspace) -> Sweep {
-        let triggers = keyspace.triggers.clone();
+    fn new(keyspace: &Keyspace, trigger: Trigger, group_index: u32) -> Sweep {
         let select_names = move |series: &Series, records: Vec<Record>| {
             let mut names = Vec::new();
-            for record in records {
-                let cell = series.decode_cell(&record)?;
+            for record in records.into_iter().filter(|record| !record.group_indexes.contains(&group_index)) {
                 let is_fired =
-                    |trigger: &Trigger| is_firing_when_final(&series.definition.lattice_type, trigger, &cell);
-                names.extend(
-                    (!are_events_acknowledged(&triggers, &record.group_indexes, is_fired)).then_some(record.name),
-                );
+                    is_firing_when_final(&series.definition.lattice_type, &trigger, &series.decode_cell(&record)?);
+                names.extend(is_fired.then_some(record.name));
             }
             Ok(names)
         };
         let names = ColdScan::new([Series::new(keyspace)], 0, select_names);
-        Sweep { keyspace_index: keyspace.index as usize, group_count: keyspace.count_groups(), names }
+        Sweep { names, load_cutoff: None, is_outdated: false }
     }
 }
 
 impl Keyspace {
-    /// Whether a cold key may have fired an event that the feeds lack.
-    pub fn has_unevaluated_keys(&self) -> bool {
-        needs_sweep(self) || self.cold.requests.borrow().get_count() > 0
+    /// Returns the groups that `SeriesTotals::swept_group_count` does not cover, in ascending order.
+    fn list_uncounted_groups(&self) -> Vec<u32> {
+        if !self.cold.has_files() || self.is_retired() || self.cold.totals.swept_group_count >= self.count_groups() {
+            return Vec::new();
+        }
+        let mut indexes = Vec::from_iter(self.triggers.iter().flat_map(|trigger| &trigger.group_indexes).copied());
+        indexes.sort_unstable();
+        indexes.split_off(self.cold.totals.swept_group_count)
     }
 
-    /// Whether a key is being loaded that no request waits for.
-    pub fn has_background_loads(&self) -> bool {
-        self.cold.requests.borrow().has_priority(LoadPriority::Background)
+    /// Whether a cold key may have fired an event that the feeds lack.
+    pub fn has_unevaluated_keys(&self) -> bool {
+        !self.list_uncounted_groups().is_empty() || self.cold.requests.borrow().has_trigger_loads_before(u64::MAX)
     }
 }
 
 impl Store {
-    /// Returns the number of pending events of the keyspace's newest group that can be acknowledged now.
-    fn count_swept_events(&self, keyspace: &Keyspace) -> u64 {
-        let Some(&index) = keyspace.triggers.iter().flat_map(|trigger| &trigger.group_indexes).max() else { return 0 };
-        let inactive = self.inactive_groups.iter().find(|group| group.group_index == index);
-        let marked_count = inactive.map_or(0, |group| group.marked_keys.len() as u64);
-        self.observers.feeds.get_feed(index).get_pending_count().saturating_sub(marked_count)
+    /// Returns the groups of `keyspace` that may have a pending event of a key without an entry.
+    fn list_unswept_groups(&self, keyspace: &Keyspace) -> Vec<u32> {
+        let mut group_indexes = keyspace.list_uncounted_groups();
+        group_indexes.retain(|index| !self.cold.sweeps.complete.contains(index));
+        group_indexes
     }
 
-    fn is_sweep_paused(&self, keyspace: &Keyspace) -> bool {
-        let max_event_count = (self.get_batch_bytes() / EVENT_BYTES).max(WINDOW_KEY_COUNT as u64);
-        self.cold.is_over_threshold() && self.count_swept_events(keyspace) >= max_event_count
-    }
-
-    /// Whether the sweep may add events to the group `group_index` without waiting for acknowledgements in `keyspace`.
     pub(crate) fn is_group_awaiting_sweep(&self, keyspace: &Keyspace, group_index: u32) -> bool {
-        let group_indexes = keyspace.triggers.iter().flat_map(|trigger| &trigger.group_indexes);
-        needs_sweep(keyspace)
-            && group_indexes.filter(|&&index| index < group_index).count() >= keyspace.cold.totals.swept_group_count
-            && !self.is_sweep_paused(keyspace)
+        self.list_unswept_groups(keyspace).contains(&group_index)
     }
 
-    pub(super) fn advance_sweep(&mut self) -> Option<usize> {
-        self.cold.sweep.take_if(|sweep| self.keyspaces[sweep.keyspace_index].is_retired());
-        if self.cold.sweep.is_none() {
-            self.cold.sweep = self.keyspaces.iter_resident().find(|keyspace| needs_sweep(keyspace)).map(Sweep::new);
-        }
-        let keyspace = &self.keyspaces[self.cold.sweep.as_ref()?.keyspace_index];
-        let request_count = keyspace.cold.requests.borrow().get_count();
-        if request_count >= WINDOW_KEY_COUNT || self.is_sweep_paused(keyspace) {
+    /// Returns the number of pending events of the group that can be acknowledged now.
+    fn count_swept_events(&self, group_index: u32) -> u64 {
+        let inactive = self.inactive_groups.iter().find(|group| group.group_index == group_index);
+        let marked_count = inactive.map_or(0, |group| group.marked_keys.len() as u64);
+        self.observers.feeds.get_feed(group_index).get_pending_count().saturating_sub(marked_count)
+    }
+
+    fn get_sweep_event_limit(&self) -> u64 {
+        (self.get_batch_bytes() / EVENT_BYTES).max(WINDOW_KEY_COUNT as u64)
+    }
+
+    /// Returns the groups of `keyspace` whose events eviction may defer: those with more than their own sweeps can add.
+    pub(super) fn list_deferrable_groups(&self, keyspace: &Keyspace) -> Vec<u32> {
+        let mut group_indexes = self.list_unswept_groups(keyspace);
+        let max_event_count = self.get_sweep_event_limit() + 2 * WINDOW_KEY_COUNT as u64;
+        group_indexes.retain(|&index| self.count_swept_events(index) > max_event_count);
+        group_indexes
+    }
+
+    /// Call it when a key leaves memory, although the group with an incomplete sweep has not acknowledged it.
+    pub(super) fn repeat_sweep(&mut self, group_index: u32) {
+        self.cold.sweeps.running.entry(group_index).and_modify(|sweep| sweep.is_outdated = true);
+    }
+
+    /// Does one step of each sweep.
+    pub(super) fn advance_sweeps(&mut self) -> Option<usize> {
+        let keyspaces = self.keyspaces.iter_resident();
+        let group_indexes = Vec::from_iter(keyspaces.flat_map(|keyspace| self.list_unswept_groups(keyspace)));
+        self.cold.sweeps.running.retain(|index, _| group_indexes.contains(index));
+        let costs = group_indexes.into_iter().filter_map(|index| self.advance_sweep(index));
+        costs.reduce(|total, cost| total + cost)
+    }
+
+    fn advance_sweep(&mut self, group_index: u32) -> Option<usize> {
+        let is_paused =
+            self.cold.is_over_threshold() && self.count_swept_events(group_index) >= self.get_sweep_event_limit();
+        let keyspace_index = self.observers.feeds.get_feed(group_index).keyspace_index;
+        let keyspace = &self.keyspaces[keyspace_index];
+        if is_paused || keyspace.cold.requests.borrow().count_trigger_loads() >= WINDOW_KEY_COUNT {
             return None;
         }
-        let sweep = self.cold.sweep.as_mut()?;
-        match sweep.names.poll_item(&self.cold.jobs) {
-            Poll::Ready(Some(name)) => keyspace.request_load(&name, LoadPriority::Background),
-            Poll::Ready(None) if request_count == 0 => {
-                self.keyspaces[sweep.keyspace_index].cold.totals.swept_group_count = sweep.group_count;
-                self.cold.sweep = None;
-            }
-            _ => return None,
+        let sweep = self.cold.sweeps.running.entry(group_index).or_insert_with(|| {
+            let trigger_index = self.schema.get_groups()[group_index as usize].trigger_index;
+            self.maintenance.await_race(trigger_index);
+            Sweep::new(keyspace, self.schema.get_triggers()[trigger_index as usize].clone(), group_index)
+        });
+        let Poll::Ready(name) = sweep.names.poll_item(&self.cold.jobs) else { return None };
+        if let Some(name) = name {
+            keyspace.request_load(&name, LoadPriority::Background);
+            return Some(REQUEST_COST);
+        }
+        let requests = keyspace.cold.requests.borrow();
+        if requests.has_trigger_loads_before(*sweep.load_cutoff.get_or_insert(requests.get_cutoff())) {
+            return None;
+        }
+        drop(requests);
+        if self.cold.sweeps.running.remove(&group_index).is_some_and(|sweep| !sweep.is_outdated) {
+            self.complete_sweep(keyspace_index, group_index);
         }
         Some(REQUEST_COST)
+    }
+
+    fn complete_sweep(&mut self, keyspace_index: usize, group_index: u32) {
+        let (keyspace, complete) = (&mut self.keyspaces[keyspace_index], &mut self.cold.sweeps.complete);
+        complete.insert(group_index);
+        let counted_groups = keyspace.list_uncounted_groups().into_iter().take_while(|index| complete.remove(index));
+        keyspace.cold.totals.swept_group_count += counted_groups.count();
     }
 }

@@ -15,12 +15,13 @@ use std::collections::BTreeMap;
 
 use latchdb_command::{Ruling, Timestamp};
 use latchdb_encoding::{Reader, put_bytes, put_varint};
+use latchdb_schema::Trigger;
 
 use self::races::Candidates;
 use self::table::{ProposalTable, StoredProposal};
 pub use self::transfer::ProposalScan;
 use crate::Store;
-use crate::keyspace::{Keyspace, Observers};
+use crate::keyspace::{Keyspace, Keyspaces, Observers};
 use crate::watch::WatchId;
 
 /// The cost of deciding or freeing one proposal, in units of `STEP_BUDGET`.
@@ -88,6 +89,21 @@ impl Decisions {
 
     fn iter_keyspace_contests(&self, keyspace_index: u32) -> impl Iterator<Item = (&Subject, &Contest)> {
         self.contests.range((keyspace_index, None)..(keyspace_index + 1, None))
+    }
+
+    /// Whether the watermark of `keyspace` has reached a proposal that `decide_proposals` has not reported yet.
+    pub fn has_due_proposals(&self, keyspace: &Keyspace) -> bool {
+        let mut contests = self.iter_keyspace_contests(keyspace.index);
+        contests.any(|(_, contest)| contest.proposals.has_due_proposal(keyspace.watermark))
+    }
+
+    /// Whether `trigger` is a race with a free position, and a key awaits a claim or a decision in it.
+    pub fn has_undecided_positions(&self, trigger: &Trigger) -> bool {
+        let subject = (Keyspaces::convert_schema_index(trigger.keyspace_index) as u32, Some(trigger.index));
+        self.contests.get(&subject).zip(trigger.winner_count).is_some_and(|(contest, winner_count)| {
+            contest.proposals.get_decided_count() < winner_count
+                && contest.proposals.get_undecided_count() + contest.candidates.get_key_count() > 0
+        })
     }
 
     /// Yields the keys of a keyspace that await a claim or a decision.

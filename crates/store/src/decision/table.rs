@@ -93,6 +93,11 @@ impl ProposalTable {
         self.undecided.last().map(|proposal| proposal.timestamp)
     }
 
+    /// Whether `decide_next(watermark)` would decide a proposal.
+    pub fn has_due_proposal(&self, watermark: Timestamp) -> bool {
+        self.undecided.first().is_some_and(|proposal| proposal.timestamp <= watermark)
+    }
+
     pub fn iter_undecided_names(&self) -> impl Iterator<Item = &[u8]> {
         self.undecided.iter().map(|proposal| &*proposal.name)
     }

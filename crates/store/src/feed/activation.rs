@@ -8,13 +8,12 @@
 //! See `journal/backfill.md` for the alternatives.
 
 use latchdb_command::{Operation, PackedUpdates, Path, Update, UpdatePacker};
-use latchdb_encoding::Reader;
 use latchdb_lattice::Set;
+use latchdb_schema::SealState;
 
 use super::Shard;
 use crate::Store;
-use crate::codec::name::NameDecoder;
-use crate::codec::payload::{Change, PayloadBuilder, RecordHead, UpdateBatch};
+use crate::codec::payload::{Change, PayloadBuilder, UpdateBatch};
 use crate::keyspace::Keyspace;
 use crate::keyspace::Requirement;
 
@@ -43,7 +42,7 @@ impl Store {
         let has_fired = self.observers.feeds.has_event(trigger.index, target.key)
             || (!trigger.condition.is_outcome() || !keyspace.request_if_cold(&target, Requirement::Value))
                 && keyspace.meets_condition(trigger, name, &keyspace.read_summary(&target), &self.observers.decisions);
-        has_fired && !group.marked_keys.contains(name)
+        has_fired && !group.marked_keys.contains(name) || self.has_fired_unmarked(group.group_index, name)
     }
 
     pub(crate) fn is_marking_keys(&self, keyspace: &Keyspace) -> bool {
@@ -69,17 +68,13 @@ impl Store {
 
     /// Records the marks in `batch`. Call it before any update of `batch` is joined. Returns `None` if it is corrupt.
     #[cold]
-    pub(crate) fn apply_marks(&mut self, batch: &UpdateBatch<'_>, names: &mut NameDecoder) -> Option<()> {
-        let mut reader = Reader::new(batch.payload);
-        names.reset();
-        while !reader.is_empty() {
-            let head = RecordHead::read(&mut reader, names)?;
-            if let (_, Change::Mark { group_index }, _) = head.read_body(&mut reader, batch)? {
-                self.mark_key(group_index, names.get_name(head.name));
+    pub(crate) fn apply_marks(&mut self, batch: &UpdateBatch<'_>) -> Option<()> {
+        self.join_unmarked_updates(batch);
+        batch.visit_records(|record| {
+            if let Change::Mark { group_index } = record.change {
+                self.mark_key(group_index, record.name);
             }
-            names.begin_group();
-        }
-        Some(())
+        })
     }
 
     /// Has no effect if the group is active.
@@ -108,6 +103,8 @@ impl Store {
     /// such event, and `None` if a later call may find one.
     pub fn list_old_events(&mut self, group_indexes: &[u32]) -> Option<PackedUpdates> {
         let mut packer = UpdatePacker::default();
+        let is_incomplete = (self.inactive_groups.iter())
+            .any(|group| group_indexes.contains(&group.group_index) && self.may_add_old_events(group));
         for group in self.inactive_groups.iter_mut().filter(|group| group_indexes.contains(&group.group_index)) {
             let keyspace = &self.keyspaces[group.keyspace_index as usize];
             let operation = Operation::FeedAck {
@@ -128,16 +125,39 @@ impl Store {
             if packer.get_count() > 0 {
                 break;
             }
-            if events.next().is_some()
-                || self.maintenance.is_backfilling(group.trigger_index)
-                || keyspace.find_unprocessed_key().is_some()
-                || (self.observers.decisions.iter_undecided_names(keyspace.index))
-                    .any(|name| !group.marked_keys.contains(name))
-                || keyspace.has_unevaluated_keys()
-            {
+            if events.next().is_some() {
                 return None;
             }
         }
-        Some(packer.finish())
+        (packer.get_count() > 0 || !is_incomplete).then(|| packer.finish())
+    }
+
+    /// Whether the applied updates can still fire an event of `group` for a key that is not marked.
+    fn may_add_old_events(&self, group: &InactiveGroup) -> bool {
+        let keyspace = &self.keyspaces[group.keyspace_index as usize];
+        self.maintenance.is_backfilling(group.trigger_index)
+            || keyspace.find_unprocessed_key().is_some()
+            || self.is_awaiting_finality(group)
+            || (self.observers.decisions.iter_undecided_names(keyspace.index))
+                .any(|name| !group.marked_keys.contains(name))
+            || self.is_group_awaiting_sweep(keyspace, group.group_index)
+            || keyspace.cold.requests.borrow().count_trigger_loads() > 0
+    }
+
+    /// Whether `group` has an outcome trigger, and a key that closed before the group was added is not final. The finality
+    /// of the catalog change rules that out, except during the hold after a restore.
+    fn is_awaiting_finality(&self, group: &InactiveGroup) -> bool {
+        let keyspace = &self.keyspaces[group.keyspace_index as usize];
+        let is_unmarked = |&(_, id): &(_, _)| !group.marked_keys.contains(keyspace.table.get_entry(id).name);
+        self.schema.get_triggers()[group.trigger_index as usize].condition.is_outcome()
+            && keyspace.definition.seal_state != SealState::Sealed
+            && keyspace.closed_keys.iter().any(is_unmarked)
+    }
+
+    /// Returns those of `list_marking_groups` that do not have to wait for the end of the hold after a restore.
+    pub fn list_activatable_groups(&self) -> Vec<u32> {
+        let groups =
+            self.inactive_groups.iter().filter(|group| self.hold.is_none() || !self.is_awaiting_finality(group));
+        groups.map(|group| group.group_index).collect()
     }
 }

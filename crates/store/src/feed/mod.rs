@@ -9,9 +9,10 @@ mod cursor;
 mod events;
 mod hash_sums;
 mod lazy_box;
+mod unmarked_values;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::mem::take;
 use std::ops::Range;
 
@@ -21,6 +22,7 @@ pub use cursor::Cursor;
 pub use events::{Events, PARTITION_COUNT};
 use events::{Location, compute_partition};
 use lazy_box::LazyBox;
+use unmarked_values::UnmarkedValues;
 
 use crate::table::{EntryId, HashedName, KeyTable, NameHasher, PrefetchQueue};
 use crate::{Epoch, GrowthHistory};
@@ -53,8 +55,8 @@ struct TriggerState {
 
 struct GroupState {
     trigger_index: u32,
-    /// A hash of the events that were evicted before the group was added. Its cursors pass their old sequence numbers
-    /// without delivering them, so they are not valid at a replica that has kept those events.
+    /// A hash of the events that were evicted before the group was added, or while it had not acknowledged them. Its cursors
+    /// pass their old sequence numbers without delivering them, so they are not valid at a replica that has kept those events.
     skipped_hash_sum: u64,
     acknowledgements: LazyBox<Acknowledgements>,
 }
@@ -66,6 +68,8 @@ pub struct Feeds {
     firing_count: u64,
     triggers: Vec<TriggerState>,
     groups: Vec<GroupState>,
+    /// By the index of an inactive group.
+    unmarked_values: BTreeMap<u32, UnmarkedValues>,
 }
 
 /// The events of a trigger as one group sees them.
@@ -178,6 +182,14 @@ impl Feeds {
             let find_epoch = move |index: u32| self.groups[index as usize].acknowledgements.find_epoch(location);
             trigger.group_indexes.iter().filter_map(move |&index| Some((index, find_epoch(index)?)))
         })
+    }
+
+    /// Call it before `remove_key`, if the group has not acknowledged `key`. It restarts the cursors of the group.
+    pub fn skip_event(&mut self, group_index: u32, key: HashedName<'_>) {
+        if self.get_feed(group_index).get_event_state(key) == EventState::Pending {
+            let sum = &mut self.groups[group_index as usize].skipped_hash_sum;
+            *sum = sum.wrapping_add(key.hash);
+        }
     }
 
     /// Removes the event and the acknowledgements of `key`, which no scan may need.

@@ -154,13 +154,14 @@ impl Keyspace {
     pub fn request_if_cold(&self, target: &Target<'_>, requirement: Requirement) -> bool {
         let is_cold = self.cold.has_files() && !self.meets_requirement(target, requirement);
         if is_cold {
-            self.request_load(target.key.name, LoadPriority::Request);
+            self.cold.requests.borrow_mut().add_name(target.key.name, LoadPriority::Request, false);
         }
         is_cold
     }
 
+    /// Requests the load of a key that may have fired an event which the feeds lack.
     pub fn request_load(&self, name: &[u8], priority: LoadPriority) {
-        self.cold.requests.borrow_mut().add_name(name, priority);
+        self.cold.requests.borrow_mut().add_name(name, priority, true);
     }
 
     fn meets_requirement(&self, target: &Target<'_>, requirement: Requirement) -> bool {

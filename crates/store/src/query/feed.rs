@@ -32,7 +32,8 @@ impl Evaluation<'_> {
         self.reply_bytes += PARTITION_COUNT.min(feed.get_pending_count() as usize) * size_of::<u64>();
         let (mut cursor, mut events) = (Cursor::parse(cursor, feed, shard)?, Vec::new());
         let id_prefix = format!("{trigger}/{}:", store.schema.get_original_name(&keyspace.definition));
-        for name in cursor.read_page(MAX_PAGE_EVENTS.min(count as usize), store.wall_clock) {
+        let limit = MAX_PAGE_EVENTS.min(count as usize);
+        for name in cursor.read_page(limit, store.wall_clock) {
             let key = keyspace.format_key(name);
             // A trigger's name has no slash, so no two events have the same input.
             let hash = xxh3_128_with_seed(&[id_prefix.as_bytes(), name].concat(), store.event_seed);
@@ -41,16 +42,18 @@ impl Evaluation<'_> {
             let position = store.observers.decisions.find_position(trigger, name);
             events.push(FeedEvent { key, event_id: format!("{hash:032x}"), position });
         }
-        if events.is_empty() {
+        // A consumer that reads until an empty page must not stop early, and a session must see the events of its updates.
+        let is_incomplete = events.len() < limit
+            && (events.is_empty() || !self.feed_wait.is_timed_out)
+            && store.has_due_events(group, keyspace, &mut self.feed_wait)
+            || events.is_empty() && store.is_evaluating_existing_keys(group, keyspace);
+        if events.is_empty() || is_incomplete {
             self.add_watch(WatchId::for_shard(group.trigger_index, shard));
-            // A consumer that reads until an empty page after a schema change must not stop early.
-            if store.maintenance.is_backfilling(group.trigger_index)
-                || store.is_group_awaiting_sweep(keyspace, group.index)
-                || (keyspace.definition.seal_state == SealState::Sealed && keyspace.has_background_loads())
-            {
-                let message = format!("this replica is still evaluating trigger {trigger:?} on existing keys");
-                return Err(CommandError::new(ErrorCode::Lagging, message));
-            }
+        }
+        if is_incomplete {
+            self.feed_wait.needs_polling = true;
+            let message = format!("this replica is still evaluating trigger {trigger:?} on existing keys");
+            return Err(CommandError::new(ErrorCode::Lagging, message));
         }
         Ok(Answer::Feed { cursor: cursor.format_text(), events })
     }

@@ -3,6 +3,7 @@
 mod cold;
 mod condition;
 mod feed;
+mod feed_wait;
 mod final_value;
 mod rankings;
 mod report;
@@ -10,6 +11,7 @@ mod rounds;
 mod standings;
 
 use arrayvec::ArrayVec;
+pub use feed_wait::FeedWait;
 use latchdb_command::{Answer, CommandError, Condition, ErrorCode, PackedQueries, Query, Threshold};
 pub use rankings::Rankings;
 pub use report::{KeyReport, KeyState};
@@ -28,12 +30,13 @@ const MAX_PAGE_BYTES: usize = 5 << 20;
 const ELEMENT_BYTES: usize = 32;
 
 /// The limits of a request that is evaluated in steps.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct QueryBudget {
     /// A query, an operand, a short element of a list, and a sorted member each cost 1.
     pub remaining_cost: usize,
     /// The size of the lists in the request's results so far.
     pub reply_bytes: usize,
+    pub feed_wait: FeedWait,
 }
 
 /// The state of one `evaluate_queries` call.
@@ -44,6 +47,7 @@ struct Evaluation<'a> {
     is_privileged: bool,
     watches: Option<&'a mut Vec<WatchId>>,
     reply_bytes: usize,
+    feed_wait: FeedWait,
     /// The queries and operands that have been evaluated.
     lookup_count: usize,
 }
@@ -77,7 +81,7 @@ impl Store {
         results: &mut Vec<Result<Answer, CommandError>>,
         watches: Option<&mut Vec<WatchId>>,
     ) {
-        let mut budget = QueryBudget { remaining_cost: usize::MAX, reply_bytes: 0 };
+        let mut budget = QueryBudget { remaining_cost: usize::MAX, ..QueryBudget::default() };
         self.evaluate_query_prefix(queries, is_privileged, results, watches, &mut budget);
     }
 
@@ -99,6 +103,7 @@ impl Store {
             is_privileged,
             watches,
             reply_bytes: budget.reply_bytes,
+            feed_wait: std::mem::take(&mut budget.feed_wait),
             lookup_count: 0,
         };
         let cost_limit = evaluation.get_cost().saturating_add(budget.remaining_cost);
@@ -141,6 +146,7 @@ impl Store {
         *budget = QueryBudget {
             remaining_cost: cost_limit.saturating_sub(evaluation.get_cost()),
             reply_bytes: evaluation.reply_bytes,
+            feed_wait: evaluation.feed_wait,
         };
         self.unindexed_keys.extend(evaluation.unindexed_keys);
         self.rankings = rankings;

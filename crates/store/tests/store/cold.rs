@@ -1,5 +1,6 @@
 //! The costs and the failures of cold data. `convergence` checks its answers under random schedules.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,7 +9,8 @@ use latchdb_storage::{FileSystem, MemoryFileSystem};
 use latchdb_store::{ColdJob, ColdLane, Exception, MemoryPressure, SnapshotShare, SnapshotStep, Store};
 
 use crate::harness::{
-    Outcome, Replica, TestUpdate, create_fill, create_final_query, create_tally, create_threshold, create_update,
+    Outcome, Replica, TestUpdate, create_feed_query, create_fill, create_final_query, create_tally, create_threshold,
+    create_update,
 };
 
 const RESULT: &str = "a result that is long enough to take more memory than the entry of its key";
@@ -173,23 +175,57 @@ fn state_delta_has_only_the_cold_keys_that_changed_even_after_a_restart() {
     assert_eq!(follower.compute_digest(), replica.compute_digest());
 }
 
+/// Acknowledges the events of `group` until it gets an empty page, and returns the number of their keys.
+fn drain_archive(replica: &mut Replica, group: &'static str, max_backlog: u64) -> usize {
+    let (index, mut keys) = (replica.get_schema().find_keyspace(b"rounds").unwrap().index, BTreeSet::new());
+    for _ in 0..1000 {
+        replica.finish_eviction();
+        assert!(replica.list_keyspace_backlogs(index).iter().all(|backlog| backlog.event_count < max_backlog));
+        let events = match replica.run_query(&create_feed_query("archived", group, b"", 4096)) {
+            Ok(Answer::Feed { events, .. }) if events.is_empty() => return keys.len(),
+            Ok(Answer::Feed { events, .. }) => events,
+            result => {
+                assert_eq!(result, Err(ErrorCode::Lagging));
+                continue;
+            }
+        };
+        let operation = Operation::FeedAck { trigger: "archived", group };
+        replica
+            .commit_updates(&Vec::from_iter(events.iter().map(|event| create_update(&event.key, operation))), 20_000);
+        assert!(events.into_iter().all(|event| keys.insert(event.key)), "an acknowledged event was delivered again");
+    }
+    panic!("group {group} has received {} events, and no empty page", keys.len());
+}
+
+fn add_archive(replica: &mut Replica, groups: &str) {
+    let trigger = format!("triggers.archived = {{ outcome = 'sealed', groups = [{groups}] }}");
+    replica.extend_schema(&format!("[keyspaces.rounds]\ntype = 'slots(2)'\n{trigger}"), Some(true));
+}
+
 #[test]
 fn new_group_gets_every_cold_event_without_holding_them_all() {
     let (mut replica, _) = create_replica(0);
     complete_rounds(&mut replica, 0..10_000);
-    let schema =
-        "[keyspaces.rounds]\ntype = 'slots(2)'\ntriggers.archived = { outcome = 'sealed', groups = ['archive'] }";
-    replica.extend_schema(schema, Some(true));
-    let (index, mut event_count) = (replica.get_schema().find_keyspace(b"rounds").unwrap().index, 0);
-    while replica.find_complete_backlogs(index).is_none() {
-        replica.finish_eviction();
-        let keys = replica.read_feed("archived", "archive");
-        assert!(keys.len() < 3000);
-        event_count += keys.len();
-        let operation = Operation::FeedAck { trigger: "archived", group: "archive" };
-        replica.commit_updates(&Vec::from_iter(keys.iter().map(|key| create_update(key, operation))), 10_000);
-    }
+    add_archive(&mut replica, "'archive'");
+    let event_count = drain_archive(&mut replica, "archive", 3000);
     assert_eq!((event_count, replica.read_feed("round_sealed", "brackets").len()), (10_000, 0));
+    assert!(replica.find_complete_backlogs(replica.get_schema().find_keyspace(b"rounds").unwrap().index).is_some());
+}
+
+#[test]
+fn new_groups_get_their_cold_events_in_either_order_and_across_a_restart() {
+    for groups in [["first", "second"], ["second", "first"]] {
+        let (mut replica, disk) = create_replica(0);
+        complete_rounds(&mut replica, 0..20_000);
+        add_archive(&mut replica, "'first', 'second'");
+        assert_eq!(drain_archive(&mut replica, groups[0], 6000), 20_000);
+        let (checkpoint, mut restarted) = (replica.take_checkpoint(Vec::new()), Replica::new(0));
+        assert_eq!(drain_archive(&mut replica, groups[1], 6000), 20_000);
+        add_archive(&mut restarted, "'first', 'second'");
+        restarted.load_checkpoint(&disk, &checkpoint).unwrap();
+        restarted.finalize_keys(20_000);
+        assert_eq!(groups.map(|group| drain_archive(&mut restarted, group, 6000)), [0, 20_000]);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use latchdb_command::admin::FeedBacklog;
 use latchdb_command::{ErrorCode, Operation, Query, RegionSet};
 use latchdb_schema::SchemaChange;
+use latchdb_store::UpdateBatch;
 
 use crate::harness::{
     Batch, Outcome, Replica, create_feed_query, create_fill, create_increment, create_tally, create_update,
@@ -265,6 +266,26 @@ fn old_event_stays_old_at_a_replica_that_applies_a_later_update_first() {
     replica.apply_batches([&origin.commit_update("best:old", Operation::Max(11), 2), &old_batch]);
     replica.apply_schema_change(&SchemaChange::ActivateGroup { trigger: "ten".into(), group: "new".into() }).unwrap();
     assert!(replica.read_feed("ten", "new").is_empty());
+}
+
+#[test]
+fn logged_update_that_is_applied_after_a_mark_makes_the_event_old() {
+    let schema =
+        "[keyspaces.shots]\ntype = 'counter'\nprogress_cap = 1000\ntriggers.ten = { at_least = 10, groups = ['new'] }";
+    let (mut holder, mut majority) = (Replica::new(0), Replica::new(1));
+    let increments = [("shots:old", 1, 6), ("shots:new", 2, 5), ("shots:old", 3, 4), ("shots:new", 4, 4)];
+    let updates = increments.map(|(key, sequence, amount)| create_update(key, create_increment(0, sequence, amount)));
+    holder.commit_updates(&updates[..2], 1);
+    let (logged, _) = holder.prepare_batch(&updates[2..], 2);
+    [&mut holder, &mut majority].into_iter().for_each(|replica| replica.extend_schema(schema, Some(false)));
+    let batch = UpdateBatch { region: logged.region, timestamp: logged.timestamp, payload: &logged.payload };
+    holder.track_unmarked_values(&[batch], &Default::default());
+    let later = [("shots:old", 1), ("shots:new", 2)]
+        .map(|(key, sequence)| create_update(key, create_increment(1, sequence, 1)));
+    holder.apply_batches([&majority.commit_updates(&later, 3)]);
+    holder.apply_batches([&logged]);
+    holder.assert_total("shots:new", 10);
+    assert_eq!(list_old_keys(&mut holder), ["shots:old"]);
 }
 
 #[test]

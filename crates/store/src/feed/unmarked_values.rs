@@ -1,0 +1,118 @@
+//! Recognizes an old event whose last update is applied after a mark of its key.
+//!
+//! A restarted holder applies the last batches of its log only with their stream's `Close`. If it was cut off, no other
+//! replica has seen their keys fire, and marks can arrive first. So for each key of a logged, undecided batch, it keeps
+//! a second value that receives only the updates without a mark. If that value meets the threshold, the event is old.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use latchdb_command::{Frontier, Path};
+use latchdb_lattice::{LatticeType, Set, Update};
+
+use crate::Store;
+use crate::cell::Cell;
+use crate::codec::payload::{Change, UpdateBatch};
+use crate::codec::sections::iter_sections;
+use crate::keyspace::{Keyspace, Layout, is_firing_when_final};
+
+/// The unmarked values for one inactive group.
+#[derive(Default)]
+pub struct UnmarkedValues {
+    /// The ends of the batches that named the keys.
+    positions: Frontier,
+    cells: BTreeMap<Vec<u8>, Cell>,
+}
+
+/// Returns the value of the key `name` in a form that accepts the keyspace's updates.
+fn copy_value(store: &Store, keyspace: &Keyspace, name: &[u8]) -> Cell {
+    let cell = keyspace.read_key(&store.keyspaces.locate_name(keyspace.index, name)).into_owned();
+    if keyspace.layout != Layout::Counter {
+        return cell;
+    }
+    let (mut counter, amount) = (Cell::default(), cell.value.get_number(&LatticeType::Max).unwrap_or(0));
+    let increment = Update::Increment { column: 0, amount: amount as u64 };
+    _ = counter.value.apply_update(keyspace.get_type(), Path::ROOT.iter(), &increment);
+    counter
+}
+
+impl Store {
+    /// Whether a call of `track_unmarked_values` is due.
+    pub fn has_untracked_groups(&self) -> bool {
+        let tracked = self.observers.feeds.unmarked_values.keys();
+        !tracked.eq(self.inactive_groups.iter().map(|group| &group.group_index))
+    }
+
+    /// Starts the unmarked values of each new inactive group, and drops those of the others. `batches` are the logged
+    /// ones that are not applied, and end at `positions`.
+    pub fn track_unmarked_values(&mut self, batches: &[UpdateBatch<'_>], positions: &Frontier) {
+        let mut old_values = std::mem::take(&mut self.observers.feeds.unmarked_values);
+        for group in &self.inactive_groups {
+            let values = old_values.remove(&group.group_index).unwrap_or_else(|| {
+                let (keyspace, mut cells) = (&self.keyspaces[group.keyspace_index as usize], BTreeMap::new());
+                for section in iter_sections(batches) {
+                    section.visit_records(|record| {
+                        if record.keyspace_index == keyspace.index && !cells.contains_key(record.name) {
+                            let is_marked = group.marked_keys.contains(record.name);
+                            let cell =
+                                if is_marked { Cell::default() } else { copy_value(self, keyspace, record.name) };
+                            cells.insert(record.name.to_vec(), cell);
+                        }
+                    });
+                }
+                UnmarkedValues { positions: positions.clone(), cells }
+            });
+            self.observers.feeds.unmarked_values.insert(group.group_index, values);
+        }
+    }
+
+    /// Yields the positions that must be decided before `list_old_events` is complete for `group_indexes`.
+    pub fn iter_tracked_positions(&self, group_indexes: &[u32]) -> impl Iterator<Item = &Frontier> {
+        let values = group_indexes.iter().filter_map(|index| self.observers.feeds.unmarked_values.get(index));
+        values.map(|values| &values.positions)
+    }
+
+    /// Whether the updates without a mark have made the key `name` meet the threshold of the group's trigger.
+    pub(super) fn has_fired_unmarked(&self, group_index: u32, name: &[u8]) -> bool {
+        let trigger =
+            &self.schema.get_triggers()[self.schema.get_groups()[group_index as usize].trigger_index as usize];
+        let lattice_type = &self.schema.get_keyspaces()[trigger.keyspace_index as usize].lattice_type;
+        let cell = self.observers.feeds.unmarked_values.get(&group_index).and_then(|values| values.cells.get(name));
+        trigger.condition.as_threshold().is_some()
+            && cell.is_some_and(|cell| is_firing_when_final(lattice_type, trigger, cell))
+    }
+
+    /// Joins the updates of `batch` that have no mark, and removes the marks of the keys that thereby prove old.
+    pub(super) fn join_unmarked_updates(&mut self, batch: &UpdateBatch<'_>) {
+        for index in 0..self.inactive_groups.len() {
+            let (group_index, keyspace_index) =
+                (self.inactive_groups[index].group_index, self.inactive_groups[index].keyspace_index);
+            let values = self.observers.feeds.unmarked_values.get_mut(&group_index);
+            let Some(UnmarkedValues { cells, .. }) = values.filter(|values| !values.cells.is_empty()) else { continue };
+            let (mut updates, mut marked_names) = (Vec::new(), BTreeSet::new());
+            batch.visit_records(|record| match record.change {
+                _ if record.keyspace_index != keyspace_index || !cells.contains_key(record.name) => {}
+                Change::Mark { group_index: marked_index } if marked_index == group_index => {
+                    marked_names.insert(record.name.to_vec());
+                }
+                Change::Update(update) if !record.may_be_duplicate => {
+                    updates.push((record.name.to_vec(), record.path, update))
+                }
+                _ => {}
+            });
+            updates.retain(|(name, ..)| !marked_names.contains(name));
+            let lattice_type = self.keyspaces[keyspace_index as usize].get_type();
+            for (name, path, update) in &updates {
+                // `join_batches` rejects an invalid update.
+                _ = cells.get_mut(name).map(|cell| cell.value.apply_update(lattice_type, path.iter(), update));
+            }
+            let marked_keys = &self.inactive_groups[index].marked_keys;
+            let is_old = |name: &[u8]| self.has_fired_unmarked(group_index, name);
+            if updates.iter().any(|(name, ..)| marked_keys.contains(name) && is_old(name)) {
+                let mut remaining_keys = Set::default();
+                marked_keys.iter().filter(|name| !is_old(name)).for_each(|name| _ = remaining_keys.insert(name));
+                let group = &mut self.inactive_groups[index];
+                (group.marked_keys, group.checked_sequence) = (remaining_keys, 0);
+            }
+        }
+    }
+}
