@@ -51,6 +51,13 @@ impl Barrier {
         self.catalog_version != state.get_catalog().get_version()
     }
 
+    /// Whether the reports of this barrier have passed a check of the same groups as `check`.
+    pub fn has_same_groups(&self, check: Option<&OldEventCheck>) -> bool {
+        let get_groups =
+            |check: Option<&OldEventCheck>| check.map(|check| check.group_indexes.clone()).unwrap_or_default();
+        get_groups(self.old_event_check.as_ref()) == get_groups(check)
+    }
+
     pub fn handle_report(&mut self, source: ReplicaId, barrier_id: u64, report: &StreamReport) {
         if barrier_id != self.id {
             return;

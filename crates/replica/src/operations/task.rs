@@ -109,13 +109,14 @@ impl Task {
     }
 
     /// Runs a barrier for the current catalog. Returns the names of the replicas that it waits for, or `None` once it is
-    /// complete. `old_event_check` is used only by the call that starts it.
+    /// complete. It starts again if `old_event_check` names other groups than before.
     pub fn poll_barrier(
         &mut self,
         state: &ReplicatedState,
         outbox: &mut Outbox,
         old_event_check: Option<OldEventCheck>,
     ) -> Option<String> {
+        self.barrier.take_if(|barrier| !barrier.has_same_groups(old_event_check.as_ref()));
         let barrier = self.barrier.get_or_insert_with(|| Barrier::new(state, &mut self.random, old_event_check));
         let awaited = barrier.poll_awaited_replicas(state, outbox);
         let names: Vec<_> = awaited.into_iter().map(|replica| state.get_member_name(replica)).collect();

@@ -178,7 +178,9 @@ impl Store {
             }
             _ => false,
         };
-        let is_eligible = is_eligible && !self.is_entry_awaited(id, entry);
+        // A new record would make the load of the key start again.
+        let is_eligible =
+            is_eligible && !keyspace.cold.requests.borrow().has_name(entry.name) && !self.is_entry_awaited(id, entry);
         let (key, feeds) = (is_eligible.then(|| self.keyspaces.hash_name(entry.name))?, &self.observers.feeds);
         let (mut group_indexes, mut epoch) = (Vec::new(), entry.epoch);
         if is_closed {

@@ -64,6 +64,10 @@ impl LoadRequests {
         }
     }
 
+    pub fn has_name(&self, name: &[u8]) -> bool {
+        self.requests.contains_key(name)
+    }
+
     pub fn count_trigger_loads(&self) -> usize {
         self.trigger_load_numbers.len()
     }
@@ -87,8 +91,9 @@ struct Load {
     keyspace_index: usize,
     priority: LoadPriority,
     names: Vec<Vec<u8>>,
-    /// A record is current only while this equals `SeriesTotals::flush_count`.
+    /// Once this differs from `SeriesTotals::flush_count`, a file outside `file_numbers` may have a newer record.
     flush_count: u64,
+    file_numbers: Vec<u64>,
     task: Task<Vec<LoadedKey>>,
 }
 
@@ -139,31 +144,40 @@ impl Store {
         let keyspace = &self.keyspaces[keyspace_index];
         let (series, flush_count) = (Series::new(keyspace), keyspace.cold.totals.flush_count);
         let keys = Vec::from_iter(names.iter().map(|name| (self.keyspaces.hash_name(name).hash, name.clone())));
+        let file_numbers = series.files.iter().map(|file| file.get_id().number).collect();
         let task = self.cold.jobs.spawn_job(ColdLane::Read, move || {
             let mut lookup = ColdLookup::new(&series.files);
             let records = keys.iter().map(|(hash, name)| series.find_key(&mut lookup, *hash, name));
             records.map(|found| Ok(found?.map(|(record, cell)| (cell, record.group_indexes)))).collect()
         });
-        self.cold.loads.0.push(Load { keyspace_index, priority, names, flush_count, task });
+        self.cold.loads.0.push(Load { keyspace_index, priority, names, flush_count, file_numbers, task });
     }
 
     /// Joins the records of one finished job.
     pub(super) fn finish_loads(&mut self) -> Option<usize> {
         let position = self.cold.loads.0.iter().position(|load| load.task.is_finished())?;
-        let Load { keyspace_index, priority, names, flush_count, task } = self.cold.loads.0.remove(position);
+        let Load { keyspace_index, priority, names, flush_count, file_numbers, task } =
+            self.cold.loads.0.remove(position);
         let (keyspace, cost) = (&self.keyspaces[keyspace_index], names.len() * JOIN_COST);
         match task.take_result()? {
             _ if keyspace.is_retired() => {}
-            // An eviction may have moved a part of the value from memory to a newer record.
-            Ok(_) if flush_count != keyspace.cold.totals.flush_count => {
-                self.spawn_load(keyspace_index, priority, names)
-            }
             Ok(records) => {
+                let (has_flushed, mut outdated_names) = (flush_count != keyspace.cold.totals.flush_count, Vec::new());
+                let mut new_files = keyspace.cold.files.clone();
+                new_files.retain(|file| has_flushed && !file_numbers.contains(&file.get_id().number));
                 for (name, record) in names.iter().zip(records) {
                     let (key, keyspace) = (self.keyspaces.hash_name(name), &mut self.keyspaces[keyspace_index]);
+                    // An eviction may have moved a part of the value from memory to a newer record.
+                    if new_files.iter().any(|file| file.may_contain(key.hash)) {
+                        outdated_names.push(name.clone());
+                        continue;
+                    }
                     keyspace.cold.requests.get_mut().remove_name(name);
                     keyspace.join_record(key, record, &mut self.observers);
                     self.cold.counters.load_count += 1;
+                }
+                if !outdated_names.is_empty() {
+                    self.spawn_load(keyspace_index, priority, outdated_names);
                 }
             }
             Err(_) if names.len() == 1 => {}

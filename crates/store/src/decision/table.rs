@@ -93,7 +93,7 @@ impl ProposalTable {
         self.undecided.last().map(|proposal| proposal.timestamp)
     }
 
-    /// Whether `decide_next(watermark)` would decide a proposal.
+    /// Whether `watermark` has reached an undecided proposal.
     pub fn has_due_proposal(&self, watermark: Timestamp) -> bool {
         self.undecided.first().is_some_and(|proposal| proposal.timestamp <= watermark)
     }
@@ -133,7 +133,7 @@ impl ProposalTable {
 
     /// Gives the next position to the lowest undecided proposal if `watermark` has reached it, and returns its name.
     pub fn decide_next(&mut self, watermark: Timestamp) -> Option<Arc<[u8]>> {
-        self.undecided.first().filter(|proposal| proposal.timestamp <= watermark)?;
+        self.has_due_proposal(watermark).then_some(())?;
         let name = self.undecided.pop_first()?.name;
         self.decided_count = self.decided_count.saturating_add(1);
         self.locations.get_mut(&name)?.position = Some(self.decided_count);

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use latchdb_command::{Answer, ErrorCode, Operation, Query, QueryPacker, RegionSet, Threshold};
 use latchdb_storage::{FileSystem, MemoryFileSystem};
-use latchdb_store::{ColdJob, ColdLane, Exception, MemoryPressure, SnapshotShare, SnapshotStep, Store};
+use latchdb_store::{
+    ColdJob, ColdLane, Exception, FeedWait, MemoryPressure, QueryBudget, SnapshotShare, SnapshotStep, Store,
+};
 
 use crate::harness::{
     Outcome, Replica, TestUpdate, create_feed_query, create_fill, create_final_query, create_tally, create_threshold,
@@ -159,6 +161,78 @@ fn load_that_overlaps_an_eviction_loses_no_event() {
     replica.cold_jobs.extend(loads);
     assert!(replica.finish_loads());
     replica.assert_total("prizes:pool", 20);
+}
+
+#[test]
+fn load_is_not_repeated_after_the_eviction_of_another_key() {
+    let (mut replica, _) = create_replica(0);
+    replica.commit_updates(&list_events("prizes:pool", 0..10), 1);
+    replica.finish_eviction();
+    replica.commit_updates(&list_events("prizes:pool", 10..20), 1);
+    let query = Query::Condition(create_threshold("prizes:pool", Threshold::AtLeast(15)));
+    assert_eq!(evaluate_once(&mut replica, &query, &mut FeedWait::default()), Err(ErrorCode::Lagging));
+    let loads = replica.take_cold_jobs();
+    replica.commit_updates(&list_events("prizes:other", 0..100), 1);
+    replica.finish_eviction();
+    assert_eq!(replica.get_cold_statistics().file_count, 2);
+    loads.into_iter().for_each(ColdJob::execute);
+    replica.finish_maintenance();
+    assert_eq!(evaluate_once(&mut replica, &query, &mut FeedWait::default()), Ok(Answer::Yes));
+}
+
+/// Evaluates `query` as a request with `feed_wait`, and executes no job.
+fn evaluate_once(replica: &mut Replica, query: &Query<'_>, feed_wait: &mut FeedWait) -> Result<Answer, ErrorCode> {
+    let (mut packer, mut results) = (QueryPacker::default(), Vec::new());
+    packer.push(query).unwrap();
+    let mut budget = QueryBudget { feed_wait: feed_wait.clone(), ..QueryBudget::default() };
+    replica.evaluate_query_prefix(&packer.finish(), false, &mut results, None, &mut budget);
+    *feed_wait = budget.feed_wait;
+    results.remove(0).map_err(|error| error.code)
+}
+
+fn count_page_events(
+    replica: &mut Replica,
+    (trigger, group): (&str, &str),
+    wait: &mut FeedWait,
+) -> Result<usize, ErrorCode> {
+    match evaluate_once(replica, &create_feed_query(trigger, group, b"", 4096), wait)? {
+        Answer::Feed { events, .. } => Ok(events.len()),
+        answer => panic!("expected a feed page, got {answer:?}"),
+    }
+}
+
+#[test]
+fn short_page_waits_only_for_the_loads_that_were_due_at_its_first_evaluation() {
+    let (mut replica, _) = create_replica(0);
+    let (feed, keys) = (("many", "g"), ["matches:ada", "matches:bob", "matches:eve"]);
+    replica
+        .extend_schema("[keyspaces.matches]\ntype = 'tally'\ntriggers.many = { at_least = 100, groups = ['g'] }", None);
+    keys.iter().for_each(|key| drop(replica.commit_updates(&list_events(key, 0..99), 1)));
+    replica.finish_eviction();
+    let mut wait = FeedWait::default();
+    replica.commit_updates(&list_events(keys[0], 99..100), 1);
+    assert_eq!(count_page_events(&mut replica, feed, &mut wait), Err(ErrorCode::Lagging));
+    wait.is_timed_out = true;
+    assert_eq!(count_page_events(&mut replica, feed, &mut wait), Err(ErrorCode::Lagging));
+    wait.is_timed_out = false;
+    replica.finish_loads();
+    replica.commit_updates(&list_events(keys[1], 99..100), 1);
+    assert_eq!(count_page_events(&mut replica, feed, &mut wait), Ok(1));
+
+    let mut later_wait = FeedWait::default();
+    assert_eq!(count_page_events(&mut replica, feed, &mut later_wait), Err(ErrorCode::Lagging));
+    later_wait.is_timed_out = true;
+    assert_eq!(count_page_events(&mut replica, feed, &mut later_wait), Ok(1));
+}
+
+#[test]
+fn short_page_waits_until_every_final_key_is_reported() {
+    let (mut replica, feed) = (Replica::new(0), ("round_sealed", "brackets"));
+    close_rounds(&mut replica, 0..3000);
+    replica.advance_finality(3000, &[]);
+    assert_eq!(count_page_events(&mut replica, feed, &mut FeedWait::default()), Err(ErrorCode::Lagging));
+    replica.finish_maintenance();
+    assert_eq!(count_page_events(&mut replica, feed, &mut FeedWait::default()), Ok(3000));
 }
 
 #[test]
