@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use latchdb_command::{RegionId, Timestamp};
+use latchdb_command::{RegionId, ReplicaId, Timestamp};
 
 /// Microseconds on a monotonic clock with an arbitrary origin.
 pub type Micros = u64;
@@ -12,17 +12,57 @@ pub const SECOND: Micros = 1000 * MILLISECOND;
 
 /// Advances with the monotonic clock, and jumps forward to every timestamp that it observes.
 ///
-/// The wall clock is read once, at the start. A cluster therefore converges on its fastest clock and keeps running at
-/// the real rate.
+/// Races are ordered by these clocks, so one wrong wall clock must not move them. A starting replica takes the time of
+/// the first serving peer that answers a probe. If there is none, it takes the lower median of its own wall clock and
+/// those of the other starting replicas. Until then, its timestamps are only logical.
 pub(crate) struct HybridClock {
     timestamp: Timestamp,
     updated_at: Micros,
     min_round_trips: BTreeMap<RegionId, Micros>,
+    /// `None` once the clock is set.
+    wall_clocks: Option<WallClocks>,
+}
+
+/// Each clock is a reading minus the `Micros` of that reading, modulo 2^64.
+struct WallClocks {
+    own_offset: Timestamp,
+    peer_offsets: BTreeMap<ReplicaId, Timestamp>,
 }
 
 impl HybridClock {
     pub fn new(wall_clock: Timestamp, now: Micros) -> HybridClock {
-        HybridClock { timestamp: wall_clock, updated_at: now, min_round_trips: BTreeMap::new() }
+        let wall_clocks = WallClocks { own_offset: wall_clock.wrapping_sub(now), peer_offsets: BTreeMap::new() };
+        HybridClock { timestamp: 0, updated_at: now, min_round_trips: BTreeMap::new(), wall_clocks: Some(wall_clocks) }
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.wall_clocks.is_none()
+    }
+
+    /// Returns the reading for a probe reply. Peers adopt that of a serving replica, so it is never the wall clock.
+    pub fn read_for_peer(&self, now: Micros, is_serving: bool) -> Timestamp {
+        let wall_clocks = self.wall_clocks.as_ref().filter(|_| !is_serving);
+        wall_clocks.map_or(self.read(now), |clocks| clocks.own_offset.wrapping_add(now))
+    }
+
+    /// Records the `reading` of a `peer` that may be starting. It has no effect once the clock is set.
+    pub fn record_wall_clock(&mut self, now: Micros, peer: ReplicaId, reading: Timestamp) {
+        if let Some(clocks) = &mut self.wall_clocks {
+            clocks.peer_offsets.insert(peer, reading.wrapping_sub(now));
+        }
+    }
+
+    pub fn has_wall_clock(&self, peer: ReplicaId) -> bool {
+        self.wall_clocks.as_ref().is_some_and(|clocks| clocks.peer_offsets.contains_key(&peer))
+    }
+
+    /// Sets the clock from the recorded wall clocks, unless it is set.
+    pub fn adopt_median_wall_clock(&mut self, now: Micros) {
+        let Some(WallClocks { own_offset, peer_offsets }) = self.wall_clocks.take() else { return };
+        let offsets = peer_offsets.into_values().chain([own_offset]);
+        let mut readings = Vec::from_iter(offsets.map(|offset| offset.wrapping_add(now)));
+        readings.sort_unstable();
+        self.observe_timestamp(now, self.read(now).max(readings[(readings.len() - 1) / 2]));
     }
 
     pub fn read(&self, now: Micros) -> Timestamp {
@@ -39,11 +79,12 @@ impl HybridClock {
         (self.timestamp, self.updated_at) = (timestamp, now);
     }
 
-    /// Advances to the clock of a peer in `region`, whose reply after `round_trip` had `reading`.
+    /// Advances to the clock of a serving peer in `region`, whose reply after `round_trip` had `reading`.
     ///
     /// Timestamps alone leave this clock one network delay behind the fastest. This replica would then pass the close
     /// timestamp of a key only on receiving it, and its seal would take three trips between regions instead of two.
     pub fn synchronize_with_peer(&mut self, now: Micros, region: RegionId, reading: Timestamp, round_trip: Micros) {
+        self.wall_clocks = None;
         let minimum = self.min_round_trips.entry(region).or_insert(Micros::MAX);
         // While round trips keep falling, they may include a handshake or a queue. Slightly less than half of the
         // shortest keeps asymmetric routes from advancing the clocks in a cycle.

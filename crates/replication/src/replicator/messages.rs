@@ -43,7 +43,7 @@ impl Replicator {
             Message::Probe { incarnation, sent_at, requests_report } => {
                 let status = PeerStatus { active_generation: self.origin.get_active_generation(), ..view.status };
                 let members = requests_report.then(|| view.detector.build_reports(view.list_local_peers(), now));
-                let clock = self.origin.clock.read(now);
+                let clock = self.origin.clock.read_for_peer(now, self.catch_up.is_serving());
                 let unreachable = list_unreachable_members(view, source);
                 let reply = Message::ProbeReply { incarnation, sent_at, status, clock, members, unreachable };
                 outbox.send_message(source, reply);
@@ -62,8 +62,7 @@ impl Replicator {
                     members.inspect(|reports| self.view.detector.handle_reports(reports, sent_at));
                     self.members.handle_reply(source, unreachable);
                     self.prober.record_round_trip(&self.view, source);
-                    let region = self.view.membership.get_region(source);
-                    self.origin.clock.synchronize_with_peer(now, region, clock, now.saturating_sub(sent_at));
+                    self.handle_clock_reading(source, &status, clock, sent_at);
                 }
             }
             Message::RequestProbe => self.view.detector.request_probe(source, now),

@@ -4,6 +4,7 @@
 
 mod append;
 mod apply;
+mod clock_setting;
 mod copies;
 mod durability;
 mod forgetting;

@@ -57,6 +57,7 @@ impl Replicator {
         self.view.local_stream_count = self.view.table.list_open_streams(self.view.region).count();
         self.broadcaster.run_timers(&self.view, self.catch_up.has_learned_removals(&self.view));
         self.run_forgetter();
+        self.set_initial_clock();
         self.maintain_streams();
         self.update_handover();
 
@@ -65,7 +66,8 @@ impl Replicator {
         self.gossiper.run_timers(view, outbox, random, &relays, self.inbox.is_blocked());
         self.repairer.run_timers(view, outbox, &mut self.inbox, &self.held);
         let has_unclosed_streams = self.closer.list_open_streams().any(|open| !view.is_running(open.holders[0]));
-        self.catch_up.run_timers(view, outbox, &relays, has_unclosed_streams || has_backlog);
+        let is_lagging = has_unclosed_streams || has_backlog || !self.origin.clock.is_set();
+        self.catch_up.run_timers(view, outbox, &relays, is_lagging);
         self.truncator.run_timers(
             view,
             outbox,

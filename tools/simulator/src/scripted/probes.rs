@@ -1,8 +1,9 @@
-//! Failure detection by probes and by an origin's reports. Node `index` is in failure group `index % 3`.
+//! Failure detection by probes and by an origin's reports, and the clocks that probes set. Node `index` is in failure group `index % 3`.
 
 use latchdb_replica::{Lane, Settings};
 
 use super::script::{Script, run_scripts};
+use super::two_copies::stop_nodes;
 use crate::cluster::{NodeIndex, StopKind};
 use crate::time::{MILLISECOND, Micros, SECOND};
 
@@ -52,4 +53,36 @@ fn reset_keeps_a_peer_reachable_unless_the_next_connection_fails_too() {
             assert_eq!(list_unreachable_members(script, 0), expected);
         }
     });
+}
+
+const FIRST_REGION: [NodeIndex; 3] = [0, 1, 2];
+const SECOND_REGION: [NodeIndex; 3] = [3, 4, 5];
+const WALL_CLOCK_ERROR: i64 = 60 * SECOND as i64;
+
+/// Restarts `nodes`, of which the first has `wall_clock_error`, and compares every hybrid clock with that of node 0.
+fn check_clocks_after_restart(nodes: &[NodeIndex], wall_clock_error: i64) {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        stop_nodes(script, nodes);
+        script.run_for(3 * SECOND);
+        for &node in nodes {
+            script.cluster.start_process(node, if node == nodes[0] { wall_clock_error } else { 0 }).unwrap();
+        }
+        script.run_for(5 * SECOND);
+        let read_clock = |node| script.cluster.get_replica(node).unwrap().get_replicator().read_clock();
+        let skews = SECOND_REGION.map(|node| read_clock(node).abs_diff(read_clock(0)));
+        assert!(skews.iter().all(|&skew| skew < 200 * MILLISECOND), "{skews:?}");
+    });
+}
+
+#[test]
+fn starting_replica_takes_the_time_of_its_serving_peers() {
+    check_clocks_after_restart(&[4], WALL_CLOCK_ERROR);
+    check_clocks_after_restart(&[4], -WALL_CLOCK_ERROR);
+}
+
+#[test]
+fn starting_region_takes_the_median_of_its_wall_clocks() {
+    check_clocks_after_restart(&SECOND_REGION, WALL_CLOCK_ERROR);
+    check_clocks_after_restart(&SECOND_REGION, -WALL_CLOCK_ERROR);
 }
