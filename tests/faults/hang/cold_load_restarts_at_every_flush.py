@@ -1,12 +1,10 @@
-"""A large cold key is never loaded while other keys of its keyspace are being evicted, so its prize does not fire.
+"""A large cold key is loaded, and fires its trigger, while its keyspace keeps flushing.
 
 Steps: the tally `wins:clan` has 1,999,999 of the 2,000,000 events of a prize, and its event IDs move to disk. One client
 then writes events of other keys at a steady rate. `wins:clan` gets its last event, which is acknowledged. For 8 s,
 sessions with that update's token send `ATLEAST` and `FEED` to every replica. The client then stops, and they repeat.
 Promises: R3 (eviction changes no answer; a request for a cold key waits for one read), G4 and F2.
 Expected: every replica replies 1, and delivers the event, while the client writes.
-Cause: `finish_loads` in crates/store/src/cold/load.rs discards a load, and starts it again, if any flush of the keyspace
-has finished meanwhile. A load that takes longer than the interval between two flushes never ends.
 With CONTROL=1, the client writes the same events to another keyspace, which is flushed as often.
 """
 

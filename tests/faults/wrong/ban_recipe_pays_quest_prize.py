@@ -1,12 +1,10 @@
-"""The documented ban recipe pays the daily quest prizes of a banned player.
+"""The documented ban recipe withholds the daily quest prizes of a banned player.
 
 Steps: run the schema and the code of docs/data-modelling.md#recipes unchanged. `ban_player(b"ada")` succeeds. ada then
 wins three matches of one day, and the payer asks `is_payable` about the event of `quest_2027_01`.
 Control: the event is that of `veteran`, whose key has only the player's name.
 Promise: C18; docs/data-modelling.md#withhold-a-cheaters-prize.
 Expected: `is_payable` returns False.
-Cause: `is_payable` takes the key's whole name as the player. The quest recipe, for the same `payer` group, names its keys
-`DAY/PLAYER`, so the payer and the moderator compete for different slots.
 """
 
 import contextlib
