@@ -23,6 +23,8 @@ use crate::wire_version::WireVersions;
 
 /// A message ends with the change that reaches this size. Its receiver asks for the rest.
 const PAGE_BYTES: usize = 4 << 20;
+/// From this wire version on, the catalog names the voters of each region.
+const VOTERS_WIRE_VERSION: u16 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum CatalogChange {
@@ -218,6 +220,16 @@ impl Catalog {
         members.map(|(_, index)| ReplicaId(index)).collect()
     }
 
+    /// Makes all replicas of a region without voters its voters. The catalog does not know which of them are removed, and
+    /// a majority that counts those as absent is also a majority of the remaining members.
+    fn assign_initial_voters(&mut self) {
+        if self.activated_wire_version >= VOTERS_WIRE_VERSION {
+            for region in (self.voters.len()..self.regions.len()).map(|index| RegionId(index as u8)) {
+                self.voters.insert(region, Voters::new(self.list_region_replicas(region)));
+            }
+        }
+    }
+
     pub fn get_member_version(&self) -> usize {
         self.member_version
     }
@@ -357,6 +369,7 @@ impl Catalog {
                 self.activated_wire_version = self.activated_wire_version.max(*version)
             }
         }
+        self.assign_initial_voters();
         self.changes.push(change.into());
         added_members
     }

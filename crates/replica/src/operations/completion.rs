@@ -2,12 +2,15 @@
 //!
 //! The catalog records what is incomplete, so the work resumes after any restart. The first member does it: a barrier
 //! needs every member, so no other could succeed while that one is down. Two members that both try do no harm.
+//!
+//! The votes that follow an addition or a removal change the same way, but each region proposes its own.
 
 use latchdb_command::{CommandError, ReplicaId};
 use latchdb_schema::SchemaChange;
 
 use super::barrier::send_stream_report;
 use super::keyspace_seal::is_finality_held;
+use super::members::plan_voter_change;
 use super::task::Task;
 use crate::catalog::CatalogChange;
 use crate::outbox::Outbox;
@@ -28,19 +31,25 @@ pub(super) fn is_completing_member(state: &ReplicatedState) -> bool {
 
 impl Completion<'_> {
     pub fn run_step(&mut self) -> Result<(), CommandError> {
-        if !self.task.poll_ready(self.state, self.outbox, self.updates)? || !is_completing_member(self.state) {
+        if !self.task.poll_ready(self.state, self.outbox, self.updates)? {
             return Ok(());
         }
-        let group_indexes = self.state.get_store().list_marking_groups();
-        let change = if group_indexes.is_empty() {
-            self.plan_seals().or_else(|| self.plan_retirements())
-        } else {
-            self.plan_activation(group_indexes)
-        };
-        if let Some(change) = change {
+        if let Some(change) = plan_voter_change(self.state).or_else(|| self.plan_schema_change()) {
             self.task.propose_change(self.state, change, Vec::new());
         }
         Ok(())
+    }
+
+    fn plan_schema_change(&mut self) -> Option<CatalogChange> {
+        if !is_completing_member(self.state) {
+            return None;
+        }
+        let group_indexes = self.state.get_store().list_marking_groups();
+        if group_indexes.is_empty() {
+            self.plan_seals().or_else(|| self.plan_retirements())
+        } else {
+            self.plan_activation(group_indexes)
+        }
     }
 
     /// Activates groups without backfill once no member knows of an old event that is not acknowledged. This replica

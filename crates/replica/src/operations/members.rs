@@ -1,9 +1,10 @@
-//! Plans the catalog changes that add members, change their addresses, and drain a region.
+//! Plans the catalog changes that add members, change their addresses or their votes, and drain a region.
 
 use std::collections::BTreeSet;
 
 use latchdb_command::admin::MemberDefinition;
 use latchdb_command::{CommandError, ErrorCode};
+use latchdb_replication::VoterChange;
 
 use super::{CatalogOperation, Step};
 use crate::catalog::CatalogChange;
@@ -80,6 +81,16 @@ pub(super) fn plan_address_changes(state: &ReplicatedState, replicas: &[MemberDe
         Step::Done
     } else {
         Step::Propose(CatalogChange::SetAddresses(addresses), description)
+    })
+}
+
+/// Returns the next change that makes the running members of this region its voters, if this replica should propose it.
+pub(super) fn plan_voter_change(state: &ReplicatedState) -> Option<CatalogChange> {
+    let (change, region) = (state.get_replicator().plan_voter_change()?, state.get_region());
+    // An unaccepted loss holds the finality of the catalog too.
+    state.list_unaccepted_losses().next().is_none().then_some(match change {
+        VoterChange::Begin(voters) => CatalogChange::BeginVoterChange { region, voters },
+        VoterChange::Finish => CatalogChange::FinishVoterChange(region),
     })
 }
 

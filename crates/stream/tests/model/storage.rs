@@ -3,6 +3,8 @@
 //! Each stream has one committed batch with one increment. A replica checkpoints whatever it applies in the same step.
 //! Any subset of the replicas may answer a round or an audit, which stands for every partition. Another disk is wiped
 //! as soon as each batch has passed some audit.
+//!
+//! Some bounds add a voter, or destroy and remove one. Each replica learns of each step of that at any time.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -11,7 +13,7 @@ use hashbrown::HashMap;
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_stream::{
     Batch, BatchContent, CheckpointRound, Descriptor, Entry, HeldStreams, LoggedEntries, Membership, MissingCopy,
-    OwnStream, RegionDisks, StreamTable, Truncation, may_report_checkpoint,
+    OwnStream, RegionDisks, StreamTable, Truncation, VoterHandover, Voters, may_report_checkpoint,
 };
 
 use crate::explorer::{Id, Interner, Model, assert_safe, assert_violation};
@@ -35,7 +37,27 @@ struct Bounds {
     /// Whether a disk is lost only after audits that every replica answered, as `check-restart` requires. Otherwise the
     /// search ends with the last loss, and shows only that this loss destroyed nothing.
     requires_all_reports: bool,
+    member_change: Option<MemberChange>,
 }
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MemberChange {
+    /// The last replica starts without a vote.
+    AddLast,
+    /// The first replica, which breaks ties, loses its disk for good. That is the first disk loss.
+    RemoveFirst,
+}
+
+/// What a replica knows of the member change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Knowledge {
+    /// 1 after `Voters::begin_change`, and 2 after `Voters::finish_change`.
+    catalog_version: u8,
+    is_first_removed: bool,
+}
+
+/// The replica that runs the `VoterHandover`.
+const COORDINATOR: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Mutant {
@@ -43,6 +65,11 @@ enum Mutant {
     TruncateAfterFirstStep,
     CountCheckpointAsLog,
     CountOldReport,
+    /// The remaining members are the voters, as before wire version 5.
+    MoveVoteAtRemoval,
+    IgnoreOldVotersDuringChange,
+    SkipHandover,
+    CountReportOfOtherCatalog,
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -55,6 +82,8 @@ struct Replica {
     truncation: Truncation,
     /// Bit `n` says that this replica, which was wiped, reports no checkpoint while `applied` is `n`.
     non_voter_states: u8,
+    knowledge: Knowledge,
+    handover: Option<VoterHandover>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -69,6 +98,11 @@ enum Input {
     FinishRound {
         checkpoints: [Option<BatchSet>; MAX_REPLICA_COUNT],
     },
+    FinishHandoverRound {
+        checkpoints: [Option<BatchSet>; MAX_REPLICA_COUNT],
+    },
+    Learn(Knowledge),
+    Destroy,
     Copy {
         stream: usize,
     },
@@ -87,6 +121,8 @@ struct State {
     /// The batches that have passed an audit since the last disk loss.
     verified: BatchSet,
     disk_loss_count: u8,
+    /// What a replica can learn.
+    decided: Knowledge,
 }
 
 /// The checkpoint and the log of each reporter, and whether it is a voter.
@@ -101,7 +137,7 @@ struct StorageModel {
     batches: Vec<(Descriptor, Batch)>,
     replicas: Interner<Replica>,
     transitions: HashMap<(usize, Id, Input), Id>,
-    audits: HashMap<(BatchSet, Disks), AuditResult>,
+    audits: HashMap<(BatchSet, Knowledge, Disks), AuditResult>,
 }
 
 impl Replica {
@@ -117,6 +153,8 @@ impl Replica {
             logged: 0,
             truncation: Truncation::default(),
             non_voter_states,
+            knowledge: Knowledge::default(),
+            handover: None,
         }
     }
 }
@@ -131,6 +169,71 @@ impl StorageModel {
         let batches = bounds.streams.iter().map(build_batch).collect();
         let (replicas, transitions, audits) = Default::default();
         StorageModel { bounds, mutant, membership, batches, replicas, transitions, audits }
+    }
+
+    fn build_known_membership(&self, knowledge: Knowledge) -> Membership {
+        let mut membership = self.membership.clone();
+        let all = Vec::from_iter((0..self.bounds.replica_count).map(to_replica));
+        let (old, new) = match self.bounds.member_change {
+            None => (&all[..], &all[..]),
+            Some(MemberChange::AddLast) => (&all[..all.len() - 1], &all[..]),
+            Some(MemberChange::RemoveFirst) => (&all[..], &all[1..]),
+        };
+        let mut voters = Voters::new(old.to_vec());
+        if knowledge.catalog_version >= 1 {
+            voters.begin_change(new.to_vec());
+        }
+        if knowledge.catalog_version == 2 || self.mutant == Some(Mutant::IgnoreOldVotersDuringChange) {
+            voters.finish_change();
+        }
+        if knowledge.is_first_removed {
+            membership.remove_member(all[0]);
+        }
+        if !(knowledge.is_first_removed && self.mutant == Some(Mutant::MoveVoteAtRemoval)) {
+            membership.set_voters(REGION, &voters);
+        }
+        membership
+    }
+
+    /// Returns the steps of the member change, each with the state that its input is applied to.
+    fn list_member_steps(&self, state: &State) -> Vec<(State, usize, Input)> {
+        let Some(change) = self.bounds.member_change else { return Vec::new() };
+        let (decided, coordinator) = (state.decided, &self.replicas[state.replicas[COORDINATOR]]);
+        if change == MemberChange::RemoveFirst && !decided.is_first_removed {
+            let decided = Knowledge { is_first_removed: true, ..decided };
+            return vec![(State { verified: 0, disk_loss_count: 1, decided, ..*state }, 0, Input::Destroy)];
+        }
+        let mut steps = Vec::new();
+        for index in self.list_members(state) {
+            let known = self.replicas[state.replicas[index]].knowledge;
+            let catalog_version = decided.catalog_version.min(known.catalog_version + 1);
+            steps.push((*state, index, Input::Learn(Knowledge { catalog_version, ..known })));
+            steps.push((
+                *state,
+                index,
+                Input::Learn(Knowledge { is_first_removed: decided.is_first_removed, ..known }),
+            ));
+        }
+        let is_handed_over = coordinator.handover.as_ref().is_some_and(VoterHandover::is_finished)
+            || self.mutant == Some(Mutant::SkipHandover);
+        if decided.catalog_version == 0 || (decided.catalog_version == 1 && is_handed_over) {
+            let decided = Knowledge { catalog_version: decided.catalog_version + 1, ..decided };
+            steps.push((State { decided, ..*state }, COORDINATOR, Input::Learn(coordinator.knowledge)));
+        }
+        steps
+    }
+
+    fn list_members(&self, state: &State) -> std::ops::Range<usize> {
+        usize::from(state.decided.is_first_removed)..self.bounds.replica_count
+    }
+
+    /// Returns the replicas whose reports `requester` can evaluate. A query and its answer each bring their catalog.
+    fn select_reporters(&self, state: &State, requester: usize) -> ReplicaSet {
+        let get_version = |index: usize| self.replicas[state.replicas[index]].knowledge.catalog_version;
+        let is_evaluated = |&peer: &usize| {
+            get_version(peer) == get_version(requester) || self.mutant == Some(Mutant::CountReportOfOtherCatalog)
+        };
+        self.list_members(state).filter(is_evaluated).map(|peer| 1 << peer).sum()
     }
 
     fn get_all_batches(&self) -> BatchSet {
@@ -154,6 +257,7 @@ impl StorageModel {
 
     fn handle_input(&self, index: usize, replica: &mut Replica, input: Input) {
         let mut table = self.build_table(replica.applied);
+        let membership = &self.build_known_membership(replica.knowledge);
         match input {
             Input::Replay { stream } => {
                 replica.applied |= 1 << stream;
@@ -169,7 +273,7 @@ impl StorageModel {
                     replica.counter = replica.counter.max(counter);
                 }
             }
-            Input::FinishRound { checkpoints } => {
+            Input::FinishRound { checkpoints } | Input::FinishHandoverRound { checkpoints } => {
                 // With only the common part of the checkpoints, steps 2 and 3 require nothing.
                 let common = checkpoints.into_iter().flatten().fold(BatchSet::MAX, |common, applied| common & applied);
                 let mask = if self.mutant == Some(Mutant::TruncateAfterFirstStep) { common } else { BatchSet::MAX };
@@ -178,17 +282,26 @@ impl StorageModel {
                 let reports = &(0..MAX_REPLICA_COUNT).filter_map(build_report).collect();
                 let round = CheckpointRound {
                     replica: to_replica(index),
-                    membership: &self.membership,
+                    membership,
                     table: &table,
                     reports,
                     forgettable_streams: &[],
                     is_urgent: true,
                 };
-                let _ = replica.truncation.finish_round(&round, &mut replica.held);
-                if self.bounds.is_truncation_atomic {
-                    let _ = std::mem::take(&mut replica.truncation).finish_round(&round, &mut replica.held);
+                if matches!(input, Input::FinishHandoverRound { .. }) {
+                    replica.handover.get_or_insert_with(|| VoterHandover::new(&table)).finish_round(&round);
+                } else {
+                    let _ = replica.truncation.finish_round(&round, &mut replica.held);
+                    if self.bounds.is_truncation_atomic {
+                        let _ = std::mem::take(&mut replica.truncation).finish_round(&round, &mut replica.held);
+                    }
                 }
             }
+            Input::Learn(knowledge) => {
+                replica.knowledge = knowledge;
+                replica.handover.take_if(|_| knowledge.catalog_version != 1);
+            }
+            Input::Destroy => *replica = Replica::new(0),
             Input::Copy { stream } => {
                 let (descriptor, batch) = self.batches[stream].clone();
                 let _ = replica.held.store_batch_copy(&table, descriptor, batch);
@@ -196,12 +309,14 @@ impl StorageModel {
             Input::Wipe { catch_up_targets } => {
                 let is_non_voter = |applied: &BatchSet| {
                     let is_matched = |peer: ReplicaId| {
-                        peer != to_replica(index) && catch_up_targets[usize::from(peer.0)] & !applied == 0
+                        peer != to_replica(index)
+                            && membership.is_member(peer)
+                            && catch_up_targets[usize::from(peer.0)] & !applied == 0
                     };
-                    !may_report_checkpoint(&self.membership, to_replica(index), is_matched)
+                    !may_report_checkpoint(membership, to_replica(index), is_matched)
                 };
-                *replica =
-                    Replica::new((0..=self.get_all_batches()).filter(is_non_voter).map(|applied| 1 << applied).sum());
+                let non_voter_states = (0..=self.get_all_batches()).filter(is_non_voter).map(|applied| 1 << applied);
+                *replica = Replica { knowledge: replica.knowledge, ..Replica::new(non_voter_states.sum()) };
             }
             Input::PassAudit { .. } => {}
         }
@@ -226,10 +341,12 @@ impl StorageModel {
         ((index, input), state)
     }
 
-    fn run_audit(&mut self, state: &State, applied: BatchSet, reporters: ReplicaSet) -> AuditResult {
+    fn run_audit(&mut self, state: &State, auditor: usize, reporters: ReplicaSet) -> AuditResult {
+        let Replica { applied, knowledge, .. } = self.replicas[state.replicas[auditor]];
         let get_replica = |index: usize| (reporters >> index & 1 == 1).then(|| &self.replicas[state.replicas[index]]);
         let key = (
             applied,
+            knowledge,
             std::array::from_fn(|index| {
                 get_replica(index).map(|replica| (replica.applied, replica.logged, replica.is_voter()))
             }),
@@ -256,7 +373,7 @@ impl StorageModel {
             reports.insert(to_replica(index), report);
         }
         let table = self.build_table(applied);
-        let missing = RegionDisks::new(&self.membership, &table, REGION, reports)
+        let missing = RegionDisks::new(&self.build_known_membership(knowledge), &table, REGION, reports)
             .find_missing_copies(REGION, &table.get_full_frontier());
         let result = AuditResult::from_iter(missing.into_iter().map(|(writer, copy)| {
             let MissingCopy::Batches { descriptor, .. } = copy else { return None };
@@ -283,7 +400,8 @@ impl Model for StorageModel {
 
     fn build_initial_state(&mut self) -> State {
         let replicas = [self.replicas.intern_value(Replica::new(0)); MAX_REPLICA_COUNT];
-        let mut state = State { replicas, verified: self.get_all_batches(), disk_loss_count: 0 };
+        let mut state =
+            State { replicas, verified: self.get_all_batches(), disk_loss_count: 0, decided: Knowledge::default() };
         for (stream, holders) in self.bounds.streams.iter().enumerate() {
             for &holder in &holders[..2] {
                 state = self.apply_input(state, holder, Input::Copy { stream }).1;
@@ -299,14 +417,21 @@ impl Model for StorageModel {
         let applied = state.replicas.map(|replica| self.replicas[replica].applied);
         let is_reporting = state.replicas.map(|replica| self.replicas[replica].is_voter());
         let (logged, is_repaired) = (self.get_logged_batches(state), state.verified == self.get_all_batches());
-        let mut steps = Vec::with_capacity(64);
-        for index in 0..self.bounds.replica_count {
+        let mut steps = self.list_member_steps(state);
+        let awaits_removal =
+            self.bounds.member_change == Some(MemberChange::RemoveFirst) && !state.decided.is_first_removed;
+        for index in self.list_members(state) {
+            let knowledge = self.replicas[state.replicas[index]].knowledge;
             steps.extend(list_bits(logged & !applied[index]).map(|stream| (*state, index, Input::Replay { stream })));
             steps.extend(
                 self.list_replicas(state)
                     .map(|&Replica { applied, counter, .. }| (*state, index, Input::Adopt { applied, counter })),
             );
-            if state.disk_loss_count < self.bounds.disk_loss_count && is_repaired {
+            if state.disk_loss_count < self.bounds.disk_loss_count
+                && is_repaired
+                && !awaits_removal
+                && knowledge == state.decided
+            {
                 let mut catch_up_targets = applied;
                 catch_up_targets[index] = 0;
                 steps.push((
@@ -315,19 +440,25 @@ impl Model for StorageModel {
                     Input::Wipe { catch_up_targets },
                 ));
             }
-            for reporters in
-                (0..1 << self.bounds.replica_count).filter(|reporters: &ReplicaSet| reporters >> index & 1 == 1)
-            {
+            let possible_reporters = self.select_reporters(state, index);
+            let is_possible =
+                |reporters: &ReplicaSet| reporters >> index & 1 == 1 && reporters & !possible_reporters == 0;
+            for reporters in (0..1 << self.bounds.replica_count).filter(is_possible) {
                 let checkpoints = std::array::from_fn(|peer| {
                     (reporters >> peer & 1 == 1 && is_reporting[peer]).then_some(applied[peer])
                 });
                 steps.push((*state, index, Input::FinishRound { checkpoints }));
-                if !is_repaired {
-                    let missing = self.run_audit(state, applied[index], reporters);
+                if index == COORDINATOR && knowledge.catalog_version == 1 {
+                    steps.push((*state, index, Input::FinishHandoverRound { checkpoints }));
+                }
+                if !is_repaired
+                    && (self.bounds.member_change.is_none() || state.disk_loss_count < self.bounds.disk_loss_count)
+                {
+                    let missing = self.run_audit(state, index, reporters);
                     steps.extend(missing.iter().flatten().map(|&(writer, input)| (*state, writer, input)));
                     let next = State { verified: state.verified | applied[index], ..*state };
                     let is_sufficient = !self.bounds.requires_all_reports
-                        || reporters.count_ones() as usize == self.bounds.replica_count;
+                        || reporters.count_ones() as usize == self.list_members(state).len();
                     steps.extend((missing.is_empty() && is_sufficient).then_some((
                         next,
                         index,
@@ -352,7 +483,9 @@ impl Model for StorageModel {
     }
 
     fn is_complete(&mut self, state: &State) -> bool {
-        self.get_logged_batches(state) == 0 && state.disk_loss_count == self.bounds.disk_loss_count
+        self.get_logged_batches(state) == 0
+            && state.disk_loss_count == self.bounds.disk_loss_count
+            && (self.bounds.member_change.is_none() || state.decided.catalog_version == 2)
     }
 }
 
@@ -363,6 +496,7 @@ const THREE_STREAMS: Bounds = Bounds {
     disk_loss_count: 0,
     is_truncation_atomic: false,
     requires_all_reports: false,
+    member_change: None,
 };
 /// The holders of the second stream are a minority.
 const SPLIT_REGION: Bounds = Bounds {
@@ -371,6 +505,21 @@ const SPLIT_REGION: Bounds = Bounds {
     disk_loss_count: 2,
     is_truncation_atomic: true,
     requires_all_reports: false,
+    member_change: None,
+};
+/// The holders of the first stream are a majority of the old voters, and those of the second of the new ones.
+const ADDED_VOTER: Bounds = Bounds {
+    streams: &[[1, 2, 0], [0, 3, 1]],
+    disk_loss_count: 0,
+    member_change: Some(MemberChange::AddLast),
+    ..SPLIT_REGION
+};
+/// The same, for a removal.
+const REMOVED_VOTER: Bounds = Bounds {
+    disk_loss_count: 1,
+    requires_all_reports: true,
+    member_change: Some(MemberChange::RemoveFirst),
+    ..SPLIT_REGION
 };
 
 #[test]
@@ -389,8 +538,29 @@ fn three_streams_survive_successive_disk_losses() {
 }
 
 #[test]
+fn added_voter_makes_no_second_majority() {
+    assert_safe(StorageModel::new(ADDED_VOTER, None));
+}
+
+#[test]
+fn removed_voter_makes_no_second_majority() {
+    assert_safe(StorageModel::new(REMOVED_VOTER, None));
+}
+
+#[test]
+fn region_survives_a_disk_loss_during_a_voter_change() {
+    for bounds in [
+        Bounds { disk_loss_count: 1, requires_all_reports: true, ..ADDED_VOTER },
+        Bounds { disk_loss_count: 2, ..REMOVED_VOTER },
+    ] {
+        assert_safe(StorageModel::new(bounds, None));
+    }
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn storage_is_safe_within_larger_bounds() {
+    assert_safe(StorageModel::new(Bounds { is_truncation_atomic: false, ..ADDED_VOTER }, None));
     for (bounds, disk_loss_count) in [(SPLIT_REGION, 3), (THREE_STREAMS, 2)] {
         assert_safe(StorageModel::new(
             Bounds { disk_loss_count, requires_all_reports: true, is_truncation_atomic: true, ..bounds },
@@ -406,6 +576,11 @@ fn detects_every_mutant() {
         (Mutant::TruncateAfterFirstStep, THREE_STREAMS, "region_can_converge"),
         (Mutant::CountCheckpointAsLog, SPLIT_REGION, "region_can_converge"),
         (Mutant::CountOldReport, SPLIT_REGION, "region_can_converge"),
+        (Mutant::MoveVoteAtRemoval, REMOVED_VOTER, "region_can_converge"),
+        (Mutant::IgnoreOldVotersDuringChange, ADDED_VOTER, "region_can_converge"),
+        (Mutant::SkipHandover, ADDED_VOTER, "region_can_converge"),
+        (Mutant::SkipHandover, REMOVED_VOTER, "region_can_converge"),
+        (Mutant::CountReportOfOtherCatalog, ADDED_VOTER, "region_can_converge"),
     ] {
         assert_violation(StorageModel::new(bounds, Some(mutant)), invariant);
     }

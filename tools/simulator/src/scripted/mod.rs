@@ -12,6 +12,7 @@ mod counters;
 mod delta_shares;
 mod heavy_requests;
 mod lost_logs;
+mod member_changes;
 mod operations;
 mod outages;
 mod probes;

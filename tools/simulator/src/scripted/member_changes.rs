@@ -1,0 +1,172 @@
+//! Additions and removals that would give both sides of a split region a majority, if they changed the votes at once.
+
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::{RegionId, ReplicaId};
+use latchdb_replica::Settings;
+use latchdb_replication::Replicator;
+
+use super::script::{Script, run_scripts};
+use super::two_copies::{start_nodes, stop_nodes, write_scores};
+use crate::cluster::NodeIndex;
+use crate::scenario::define_member;
+use crate::time::{MILLISECOND, SECOND};
+
+/// Without a cache, only a log can supply a batch.
+fn build_settings() -> Settings {
+    let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
+    settings.replication.cache_bytes_per_region = 0;
+    settings
+}
+
+fn get_replicator(script: &Script, node: NodeIndex) -> &Replicator {
+    script.cluster.get_replica(node).unwrap().get_replicator()
+}
+
+/// Writes at `node`, and waits for as long as a truncation takes. Returns whether its log still has the batch.
+fn write_and_checkpoint(script: &mut Script, node: NodeIndex) -> bool {
+    script.wait_until(|script| script.get_status(node).refusal_reason.is_none());
+    write_scores(script, node, 500);
+    script.run_for(6 * SECOND);
+    get_replicator(script, node).get_held_bytes() > 5000
+}
+
+fn declare_destroyed(node: NodeIndex) -> AdminRequest {
+    AdminRequest::DeclareDestroyed { names: vec![format!("n{node}")] }
+}
+
+/// Adds a machine to each of `group_indexes` with a request to `node`, and starts no process.
+fn add_members(script: &mut Script, node: NodeIndex, group_indexes: &[usize]) {
+    let indexes = script.cluster.get_node_count()..;
+    let replicas = Vec::from_iter(indexes.zip(group_indexes).map(|(index, &group)| define_member(index, "r0", group)));
+    let addition = AdminRequest::AddReplicas { replicas: replicas.clone() };
+    script.wait_until(|script| script.run_admin_request(node, addition.clone()).is_ok());
+    let join_catalog = script.cluster.get_replica(node).unwrap().encode_join_catalog();
+    script.cluster.add_nodes(replicas, &join_catalog);
+}
+
+/// Waits until every running replica has exactly the running replicas of the first region as its voters.
+fn wait_for_voters(script: &mut Script) {
+    let nodes = Vec::from_iter(script.cluster.list_running_nodes());
+    let members = nodes.iter().filter(|&&node| script.cluster.get_region(node) == 0);
+    let expected = Vec::from_iter(members.map(|&node| ReplicaId(node as u16)));
+    script.wait_until(|script| {
+        nodes.iter().all(|&node| {
+            let voters = get_replicator(script, node).get_membership().get_voters(RegionId(0)).unwrap();
+            voters.current == expected && voters.next.is_none()
+        })
+    });
+}
+
+/// The sequence of seed 906678 of release 0.2.0. Every survivor is reachable when the removal is decided.
+#[test]
+fn removal_between_two_splits_does_not_move_the_majority() {
+    run_scripts(&[6], &build_settings(), |script| {
+        let (survivors, minority) = ([0, 1], [3, 4, 5]);
+        script.cut(&[0, 1, 2], &minority);
+        script.run_for(3 * SECOND);
+        assert!(!write_and_checkpoint(script, 0));
+        assert!(write_and_checkpoint(script, 3));
+        script.destroy_node(2);
+
+        script.heal(&survivors, &minority);
+        while !survivors
+            .iter()
+            .all(|&node| get_replicator(script, 3).is_reachable(ReplicaId(node as u16)) == Some(true))
+        {
+            script.run_for(MILLISECOND);
+        }
+        script.cluster.submit_admin_request(3, declare_destroyed(2));
+        script.run_for(10 * MILLISECOND);
+        script.cut(&survivors, &minority);
+        script.wait_until(|script| minority.iter().all(|&node| script.get_status(node).members.len() == 5));
+        assert!(write_and_checkpoint(script, 3), "the minority has truncated its log");
+        assert!(minority.iter().all(|&node| script.get_status(node).key_count < script.key_count as u64));
+
+        script.heal(&survivors, &minority);
+        script.wait_for_keys();
+        wait_for_voters(script);
+        assert!(!write_and_checkpoint(script, 3));
+    });
+}
+
+/// With four failure groups, the first member decides every even split.
+#[test]
+fn removal_of_the_first_member_does_not_move_the_tie_breaker() {
+    run_scripts(&[3], &build_settings(), |script| {
+        add_members(script, 0, &[3, 0]);
+        start_nodes(script, &[3, 4]);
+        wait_for_voters(script);
+        // Each side has two of the four votes before the removal, and after it. Node 1 is then the first member.
+        let (survivors, minority) = ([3, 4], [1, 2]);
+        script.cut(&[0, 3, 4], &minority);
+        script.run_for(3 * SECOND);
+        assert!(!write_and_checkpoint(script, 3));
+        script.destroy_node(0);
+        script.cluster.submit_admin_request(1, declare_destroyed(0));
+        assert!(write_and_checkpoint(script, 1), "the minority has truncated its log");
+        assert!(get_replicator(script, 1).is_in_minority());
+
+        script.heal(&survivors, &minority);
+        script.wait_for_keys();
+        wait_for_voters(script);
+    });
+}
+
+#[test]
+fn addition_in_a_partition_makes_no_second_majority() {
+    run_scripts(&[4], &build_settings(), |script| {
+        let (majority, minority) = ([0, 1], [2, 3, 4, 5]);
+        script.cut(&[0], &[1, 2, 3]);
+        script.run_for(5 * SECOND);
+        script.cut(&[1], &[2, 3]);
+        script.run_for(5 * SECOND);
+        script.heal(&[0], &[1]);
+        add_members(script, 2, &[0, 1]);
+        script.cut(&majority, &[4, 5]);
+        start_nodes(script, &[4, 5]);
+        assert!(!write_and_checkpoint(script, 0));
+        assert!(write_and_checkpoint(script, 2), "the minority has truncated its log");
+
+        script.heal(&majority, &minority);
+        script.wait_for_keys();
+        wait_for_voters(script);
+    });
+}
+
+#[test]
+fn added_members_vote_only_once_they_run() {
+    run_scripts(&[3], &build_settings(), |script| {
+        add_members(script, 0, &[0, 1, 2, 0]);
+        stop_nodes(script, &[0]);
+        assert!(!write_and_checkpoint(script, 1));
+        assert!(!get_replicator(script, 1).is_in_minority());
+
+        start_nodes(script, &[0, 3, 4, 5, 6]);
+        wait_for_voters(script);
+        stop_nodes(script, &[0, 1]);
+        script.run_for(3 * SECOND);
+        assert!(!get_replicator(script, 2).is_in_minority());
+    });
+}
+
+#[test]
+fn voter_change_finishes_only_once_the_new_voters_have_checkpointed_the_old_checkpoints() {
+    run_scripts(&[3, 3], &Settings { checkpoint_interval_ms: 600_000, ..build_settings() }, |script| {
+        let (region, other_region, added) = ([0, 1, 2, 6, 7, 8], [3, 4, 5], [6, 7, 8]);
+        add_members(script, 0, &[3, 4, 5]);
+        // The change cannot begin during the partition. Meanwhile nodes 1 and 2 checkpoint further keys, at their restart.
+        script.cut(&region, &other_region);
+        start_nodes(script, &added);
+        script.run_for(25 * SECOND);
+        write_scores(script, 0, 10);
+        for node in [1, 2] {
+            script.restart_node(node);
+            script.run_for(5 * SECOND);
+        }
+        let count_checkpoints = |script: &Script| added.map(|node| script.get_status(node).counters.checkpoints);
+        let checkpoint_counts = count_checkpoints(script);
+        script.heal(&region, &other_region);
+        wait_for_voters(script);
+        assert_ne!(count_checkpoints(script), checkpoint_counts);
+    });
+}
