@@ -140,6 +140,19 @@ impl BackupHeader {
         Ok(genesis)
     }
 
+    /// Returns the highest finality watermark of each keyspace until `accept-loss`. The restored cluster completes each
+    /// unfinished move, and the keys that were final in its source must be final in its destination.
+    fn list_hold_limits(&self) -> Result<Vec<Timestamp>, StartError> {
+        let store = self.create_store()?;
+        let limits = store.get_schema().get_keyspaces().iter().map(|keyspace| {
+            let source = keyspace.moved_from.filter(|_| keyspace.is_receiving_keys());
+            let watermark = self.watermarks.get(source.map_or(keyspace.index, |source| source.keyspace_index) as usize);
+            // The watermark of a destroyed home region is infinite, and must not cover the keys that close from now on.
+            watermark.map_or(0, |&watermark| watermark.min(self.max_timestamp))
+        });
+        Ok(limits.collect())
+    }
+
     /// Returns the chunk that replaces this header in the first checkpoint of every member of `genesis`, which is a
     /// result of `derive_genesis`.
     pub fn encode_checkpoint_header(&self, genesis: &Genesis) -> Result<Bytes, StartError> {
@@ -164,10 +177,8 @@ impl BackupHeader {
             }
             change => change,
         };
-        // The watermark of a destroyed home region is infinite, and must not cover the keys that close from now on.
-        let watermarks = self.watermarks.iter().map(|&watermark| watermark.min(self.max_timestamp)).collect();
         // This also overrules an undecided proposal for its version, which could add members of the old cluster.
-        let hold = CatalogChange::HoldFinality { watermarks };
+        let hold = CatalogChange::HoldFinality { watermarks: self.list_hold_limits()? };
         let activation = CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.newest);
         Ok(encode_value(&CheckpointHeader {
             catalog: self.catalog.iter().map(translate_change).chain([hold, activation]).map(Into::into).collect(),

@@ -1,6 +1,6 @@
 //! Moves the stream table, the store and the catalog forward together.
 
-use latchdb_command::{Frontier, RegionSet};
+use latchdb_command::{Frontier, RegionId, RegionSet};
 use latchdb_repair::SnapshotPosition;
 use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare};
 use latchdb_stream::Scope;
@@ -105,10 +105,21 @@ impl ReplicatedState {
         self.propagate_frontier();
     }
 
+    /// The restored keys count as the batch of each genesis stream. That of the first region also has the counters.
+    fn check_restored_keys(&mut self) {
+        if self.store.get_hold_release_key().is_some()
+            && let stream = self.get_membership().get_genesis_descriptor(RegionId(0)).stream
+            && let Some(genesis) = self.get_table().get_stream(stream).filter(|genesis| genesis.get_batch_count() > 0)
+        {
+            self.store.confirm_restored_keys(genesis.get_timestamp());
+        }
+    }
+
     /// Updates everything that is derived from the stream table.
     pub(super) fn propagate_frontier(&mut self) {
         self.update_accepted_losses();
         self.replicator.await_finality(self.store.get_awaited_timestamp());
+        self.check_restored_keys();
         let (global, regional) = self.get_finality_watermarks();
         self.store.advance_finality(global, &regional);
         let table = self.replicator.get_table();

@@ -73,6 +73,7 @@ impl Evaluation<'_> {
         } else if keyspace.is_final(&cell) {
             Verdict::Never
         } else {
+            self.check_moved_key(target)?;
             self.add_watch(get_watch(target));
             Verdict::Pending
         })

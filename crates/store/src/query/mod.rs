@@ -160,6 +160,9 @@ impl Evaluation<'_> {
         if self.store.cold.is_in_use() {
             self.check_residency(query, target)?;
         }
+        if let Some(target) = target.filter(|_| !matches!(query, Query::Condition(_))) {
+            self.check_moved_key(target)?;
+        }
         let require_target = |key| target.ok_or_else(|| self.store.keyspaces.reject_key(key, self.is_privileged));
         match *query {
             Query::Condition(Condition::Threshold { key, path, threshold }) => {
@@ -184,6 +187,17 @@ impl Evaluation<'_> {
                 self.evaluate_feed(trigger, group, shard, cursor, count)
             }
         }
+    }
+
+    /// Fails if a move may not have copied all of `target` yet, so that no answer is lower than that of its source.
+    #[inline(always)]
+    fn check_moved_key(&mut self, target: Target<'_>) -> Result<(), CommandError> {
+        let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
+        if !keyspace.lacks_keys {
+            return Ok(());
+        }
+        self.add_watch(get_watch(target));
+        Err(CommandError { code: ErrorCode::Lagging, ..keyspace.build_moving_error() })
     }
 
     #[inline(always)]

@@ -125,7 +125,10 @@ fn destination_of_move_gives_no_final_answer_or_event_before_the_whole_copy_is_a
     follower.apply_schema_change(&SchemaChange::FinishMove { source: "prizes".into(), copy_timestamp: 5 }).unwrap();
     follower.apply_batches(&batches[..2]);
     follower.advance_finality(4, &[9; 3]);
-    assert_eq!(follower.run_query(&create_final_query("moved:large")), Ok(Answer::Pending));
+    assert_eq!(follower.run_query(&create_final_query("moved:large")), Err(ErrorCode::Lagging));
+    assert_eq!(follower.check_at_least("moved:large", 1), Ok(Answer::Yes));
+    assert_eq!(follower.check_at_least("moved:large", 10_000), Err(ErrorCode::Lagging));
+    assert_eq!(follower.find_incomplete_destination().unwrap().name, "moved");
     assert_eq!(follower.run_query(&feed_query), Err(ErrorCode::Refused));
     assert_eq!(follower.validate_update(create_update("moved:unpaid", create_tally("a"))), refused);
 
@@ -133,6 +136,8 @@ fn destination_of_move_gives_no_final_answer_or_event_before_the_whole_copy_is_a
     follower.finalize_keys(5);
     assert_eq!(follower.run_query(&create_final_query("moved:large")), Ok(Answer::Final(FinalValue::Integer(10_000))));
     assert_eq!(follower.read_page(&feed_query).1, expected_events);
+    assert_eq!(follower.check_at_least("moved:absent", 1), Ok(Answer::Pending));
+    assert!(follower.find_incomplete_destination().is_none());
     let join = create_update("moved:a", Operation::Join { payload: &[0, 0] });
     assert_eq!(follower.validate_update(join), Outcome::Rejected(ErrorCode::Malformed));
 }
@@ -144,6 +149,8 @@ fn moves_inline_numbers_to_either_layout() {
         replica.commit_update("best:a", Operation::Max(-7), 1);
         begin_move(&mut replica, "best", settings).unwrap();
         copy_keys(&mut replica, "best", 2);
+        replica.apply_schema_change(&SchemaChange::FinishMove { source: "best".into(), copy_timestamp: 2 }).unwrap();
+        replica.finalize_keys(2);
         replica.assert_total("moved:a", -7);
     }
 }

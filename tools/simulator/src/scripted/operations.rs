@@ -1,14 +1,15 @@
 //! Moves, retirements and seals that coincide with a fault, a restore or each other.
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{ClusterId, ErrorCode, Operation};
+use latchdb_command::{Answer, ClusterId, ErrorCode, FinalValue, Operation, Path, Query};
 use latchdb_replica::Settings;
 use latchdb_schema::{Keyspace, SealState};
 
 use super::backups::{apply_schema, download_backup, list_event_keys, restore_backup};
 use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes};
-use crate::cluster::{NodeIndex, Reply};
+use crate::cluster::{NodeIndex, Reply, list_links};
+use crate::scenario::define_members;
 use crate::time::{MILLISECOND, SECOND};
 
 const FIRST_REGION: [NodeIndex; 3] = [0, 1, 2];
@@ -26,6 +27,80 @@ fn wait_for_keyspace(script: &mut Script, node: NodeIndex, name: &str, condition
     });
 }
 
+fn build_fill(value: &str) -> Operation<'_> {
+    Operation::Fill { index: 0, value: value.as_bytes() }
+}
+
+fn read_final(script: &mut Script, key: &str) -> Result<Answer, ErrorCode> {
+    let query = Query::Final { key: key.as_bytes(), path: Path::ROOT, cursor: None, count: None };
+    script.run_query(0, &query).map_err(|error| error.code)
+}
+
+/// Makes `rounds:1` final, and returns its final value.
+fn seal_round(script: &mut Script) -> Result<Answer, ErrorCode> {
+    assert_eq!(script.run_update(0, "rounds:1", build_fill("ada")), None);
+    let expected = Ok(Answer::Final(FinalValue::List(vec![b"ada".to_vec()])));
+    script.wait_until(|script| read_final(script, "rounds:1") == expected);
+    expected
+}
+
+#[test]
+fn backup_waits_for_the_copy_of_a_move_that_finishes_after_its_peers_have_reported() {
+    run_scripts(&[4], &Settings::default(), |script| {
+        for _ in 0..6 {
+            let update = script.submit_scores(0, 4000);
+            script.wait_for_acknowledgement(update);
+        }
+        script.wait_for_keys();
+        script.cluster.submit_admin_request(0, build_move("best", "max"));
+        script.wait_until(|script| script.get_status(0).key_count > script.key_count as u64);
+        let stall_end = script.cluster.get_time() + 2500 * MILLISECOND;
+        script.cluster.network.stall_links(&list_links(&[0, 1, 2], &[3]), stall_end);
+        let backup = download_backup(script, 3, false).or_else(|_| download_backup(script, 3, false)).unwrap();
+        let store = backup.header.create_store().unwrap();
+        assert!(store.get_schema().find_keyspace(b"best").unwrap().is_retired);
+        assert_eq!(backup.header.key_count, script.key_count as u64);
+    });
+}
+
+#[test]
+fn restored_cluster_finishes_a_move_and_accepts_the_replay() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let final_value = seal_round(script);
+        script.cluster.submit_admin_request(0, build_move("rounds", "slots(1)"));
+        wait_for_keyspace(script, 0, "moved", Keyspace::is_receiving_keys);
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        let backup = download_backup(script, 0, true).unwrap();
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        restore_backup(script, &backup, ClusterId(2));
+        script.run_admin_request(0, build_move("rounds", "slots(1)")).unwrap();
+        assert_eq!(read_final(script, "moved:1"), final_value);
+        assert_eq!(script.run_update(0, "moved:1", build_fill("bob")), Some(ErrorCode::Sealed));
+        for value in ["ada", "bob"] {
+            assert_eq!(script.run_update(0, "moved:2", build_fill(value)), None);
+            script.run_for(SECOND);
+        }
+        script.run_admin_request(0, AdminRequest::AcceptLoss).unwrap();
+        script.wait_until(|script| read_final(script, "moved:2") == Err(ErrorCode::Conflict));
+    });
+}
+
+#[test]
+fn backup_of_a_restored_cluster_keeps_its_final_keys_before_every_region_has_started() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let final_value = seal_round(script);
+        script.run_admin_request(0, build_move("rounds", "slots(1)")).unwrap();
+        let backup = download_backup(script, 0, false).unwrap();
+        backup.restore_cluster(&mut script.cluster, ClusterId(2), define_members(&[3, 3])).unwrap();
+        start_nodes(script, &FIRST_REGION);
+        script.run_for(4 * SECOND);
+        assert_eq!(read_final(script, "moved:1"), final_value);
+        let backup = download_backup(script, 0, true).unwrap();
+        restore_backup(script, &backup, ClusterId(3));
+        assert_eq!(script.run_update(0, "moved:1", build_fill("bob")), Some(ErrorCode::Sealed));
+    });
+}
+
 #[test]
 fn moved_keys_survive_the_loss_of_the_region_that_copied_them() {
     run_scripts(&[3, 3], &Settings { checkpoint_interval_ms: 3_600_000, ..Settings::default() }, |script| {
@@ -35,7 +110,7 @@ fn moved_keys_survive_the_loss_of_the_region_that_copied_them() {
         script.cluster.submit_admin_request(3, build_move("best", "max"));
         SECOND_REGION.into_iter().for_each(|node| wait_for_keyspace(script, node, "best", |source| source.is_retired));
         // This update logs the catalog.
-        assert_eq!(script.run_update(3, "rounds:1", Operation::Fill { index: 0, value: b"ada" }), None);
+        assert_eq!(script.run_update(3, "rounds:1", build_fill("ada")), None);
         script.cluster.suspend_region_checks(0, true);
         stop_nodes(script, &SECOND_REGION);
         FIRST_REGION.into_iter().for_each(|node| script.destroy_node(node));
