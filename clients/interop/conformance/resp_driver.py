@@ -16,7 +16,7 @@ _OPTIONS = {
     "COUNT": ("count",),
     "WAIT": ("wait_ms",),
 }
-_CODES_WITH_TOKEN = {"NEVER", "CONFLICT", "SEALED", "RETIRED"}
+_CODES_WITH_TOKEN = {"NEVER", "CONFLICT", "SEALED", "RETIRED", "DUPLICATE"}
 
 
 class _ReplyError(Exception):

@@ -3,6 +3,7 @@
 mod batch;
 mod methods;
 mod outcome;
+mod seal_order;
 mod submission;
 mod writers;
 

@@ -15,6 +15,7 @@ use latchdb_protocol::{BatchReply, BatchRequest};
 use tokio::time::Instant;
 
 use super::batch::{DotSource, ItemHistory, pack_selection, repack_update};
+use super::seal_order::SealOrder;
 use super::writers::Writer;
 use crate::client::Shared;
 use crate::session::join_optional_token;
@@ -46,12 +47,19 @@ struct Submission {
     histories: Vec<ItemHistory>,
     writers: Vec<Arc<Writer>>,
     statuses: Vec<ItemStatus>,
+    order: SealOrder,
+    /// The result of `SealOrder::list_held_indexes` for `statuses`.
+    held_indexes: Vec<usize>,
     token: Option<Arc<SessionToken>>,
 }
 
 pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> BatchOutcome {
+    let updates = batch.packer.finish();
+    let order = SealOrder::new(&updates);
     let mut submission = Submission {
-        updates: batch.packer.finish(),
+        updates,
+        held_indexes: order.list_held_indexes(|_| true),
+        order,
         statuses: vec![ItemStatus::Unsent; batch.histories.len()],
         histories: batch.histories,
         writers: batch.writers,
@@ -86,6 +94,7 @@ impl Submission {
     /// Whether the item at `index` needs another attempt, and may have it in `region`.
     fn is_sendable(&self, index: usize, region: &str) -> bool {
         self.statuses[index].is_retryable()
+            && self.held_indexes.binary_search(&index).is_err()
             && match self.histories[index] {
                 ItemHistory { dot_source: DotSource::Writer(writer_index), may_have_effect: true } => {
                     self.writers[usize::from(writer_index)].region == region
@@ -94,7 +103,7 @@ impl Submission {
             }
     }
 
-    /// Runs one exchange with the items that its replica can accept. An error means that nothing was sent.
+    /// Sends one replica the items that it can accept, and then those that were held for them. An error means that nothing was sent.
     async fn run_round(&mut self, shared: &Shared, schedule: &mut RetrySchedule<'_>) -> Result<(), CommandError> {
         let all_indexes = 0..self.statuses.len();
         let route = shared
@@ -104,6 +113,17 @@ impl Submission {
         let region = &route.get_identity().region;
         let indexes: Vec<usize> = all_indexes.filter(|&index| self.is_sendable(index, region)).collect();
         self.assign_dots(shared, &route, schedule.deadline).await?;
+        let mut released = self.held_indexes.clone();
+        self.exchange_items(shared, route.clone(), indexes, schedule.deadline).await;
+        released.retain(|&index| self.is_sendable(index, region));
+        if !released.is_empty() && Instant::now() < schedule.deadline {
+            self.exchange_items(shared, route.clone(), released, schedule.deadline).await;
+        }
+        Ok(())
+    }
+
+    async fn exchange_items(&mut self, shared: &Shared, route: Route, mut indexes: Vec<usize>, deadline: Instant) {
+        self.order.add_seals(&mut indexes, |index| matches!(self.statuses[index], ItemStatus::Acknowledged));
         let updates = self.select_updates(&indexes);
         let (request, class) = (BatchRequest::Updates(updates.clone()), Some(LatencyClass::Update));
         let select_part = || select_independent_part(&updates);
@@ -115,8 +135,8 @@ impl Submission {
             let _ = self.record_attempt(&Vec::from_iter(partial_indexes), result);
             ControlFlow::Continue(())
         };
-        shared.pool.run_divisible_exchange(route, &request, class, schedule.deadline, select_part, handle_result).await;
-        Ok(())
+        shared.pool.run_divisible_exchange(route, &request, class, deadline, select_part, handle_result).await;
+        self.held_indexes = self.order.list_held_indexes(|index| self.statuses[index].is_retryable());
     }
 
     /// Gives a dot of a current writer of `route` to every retryable increment that has had no effect.
@@ -248,8 +268,14 @@ impl Submission {
         }
     }
 
-    fn build_outcome(self) -> BatchOutcome {
-        let Submission { updates, histories, writers, statuses, token } = self;
+    fn build_outcome(mut self) -> BatchOutcome {
+        for index in std::mem::take(&mut self.held_indexes) {
+            if self.statuses[index].is_retryable() {
+                let message = "not sent, because an update of its key before the SEAL is refused or unknown";
+                self.statuses[index] = ItemStatus::Failed(Arc::new(CommandError::new(ErrorCode::Refused, message)));
+            }
+        }
+        let Submission { updates, histories, writers, statuses, token, .. } = self;
         let mut failures = Vec::new();
         if statuses.iter().any(|status| !matches!(status, ItemStatus::Acknowledged)) {
             for ((index, update), (status, history)) in
@@ -258,9 +284,10 @@ impl Submission {
                 let error = match status {
                     ItemStatus::Acknowledged => continue,
                     ItemStatus::Failed(error) => Arc::unwrap_or_clone(error),
-                    ItemStatus::Unsent => {
-                        CommandError::new(ErrorCode::Refused, "no replica of the writer's region was tried")
-                    }
+                    ItemStatus::Unsent => CommandError::new(
+                        ErrorCode::Refused,
+                        "not sent: no usable replica was tried within request_timeout",
+                    ),
                 };
                 // Once another ruling has won, no earlier attempt of this one can.
                 let is_losing_ruling =
@@ -282,8 +309,7 @@ fn select_independent_part(updates: &PackedUpdates) -> IndependentPart {
     let offsets = list_independent_offsets(updates);
     if offsets.len() == updates.get_count() as usize {
         IndependentPart::Whole
-    } else if offsets.is_empty() || updates.iter().any(|update| update.operation == Operation::Seal) {
-        // A `SEAL` must not overtake the increments before it.
+    } else if offsets.is_empty() {
         IndependentPart::Empty
     } else {
         IndependentPart::Partial(BatchRequest::Updates(pack_selection(updates, offsets.into_iter()).finish()))

@@ -234,6 +234,48 @@ async fn hedge_of_a_seal_carries_the_increments_before_it() {
     assert_eq!(replicas[1].list_updates(), replicas[0].list_updates());
 }
 
+fn list_operations(replica: &MockReplica) -> Vec<Vec<String>> {
+    let describe_update = |update: Update<'_>| match update.operation {
+        Operation::Increment { .. } => "Increment".to_owned(),
+        operation => format!("{operation:?}"),
+    };
+    replica.list_updates().iter().map(|updates| updates.iter().map(describe_update).collect()).collect()
+}
+
+#[tokio::test]
+async fn seal_is_not_sent_while_an_earlier_update_of_its_key_is_unknown() {
+    let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
+    replicas[0].set_reaction(fail_with(ErrorCode::Unknown));
+    let mut batch = build_increments(&["shots:a"]);
+    for (key, operation) in
+        [(b"shots:a", Operation::Seal), (b"shots:a", Operation::Max(1)), (b"other:a", Operation::Seal)]
+    {
+        batch.push(&Update { key, path: Path::ROOT, operation }).unwrap();
+    }
+    let outcome = connect_client(&replicas, |_| {}).await.submit_updates(batch).await;
+    let failures = outcome.get_failures().iter().map(|failure| (failure.index, failure.is_unknown, failure.error.code));
+    let expected = [(0, true, ErrorCode::Unknown), (1, false, ErrorCode::Refused), (2, false, ErrorCode::Refused)];
+    assert_eq!(Vec::from_iter(failures), expected);
+    assert_eq!(list_operations(&replicas[1]), [["Seal"]]);
+}
+
+#[tokio::test]
+async fn retry_of_an_update_after_a_seal_repeats_the_seal() {
+    let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
+    replicas[0].set_script(|request| match request {
+        BatchRequest::Updates(updates) if updates.get_count() == 2 => fail_items(&[(1, ErrorCode::Unknown)]),
+        _ => Reaction::Succeed,
+    });
+    let mut batch = UpdateBatch::default();
+    for operation in [Operation::Max(1), Operation::Seal, Operation::Max(2)] {
+        batch.push(&Update { key: b"best:a", path: Path::ROOT, operation }).unwrap();
+    }
+    let client = connect_client(&replicas, |options| options.max_retry_count = 1).await;
+    client.submit_updates(batch).await.into_result().unwrap();
+    assert_eq!(list_operations(&replicas[0]), [vec!["Max(1)"], vec!["Seal", "Max(2)"]]);
+    assert_eq!(list_operations(&replicas[1]), [["Seal", "Max(2)"]]);
+}
+
 #[tokio::test]
 async fn later_requests_avoid_a_stalled_replica() {
     let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;

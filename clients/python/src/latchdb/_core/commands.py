@@ -52,6 +52,9 @@ class Commands:
     def join_session(self, token: str) -> None:
         """Makes this session's later answers include everything that the session of `token` has seen."""
         if (parsed_token := parse_token(token)) is not None:
+            cluster_id = self._router.get_cluster_id()
+            if cluster_id is not None and (error := Session(parsed_token).find_cluster_mismatch(cluster_id)):
+                raise error
             self._session.join_token(parsed_token)
 
     async def _run_update(self, item: UpdateItem) -> None:
@@ -65,7 +68,7 @@ class Commands:
             raise error
 
     async def submit_updates(self, batch: Iterable[updates.Update]) -> None:
-        """Sends updates together. They succeed or fail one by one, in no defined order; `BatchError` lists failures.
+        """Sends updates together. They succeed or fail one by one, in order for each key; `BatchError` lists failures.
 
         If an update exceeds a limit, none is sent.
         """

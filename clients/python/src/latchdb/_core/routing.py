@@ -105,6 +105,10 @@ class Router:
         self._origins_requested_at = -math.inf
         self.transport = transport
 
+    def get_cluster_id(self) -> int | None:
+        """Returns `None` until a connection has been made."""
+        return self._cluster_id
+
     async def refresh_origins(self, route: Route) -> CommandError | None:
         """Asks the replica of `route` for the origins of its region, if that is due. Returns a connection failure."""
         now = self.transport.get_time()

@@ -2,11 +2,15 @@
 
 Two invariants make an increment count once. Its dot changes only while every attempt so far has been refused. And it
 is sent only to the region of its writer.
+
+Each update is retried by itself, yet a key's updates keep their order. A `Seal` is held until the earlier ones are
+finished. A later one is sent only behind the `Seal`, in one request, since a replica may not have applied that yet.
 """
 
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 
 from ..errors import (
@@ -20,7 +24,7 @@ from ..errors import (
     UnknownOutcomeError,
     WrongRegionError,
 )
-from ..updates import Dot, Increment, Retry, Rule, Update
+from ..updates import Dot, FeedAck, Fill, Increment, Retry, Rule, Seal, Update
 from .batch import QueryRequest, UpdateRequest, pack_updates, split_into_chunks
 from .encoding import Reader
 from .routing import Route, Router
@@ -29,6 +33,7 @@ from .transport import UnusableTransportError
 from .writers import CREATE_WRITER_REQUEST, DotAllocator, WriterRegistry, parse_writer
 
 _UNSENT_ERROR = WrongRegionError("no address is in the region of the increment's writer")
+_HELD_ERROR = RefusedError("not sent, because an earlier update of its key is refused or unknown")
 
 
 class UpdateItem:
@@ -43,6 +48,8 @@ class UpdateItem:
         "keyspace",
         "may_have_effect",
         "packed",
+        "predecessors",
+        "seal",
         "session",
         "update",
     )
@@ -64,6 +71,10 @@ class UpdateItem:
         self.keyspace: bytes | None = None
         """Set for an increment whose dot the client assigns."""
         self.allocator: DotAllocator | None = None
+        self.predecessors: Sequence[UpdateItem] = ()
+        """The items that must be finished before this one is sent."""
+        self.seal: UpdateItem | None = None
+        """An earlier `Seal` of the key, which precedes this item in every request."""
         if isinstance(update, Increment):
             self.dot = update.dot
             if update.dot is None and self.may_have_effect:
@@ -71,9 +82,14 @@ class UpdateItem:
             if update.dot is None:
                 self.keyspace = self.get_keyspace()
 
+    def get_key(self) -> bytes:
+        return Reader(self.packed[1:]).read_bytes()
+
     def get_keyspace(self) -> bytes:
-        key = Reader(self.packed[1:]).read_bytes()
-        return key.partition(b":")[0]
+        return self.get_key().partition(b":")[0]
+
+    def is_held(self) -> bool:
+        return not self.is_finished and not all(item.is_finished for item in self.predecessors)
 
     def is_sendable(self, region: str) -> bool:
         return not self.is_finished and (self.dot is None or self.dot.writer.region == region)
@@ -111,6 +127,46 @@ class UpdateItem:
         return error
 
 
+def _assign_order(items: Sequence[UpdateItem], chunks: Sequence[slice]) -> None:
+    """Sets `predecessors` and `seal`. The `Fill` items of one key and one chunk share every request and its outcome."""
+    if not any(isinstance(item.update, Seal | Fill) for item in items):
+        return
+    earlier_items: dict[bytes, list[UpdateItem]] = {}
+    seals: dict[bytes, UpdateItem] = {}
+    fills_of_earlier_chunks: dict[bytes, UpdateItem] = {}
+    for chunk in chunks:
+        last_fills = {}
+        # A `FeedAck` changes no value, and is retried until its event has fired.
+        for item in (item for item in items[chunk] if not isinstance(item.update, FeedAck)):
+            key = item.get_key()
+            if (seal := seals.get(key)) is not None:
+                item.seal = seal
+            elif isinstance(item.update, Seal):
+                item.predecessors, seals[key] = earlier_items.pop(key, ()), item
+            else:
+                earlier_items.setdefault(key, []).append(item)
+            if isinstance(item.update, Fill):
+                last_fills[key] = item
+                if key in fills_of_earlier_chunks:
+                    item.predecessors = (fills_of_earlier_chunks[key],)
+        fills_of_earlier_chunks |= last_fills
+
+
+def _find_held_items(items: Sequence[UpdateItem]) -> set[UpdateItem]:
+    held_items = {item for item in items if item.predecessors and item.is_held()}
+    # Only a `Seal` of an earlier chunk can be unfinished and get no further attempt.
+    seals = {item.seal for item in items if item.seal is not None and not item.seal.is_finished}
+    held_seals = seals & held_items | seals.difference(items)
+    return held_items | {item for item in items if item.seal in held_seals and not item.is_finished}
+
+
+def _list_repeated_seals(items: Sequence[UpdateItem]) -> list[UpdateItem]:
+    """Returns the `Seal` items that have to precede `items` in their request, and are not among them."""
+    seals = dict.fromkeys(item.seal for item in items if item.seal is not None)
+    sent_items = set(items) if seals else set()
+    return [seal for seal in seals if seal not in sent_items and seal.error is None]
+
+
 class _UpdateOperation:
     def __init__(
         self, router: Router, items: Sequence[UpdateItem], writers: WriterRegistry, on_progress: Callable[[], None]
@@ -119,12 +175,13 @@ class _UpdateOperation:
         self._items = items
         self._writers = writers
         self._on_progress = on_progress
+        self.held_items = _find_held_items(items)
 
     def is_finished(self) -> bool:
         return all(item.is_finished for item in self._items)
 
     def accepts_region(self, region: str) -> bool:
-        return any(item.is_sendable(region) for item in self._items)
+        return any(item.is_sendable(region) and item not in self.held_items for item in self._items)
 
     def record_connect_error(self, error: CommandError) -> None:
         for item in self._items:
@@ -134,19 +191,30 @@ class _UpdateOperation:
     async def run_attempt(self, route: Route) -> None:
         if (error := await self._router.refresh_origins(route)) is not None:
             return self.record_connect_error(error)
-        items = await self._prepare_items(route)
+        held_items = self.held_items
+        await self._send_items(route, self._items)
+        if len(self.held_items) < len(held_items):
+            await self._send_items(route, [item for item in self._items if item in held_items])
+
+    async def _send_items(self, route: Route, candidates: Sequence[UpdateItem]) -> None:
+        items = await self._prepare_items(route, candidates)
         grown_sessions = []
         if items:
-            request = UpdateRequest(pack_updates((item.packed, item.dot) for item in items), len(items))
+            sent_items = _list_repeated_seals(items) + items
+            request = UpdateRequest(pack_updates((item.packed, item.dot) for item in sent_items), len(sent_items))
             reply = await route.exchange_request(request)
-            for item, result in zip(items, reply.results, strict=True):
+            for item, result in zip(items, reply.results[-len(items) :], strict=True):
                 item.record_result(result if isinstance(result, CommandError) else None)
             # The token of a replica that only refused would tie a session to that replica's state needlessly.
             if reply.token is not None:
                 for session in {item.session for item in items if item.is_finished}:
-                    session.join_token(reply.token)
-                    if session.begin_compaction(reply.token):
-                        grown_sessions.append(session)
+                    # A session that has joined a token of another cluster meanwhile fails in its next call.
+                    with suppress(InvalidRequestError):
+                        session.join_token(reply.token)
+                        if session.begin_compaction(reply.token):
+                            grown_sessions.append(session)
+        if self.held_items:
+            self.held_items = _find_held_items(self._items)
         self._on_progress()
         # Only the reply to a query removes retired streams from a token.
         for session in grown_sessions:
@@ -154,9 +222,9 @@ class _UpdateOperation:
             if (token := (await route.exchange_request(QueryRequest(b"", 0, 0, sent_token))).token) is not None:
                 session.advance_token(sent_token, token)
 
-    async def _prepare_items(self, route: Route) -> list[UpdateItem]:
+    async def _prepare_items(self, route: Route, candidates: Sequence[UpdateItem]) -> list[UpdateItem]:
         """Returns the items for this attempt, and assigns a dot of its replica to each increment that has none."""
-        candidates = [item for item in self._items if item.is_sendable(route.region)]
+        candidates = [item for item in candidates if item.is_sendable(route.region) and item not in self.held_items]
         keyspaces = {item.keyspace for item in candidates if item.keyspace is not None and item.dot is None}
         allocators = {keyspace: await self._get_allocator(route, keyspace) for keyspace in keyspaces}
         items = []
@@ -190,15 +258,20 @@ async def run_updates(
     router: Router, writers: WriterRegistry, items: Sequence[UpdateItem], on_progress: Callable[[], None] = lambda: None
 ) -> None:
     """Sends `items`, in several requests if there are many. Calls `on_progress` after each attempt."""
-    for chunk in split_into_chunks([len(item.packed) for item in items]):
+    chunks = list(split_into_chunks([len(item.packed) for item in items]))
+    _assign_order(items, chunks)
+    for chunk in chunks:
+        operation = _UpdateOperation(router, items[chunk], writers, on_progress)
         try:
-            await router.run_operation(_UpdateOperation(router, items[chunk], writers, on_progress), is_update=True)
+            await router.run_operation(operation, is_update=True)
         except UnusableTransportError as error:
             # A caller takes this exception to mean that nothing was sent.
             if not any(item.is_finished or item.may_have_effect for item in items):
                 raise
             _abandon_items(items, str(error))
             return
+        for item in operation.held_items:
+            item.record_result(_HELD_ERROR)
         if not any(item.is_finished for item in items[chunk]):
             # Each further chunk would add a request timeout.
             reason = f"not sent, because earlier updates of the batch failed: {items[chunk.start].error}"

@@ -42,6 +42,7 @@ class UpdateCoalescer:
 
         def resolve_remaining_items(task: asyncio.Task[None]) -> None:
             self._tasks.discard(task)
+            resolve_finished_items()
             for future in futures.values():
                 if future.done():
                     continue

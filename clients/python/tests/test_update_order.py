@@ -1,0 +1,111 @@
+"""The order and the outcomes of a call's updates, against a transport whose replies a test dictates."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable
+from typing import cast
+
+import pytest
+
+import latchdb
+from latchdb._core.batch import Reply, Request, UpdateRequest, pack_updates
+from latchdb._core.commands import Commands
+from latchdb._core.connection import ReplicaIdentity
+from latchdb._core.session import SessionToken
+from latchdb._core.transport import Address, Transport
+from latchdb._io.blocking import run_coroutine
+
+TOKEN = SessionToken(cluster_id=1, issuer=1, catalog_version=1, frontier={1: 1})
+FOREIGN_TOKEN = SessionToken(cluster_id=2, issuer=1, catalog_version=1, frontier={1: 1})
+UNKNOWN = latchdb.UnknownOutcomeError("scripted")
+
+
+class ScriptedTransport:
+    """It is its own connection. `list_errors` gets the number of earlier update requests, and returns errors by index."""
+
+    def __init__(self, list_errors: Callable[[int], dict[int, latchdb.CommandError]]) -> None:
+        self.requests: list[UpdateRequest] = []
+        self._list_errors = list_errors
+
+    def create_client(self) -> Commands:
+        return Commands("replica:1", latchdb.ClientOptions(max_retry_count=1), cast("Transport", self))
+
+    def get_time(self) -> float:
+        return time.monotonic()
+
+    async def sleep_for(self, seconds: float) -> None:
+        pass
+
+    async def acquire_connection(self, address: Address, deadline: float) -> ScriptedTransport:
+        return self
+
+    def release_connection(self) -> None:
+        pass
+
+    def get_identity(self) -> ReplicaIdentity:
+        return ReplicaIdentity(cluster_id=1, name="eu-1", region="eu")
+
+    async def exchange_request(self, request: Request, deadline: float) -> Reply:
+        assert isinstance(request, UpdateRequest)
+        errors = self._list_errors(len(self.requests))
+        self.requests.append(request)
+        return Reply([errors.get(index) for index in range(request.item_count)], TOKEN)
+
+
+def build_request(*updates: latchdb.Update) -> UpdateRequest:
+    return UpdateRequest(pack_updates((update.pack_item(), None) for update in updates), len(updates))
+
+
+def list_failures(client: Commands, updates: list[latchdb.Update]) -> dict[int, type]:
+    with pytest.raises(latchdb.BatchError) as raised:
+        run_coroutine(client.submit_updates(updates))
+    return {index: type(error) for index, error in raised.value.failures.items()}
+
+
+def test_seal_is_not_sent_while_an_earlier_update_of_its_key_is_unknown() -> None:
+    transport = ScriptedTransport(lambda _: {0: UNKNOWN})
+    updates = [latchdb.Max("best:a", 1), latchdb.Seal("best:a"), latchdb.Max("best:a", 2), latchdb.Seal("best:b")]
+    expected = {0: latchdb.UnknownOutcomeError, 1: latchdb.RefusedError, 2: latchdb.RefusedError}
+    assert list_failures(transport.create_client(), updates) == expected
+    assert transport.requests == [build_request(updates[0], updates[3]), build_request(updates[0])]
+
+
+def test_retry_of_an_update_after_a_seal_repeats_the_seal() -> None:
+    transport = ScriptedTransport(lambda request_index: {1: UNKNOWN} if request_index == 1 else {})
+    updates = [latchdb.Max("best:a", 1), latchdb.Seal("best:a"), latchdb.Max("best:a", 2)]
+    run_coroutine(transport.create_client().submit_updates(updates))
+    assert transport.requests == [build_request(updates[0]), *[build_request(*updates[1:])] * 2]
+
+
+def test_later_request_of_a_call_closes_no_key_with_an_unknown_update() -> None:
+    transport = ScriptedTransport(lambda request_index: {0: UNKNOWN, 1: UNKNOWN} if request_index < 2 else {})
+    first = [latchdb.Fill("rounds:a", 0, "x"), latchdb.Max("best:a", 1)]
+    padding = [latchdb.Max("best:b", value) for value in range(8190)]
+    last = [latchdb.Fill("rounds:a", 1, "y"), latchdb.Seal("best:a"), latchdb.Seal("best:b")]
+    failures = list_failures(transport.create_client(), [*first, *padding, *last])
+    assert list(failures) == [0, 1, 8192, 8193]
+    assert transport.requests[2:] == [build_request(last[2])]
+
+
+def test_foreign_token_is_rejected_while_the_first_update_of_a_session_is_in_flight() -> None:
+    def join_foreign_token(_: int) -> dict[int, latchdb.CommandError]:
+        with pytest.raises(latchdb.InvalidRequestError, match="cluster"):
+            client.join_session(FOREIGN_TOKEN.format_text())
+        return {}
+
+    client = ScriptedTransport(join_foreign_token).create_client()
+    run_coroutine(client.raise_max("best:a", 1))
+    assert client.export_session() == TOKEN.format_text()
+
+
+def test_acknowledged_update_raises_nothing_if_its_session_has_become_foreign() -> None:
+    def replace_token(_: int) -> dict[int, latchdb.CommandError]:
+        # Another thread has passed the check of `join_session` before the first connection was made.
+        client._session.join_token(FOREIGN_TOKEN)
+        return {}
+
+    transport = ScriptedTransport(replace_token)
+    client = transport.create_client()
+    run_coroutine(client.raise_max("best:a", 1))
+    assert transport.requests == [build_request(latchdb.Max("best:a", 1))]

@@ -1,0 +1,61 @@
+//! Keeps the order of a `SEAL` and the other updates of its key, although each update of a batch is retried by itself.
+//!
+//! A `SEAL` is held until the earlier updates of its key need no further attempt. A later update is sent only behind the
+//! `SEAL`, in one request, since another replica may not have applied that yet.
+
+use std::collections::HashMap;
+
+use latchdb_command::{Operation, PackedUpdates};
+
+/// The indexes of the first `SEAL` of a key, and of the other updates of that key.
+struct KeyOrder {
+    seal: usize,
+    predecessors: Vec<usize>,
+    successors: Vec<usize>,
+}
+
+pub(super) struct SealOrder(Vec<KeyOrder>);
+
+impl SealOrder {
+    pub(super) fn new(updates: &PackedUpdates) -> SealOrder {
+        let (mut orders, mut order_indexes) = (Vec::new(), HashMap::new());
+        for (seal, update) in updates.iter().enumerate().filter(|item| item.1.operation == Operation::Seal) {
+            order_indexes.entry(update.key).or_insert_with(|| {
+                orders.push(KeyOrder { seal, predecessors: Vec::new(), successors: Vec::new() });
+                orders.len() - 1
+            });
+        }
+        if orders.is_empty() {
+            return SealOrder(orders);
+        }
+        // A `FEEDACK` changes no value, and is retried until its event has fired.
+        for (index, update) in updates.iter().enumerate() {
+            match order_indexes.get(update.key).map(|&order_index| &mut orders[order_index]) {
+                _ if matches!(update.operation, Operation::FeedAck { .. }) => {}
+                Some(order) if index < order.seal => order.predecessors.push(index),
+                Some(order) if index > order.seal => order.successors.push(index),
+                _ => {}
+            }
+        }
+        SealOrder(orders)
+    }
+
+    /// Returns the ascending indexes of the updates that must not be sent yet.
+    pub(super) fn list_held_indexes(&self, is_retryable: impl Fn(usize) -> bool) -> Vec<usize> {
+        let held = self.0.iter().filter(|order| order.predecessors.iter().copied().any(&is_retryable));
+        let mut indexes = Vec::from_iter(held.flat_map(|order| order.successors.iter().copied().chain([order.seal])));
+        indexes.sort_unstable();
+        indexes
+    }
+
+    /// Adds to `ascending_indexes` each acknowledged `SEAL` that has to precede one of those updates.
+    pub(super) fn add_seals(&self, ascending_indexes: &mut Vec<usize>, is_acknowledged: impl Fn(usize) -> bool) {
+        let is_sent = |index: &usize| ascending_indexes.binary_search(index).is_ok();
+        let needed = self.0.iter().filter(|order| is_acknowledged(order.seal) && order.successors.iter().any(is_sent));
+        let seals = Vec::from_iter(needed.map(|order| order.seal));
+        if !seals.is_empty() {
+            ascending_indexes.extend(seals);
+            ascending_indexes.sort_unstable();
+        }
+    }
+}
