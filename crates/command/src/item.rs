@@ -121,10 +121,12 @@ pub enum Operation<'a> {
 }
 
 impl Operation<'_> {
-    /// Whether it can close or decide its key. Every other operation has the same effect in any order.
+    /// Whether it can close or decide its key, or needs an event that an update of its key can fire. Any two other
+    /// operations have the same effect in either order.
     #[inline]
-    pub fn can_close_key(&self) -> bool {
-        matches!(self, Operation::Seal | Operation::Rule(_) | Operation::Fill { .. } | Operation::ConcurrentFill { .. })
+    pub fn is_order_sensitive(&self) -> bool {
+        use Operation::{ConcurrentFill, FeedAck, Fill, Rule, Seal};
+        matches!(self, Seal | Rule(_) | Fill { .. } | ConcurrentFill { .. } | FeedAck { .. })
     }
 }
 

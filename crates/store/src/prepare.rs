@@ -1,6 +1,7 @@
 //! The origin's validation of updates, which decides what enters a batch.
 
 use arrayvec::ArrayVec;
+use hashbrown::HashSet;
 use latchdb_command::{
     CommandError, ErrorCode, Operation, PackedUpdates, Path, RegionId, Ruling, StreamId, Timestamp, Update,
 };
@@ -14,7 +15,7 @@ use crate::codec::payload::{Change, PayloadBuilder};
 use crate::decision::Proposal;
 use crate::feed::EventState;
 use crate::keyspace::{Access, Keyspace, Layout, Requirement, Target, get_inline_number};
-use crate::request_order::RequestOrder;
+use crate::request_order::{AcknowledgementOrder, RequestOrder};
 use crate::store::{build_key_error, convert_type_error};
 use crate::writers::{DotValidator, StreamSuccession, WriterOwner, compute_fingerprint};
 use crate::{GROUP_LENGTH, Store};
@@ -129,6 +130,10 @@ struct Preparation<'a> {
     builder: &'a mut PayloadBuilder,
     dots: DotValidator<'a>,
     order: RequestOrder<'a>,
+    acknowledgement_order: AcknowledgementOrder<'a>,
+    /// The keyspace index and the name of each key whose marks are in the batch. No division of a request separates the
+    /// fills of a round that has a `ConcurrentFill`, so a record for each of them and each group would have no bound.
+    marked_keys: HashSet<(u32, Vec<u8>)>,
 }
 
 impl Store {
@@ -149,6 +154,8 @@ impl Store {
             builder,
             dots: DotValidator::new(&self.writers, context),
             order: RequestOrder::default(),
+            acknowledgement_order: AcknowledgementOrder::new(updates),
+            marked_keys: HashSet::new(),
         };
         let mut remaining_updates = updates.iter();
         for first_index in (0..updates.get_count()).step_by(GROUP_LENGTH) {
@@ -171,7 +178,7 @@ impl Store {
             let mut read_targets = targets.iter();
             for (index, (update, target, is_read)) in (first_index..).zip(&group) {
                 let result = match if *is_read { read_targets.next() } else { target.as_ref() } {
-                    Some(target) => preparation.prepare_in_order(update, target),
+                    Some(target) => preparation.prepare_in_order(index, update, target),
                     None => Err(self.keyspaces.reject_key(update.key, context.is_privileged).into()),
                 };
                 if let Err(exception) = result {
@@ -186,20 +193,39 @@ impl Store {
 
 impl<'a> Preparation<'a> {
     #[inline(always)]
-    fn prepare_in_order(&mut self, update: &Update<'_>, target: &Target<'a>) -> Result<(), Exception> {
+    fn prepare_in_order(&mut self, index: u32, update: &Update<'a>, target: &Target<'a>) -> Result<(), Exception> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         let is_sealable = keyspace.definition.is_sealable;
-        let result = match is_sealable && self.order.is_blocked(target, &update.operation) {
+        let is_blocked = is_sealable && self.order.is_blocked(target, &update.operation)
+            || self.acknowledgement_order.is_blocked(update.key, &update.operation);
+        let mut result = match is_blocked {
             true => Err(Exception::Blocked),
-            false if keyspace.cold.has_files() && !keyspace.is_moving => {
+            false if keyspace.cold.has_files() && !keyspace.is_moving && !self.is_forwarded(update, keyspace) => {
                 self.prepare_unless_cold(update, keyspace, target)
             }
             false => self.prepare_update(update, target),
         };
+        if matches!(update.operation, Operation::FeedAck { .. }) {
+            result =
+                result.map_err(|exception| self.acknowledgement_order.order_exception(index, update.key, exception));
+        }
         if is_sealable {
             self.order.record_result(keyspace, target, &update.operation, &result);
         }
         result
+    }
+
+    /// Whether the home region validates `update`. Waiting for a load here would separate it from the other updates of its key.
+    fn is_forwarded(&self, update: &Update<'_>, keyspace: &Keyspace) -> bool {
+        keyspace.home_region.is_some_and(|region| region != self.context.region)
+            && !matches!(update.operation, Operation::FeedAck { .. })
+    }
+
+    #[inline(always)]
+    fn put_marks_once(&mut self, keyspace: &Keyspace, name: &[u8]) {
+        if self.store.is_marking_keys(keyspace) && self.marked_keys.insert((keyspace.index, name.to_vec())) {
+            self.store.put_marks(keyspace.index, name, self.builder);
+        }
     }
 
     /// Defers an update until its key is loaded. The stub of an open tally accepts an event that its record may have,
@@ -300,7 +326,12 @@ impl<'a> Preparation<'a> {
                 keyspace.definition.get_declared_type().check_update(update.path.iter(), &lattice_update);
             return Err(convert_type_error(declared_error.err().unwrap_or(error)).into());
         }
-        self.check_home_region(keyspace)?;
+        if let Err(exception) = self.check_home_region(keyspace) {
+            if let (Exception::Forward(_), Some(dot)) = (&exception, dot) {
+                self.dots.check_forwarded_dot(dot)?;
+            }
+            return Err(exception);
+        }
         let is_contained = match (dot, lattice_update) {
             (Some(client_dot), lattice::Update::Increment { amount, .. }) => {
                 let fingerprint = || compute_fingerprint(target, update.path, amount);
@@ -341,7 +372,7 @@ impl<'a> Preparation<'a> {
         if self.context.is_baseline {
             self.acknowledge_baseline(update, &lattice_update, keyspace, target, false);
         }
-        self.store.put_marks(keyspace.index, target.key.name, self.builder);
+        self.put_marks_once(keyspace, target.key.name);
         self.builder.put_update(keyspace, target.key.name, update.path, lattice_update, dot);
         if dot.is_some() {
             self.dots.consume_dot();
@@ -477,7 +508,7 @@ impl<'a> Preparation<'a> {
         } else {
             self.admit_repetition(keyspace)?;
         }
-        self.store.put_marks(keyspace.index, target.key.name, self.builder);
+        self.put_marks_once(keyspace, target.key.name);
         self.builder.put_record(keyspace.index, target.key.name, update.path, &Change::Seal { timestamp: 0 }, None);
         Ok(())
     }
@@ -502,7 +533,7 @@ impl<'a> Preparation<'a> {
             self.is_admitted(keyspace).then_some(()).ok_or(Exception::Deferred)?;
             let change = Change::Proposal(Proposal { trigger_index: None, timestamp: 0, content: ruling.as_bytes() });
             self.builder.mark_sealable();
-            self.store.put_marks(keyspace.index, target.key.name, self.builder);
+            self.put_marks_once(keyspace, target.key.name);
             self.builder.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
         }
         Err(Exception::AwaitsRuling)

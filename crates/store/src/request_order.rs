@@ -1,10 +1,10 @@
-//! Keeps the order of one request's updates to a sealable key.
+//! Keeps the order of one request's updates to a key.
 //!
-//! Order matters only between an update that can close a key and the other updates to that key. The store shows the key
-//! as open until the request's batch is applied, and some updates leave that batch for another origin.
+//! Order matters only between an update that can close a key, or a `FEEDACK`, and the other updates to that key. The store
+//! shows no effect of the request until its batch is applied, and some updates leave that batch for another origin.
 
 use hashbrown::{HashMap, HashSet};
-use latchdb_command::Operation;
+use latchdb_command::{ErrorCode, Operation, PackedUpdates};
 use latchdb_lattice::{LatticeType, Value};
 
 use crate::Exception;
@@ -28,6 +28,49 @@ pub struct RequestOrder<'a> {
     added_slot_counts: HashMap<KeyId<'a>, u32>,
 }
 
+/// Orders each `FEEDACK` whose event has not fired, or is not loaded, with the updates that could fire it.
+pub struct AcknowledgementOrder<'a> {
+    updates: &'a PackedUpdates,
+    /// By key, the index of the first update that is no `FEEDACK`. It is built for the first undecided `FEEDACK`.
+    first_change_indexes: Option<HashMap<&'a [u8], u32>>,
+    /// The keys with an earlier `FEEDACK` that may be validated again.
+    undecided_keys: HashSet<&'a [u8]>,
+}
+
+impl<'a> AcknowledgementOrder<'a> {
+    pub fn new(updates: &'a PackedUpdates) -> AcknowledgementOrder<'a> {
+        AcknowledgementOrder { updates, first_change_indexes: None, undecided_keys: HashSet::new() }
+    }
+
+    /// Whether `operation` has to wait for the outcome of an earlier `FEEDACK` of `key`.
+    #[inline]
+    pub fn is_blocked(&self, key: &[u8], operation: &Operation<'_>) -> bool {
+        !self.undecided_keys.is_empty()
+            && !matches!(operation, Operation::FeedAck { .. })
+            && self.undecided_keys.contains(key)
+    }
+
+    /// Returns the exception of the `FEEDACK` at `index`, for which the validation has found `exception`.
+    #[cold]
+    pub fn order_exception(&mut self, index: u32, key: &'a [u8], exception: Exception) -> Exception {
+        // An origin that is behind the sender of the request defers the update instead of replying `LAGGING`.
+        if matches!(&exception, Exception::Rejected(error) if error.code != ErrorCode::Lagging) {
+            return exception;
+        }
+        self.undecided_keys.insert(key);
+        let first_change_indexes = self.first_change_indexes.get_or_insert_with(|| {
+            let mut indexes = HashMap::new();
+            for (update, index) in self.updates.iter().zip(0..) {
+                if !matches!(update.operation, Operation::FeedAck { .. }) {
+                    indexes.entry(update.key).or_insert(index);
+                }
+            }
+            indexes
+        });
+        if first_change_indexes.get(key).is_some_and(|&first| first < index) { Exception::Blocked } else { exception }
+    }
+}
+
 impl<'a> RequestOrder<'a> {
     /// Whether `operation` has to wait for the outcome of earlier updates.
     #[inline]
@@ -48,9 +91,9 @@ impl<'a> RequestOrder<'a> {
         let key = get_key_id(target);
         match (*operation, result) {
             (_, Err(Exception::Rejected(_))) => {}
-            // Every update to the key goes to its home region, in one request.
-            (_, Err(Exception::Forward(_))) if keyspace.home_region.is_some() => {}
             (Operation::Seal | Operation::Rule(_), _) => _ = self.closing_keys.insert(key),
+            // These updates go to the home region in one request, and keep their order there.
+            (_, Err(Exception::Forward(_))) if keyspace.home_region.is_some() => {}
             // The fills of one key are all postponed for the same reason, so they stay together.
             (_, Err(_)) => _ = self.postponed_keys.insert(key),
             (Operation::Fill { index, .. } | Operation::ConcurrentFill { index, .. }, Ok(())) => {

@@ -1,38 +1,98 @@
-//! Limits the work of a batch, which its origin validates in one turn and every replica joins in one turn.
+//! Limits the work and the size of a batch, which its origin validates in one turn and every replica joins in one turn.
 
-use latchdb_command::{PackedUpdates, get_keyspace};
-use latchdb_schema::Schema;
+use std::collections::{BTreeMap, HashMap};
+
+use latchdb_command::{Operation, PackedUpdates, get_keyspace};
+use latchdb_schema::{Keyspace, Schema};
 
 use super::{MAX_BATCH_UPDATE_COUNT, UpdatePipeline};
-use crate::open_requests::Part;
+use crate::open_requests::{Part, RequestKind};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 
-/// An update costs 1, and 1 more for this many triggers of its keyspace.
+/// An update costs 1, 1 more for this many triggers of its keyspace, and 1 more for each record that it adds for a group.
 const TRIGGERS_PER_COST_UNIT: usize = 4;
 
-/// Returns the number of leading `updates` that fit one batch, and their cost.
-fn measure_prefix(schema: &Schema, updates: &PackedUpdates) -> (u32, u32) {
+/// An update adds a mark for each inactive group. In a baseline, it also adds an acknowledgement for every group.
+fn compute_update_cost(schema: &Schema, keyspace: &Keyspace, kind: RequestKind) -> u32 {
+    let triggers = keyspace.trigger_indexes.iter().map(|&index| &schema.get_triggers()[index as usize]);
+    let groups = triggers.flat_map(|trigger| schema.iter_groups(trigger));
+    let record_count: u32 =
+        groups.map(|group| u32::from(!group.is_active) + u32::from(kind == RequestKind::Baseline)).sum();
+    1 + (keyspace.trigger_indexes.len() / TRIGGERS_PER_COST_UNIT) as u32 + record_count
+}
+
+/// Returns the number of leading updates of `part` that fit one batch, and their cost.
+fn measure_prefix(schema: &Schema, part: &Part) -> (u32, u32) {
     let (mut update_count, mut cost) = (0, 0);
-    for update in updates.iter() {
+    let mut costs_by_keyspace = BTreeMap::new();
+    for update in part.updates.iter() {
         if cost >= MAX_BATCH_UPDATE_COUNT {
             break;
         }
-        let keyspace = schema.find_keyspace(get_keyspace(update.key));
-        cost += 1 + keyspace.map_or(0, |keyspace| keyspace.trigger_indexes.len() / TRIGGERS_PER_COST_UNIT) as u32;
+        cost += schema.find_keyspace(get_keyspace(update.key)).map_or(1, |keyspace| {
+            *costs_by_keyspace.entry(keyspace.index).or_insert_with(|| compute_update_cost(schema, keyspace, part.kind))
+        });
         update_count += 1;
     }
     (update_count, cost)
 }
 
+/// The offsets of the updates of a divided part.
+#[derive(Default)]
+struct Division {
+    /// For the next batch.
+    first: Vec<u32>,
+    /// They must follow an update of their key in `first`.
+    blocked: Vec<u32>,
+    independent: Vec<u32>,
+}
+
+/// A key whose updates have to keep their order.
+#[derive(Default)]
+struct OrderedKey {
+    is_in_prefix: bool,
+    /// A `ConcurrentFill` disputes a last slot only in the batch that fills it, so no division may precede this offset.
+    indivisible_end: u32,
+}
+
+fn divide_updates(schema: &Schema, updates: &PackedUpdates, prefix_count: u32) -> Division {
+    let is_round = |key| schema.find_keyspace(get_keyspace(key)).and_then(Keyspace::get_slot_count).is_some();
+    let mut ordered_keys = HashMap::<&[u8], OrderedKey>::new();
+    for (update, offset) in updates.iter().zip(0..).filter(|(update, _)| update.operation.is_order_sensitive()) {
+        let key = ordered_keys.entry(update.key).or_default();
+        if matches!(update.operation, Operation::ConcurrentFill { .. }) && is_round(update.key) {
+            key.indivisible_end = offset + 1;
+        }
+    }
+    let mut division = Division::default();
+    for (update, offset) in updates.iter().zip(0..) {
+        let offsets = match ordered_keys.get_mut(update.key) {
+            Some(key) if offset < prefix_count || key.is_in_prefix && offset < key.indivisible_end => {
+                key.is_in_prefix = true;
+                &mut division.first
+            }
+            Some(key) if key.is_in_prefix => &mut division.blocked,
+            _ if offset < prefix_count => &mut division.first,
+            _ => &mut division.independent,
+        };
+        offsets.push(offset);
+    }
+    division
+}
+
 impl UpdatePipeline {
-    /// Returns the number of queued parts for the next batch. The rest of a part that exceeds a batch by itself moves to
-    /// the end of the queue, unless the part can close a key: only then does the order of its updates matter.
+    /// Returns the number of queued parts for the next batch, after dividing one that exceeds a batch by itself.
     pub(super) fn limit_next_batch(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> usize {
-        let max_update_cost = 1 + state.get_store().get_max_trigger_count() / TRIGGERS_PER_COST_UNIT;
+        let store = state.get_store();
+        let max_ordinary_cost =
+            1 + store.get_max_trigger_count() / TRIGGERS_PER_COST_UNIT + store.list_marking_groups().len();
+        let group_count = store.get_schema().get_groups().len();
+        let get_max_update_cost =
+            |part: &Part| max_ordinary_cost + if part.kind == RequestKind::Baseline { group_count } else { 0 };
         // The usual queue fits a batch whatever its keyspaces are, so its updates are not decoded.
         let add_part = |cost: usize, part: &Part| {
-            Some(cost + part.updates.get_count() as usize * max_update_cost)
+            Some(cost + part.updates.get_count() as usize * get_max_update_cost(part))
                 .filter(|&cost| cost <= MAX_BATCH_UPDATE_COUNT as usize)
         };
         if self.queue.iter().try_fold(0, add_part).is_some() {
@@ -40,19 +100,20 @@ impl UpdatePipeline {
         }
         let (mut part_count, mut batch_cost) = (0, 0);
         while batch_cost < MAX_BATCH_UPDATE_COUNT
-            && let Some(updates) = self.queue.get(part_count).map(|part| &part.updates)
+            && let Some(part) = self.queue.get(part_count)
         {
-            let uniform_count = updates.get_count().min(MAX_BATCH_UPDATE_COUNT);
-            let (update_count, cost) = match max_update_cost > 1 {
-                true => measure_prefix(state.get_store().get_schema(), updates),
+            let uniform_count = part.updates.get_count().min(MAX_BATCH_UPDATE_COUNT);
+            let (update_count, cost) = match get_max_update_cost(part) > 1 {
+                true => measure_prefix(state.get_store().get_schema(), part),
                 false => (uniform_count, uniform_count),
             };
-            let excess_count = updates.get_count() - update_count;
+            let excess_count = part.updates.get_count() - update_count;
             if excess_count > 0 && part_count > 0 {
                 break;
             }
             // The last part of any batch can double its cost, so a smaller excess is not worth a copy.
-            if excess_count >= update_count.max(1) && !updates.iter().any(|update| update.operation.can_close_key()) {
+            let max_excess_cost = excess_count as usize * get_max_update_cost(part);
+            if max_excess_cost >= MAX_BATCH_UPDATE_COUNT as usize {
                 self.divide_first_part(state, outbox, update_count);
             }
             batch_cost += cost;
@@ -61,15 +122,22 @@ impl UpdatePipeline {
         part_count
     }
 
-    fn divide_first_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, update_count: u32) {
-        let offsets = Vec::from_iter(self.queue[0].list_offsets());
-        let (first_offsets, last_offsets) = offsets.split_at(update_count as usize);
-        let [first, last] =
-            [first_offsets, last_offsets].map(|offsets| self.open.select_updates(&self.queue[0], offsets));
-        self.queue_bytes += first.updates.as_bytes().len() + last.updates.as_bytes().len();
+    /// The updates after the first `prefix_count` move to the end of the queue, or are blocked if their order matters.
+    fn divide_first_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, prefix_count: u32) {
+        let division = divide_updates(state.get_store().get_schema(), &self.queue[0].updates, prefix_count);
+        let first = self.open.select_updates(&self.queue[0], &division.first);
+        self.queue_bytes += first.updates.as_bytes().len();
         let whole = std::mem::replace(&mut self.queue[0], first);
         self.queue_bytes -= whole.updates.as_bytes().len();
-        self.queue.push_back(last);
+        if !division.independent.is_empty() {
+            let independent = self.open.select_updates(&whole, &division.independent);
+            self.queue_bytes += independent.updates.as_bytes().len();
+            self.queue.push_back(independent);
+        }
+        if !division.blocked.is_empty() {
+            let blocked = self.open.select_updates(&whole, &division.blocked);
+            self.open.block_part(blocked);
+        }
         self.open.resolve_part(state, outbox, &whole, []);
     }
 }

@@ -34,6 +34,12 @@ pub(crate) fn route_increments(
             return IncrementRoute::Wait(CommandError::new(ErrorCode::Unknown, message));
         }
         WriterOwner::Stream(stream) => stream.get_origin(),
+        // An increment that is forwarded to its home region can overtake the registration of its writer by any time.
+        // Only the region of the writer can tell that it does not exist, and does so before it forwards an increment.
+        WriterOwner::Unknown { issuer } if is_in_other_live_region(state, issuer) => {
+            let message = "the writer_id is not known here yet: retry this increment in the region that issued it";
+            return IncrementRoute::Wait(CommandError::new(ErrorCode::Refused, message));
+        }
         WriterOwner::Unknown { issuer } => {
             let message = "the writer_id was never issued, or has been forgotten: this attempt did nothing, and an \
                            earlier one may have counted; use WRITER for new increments";
@@ -42,10 +48,7 @@ pub(crate) fn route_increments(
             // An issuer that has become a learner forwards the increments, with every stream that it has had.
             let is_from_issuer =
                 source == Some(issuer) && part.after.as_ref().is_some_and(|after| state.get_table().dominates(after));
-            if is_peer && !state.is_local(issuer) {
-                // An increment that is forwarded to its home region can overtake the registration of its writer.
-                return IncrementRoute::Wait(error);
-            } else if (!is_peer || is_from_issuer) && !has_unclosed_stream(state, issuer) {
+            if (!is_peer || is_from_issuer) && !has_unclosed_stream(state, issuer) {
                 return IncrementRoute::Fail(error);
             }
             issuer
@@ -62,6 +65,13 @@ pub(crate) fn route_increments(
         state.get_catalog().get_member(target).name
     );
     IncrementRoute::Wait(CommandError::new(ErrorCode::Refused, message))
+}
+
+/// Whether `issuer` is or was a member of another region that still has members.
+fn is_in_other_live_region(state: &ReplicatedState, issuer: ReplicaId) -> bool {
+    let membership = state.get_membership();
+    (membership.get_member_regions().get(usize::from(issuer.0)))
+        .is_some_and(|&region| region != state.get_region() && !membership.get_region_members(region).is_empty())
 }
 
 /// Whether a former stream of `origin` may have batches that are not applied here.

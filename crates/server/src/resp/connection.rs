@@ -3,12 +3,13 @@
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{self, Poll};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use latchdb_command::{CommandError, ErrorCode};
 use latchdb_replica::RequestId;
 use tokio::io::{AsyncWrite, Interest};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 use tokio::time::{Sleep, sleep};
 use tokio_util::io::poll_read_buf;
@@ -39,6 +40,8 @@ struct Connection<'a> {
     stop: Stop,
     /// The client has closed its side. The commands in `input` are still executed.
     is_input_closed: bool,
+    /// The client has closed its side, but the socket may have input that is not read.
+    is_half_closed: bool,
     /// The length of the prefix of the output that the stream has accepted.
     written_bytes: usize,
     needs_flush: bool,
@@ -57,6 +60,7 @@ pub(super) async fn serve_connection(stream: Stream, gateway: &Gateway, connecti
         read_bytes: MIN_READ_BYTES,
         stop: Stop::NeedsInput,
         is_input_closed: false,
+        is_half_closed: false,
         written_bytes: 0,
         needs_flush: false,
         reservation: Reservation::new(&gateway.client_buffers),
@@ -66,6 +70,16 @@ pub(super) async fn serve_connection(stream: Stream, gateway: &Gateway, connecti
         Ok(()) => close_stream(connection.stream).await,
         Err(error) => tracing::debug!(connection_id, %error, "client connection failed"),
     }
+}
+
+/// Returns once the client has closed its side, even if `socket` has unread input.
+async fn wait_for_half_close(socket: &TcpStream) -> io::Result<()> {
+    // Unlike `READABLE`, this interest is not satisfied by input. The socket is not registered for priority data.
+    #[cfg(target_os = "linux")]
+    if socket.ready(Interest::PRIORITY).await?.is_read_closed() {
+        return Ok(());
+    }
+    std::future::pending().await
 }
 
 impl Connection<'_> {
@@ -87,9 +101,14 @@ impl Connection<'_> {
                 tokio::task::yield_now().await;
             }
             if self.is_socket_unused() {
-                // No read or write would report that the connection is reset.
+                // No read or write would report that the connection is reset or half-closed.
+                let socket = self.stream.get_socket();
                 tokio::select! {
-                    _ = self.stream.get_socket().ready(Interest::ERROR) => return Err(io::ErrorKind::ConnectionReset.into()),
+                    _ = socket.ready(Interest::ERROR) => return Err(io::ErrorKind::ConnectionReset.into()),
+                    result = wait_for_half_close(socket), if !self.is_half_closed => {
+                        result?;
+                        self.is_half_closed = true;
+                    }
                     Some((id, completion)) = self.completions.recv() => self.handler.handle_completion(id, completion),
                     () = &mut draining => self.stop = Stop::Closing,
                 }
@@ -120,7 +139,7 @@ impl Connection<'_> {
                 self.stop = if self.is_input_closed && stop == Stop::NeedsInput { Stop::Closing } else { stop };
             }
             let output_length = self.handler.context.output.len();
-            if self.stop == Stop::Closing || self.is_input_closed {
+            if self.stop == Stop::Closing || self.is_input_closed || self.is_half_closed {
                 self.handler.cancel_waiting_queries(&if gateway.draining.is_cancelled() {
                     build_shutdown_error()
                 } else {
@@ -209,7 +228,6 @@ impl Connection<'_> {
             self.read_bytes = MAX_READ_BYTES.min(self.read_bytes * 4);
         }
         self.is_input_closed = byte_count == 0;
-        self.handler.context.input_received_at = Instant::now();
         Poll::Ready(Ok(()))
     }
 

@@ -1,13 +1,13 @@
 //! The state that all commands of a connection share.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, Request, Response, SessionToken};
 use latchdb_protocol::{ReplyWriter, RespVersion};
 use latchdb_replica::RequestId;
 
+use super::arrivals::ArrivalTimes;
 use super::session::Session;
 use crate::engine::{ReplySender, RequestKind};
 use crate::gateway::{Gateway, Ticket};
@@ -20,8 +20,7 @@ pub(super) struct Context<'a> {
     pub identity: Result<Identity, CommandError>,
     pub session: Session,
     pub version: RespVersion,
-    /// When the newest input arrived. The `WAIT` of a command starts no later.
-    pub input_received_at: Instant,
+    pub arrivals: ArrivalTimes,
     /// Replies that are ready to be written.
     pub output: Vec<u8>,
 }

@@ -10,6 +10,7 @@ use latchdb_protocol::{
 };
 use latchdb_replica::RequestId;
 
+use super::arrivals::ArrivalTimes;
 use super::batches::Batches;
 use super::context::Context;
 use super::info::format_info;
@@ -82,7 +83,7 @@ impl<'a> Handler<'a> {
                 identity,
                 session,
                 version,
-                input_received_at: Instant::now(),
+                arrivals: ArrivalTimes::default(),
                 output: Vec::new(),
             },
             connection_id,
@@ -101,7 +102,7 @@ impl<'a> Handler<'a> {
 
     /// Returns the memory of plain commands that have no reply yet.
     pub fn get_pipeline_bytes(&self) -> usize {
-        self.pipeline.get_charged_bytes()
+        self.pipeline.get_charged_bytes() + self.context.arrivals.get_heap_size()
     }
 
     /// Whether the replica has refused this connection's plain updates for so long that the client should reconnect.
@@ -111,12 +112,24 @@ impl<'a> Handler<'a> {
 
     /// Executes the commands at the start of `input`, and returns their size in bytes.
     pub fn handle_input(&mut self, parsers: &mut Parsers, input: &[u8]) -> (usize, Stop) {
+        self.context.arrivals.record_input(input.len(), Instant::now);
+        let (byte_count, stop) = self.handle_commands(parsers, input);
+        if stop == Stop::NeedsInput {
+            self.context.arrivals.forget_reads();
+        }
+        (byte_count, stop)
+    }
+
+    fn handle_commands(&mut self, parsers: &mut Parsers, input: &[u8]) -> (usize, Stop) {
         self.refresh_identity();
         self.advance_pipeline();
         let (mut offset, mut advanced_offset) = (0, 0);
         loop {
             match self.handle_command(parsers, &input[offset..]) {
-                Ok(byte_count) => offset += byte_count,
+                Ok(byte_count) => {
+                    offset += byte_count;
+                    self.context.arrivals.record_command(byte_count);
+                }
                 Err(stop) if offset == advanced_offset => {
                     if stop == Stop::Blocked {
                         self.advance_pipeline_within(MAX_OUTPUT_BYTES);

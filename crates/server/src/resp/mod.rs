@@ -3,6 +3,7 @@
 //! `connection` moves bytes. `handler` interprets commands without I/O: plain updates and queries go through
 //! `pipeline`, which replies in order, and `BATCH` requests through `batches`, which replies as soon as it can.
 
+mod arrivals;
 mod batches;
 mod connection;
 mod context;

@@ -6,7 +6,7 @@
 //!   unless it conflicts with a group in flight. It is then held, and collects later updates, until none is in flight.
 //! - A group of queries is submitted when every group with an earlier command is answered. Reads therefore include
 //!   earlier writes and never move backward.
-//! - An update may overtake earlier queries that are not submitted yet, but only if they do not read its key.
+//! - An update may overtake earlier queries that are not answered yet, but only if they do not read its key.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -43,7 +43,7 @@ struct QueryGroup {
 #[derive(Clone, Copy)]
 struct UpdateGroup {
     index: GroupIndex,
-    can_close_key: bool,
+    is_order_sensitive: bool,
     /// Whether it conflicts with a group in flight.
     is_held: bool,
 }
@@ -79,9 +79,11 @@ pub(super) struct Pipeline {
     queries: QueryPacker,
     open_queries: Option<QueryGroup>,
     deferred_queries: VecDeque<(QueryGroup, PackedQueries)>,
-    /// Built when an update first follows unsubmitted queries, so that a pipeline of queries hashes no key. It may
-    /// hold submitted groups too.
-    unsubmitted_reads: Option<ReadSet>,
+    /// The last group of queries that was submitted. Every earlier one is answered.
+    submitted_queries: Option<(QueryGroup, PackedQueries)>,
+    /// Built when an update first follows unanswered queries, so that a pipeline of queries hashes no key. It may
+    /// hold answered groups too.
+    unanswered_reads: Option<ReadSet>,
 }
 
 impl Pipeline {
@@ -122,15 +124,25 @@ impl Pipeline {
             || updates.iter().any(|update| self.is_read_pending(update.key))
     }
 
-    /// Whether an update to `key` has to wait, because an earlier query that is not submitted would see it.
+    #[inline]
+    fn find_first_unanswered_queries(&mut self) -> Option<GroupIndex> {
+        let is_answered =
+            |index: GroupIndex| index < self.first_group || self.groups[index - self.first_group].is_answered();
+        self.submitted_queries.take_if(|(group, _)| is_answered(group.index));
+        let closed = self.submitted_queries.as_ref().or(self.deferred_queries.front());
+        closed.map(|(group, _)| group).or(self.open_queries.as_ref()).map(|group| group.index)
+    }
+
+    /// Whether an update to `key` has to wait, because an earlier query could see it. The replica evaluates a submitted
+    /// query later if it waits for its session, for a cold key or with `WAIT`.
     #[inline]
     fn is_read_pending(&mut self, key: &[u8]) -> bool {
-        let Some(first_unsubmitted) = self.deferred_queries.front().map(|front| front.0).or(self.open_queries) else {
+        let Some(first_unanswered) = self.find_first_unanswered_queries() else {
             return false;
         };
-        let reads = self.unsubmitted_reads.get_or_insert_with(|| {
+        let reads = self.unanswered_reads.get_or_insert_with(|| {
             let mut reads = ReadSet::default();
-            for (group, queries) in &self.deferred_queries {
+            for (group, queries) in self.submitted_queries.iter().chain(&self.deferred_queries) {
                 queries.iter().for_each(|query| reads.insert_query(&query, group.index));
             }
             if let Some(group) = self.open_queries {
@@ -138,7 +150,7 @@ impl Pipeline {
             }
             reads
         });
-        reads.is_read_from(key, first_unsubmitted.index)
+        reads.is_read_from(key, first_unanswered)
     }
 
     /// `is_update_blocked` must be `false`. `byte_count` is the size of the command.
@@ -150,12 +162,19 @@ impl Pipeline {
         after: Option<SessionStart>,
         byte_count: usize,
     ) -> Result<(), CommandError> {
-        let mut open = self.open_update_group(context, after)?;
+        let group = self.open_update_group(context, after)?.index;
+        self.pack_update(update)?;
+        self.push_item_reply(group, matches!(update.operation, Operation::Add { .. }), byte_count);
+        Ok(())
+    }
+
+    /// Adds `update` to the open group, which is held if `update` conflicts with a group in flight.
+    #[inline]
+    fn pack_update(&mut self, update: &Update<'_>) -> Result<(), CommandError> {
         self.updates.push(update)?;
-        open.can_close_key |= update.operation.can_close_key();
+        let open = self.open_updates.as_mut().expect("open_update_group has opened a group");
+        open.is_order_sensitive |= update.operation.is_order_sensitive();
         open.is_held = open.is_held || self.updates_in_flight.conflicts_with(update);
-        self.open_updates = Some(open);
-        self.push_item_reply(open.index, matches!(update.operation, Operation::Add { .. }), byte_count);
         Ok(())
     }
 
@@ -175,7 +194,7 @@ impl Pipeline {
         }
         let group = self.open_update_group(context, after)?.index;
         for update in updates {
-            self.updates.push(update).expect("the updates fit an empty packer, and this one has room for them");
+            self.pack_update(update).expect("the updates fit an empty packer, and this one has room for them");
         }
         self.get_group(group).item_count += count;
         self.push_reply(PendingReply::Combined { group, count }, byte_count);
@@ -209,8 +228,8 @@ impl Pipeline {
             _ => {
                 self.defer_queries();
                 let index = self.create_group(context, after)?;
-                let wait_deadline =
-                    (wait_ms > 0).then(|| context.input_received_at + Duration::from_millis(wait_ms.into()));
+                let wait_deadline = (wait_ms > 0)
+                    .then(|| context.arrivals.get_arrival_time(byte_count) + Duration::from_millis(wait_ms.into()));
                 *self.open_queries.insert(QueryGroup {
                     index,
                     dependency_end: index,
@@ -223,7 +242,7 @@ impl Pipeline {
         open.dependency_end = self.first_group + self.groups.len();
         open.large_answer_count += u32::from(!matches!(query, Query::Condition(_) | Query::Progress { .. }));
         self.open_queries = Some(open);
-        if let Some(reads) = &mut self.unsubmitted_reads {
+        if let Some(reads) = &mut self.unanswered_reads {
             reads.insert_query(query, open.index);
         }
         self.push_item_reply(open.index, false, byte_count);
@@ -249,13 +268,14 @@ impl Pipeline {
             let wait_ms = next.wait_deadline.map_or(0, |deadline| {
                 deadline.saturating_duration_since(Instant::now()).as_micros().div_ceil(1000) as u32
             });
+            self.submitted_queries = Some((next, queries.clone()));
             self.submit_group(context, next.index, Request::Queries { queries, after, wait_ms });
         }
-        match (self.deferred_queries.front(), &mut self.unsubmitted_reads) {
+        match (self.find_first_unanswered_queries(), &mut self.unanswered_reads) {
             (None, reads) => *reads = None,
-            // Pending commands cannot name this many keys, so most entries belong to submitted groups.
-            (Some((first, _)), Some(reads)) if reads.get_key_count() > self.charged_bytes / 8 => {
-                reads.remove_groups_before(first.index);
+            // Pending commands cannot name this many keys, so most entries belong to answered groups.
+            (Some(first), Some(reads)) if reads.get_key_count() > self.charged_bytes / 8 => {
+                reads.remove_groups_before(first);
             }
             _ => {}
         }
@@ -349,7 +369,7 @@ impl Pipeline {
             _ => {
                 self.submit_updates(context);
                 let index = self.create_group(context, after)?;
-                Ok(*self.open_updates.insert(UpdateGroup { index, can_close_key: false, is_held: false }))
+                Ok(*self.open_updates.insert(UpdateGroup { index, is_order_sensitive: false, is_held: false }))
             }
         }
     }
@@ -360,7 +380,7 @@ impl Pipeline {
         let updates = self.updates.finish();
         self.submit_group(context, open.index, Request::Updates(updates.clone()));
         if !self.get_group(open.index).is_answered() {
-            self.updates_in_flight.insert_group(open.index, updates, open.can_close_key);
+            self.updates_in_flight.insert_group(open.index, updates, open.is_order_sensitive);
         }
     }
 

@@ -7,14 +7,15 @@ use latchdb_protocol::SessionStart;
 
 /// Covers every response on its connection, including those from before `SESSION`.
 ///
-/// The token of a response describes the state of this process, which never moves backward. It therefore replaces the
-/// previous one without a join, and is never sent back to the engine.
+/// A token with an issuer describes the whole state of this process, which never moves backward. It therefore replaces
+/// the previous one without a join, and is never sent back to the engine. A token without an issuer may omit some of
+/// that state, or name batches that this process has not joined yet.
 #[derive(Default)]
 pub(super) struct Session {
     is_started: bool,
-    /// The token of the newest response.
+    /// Covers the token of every response.
     local: Option<Arc<SessionToken>>,
-    /// The join of the tokens that the client gave, until this process has answered a query after it.
+    /// The join of the tokens that the client gave, until a response shows that the state of this process covers it.
     imported: Option<Arc<SessionToken>>,
 }
 
@@ -62,9 +63,17 @@ impl Session {
 
     /// Call it in the order of arrival. `sent` is the `after` field of the request.
     pub fn record_response(&mut self, sent: Option<&Arc<SessionToken>>, response: &Response) {
+        let token = &response.token;
+        if token.issuer == 0 {
+            match &mut self.local {
+                Some(local) if !token.covers(local) => Arc::make_mut(local).join(token),
+                local => *local = Some(token.clone()),
+            }
+            return;
+        }
         if let (Some(sent), ResponseBody::Queries(_)) = (sent, &response.body) {
             self.imported.take_if(|imported| Arc::ptr_eq(sent, imported));
         }
-        self.local = Some(response.token.clone());
+        self.local = Some(token.clone());
     }
 }

@@ -1,7 +1,7 @@
 //! A connection's handler against a model engine that answers its requests in any order.
 
 use std::collections::{HashMap, HashSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use latchdb_command::{
     Answer, ClusterId, ErrorCode, Frontier, Operation, Query, Request, Response, ResponseBody, SessionToken, StreamId,
@@ -18,7 +18,8 @@ mod backpressure;
 
 const ISSUER: u64 = 5;
 
-/// A connection to a store of sealable `max` values. An update with a negative value is refused.
+/// A connection to a store of sealable `max` values. An update with a negative value is refused, and any
+/// other fires the event of its key.
 struct Harness<'a> {
     handler: Handler<'a>,
     parsers: Parsers,
@@ -66,16 +67,25 @@ impl Harness<'_> {
         stop
     }
 
-    /// Like the replica, it evaluates a query without `WAIT` before it applies any later update.
+    /// Sends `text` as if it had been read 2 s ago.
+    fn send_old_input(&mut self, text: &str) -> Stop {
+        let get_time = || Instant::now() - Duration::from_secs(2);
+        self.handler.context.arrivals.record_input(self.input.len() + text.len(), get_time);
+        self.send_input(text)
+    }
+
     fn answer_request(&mut self, choice: usize) {
-        let first_query = self.unanswered.iter().position(|(_, request)| matches!(request, Request::Queries { .. }));
-        let (id, request) =
-            self.unanswered.remove(choice % first_query.map_or(self.unanswered.len(), |index| index + 1));
+        let (id, request) = self.unanswered.remove(choice % self.unanswered.len());
         let body = match request {
             Request::Updates(updates) => {
                 let mut failures = Vec::new();
                 for (index, update) in (0..).zip(updates.iter()) {
                     match update.operation {
+                        Operation::FeedAck { .. } if update.key.starts_with(b"k") => {
+                            if !self.values.contains_key(update.key) {
+                                failures.push((index, CommandError::new(ErrorCode::Lagging, "model")));
+                            }
+                        }
                         Operation::Seal => _ = self.sealed_keys.insert(update.key.to_vec()),
                         _ if self.sealed_keys.contains(update.key) => {
                             failures.push((index, CommandError::new(ErrorCode::Sealed, "model")));
@@ -106,7 +116,11 @@ impl Harness<'_> {
     }
 
     fn send_response(&mut self, id: RequestId, body: ResponseBody) {
-        let response = Response { body, token: Arc::new(build_token(ISSUER, 1)) };
+        self.send_response_with_token(id, body, build_token(ISSUER, 1));
+    }
+
+    fn send_response_with_token(&mut self, id: RequestId, body: ResponseBody, token: SessionToken) {
+        let response = Response { body, token: Arc::new(token) };
         self.handler.handle_completion(id, Completion::Response(response));
         self.send_input("");
     }
@@ -132,6 +146,7 @@ fn generate_command() -> impl Strategy<Value = String> {
         8 => (0..4, -5..100, after()).prop_map(|(key, value, after)| format!("MAX k{key} {value}{after}\r\n")),
         8 => (0..4, after()).prop_map(|(key, after)| format!("PROGRESS k{key}{after}\r\n")),
         1 => (0..4, after()).prop_map(|(key, after)| format!("SEAL k{key}{after}\r\n")),
+        2 => (0..4, after()).prop_map(|(key, after)| format!("FEEDACK t g k{key}{after}\r\n")),
         3 => prop::sample::select(vec![
             "PING\r\n",
             "\r\n",
@@ -242,11 +257,63 @@ fn error_of_a_feed_acknowledgement_counts_the_keys_that_took_effect() {
 fn wait_includes_the_time_behind_earlier_queries() {
     let gateway = create_gateway();
     let mut harness = Harness::new(&gateway);
-    harness.handler.context.input_received_at -= Duration::from_secs(2);
-    harness.send_input("ATLEAST k 1 WAIT 2000 AFTER new\r\nATLEAST k 1 WAIT 3600000 AFTER new\r\n");
+    harness.send_old_input("ATLEAST k 1 WAIT 2000 AFTER new\r\nATLEAST k 1 WAIT 3600000 AFTER new\r\n");
     assert!(matches!(harness.unanswered[..], [(_, Request::Queries { wait_ms: 0, .. })]));
     harness.answer_request(0);
     assert!(matches!(harness.unanswered[..], [(_, Request::Queries { wait_ms: 1..=3_598_000, .. })]));
+}
+
+#[test]
+fn later_input_does_not_restart_the_wait_of_a_command_behind_a_blocked_one() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    let query = "ATLEAST k 1 WAIT 3600000 AFTER new\r\n";
+    assert_eq!(harness.send_old_input(&format!("{query}SESSION NEW\r\n{query}ATLEAST")), Stop::Blocked);
+    harness.send_input(query.strip_prefix("ATLEAST").unwrap());
+    harness.answer_request(0);
+    assert!(matches!(harness.unanswered[..], [(_, Request::Queries { wait_ms: 1..=3_598_000, .. })]));
+    let arrivals = &mut harness.handler.context.arrivals;
+    let now = Instant::now();
+    arrivals.record_input(4, || now - Duration::from_secs(2));
+    arrivals.record_input(8, || now);
+    assert_eq!(arrivals.get_arrival_time(5), now, "a command arrives with its last byte");
+}
+
+#[test]
+fn update_waits_for_the_answer_to_an_earlier_query_of_its_key() {
+    let gateway = create_gateway();
+    for query in ["PROGRESS k", "ATLEAST k 1 WAIT 1000", "FEED t g"] {
+        let mut harness = Harness::new(&gateway);
+        harness.send_input(&format!("{query} AFTER new\r\n"));
+        assert_eq!(harness.send_input("MAX k 1\r\n"), Stop::Blocked, "{query}");
+        assert_eq!(harness.request_count, 1, "{query}");
+        assert!(harness.take_replies().ends_with("+OK\r\n"), "{query}");
+    }
+}
+
+#[test]
+fn keeps_an_imported_token_while_responses_have_no_issuer() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    let imported = build_token(6, 2);
+    harness.send_input(&format!("SESSION {}\r\nATLEAST k 1\r\n", imported.format_text()));
+    let (id, _) = harness.unanswered.remove(0);
+    harness.send_response_with_token(id, ResponseBody::Queries(vec![Ok(Answer::Yes)]), build_token(0, 2));
+    harness.send_input("PROGRESS k\r\n");
+    assert_eq!(harness.get_required_token(), Some(imported));
+}
+
+#[test]
+fn exported_token_covers_a_read_before_an_acknowledgement_without_an_issuer() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    harness.send_input("SESSION NEW\r\nPROGRESS k\r\n");
+    harness.take_replies();
+    harness.send_input("MAX k 1\r\nSESSION\r\n");
+    let (id, _) = harness.unanswered.remove(0);
+    harness.send_response_with_token(id, ResponseBody::Updates { failures: Vec::new() }, build_token(0, 2));
+    let token = SessionToken::parse_text(harness.take_replies().lines().last().unwrap()).unwrap();
+    assert!(token.covers(&build_token(ISSUER, 1)) && token.covers(&build_token(0, 2)), "{token:?}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Finds the updates of a pipeline that must not overtake a request in flight.
 //!
 //! Requests take effect in any order, because a replica may defer, repeat or forward each of them. That matters only
-//! between two updates of one key of which at least one can close it. All other updates commute.
+//! between two updates of one key of which at least one can close it or is a `FEEDACK`. All other updates commute.
 
 use std::hash::BuildHasher;
 
@@ -11,18 +11,17 @@ use latchdb_command::{PackedUpdates, Update};
 
 use super::group::GroupIndex;
 
-/// The hash of an update's key, and whether the update can close that key. A collision only delays an update.
+/// The hash of an update's key, and whether the update is order-sensitive. A collision only delays an update.
 type KeyAccess = (u64, bool);
 
 /// The groups of updates that are submitted and not answered.
 #[derive(Default)]
 pub(super) struct UpdatesInFlight {
-    /// Groups are indexed on demand, so that a pipeline in which no update can close a key hashes no key.
+    /// Groups are indexed on demand, so that a pipeline without order-sensitive updates hashes no key.
     unindexed_groups: HashMap<GroupIndex, PackedUpdates>,
     indexed_groups: HashMap<GroupIndex, Vec<KeyAccess>>,
     access_counts: HashMap<KeyAccess, u32>,
-    /// The groups with an update that can close its key.
-    closing_groups: HashSet<GroupIndex>,
+    order_sensitive_groups: HashSet<GroupIndex>,
     key_hasher: DefaultHashBuilder,
 }
 
@@ -31,16 +30,16 @@ impl UpdatesInFlight {
         self.unindexed_groups.is_empty() && self.indexed_groups.is_empty()
     }
 
-    pub fn insert_group(&mut self, group: GroupIndex, updates: PackedUpdates, can_close_key: bool) {
+    pub fn insert_group(&mut self, group: GroupIndex, updates: PackedUpdates, is_order_sensitive: bool) {
         self.unindexed_groups.insert(group, updates);
-        if can_close_key {
-            self.closing_groups.insert(group);
+        if is_order_sensitive {
+            self.order_sensitive_groups.insert(group);
         }
     }
 
     /// Returns whether `group` was in flight.
     pub fn remove_group(&mut self, group: GroupIndex) -> bool {
-        self.closing_groups.remove(&group);
+        self.order_sensitive_groups.remove(&group);
         let Some(accesses) = self.indexed_groups.remove(&group) else {
             return self.unindexed_groups.remove(&group).is_some();
         };
@@ -55,24 +54,25 @@ impl UpdatesInFlight {
     /// Whether the outcome can depend on the order of `update` and an update in flight.
     #[inline]
     pub fn conflicts_with(&mut self, update: &Update<'_>) -> bool {
-        let can_close_key = update.operation.can_close_key();
-        (can_close_key || !self.closing_groups.is_empty()) && self.has_conflicting_access(update.key, can_close_key)
+        let is_order_sensitive = update.operation.is_order_sensitive();
+        (is_order_sensitive || !self.order_sensitive_groups.is_empty())
+            && self.has_conflicting_access(update.key, is_order_sensitive)
     }
 
-    fn has_conflicting_access(&mut self, key: &[u8], can_close_key: bool) -> bool {
+    fn has_conflicting_access(&mut self, key: &[u8], is_order_sensitive: bool) -> bool {
         if !self.unindexed_groups.is_empty() {
             self.index_groups();
         }
         let key_hash = self.key_hasher.hash_one(key);
         self.access_counts.contains_key(&(key_hash, true))
-            || can_close_key && self.access_counts.contains_key(&(key_hash, false))
+            || is_order_sensitive && self.access_counts.contains_key(&(key_hash, false))
     }
 
     fn index_groups(&mut self) {
         for (group, updates) in std::mem::take(&mut self.unindexed_groups) {
             let accesses: Vec<KeyAccess> = updates
                 .iter()
-                .map(|update| (self.key_hasher.hash_one(update.key), update.operation.can_close_key()))
+                .map(|update| (self.key_hasher.hash_one(update.key), update.operation.is_order_sensitive()))
                 .collect();
             accesses.iter().for_each(|&access| *self.access_counts.entry(access).or_default() += 1);
             self.indexed_groups.insert(group, accesses);

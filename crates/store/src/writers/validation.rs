@@ -168,6 +168,21 @@ impl<'a> DotValidator<'a> {
         Ok(Some(OpenRun { first_dot: logged_dot, next_dot: dot, last_unused, has_home_region }))
     }
 
+    /// Call it before an increment is forwarded to its home region, which cannot tell a writer of this region that it has
+    /// not applied yet from one that was never issued.
+    pub fn check_forwarded_dot(&self, dot: Dot) -> Result<(), Exception> {
+        let issuer = dot.writer_id.get_issuer();
+        let is_in_region = |region: RegionId| {
+            let table = &self.writers.tables[usize::from(region.0)];
+            [0, ALIAS_FLAG].into_iter().any(|flag| table.find_writer(WriterId(dot.writer_id.0 | flag)).is_some())
+        };
+        let is_unknown = self.context.replica_regions.get(usize::from(issuer.0)) == Some(&self.context.region)
+            && !is_in_region(self.context.region)
+            && !RegionSet::ALL.iter().any(is_in_region)
+            && !self.writers.has_legacy_dot(dot);
+        if is_unknown { Err(Exception::Undecided(WriterOwner::Unknown { issuer })) } else { Ok(()) }
+    }
+
     /// Succeeds if the origin's stream is `stream` or has succeeded it. `cache` receives the stream that has.
     fn check_ownership(&self, dot: Dot, stream: StreamId, cache: &Cell<Option<StreamId>>) -> Result<(), Exception> {
         let owner = self.context.streams.find_open_stream(stream).ok_or_else(|| reject_forgotten_dot(dot))?;

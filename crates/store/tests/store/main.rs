@@ -11,6 +11,7 @@ mod model;
 mod queries;
 mod races;
 mod recovery;
+mod request_order;
 mod rulings;
 mod scans;
 mod sealing;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{
-    Answer, Condition, Frontier, Operation, Path, Query, QueryPacker, Request, ResponseBody, SessionToken, StreamId,
-    Threshold, Update, UpdatePacker,
+    Answer, Condition, ErrorCode, Frontier, Operation, Path, Query, QueryPacker, Request, ResponseBody, SessionToken,
+    StreamId, Threshold, Update, UpdatePacker,
 };
 use latchdb_replica::{RequestId, Settings};
 
@@ -119,11 +119,73 @@ fn request_with_much_work_is_divided_into_batches() {
             let [before, after] = [1, key_count].map(|key_count| {
                 let id = script.submit_scores(0, key_count);
                 script.wait_for_acknowledgement(id);
-                let replicator = script.cluster.get_replica(0).unwrap().get_replicator();
-                replicator.get_table().get_sequence(replicator.get_own_stream().unwrap())
+                get_own_sequence(script)
             });
             assert!(after - before >= 4, "{key_count} updates took {} batches", after - before);
             script.wait_for_keys();
         });
     }
+}
+
+fn get_own_sequence(script: &Script) -> u64 {
+    let replicator = script.cluster.get_replica(0).unwrap().get_replicator();
+    replicator.get_table().get_sequence(replicator.get_own_stream().unwrap())
+}
+
+#[test]
+fn marks_of_inactive_groups_count_toward_the_batch_limit() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.destroy_node(2);
+        script.run_for(3 * SECOND);
+        let groups = Vec::from_iter((0..200).map(|index| format!("group-{index}")));
+        let schema =
+            format!("[keyspaces.best]\ntype = 'max'\ntriggers.prize = {{ at_least = 9, groups = {groups:?} }}");
+        script.cluster.submit_admin_request(0, AdminRequest::ApplySchema { schema, backfill: Some(false) });
+        script.run_for(3 * SECOND);
+        let first_sequence = get_own_sequence(script);
+        let id = script.submit_scores(0, 1000);
+        script.wait_for_acknowledgement(id);
+        let batch_count = get_own_sequence(script) - first_sequence;
+        assert!(batch_count >= 10, "200,000 marks took {batch_count} batches");
+    });
+}
+
+#[test]
+fn divided_request_keeps_the_order_of_each_key() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let triggers = (0..100).map(|index| format!("triggers.t{index} = {{ at_least = 9, groups = ['g'] }}\n"));
+        let schema = format!(
+            "keyspaces.total = {{ type = 'max', sealable = true }}\n[keyspaces.best]\ntype = 'max'\n{}",
+            String::from_iter(triggers)
+        );
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: Some(true) }).unwrap();
+        script.run_for(2 * SECOND);
+        let fill = |value| Operation::Fill { index: 0, value };
+        let first = [("total:a", Operation::Max(1)), ("rounds:disputed", fill(b"x")), ("rounds:sealed", fill(b"x"))];
+        let last = [
+            ("total:a", Operation::Max(2)),
+            ("total:a", Operation::Seal),
+            ("rounds:disputed", Operation::ConcurrentFill { index: 0, value: b"y" }),
+            ("total:a", Operation::Max(3)),
+            ("rounds:sealed", fill(b"y")),
+        ];
+        let keys = Vec::from_iter((0..8000).map(|index| format!("best:{index}")));
+        let mut packer = UpdatePacker::default();
+        for (key, operation) in first.into_iter().chain(keys.iter().map(|key| (&**key, Operation::Max(1)))).chain(last)
+        {
+            packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).unwrap();
+        }
+        let first_sequence = get_own_sequence(script);
+        let id = script.cluster.submit_request(0, Request::Updates(packer.finish()));
+        script.wait_until(|script| script.get_status(0).key_count >= 8000);
+        let batch_count = get_own_sequence(script) - first_sequence;
+        assert!(batch_count >= 12, "8,000 updates took {batch_count} batches");
+        let ResponseBody::Updates { failures } = script.wait_for_response(id).body else {
+            panic!("the request failed")
+        };
+        let failures = Vec::from_iter(failures.iter().map(|(index, error)| (*index, error.code)));
+        assert_eq!(failures, [(8006, ErrorCode::Sealed), (8007, ErrorCode::Sealed)]);
+        let query = Query::Final { key: b"rounds:disputed", path: Path::ROOT, cursor: None, count: None };
+        assert_eq!(script.run_query(0, &query).unwrap_err().code, ErrorCode::Conflict);
+    });
 }

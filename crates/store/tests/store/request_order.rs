@@ -1,0 +1,83 @@
+//! What the validation of one request's updates has in common.
+
+use std::sync::Arc;
+
+use latchdb_command::{Dot, ErrorCode, Operation, Path, RegionId, ReplicaId, Update, UpdatePacker, WriterId};
+use latchdb_storage::MemoryFileSystem;
+use latchdb_store::{Exception, OriginContext, PayloadBuilder, Store, WriterOwner};
+
+use crate::harness::{Replica, create_fill, create_increment, create_tally, create_update};
+
+const ACKNOWLEDGEMENT: Operation<'static> = Operation::FeedAck { trigger: "prize", group: "payer" };
+
+#[test]
+fn acknowledgement_of_an_unfired_event_keeps_its_order_with_the_updates_of_its_key() {
+    let updates = [
+        create_update("wins:a", create_tally("1")),
+        create_update("wins:a", ACKNOWLEDGEMENT),
+        create_update("wins:a", create_tally("2")),
+        create_update("wins:b", ACKNOWLEDGEMENT),
+        create_update("wins:b", create_tally("1")),
+        create_update("wins:c", create_tally("1")),
+    ];
+    let (_, exceptions) = Replica::new(0).prepare_batch(&updates, 2);
+    assert!(
+        matches!(
+            &exceptions[..],
+            [(1, Exception::Blocked), (2, Exception::Blocked), (3, Exception::Rejected(error)), (4, Exception::Blocked)]
+                if error.code == ErrorCode::Lagging
+        ),
+        "{exceptions:?}"
+    );
+}
+
+#[test]
+fn updates_of_a_cold_key_go_to_its_home_region_together() {
+    let mut replicas = [0, 1].map(Replica::new);
+    for replica in &mut replicas {
+        replica.extend_schema("keyspaces.wins_eu = { type = 'tally', sealable = true, home_region = 'eu' }", None);
+    }
+    let [home, forwarder] = &mut replicas;
+    forwarder.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 1000);
+    let events = (0..100).map(|event| create_update("wins_eu:a", create_tally(event.to_string().leak())));
+    forwarder.apply_batches([&home.commit_updates(&Vec::from_iter(events), 2)]);
+    forwarder.finish_eviction();
+    assert!(forwarder.get_cold_statistics().file_count > 0);
+
+    let mut packer = UpdatePacker::default();
+    for operation in [create_tally("last"), Operation::Seal] {
+        packer.push(&Update { key: b"wins_eu:a", path: Path::ROOT, operation }).unwrap();
+    }
+    let (context, mut exceptions) = (OriginContext { ..forwarder.context }, Vec::new());
+    Store::prepare_updates(forwarder, &packer.finish(), &context, &mut PayloadBuilder::default(), &mut exceptions);
+    assert_eq!(exceptions, [0, 1].map(|index| (index, Exception::Forward(RegionId(0)))));
+}
+
+#[test]
+fn increment_of_an_unknown_writer_goes_to_its_issuer_before_the_home_region() {
+    let issuer = ReplicaId(1);
+    let unknown = Operation::Increment { amount: 1, dot: Dot { writer_id: WriterId::new(issuer, 2), sequence: 1 } };
+    let updates = [
+        create_update("spend_eu:a", create_increment(1, 1, 1)),
+        create_update("spend_eu:a", unknown),
+        create_update("spend_eu:a", Operation::Seal),
+        create_update("spend_eu:b", Operation::Seal),
+        create_update("spend_eu:b", unknown),
+    ];
+    let (forward, undecided) = (Exception::Forward(RegionId(0)), Exception::Undecided(WriterOwner::Unknown { issuer }));
+    let expected = [forward.clone(), undecided, Exception::Blocked, forward, Exception::Blocked];
+    assert_eq!(Replica::new(1).prepare_batch(&updates, 2).1, Vec::from_iter((0..).zip(expected)));
+}
+
+#[test]
+fn marks_are_added_once_for_each_key() {
+    let groups = Vec::from_iter((0..100).map(|index| format!("group-{index}")));
+    let trigger = format!("triggers.finished = {{ outcome = 'sealed', groups = {groups:?} }}");
+    let mut replica = Replica::new(0);
+    replica.extend_schema(&format!("[keyspaces.rounds]\ntype = 'slots(2)'\n{trigger}"), Some(false));
+    let [one_fill_bytes, many_fills_bytes] = [1, 101].map(|fill_count| {
+        replica.prepare_batch(&vec![create_update("rounds:a", create_fill(0, "x")); fill_count], 2).0.payload.len()
+    });
+    assert!(one_fill_bytes > 2 * groups.len(), "{one_fill_bytes} bytes hold no mark for each group");
+    assert!(many_fills_bytes < 10 * one_fill_bytes, "101 fills take {many_fills_bytes} bytes");
+}
