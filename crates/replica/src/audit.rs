@@ -1,16 +1,17 @@
 //! Computes state digests, and compares them between idle replicas.
-//!
-//! State is a function of the frontier, so two digests at one frontier differ only after corruption. Neither
-//! replica can tell which is wrong, and a join could spread the damage and change a final value, so an operator decides.
+
+use std::sync::Arc;
 
 use latchdb_command::ReplicaId;
 use latchdb_replication::{Micros, SECOND};
+use latchdb_storage::DataDirectory;
 use latchdb_store::ScanId;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::alarms::Alarms;
+use crate::divergence::DivergenceMonitor;
 use crate::encoding::encode_value;
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
@@ -38,11 +39,12 @@ pub(crate) struct Auditor {
     changed_at: Micros,
     next_report_at: Micros,
     mismatch_count: u64,
+    pub divergence: DivergenceMonitor,
     random: ChaCha8Rng,
 }
 
 impl Auditor {
-    pub fn new(random: ChaCha8Rng) -> Auditor {
+    pub fn new(directory: Arc<DataDirectory>, random: ChaCha8Rng) -> Auditor {
         Auditor {
             running: None,
             queued_requests: Vec::new(),
@@ -51,6 +53,7 @@ impl Auditor {
             changed_at: 0,
             next_report_at: 0,
             mismatch_count: 0,
+            divergence: DivergenceMonitor::new(directory),
             random,
         }
     }
@@ -115,23 +118,34 @@ impl Auditor {
             .flat_map(|region| state.list_reachable_members(region))
             .filter(|&peer| peer != state.get_id())
             .collect();
-        if let Some(&peer) = peers.choose(&mut self.random) {
-            outbox.send_message(state, peer, PeerMessage::ReportDigest { position_hash: hash_position(state), digest });
-        }
+        let position_hash = hash_position(state);
+        self.divergence.set_own_digest(position_hash, digest);
+        let destinations = if self.divergence.is_vote_open() {
+            peers
+        } else {
+            Vec::from_iter(peers.choose(&mut self.random).copied())
+        };
+        send_report(state, outbox, destinations, position_hash, digest);
     }
 
-    /// Raises an alarm if `peer` has another state at the same position.
+    /// Compares the `digest` of `peer` with this replica's at the same position, and tells `peer` that one.
     pub fn check_report(
         &mut self,
         state: &ReplicatedState,
+        outbox: &mut Outbox,
         alarms: &mut Alarms,
         peer: ReplicaId,
         position_hash: u128,
         digest: u128,
     ) {
-        let own_digest = self.get_current_digest(state).filter(|_| self.is_idle(state));
-        let is_mismatch = own_digest.is_some_and(|own| own != digest) && position_hash == hash_position(state);
-        if is_mismatch {
+        if let Some(own_digest) = self.get_current_digest(state).filter(|_| self.is_idle(state)) {
+            self.divergence.set_own_digest(hash_position(state), own_digest);
+        }
+        let Some(own_digest) = self.divergence.find_own_digest(position_hash) else { return };
+        if self.divergence.record_peer_digest(state.get_time(), peer, digest) {
+            send_report(state, outbox, vec![peer], position_hash, own_digest);
+        }
+        if own_digest != digest {
             self.mismatch_count += 1;
             let name = state.get_member_name(peer);
             alarms.raise_alarm(
@@ -139,6 +153,12 @@ impl Auditor {
                 format!("the digest differed from that of {name} at the same frontier"),
             );
         }
+    }
+}
+
+fn send_report(state: &ReplicatedState, outbox: &mut Outbox, peers: Vec<ReplicaId>, position_hash: u128, digest: u128) {
+    if !peers.is_empty() {
+        outbox.multicast_message(state, peers, &PeerMessage::ReportDigest { position_hash, digest });
     }
 }
 

@@ -17,27 +17,31 @@ pub(crate) struct ColdMonitor {
     directory: Arc<DataDirectory>,
     discard_job: Option<ColdJob>,
     next_discard_at: Micros,
+    /// Since when this replica has reported that its state is damaged.
+    damaged_since: Option<Micros>,
 }
 
 impl ColdMonitor {
     pub fn new(directory: Arc<DataDirectory>) -> ColdMonitor {
-        ColdMonitor { directory, discard_job: None, next_discard_at: 0 }
+        ColdMonitor { directory, discard_job: None, next_discard_at: 0, damaged_since: None }
     }
 
     pub fn take_job(&mut self) -> Option<ColdJob> {
         self.discard_job.take()
     }
 
-    /// Discarding a damaged file stops the process. The next start discards the checkpoint, and copies a peer's state.
-    pub fn run_timers(&mut self, state: &ReplicatedState, alarms: &mut Alarms, settings: &Settings) {
+    /// Discarding a damaged file stops the process. The next start quarantines the checkpoint, and copies a peer's state.
+    pub fn run_timers(&mut self, state: &mut ReplicatedState, alarms: &mut Alarms, settings: &Settings) {
         check_disk(state, alarms, settings.get_disk_reserve());
-        let Some(damage) = state.get_store().get_cold_damage() else { return };
+        let Some(damage) = state.get_store().get_cold_damage().cloned() else { return };
+        state.mark_state_damaged();
+        let damaged_since = *self.damaged_since.get_or_insert(state.get_time());
         let consequence = "the keys in that block are unavailable here. Once every other replica of the region is \
-                           running and has caught up, this one stops, and its next start repairs it";
+                           running, caught up and undamaged, this one stops, and its next start repairs it";
         alarms.raise_alarm("cold_file_damaged", format!("{}: {consequence}", damage.description));
-        if state.get_time() >= self.next_discard_at && can_discard_state(state) {
+        if state.get_time() >= self.next_discard_at && can_discard_state(state, damaged_since) {
             self.next_discard_at = state.get_time() + DISCARD_RETRY_INTERVAL;
-            let (directory, name) = (self.directory.clone(), damage.file_name.clone());
+            let (directory, name) = (self.directory.clone(), damage.file_name);
             self.discard_job = Some(ColdJob::new(ColdLane::Background, move || {
                 if let Err(error) = directory.discard_damaged_file(&name) {
                     tracing::warn!(%error, name, "cannot discard a damaged file");
@@ -48,11 +52,12 @@ impl ColdMonitor {
 }
 
 /// A repair reads all files of its source. If that finds more damage, the source must keep what it still has.
-fn can_discard_state(state: &ReplicatedState) -> bool {
-    let (replicator, members) = (state.get_replicator(), state.get_membership().get_region_members(state.get_region()));
-    members.iter().all(|&member| replicator.is_reachable(member) == Some(true))
-        && !replicator.has_single_failure_group()
-        && replicator.find_unverified_member().is_none()
+///
+/// This replica has reported no two copies since `damaged_since`, and so does every damaged or repairing peer. Of two
+/// replicas that find damage, the later one therefore keeps its state.
+pub(crate) fn can_discard_state(state: &ReplicatedState, damaged_since: Micros) -> bool {
+    let replicator = state.get_replicator();
+    !replicator.has_single_failure_group() && replicator.have_peers_reported_two_copies_since(damaged_since)
 }
 
 fn check_disk(state: &ReplicatedState, alarms: &mut Alarms, reserve_bytes: u64) {

@@ -4,7 +4,9 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use latchdb_command::ClusterId;
-use latchdb_storage::{DataDirectory, FileSystem, IDENTITY_FILE, Owner, read_small_file, write_small_file};
+use latchdb_storage::{
+    DataDirectory, FileSystem, IDENTITY_FILE, LOG_ID_FILE, Owner, read_small_file, write_small_file,
+};
 use latchdb_stream::LogId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -12,8 +14,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::encode_value;
 use crate::genesis::{Genesis, StartError};
-
-const LOG_ID_FILE: &str = "log_id";
 
 /// The contents of the identity file. In storage version 1, no other file names its owner.
 #[derive(Serialize, Deserialize)]
@@ -52,24 +52,30 @@ pub(crate) fn read_value<T: DeserializeOwned>(file_system: &dyn FileSystem, name
     }
 }
 
-/// Returns the ID of the log in `directory`. That becomes `new_id` if the log is new, or `has_lost_records`.
-pub(crate) fn update_log_id(
-    directory: &DataDirectory,
-    new_id: LogId,
-    is_log_empty: bool,
-    has_lost_records: bool,
-) -> io::Result<LogId> {
-    let log_id = match read_value(directory, LOG_ID_FILE)? {
-        _ if has_lost_records => new_id,
-        Some(stored) => return Ok(stored),
-        None if is_log_empty => new_id,
-        None => LogId::UNKNOWN,
-    };
-    // A replica must start on a full disk too.
-    if let Err(error) = write_small_file(directory, LOG_ID_FILE, &encode_value(&log_id)) {
-        tracing::warn!(%error, "cannot write the file {LOG_ID_FILE}");
+/// Returns those of the small files `names` that are corrupt.
+pub(crate) fn list_corrupt_files<'a>(file_system: &dyn FileSystem, names: &[&'a str]) -> io::Result<Vec<&'a str>> {
+    let mut corrupt_names = Vec::new();
+    for &name in names {
+        match read_small_file(file_system, name) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => corrupt_names.push(name),
+            result => drop(result?),
+        }
     }
-    Ok(log_id)
+    Ok(corrupt_names)
+}
+
+pub(crate) fn write_log_id(file_system: &dyn FileSystem, log_id: LogId) -> io::Result<()> {
+    write_small_file(file_system, LOG_ID_FILE, &encode_value(&log_id))
+}
+
+fn write_identity(directory: &DataDirectory, owner: &Owner, may_vote_on_genesis: bool) -> io::Result<()> {
+    let (cluster_id, name) = (ClusterId(owner.cluster_id), owner.replica_name.clone());
+    write_small_file(directory, IDENTITY_FILE, &encode_value(&Identity { cluster_id, name, may_vote_on_genesis }))
+}
+
+/// A directory that has lost data may have lost the start of its region, and must not vote for a second one.
+pub(crate) fn revoke_genesis_vote(directory: &DataDirectory, owner: &Owner) -> io::Result<()> {
+    write_identity(directory, owner, false)
 }
 
 /// Returns `None` if the file is absent or corrupt. Fails if it names another replica than `owner`.
@@ -85,12 +91,7 @@ pub(crate) fn read_identity(file_system: &dyn FileSystem, owner: &Owner) -> Resu
 pub(crate) fn update_identity(directory: &DataDirectory, owner: &Owner, is_founder: bool) -> Result<bool, StartError> {
     match read_identity(directory, owner)? {
         Some(identity) if identity.may_vote_on_genesis || !is_founder => Ok(identity.may_vote_on_genesis),
-        _ => {
-            let (cluster_id, name) = (ClusterId(owner.cluster_id), owner.replica_name.clone());
-            let identity = Identity { cluster_id, name, may_vote_on_genesis: is_founder };
-            write_small_file(directory, IDENTITY_FILE, &encode_value(&identity))?;
-            Ok(is_founder)
-        }
+        _ => Ok(write_identity(directory, owner, is_founder).map(|()| is_founder)?),
     }
 }
 

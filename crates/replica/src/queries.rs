@@ -330,7 +330,7 @@ impl QueryPipeline {
             self.query_count += u64::from(request.queries.get_count());
         }
         let has_events = |result: &_| matches!(result, Ok(Answer::Feed { events, .. }) if !events.is_empty());
-        if state.is_installing() && results.iter().any(has_events) {
+        if (state.is_installing() && results.iter().any(has_events)) || state.get_replicator().is_suspended() {
             request.watches.clear();
             request.pass = Pass::default();
             self.lagging.push_request(LaggingQuery::new(entry, None, true, state.get_time()));

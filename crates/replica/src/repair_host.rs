@@ -48,7 +48,7 @@ impl Host for RepairHost<'_> {
     }
 
     fn can_take_snapshot(&self) -> bool {
-        self.state.can_take_snapshot()
+        self.state.can_take_snapshot() && !self.state.get_replicator().is_suspended()
     }
 
     fn join_queued_bulk(&mut self, regions: RegionSet) -> bool {

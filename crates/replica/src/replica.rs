@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, Counters, MemberDefinition, Status};
-use latchdb_command::{Frontier, PackedUpdates, ReplicaId, Request};
+use latchdb_command::{CommandError, ErrorCode, Frontier, PackedUpdates, ReplicaId, Request};
 use latchdb_repair::DeltaExchange;
 use latchdb_replication::{Impairment, MILLISECOND, Micros, Replicator};
 use latchdb_schema::Schema;
@@ -30,6 +30,7 @@ use crate::memory::check_memory;
 use crate::open_requests::Requester;
 use crate::operations::{Operations, describe_join};
 use crate::outbox::Outbox;
+use crate::quarantine_cleaner::QuarantineCleaner;
 use crate::queries::QueryPipeline;
 use crate::region_start::{check_region_start, start_region};
 use crate::removal::Removals;
@@ -67,6 +68,7 @@ pub struct Replica {
     backups: BackupSource,
     checkpointer: Checkpointer,
     cold_monitor: ColdMonitor,
+    quarantine_cleaner: QuarantineCleaner,
     deltas: DeltaExchange,
     auditor: Auditor,
     arrivals: ArrivalTimes,
@@ -107,8 +109,9 @@ impl Replica {
             backups: BackupSource::new(options.genesis, ChaCha8Rng::from_rng(&mut random)),
             checkpointer: Checkpointer::new(&options.settings, ChaCha8Rng::from_rng(&mut random)),
             cold_monitor: ColdMonitor::new(directory.clone()),
+            quarantine_cleaner: QuarantineCleaner::new(directory.clone())?,
             deltas: DeltaExchange::new(now, history, &mut random),
-            auditor: Auditor::new(ChaCha8Rng::from_rng(&mut random)),
+            auditor: Auditor::new(directory.clone(), ChaCha8Rng::from_rng(&mut random)),
             arrivals: ArrivalTimes::default(),
             postponed: PostponedMessages::default(),
             next_timer_at: now,
@@ -322,6 +325,11 @@ impl Replica {
                 Ok(()) => return,
                 Err(error) => Err(error),
             },
+            AdminRequest::BeginBackup { .. } | AdminRequest::ReadBackup { .. }
+                if state.get_replicator().is_suspended() =>
+            {
+                Err(CommandError::new(ErrorCode::Refused, "the state of this replica differs from that of a peer"))
+            }
             AdminRequest::BeginBackup { allow_incomplete } => {
                 return self.backups.begin_backup(state, outbox, id, allow_incomplete);
             }
@@ -462,7 +470,7 @@ impl Replica {
             }
             PeerMessage::ReportDigest { position_hash, digest } => {
                 if !self.deltas.is_receiving() {
-                    self.auditor.check_report(state, alarms, source, position_hash, digest);
+                    self.auditor.check_report(state, outbox, alarms, source, position_hash, digest);
                 }
             }
         }
@@ -561,9 +569,11 @@ impl Replica {
         state.set_reached_limit(memory_limit.or(self.is_at_connection_limit.then_some(Impairment::ConnectionLimit)));
         self.arrivals.run_timers(state);
         self.cold_monitor.run_timers(state, alarms, &self.settings);
+        self.quarantine_cleaner.run_timers(state, self.checkpointer.get_checkpoint_count() > 0);
         check_region_start(state, alarms);
         self.deltas.run_timers(&mut RepairHost { state, outbox });
         self.auditor.run_timers(state, outbox, self.deltas.is_idle());
+        self.auditor.divergence.run_timers(state, alarms);
         // A replica that has caught up may be the second copy of batches that its disk had lost.
         if state.get_replicator().is_serving() && !std::mem::replace(&mut self.was_serving, true) {
             tracing::info!("caught up");
@@ -592,7 +602,9 @@ impl Replica {
 
     /// Returns disk work that the driver executes in any order, on other threads. It runs a turn after each job.
     pub fn take_cold_jobs(&mut self) -> impl Iterator<Item = ColdJob> + use<> {
-        self.state.take_cold_jobs().into_iter().chain(self.cold_monitor.take_job())
+        let jobs =
+            [self.cold_monitor.take_job(), self.quarantine_cleaner.take_job(), self.auditor.divergence.take_job()];
+        self.state.take_cold_jobs().into_iter().chain(jobs.into_iter().flatten())
     }
 
     /// Returns when `run_turn` is next due. It is not in the future while work remains.

@@ -7,8 +7,9 @@ use latchdb_command::{RegionSet, ReplicaId};
 use latchdb_repair::SavedHistory;
 use latchdb_replication::{Micros, ReplicatorOptions};
 use latchdb_storage::{
-    CheckpointError, CheckpointReader, ColdError, DataDirectory, FileSystem, Log, LogOptions, Migration, Owner,
-    discard_checkpoint, remove_other_cold_files,
+    CheckpointError, CheckpointReader, ColdError, DataDirectory, FileSystem, IDENTITY_FILE, LOG_ID_FILE, Log,
+    LogOptions, Migration, Owner, invalidate_log_id, list_quarantined_files, quarantine_checkpoint, quarantine_files,
+    quarantine_log, remove_other_cold_files,
 };
 use latchdb_stream::{LogId, Record};
 use rand::{RngExt, SeedableRng};
@@ -19,9 +20,13 @@ use crate::alarms::Alarms;
 use crate::catalog::{Catalog, EncodedChange, check_encoded_changes, select_new_changes};
 use crate::checkpoint::CheckpointHeader;
 use crate::disk::LogPayload;
+use crate::divergence::DIVERGENCE_MARKER_FILE;
 use crate::genesis::{Genesis, StartError};
-use crate::identity::{derive_owner, read_identity, update_identity, update_log_id};
+use crate::identity::{
+    derive_owner, list_corrupt_files, read_identity, read_value, revoke_genesis_vote, update_identity, write_log_id,
+};
 use crate::join_catalog::JoinCatalog;
+use crate::migration_check::check_single_history;
 use crate::removal_marker::{describe_removal, read_removal_marker};
 use crate::settings::Settings;
 use crate::state::ReplicatedState;
@@ -90,7 +95,11 @@ impl Loader<'_> {
         self.directory.iter().try_for_each(|directory| remove_other_cold_files(&**directory, kept_numbers))
     }
 
-    fn create_empty_state(&self) -> Result<(ReplicatedState, SavedHistory), StartError> {
+    /// The checkpoint is absent or corrupt. If the directory `is_damaged`, its cold files may hold the last copy of a key.
+    fn create_empty_state(&self, is_damaged: bool) -> Result<(ReplicatedState, SavedHistory), StartError> {
+        if is_damaged {
+            self.directory.iter().try_for_each(|directory| quarantine_checkpoint(&**directory))?;
+        }
         self.remove_other_cold_files(&[])?;
         Ok((self.create_state(&[])?, SavedHistory::default()))
     }
@@ -135,14 +144,16 @@ pub(crate) fn build_mismatch_error(reason: impl Display) -> CheckpointError {
     std::io::Error::other(format!("the checkpoint is intact, but does not fit genesis_file: {reason}")).into()
 }
 
-/// Converts a directory of storage version 1, unless its identity file or its checkpoint contradicts `owner`.
+/// Converts a directory of storage version 1, unless its files contradict `owner` or each other.
 fn migrate_directory(
     options: &StartOptions,
     file_system: &Arc<dyn FileSystem>,
     owner: &Owner,
 ) -> Result<(), StartError> {
     let Some(migration) = Migration::find(&**file_system, owner)? else { return Ok(()) };
-    read_identity(&**file_system, owner)?;
+    if migration.includes_file(IDENTITY_FILE) {
+        read_identity(&**file_system, owner)?;
+    }
     let loader = Loader {
         options,
         directory: None,
@@ -151,16 +162,33 @@ fn migrate_directory(
         catalog: Vec::new(),
         now: 0,
     };
-    if migration.includes_checkpoint()
-        && let Err(CheckpointError::Io(error)) = loader.load_checkpoint(file_system.clone())
-    {
-        return Err(error.into());
-    }
+    let checkpoint = match migration.includes_checkpoint().then(|| loader.load_checkpoint(file_system.clone())) {
+        Some(Err(CheckpointError::Io(error))) => return Err(error.into()),
+        Some(Ok(Some((state, _)))) => Some(state),
+        _ => None,
+    };
+    check_single_history(&migration, checkpoint.as_ref())?;
     tracing::info!("converting the data directory from storage version 1");
-    Ok(migration.convert_files()?)
+    if file_system.open_file(LOG_ID_FILE)?.is_none() {
+        write_log_id(&**file_system, LogId::UNKNOWN)?;
+    }
+    // The search is repeated to include that file.
+    Ok(Migration::find(&**file_system, owner)?.map_or(Ok(()), Migration::convert_files)?)
 }
 
-/// Whatever is corrupt is left out, with an alarm. The protocol treats every restarted replica as if its disk were old.
+/// Opens the directory, and quarantines its corrupt small files. Also returns a description of each damaged file.
+fn open_directory(file_system: Arc<dyn FileSystem>, owner: &Owner) -> std::io::Result<(DataDirectory, Vec<String>)> {
+    let (directory, mut damage) = DataDirectory::open(file_system, owner)?;
+    let corrupt_names = list_corrupt_files(&directory, &[IDENTITY_FILE, LOG_ID_FILE])?;
+    if !corrupt_names.is_empty() {
+        quarantine_files(&directory, |name| corrupt_names.contains(&name))?;
+    }
+    damage.extend(corrupt_names.iter().map(|name| format!("{name} is corrupt")));
+    Ok((directory, damage))
+}
+
+/// Whatever is corrupt is quarantined, with an alarm and a new log ID. The protocol treats every restarted replica as if
+/// its disk were old.
 pub(crate) fn load_state(
     options: &StartOptions,
     file_system: Arc<dyn FileSystem>,
@@ -169,14 +197,10 @@ pub(crate) fn load_state(
 ) -> Result<(ReplicatedState, SavedHistory, Log, Arc<DataDirectory>), StartError> {
     let owner = derive_owner(&options.genesis, &options.name);
     migrate_directory(options, &file_system, &owner)?;
-    let (directory, damage) = DataDirectory::open(file_system, &owner)?;
-    if !damage.is_empty() {
-        alarms.raise_alarm(
-            "files_damaged",
-            format!("found damaged files and repaired from peers: {}", damage.join("; ")),
-        );
-    }
+    let (directory, mut damage) = open_directory(file_system, &owner)?;
     let directory = Arc::new(directory);
+    let stored_log_id: Option<LogId> = read_value(&*directory, LOG_ID_FILE)?;
+    let was_quarantined = !list_quarantined_files(&*directory)?.is_empty();
     let may_vote_on_genesis = update_identity(&directory, &owner, options.is_founder)?;
     if let Some(informant) = read_removal_marker(&*directory)? {
         return Err(StartError::Removed(describe_removal(&options.name, &informant)));
@@ -188,7 +212,7 @@ pub(crate) fn load_state(
     let mut malformed_count = 0;
     let log_options = LogOptions { segment_bytes: options.settings.log_segment_bytes };
     let mut version_error = None;
-    let (log, mut corruptions) = Log::open(directory.clone(), log_options, |record| {
+    let (mut log, mut corruptions) = Log::open(directory.clone(), log_options, |record| {
         if let Some(changes) = LogPayload::find_encoded_changes(&record.payload)
             && let Err(error) = check_encoded_changes(changes, supported)
         {
@@ -205,21 +229,45 @@ pub(crate) fn load_state(
     })?;
     version_error.map_or(Ok(()), Err)?;
 
-    let has_lost_records = !damage.is_empty() || !corruptions.is_empty();
+    if directory.open_file(DIVERGENCE_MARKER_FILE)?.is_some() {
+        // The catalog and the removals are kept, because the join catalog may name no living peer.
+        records.retain(|(_, record)| matches!(record, Record::Removed(_)));
+        drop(log);
+        quarantine_checkpoint(&*directory)?;
+        quarantine_log(&*directory)?;
+        quarantine_files(&*directory, |name| name == DIVERGENCE_MARKER_FILE)?;
+        (log, _) = Log::open(directory.clone(), log_options, drop)?;
+        damage.push("the state differed from that of the other replicas".to_owned());
+    }
+    if stored_log_id.is_none() && damage.is_empty() && (was_quarantined || !records.is_empty()) {
+        damage.push(format!("{LOG_ID_FILE} is missing, or an earlier process has found damage and quarantined it"));
+    }
+    if !damage.is_empty() {
+        alarms
+            .raise_alarm("files_damaged", format!("found damaged files, to repair from peers: {}", damage.join("; ")));
+    }
+    let mut is_damaged = !damage.is_empty() || !corruptions.is_empty() || malformed_count > 0;
     let new_log_id = LogId::from_random_bits(xxh3_64(&options.seed));
-    let log_id = update_log_id(&directory, new_log_id, records.is_empty(), has_lost_records)?;
-    let loader = Loader { options, directory: Some(directory.clone()), may_vote_on_genesis, log_id, catalog, now };
-    let (mut state, history) = match loader.load_checkpoint(directory.clone()) {
+    let create_loader = |is_damaged: bool| Loader {
+        options,
+        directory: Some(directory.clone()),
+        may_vote_on_genesis: may_vote_on_genesis && !is_damaged,
+        log_id: stored_log_id.filter(|_| !is_damaged).unwrap_or(new_log_id),
+        catalog: catalog.clone(),
+        now,
+    };
+    let (mut state, history) = match create_loader(is_damaged).load_checkpoint(directory.clone()) {
         Ok(Some(loaded)) => loaded,
-        Ok(None) => loader.create_empty_state()?,
+        Ok(None) => create_loader(is_damaged).create_empty_state(is_damaged)?,
         Err(CheckpointError::Io(error)) => return Err(error.into()),
         Err(CheckpointError::Corrupt(description)) => {
-            discard_checkpoint(&*directory)?;
             alarms.raise_alarm(
                 "checkpoint_corrupt",
-                format!("discarded a corrupt checkpoint and repaired from peers: {description}"),
+                format!("quarantined a corrupt checkpoint, to repair from peers: {description}"),
             );
-            loader.create_empty_state()?
+            // The checkpoint has replaced the truncated part of the log.
+            is_damaged = true;
+            create_loader(is_damaged).create_empty_state(is_damaged)?
         }
     };
     if removed.contains(&state.get_id()) {
@@ -237,8 +285,19 @@ pub(crate) fn load_state(
     if !corruptions.is_empty() {
         alarms.raise_alarm(
             "log_corrupt",
-            format!("skipped corrupt log records and repaired from peers: {}", corruptions.join("; ")),
+            format!("skipped corrupt log records, to repair from peers: {}", corruptions.join("; ")),
         );
+    }
+    if is_damaged {
+        invalidate_log_id(&*directory)?;
+    }
+    if is_damaged || stored_log_id.is_none() {
+        let revocation =
+            if is_damaged && may_vote_on_genesis { revoke_genesis_vote(&directory, &owner) } else { Ok(()) };
+        // A replica must start on a full disk too. Without the file, the next start draws another ID.
+        if let Err(error) = revocation.and_then(|()| write_log_id(&*directory, new_log_id)) {
+            tracing::warn!(%error, "cannot write the file {LOG_ID_FILE}");
+        }
     }
     Ok((state, history, log, directory))
 }

@@ -23,6 +23,10 @@ const PEER_TIMEOUT: Micros = 1500 * MILLISECOND;
 const CLOSE_TIMEOUT: Micros = 3 * SECOND;
 
 pub(crate) struct CatchUp {
+    /// Whether a part of this replica's state is unreadable or wrong. Its disk then counts as no copy.
+    pub is_state_damaged: bool,
+    /// Whether its state differs from that of a peer, and may be the wrong one. It then does not serve.
+    pub is_suspended: bool,
     started_at: Micros,
     next_request_at: Micros,
     /// The first and the latest frontier of each peer, until either is dominated. The first is lower, unless the peer has
@@ -38,6 +42,8 @@ pub(crate) struct CatchUp {
 impl CatchUp {
     pub fn new(now: Micros) -> CatchUp {
         CatchUp {
+            is_state_damaged: false,
+            is_suspended: false,
             started_at: now,
             next_request_at: now,
             targets: BTreeMap::new(),
@@ -54,7 +60,7 @@ impl CatchUp {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.is_serving
+        self.is_serving && !self.is_suspended
     }
 
     /// Whether this replica counts toward the majorities of truncation.

@@ -1,13 +1,13 @@
 //! Reading and writing configuration files, with the path in every error.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use latchdb_encoding::{TextPosition, describe_text_error};
-use latchdb_storage::{DiskFileSystem, FileSystem};
+use latchdb_storage::{DiskFileSystem, FileSystem, create_durable_directory};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -71,7 +71,7 @@ pub(crate) fn create_toml_file(path: &Path, value: &impl Serialize) -> Result<()
 /// Creates a directory that only its owner can read, or accepts an existing empty one.
 pub(crate) fn create_empty_directory(path: &Path) -> Result<(), ServerError> {
     let create = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        create_durable_directory(path, 0o700)?;
         Ok::<_, std::io::Error>(fs::read_dir(path)?.next().is_none())
     };
     match create() {

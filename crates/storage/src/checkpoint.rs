@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::file_system::{WRITEBACK_BYTES, install_file};
 use crate::header::{HEADER_BYTES, Magic, compute_checksum, decode_header, encode_header, read_u32};
-use crate::{File, FileSystem};
+use crate::{COLD_FILE_PREFIX, File, FileSystem, quarantine_files};
 
 pub(crate) const MAGIC: &Magic = b"LTCHCKPT";
 pub(crate) const NAME: &str = "checkpoint";
@@ -128,10 +128,10 @@ impl Drop for CheckpointWriter {
 
 #[derive(Debug, thiserror::Error)]
 pub enum CheckpointError {
-    /// Bytes are wrong or unreadable. The replica discards the checkpoint and repairs itself from its peers.
+    /// Bytes are wrong or permanently unreadable. The replica quarantines the checkpoint and repairs itself from its peers.
     #[error("{0}")]
     Corrupt(String),
-    /// The replica must not start: the file cannot be opened, or has a format version from a later release.
+    /// The replica must not start: the disk fails, or the file has a format version from a later release.
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -217,14 +217,18 @@ impl CheckpointReader {
             return Err(self.describe_corruption(offset, &format!("{length} bytes extend past the end of the file")));
         }
         let mut bytes = vec![0; length];
-        let result = self.file.read_exact_at(&mut bytes, offset);
-        result.map_err(|error| self.describe_corruption(offset, &error.to_string()))?;
-        Ok(bytes)
+        match self.file.read_exact_at(&mut bytes, offset) {
+            Ok(()) => Ok(bytes),
+            Err(error) if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof) => {
+                Err(self.describe_corruption(offset, &error.to_string()))
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 }
 
-/// Durably removes the checkpoint, if there is one.
-pub fn discard_checkpoint(file_system: &dyn FileSystem) -> io::Result<()> {
-    file_system.remove_file(NAME)?;
-    file_system.sync_directory()
+/// Quarantines the cold files, and then the checkpoint, if there is one.
+pub fn quarantine_checkpoint(file_system: &dyn FileSystem) -> io::Result<()> {
+    quarantine_files(file_system, |name| name.starts_with(COLD_FILE_PREFIX))?;
+    quarantine_files(file_system, |name| name == NAME)
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,10 @@ use crate::{File, FileSystem};
 
 /// A process that was just killed holds its lock until the kernel has released its memory.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A failed read is repeated for this long, because network storage has short outages that damage nothing.
+const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+const READ_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A directory that this value locks exclusively until it is dropped.
 pub struct DiskFileSystem {
@@ -21,7 +25,7 @@ impl DiskFileSystem {
     /// Creates the directory if it does not exist. Fails if another `DiskFileSystem`, in any process, has it open.
     pub fn open(path: impl AsRef<Path>) -> io::Result<DiskFileSystem> {
         let path = std::path::absolute(path)?;
-        let directory = create_durable_directory(&path)
+        let directory = create_durable_directory(&path, 0o777)
             .and_then(|()| fs::File::open(&path))
             .map_err(|error| add_context(error, "open directory", &path))?;
         let deadline = Instant::now() + LOCK_TIMEOUT;
@@ -58,12 +62,31 @@ pub(crate) fn open_read_only(path: &Path) -> io::Result<Box<dyn File>> {
     Ok(Box::new(DiskFile { file, path: path.to_owned() }))
 }
 
-/// Creates `path` and its missing ancestors, and syncs each new directory entry.
-fn create_durable_directory(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_durable_directory(parent)?;
-    fs::create_dir_all(path)?;
-    fs::File::open(parent)?.sync_all()
+/// Creates `path` and its missing ancestors with the permissions `mode`, and makes their names durable.
+///
+/// A process may have been killed before it synced the last directory that it created, so the name of the deepest
+/// existing one is synced too, unless this user may not read its parent.
+pub fn create_durable_directory(path: &Path, mode: u32) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent() else { return Ok(()) };
+    let is_new = !path.is_dir();
+    if is_new {
+        create_durable_directory(parent, mode)?;
+        fs::DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+    }
+    match fs::File::open(parent).and_then(|parent| parent.sync_all()) {
+        // A read-only file system can reject the sync as an invalid operation.
+        Err(error)
+            if !is_new
+                && matches!(
+                    error.kind(),
+                    ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem
+                ) =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 fn add_context(error: io::Error, operation: &str, path: &Path) -> io::Error {
@@ -96,6 +119,11 @@ impl FileSystem for DiskFileSystem {
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
         let source = self.path.join(source);
         fs::rename(&source, self.path.join(destination)).map_err(|error| add_context(error, "rename", &source))
+    }
+
+    fn link_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        let source = self.path.join(source);
+        fs::hard_link(&source, self.path.join(destination)).map_err(|error| add_context(error, "link", &source))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
@@ -137,7 +165,17 @@ impl File for DiskFile {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset).map_err(|error| add_context(error, "read", &self.path))
+        let mut deadline = None;
+        loop {
+            let Err(error) = self.file.read_exact_at(buffer, offset) else { return Ok(()) };
+            let now = Instant::now();
+            if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::IsADirectory)
+                || now >= *deadline.get_or_insert(now + READ_RETRY_TIMEOUT)
+            {
+                return Err(add_context(error, "read", &self.path));
+            }
+            std::thread::sleep(READ_RETRY_INTERVAL);
+        }
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -19,6 +19,9 @@ pub trait FileSystem: Send + Sync {
     /// Atomically replaces `destination`. Open files stay valid.
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()>;
 
+    /// Gives the file `source` the additional name `destination`. The file must not be written afterward.
+    fn link_file(&self, source: &str, destination: &str) -> io::Result<()>;
+
     /// Succeeds if the file does not exist.
     fn remove_file(&self, name: &str) -> io::Result<()>;
 
@@ -37,6 +40,7 @@ pub trait FileSystem: Send + Sync {
 pub trait File: Send + Sync {
     fn get_size(&self) -> io::Result<u64>;
 
+    /// The error kind is `InvalidData` only if the range is permanently unreadable, while the disk works otherwise.
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;

@@ -16,22 +16,24 @@ mod log;
 mod manifest;
 mod memory;
 mod migration;
+mod quarantine;
 mod segment;
 mod segment_pool;
 mod small_file;
 
 pub use backup::{create_backup_file, open_backup_file};
-pub use checkpoint::{CheckpointError, CheckpointReader, CheckpointWriter, MAX_CHUNK_BYTES, discard_checkpoint};
+pub use checkpoint::{CheckpointError, CheckpointReader, CheckpointWriter, MAX_CHUNK_BYTES, quarantine_checkpoint};
 pub use cold::{
     COLD_FILE_PREFIX, ColdBlock, ColdError, ColdFile, ColdFileId, ColdLookup, ColdMerger, ColdRecord, ColdWriter,
     remove_other_cold_files,
 };
 pub use data_directory::DataDirectory;
-pub use disk::DiskFileSystem;
+pub use disk::{DiskFileSystem, create_durable_directory};
 pub use file_system::{File, FileSystem};
 pub use label::{FORMAT_VERSION, LABEL_BYTES, Owner};
-pub use log::{Log, LogOptions};
+pub use log::{Log, LogOptions, quarantine_log};
 pub use memory::MemoryFileSystem;
 pub use migration::{IDENTITY_FILE, Migration};
+pub use quarantine::{LOG_ID_FILE, invalidate_log_id, list_quarantined_files, quarantine_files};
 pub use segment::{LogRecord, MAX_PAYLOAD_BYTES};
 pub use small_file::{read_small_file, write_small_file};

@@ -2,17 +2,24 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
-use crate::FileSystem;
 use crate::file_system::{open_durable_file, replace_file};
 use crate::header::HEADER_BYTES;
+use crate::quarantine::{link_into_quarantine, quarantine_files};
 use crate::segment::{
     LogRecord, MAX_PAYLOAD_BYTES, RECORD_HEADER_BYTES, encode_record, encode_segment, get_encoded_size, scan_segment,
 };
 use crate::segment_pool::{
     PreparedSegment, RetiredSegment, SegmentPool, format_segment_name, format_spare_name, parse_segment_name,
 };
+use crate::{File, FileSystem, LABEL_BYTES};
+
+/// The unit in which a read fails.
+const PAGE_BYTES: usize = 4096;
+/// Each unreadable page takes seconds, so the remainder of a segment with this many counts as unreadable.
+const MAX_UNREADABLE_PAGE_COUNT: usize = 8;
 
 /// The encoding buffer is shrunk to this size after a larger append.
 const RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -57,8 +64,8 @@ pub struct Log {
 
 impl Log {
     /// Passes every intact record to `visit`, oldest first, and makes what it read durable. Returns a description of
-    /// each corrupt range that it skipped. A torn tail is not corruption. A corrupt segment is rewritten without those
-    /// ranges, so that the next call reports only new corruption.
+    /// each corrupt range that it skipped. A torn tail is not corruption. A corrupt segment is quarantined, and rewritten
+    /// without those ranges, so that the next call reports only new corruption.
     ///
     /// Any subset of the records of an append that failed or was interrupted may be visited, not only a prefix.
     pub fn open(
@@ -73,19 +80,21 @@ impl Log {
         for &number in &numbers {
             let name = format_segment_name(number);
             let Some(file) = open_durable_file(&*file_system, &name)? else { continue };
-            let contents = file.read_all()?;
+            let (contents, unreadable_ranges) = read_segment(&*file)?;
             let mut summary = SegmentSummary { size: contents.len() as u64, ..SegmentSummary::default() };
             let corrupt_ranges = scan_segment(&name, &contents, |record| {
                 summary.add_record(&record);
                 visit(record);
             })?;
             // After an error, as on a full disk, either version of the segment has the records.
-            if !corrupt_ranges.is_empty()
+            if !(corrupt_ranges.is_empty() && unreadable_ranges.is_empty())
                 && let Ok(size) = rewrite_segment(&*file_system, number, &contents)
             {
                 summary.size = size;
             }
             corruptions.extend(corrupt_ranges.iter().map(|range| format!("bytes {range:?} of {name} are corrupt")));
+            corruptions
+                .extend(unreadable_ranges.iter().map(|range| format!("bytes {range:?} of {name} cannot be read")));
             summaries.insert(number, summary);
         }
         file_system.sync_directory()?;
@@ -189,10 +198,37 @@ impl Log {
     }
 }
 
+pub fn quarantine_log(file_system: &dyn FileSystem) -> io::Result<()> {
+    quarantine_files(file_system, |name| parse_segment_name(name).is_some())
+}
+
+/// Returns the contents of `file` with zeros in its permanently unreadable ranges, and those ranges.
+fn read_segment(file: &dyn File) -> io::Result<(Vec<u8>, Vec<Range<usize>>)> {
+    match file.read_all() {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {}
+        result => return result.map(|contents| (contents, Vec::new())),
+    }
+    let (mut contents, mut unreadable_ranges, mut start) = (vec![0; file.get_size()? as usize], Vec::new(), 0);
+    while start < contents.len() && unreadable_ranges.len() < MAX_UNREADABLE_PAGE_COUNT {
+        let end = contents.len().min((LABEL_BYTES + start + 1).next_multiple_of(PAGE_BYTES) - LABEL_BYTES);
+        match file.read_exact_at(&mut contents[start..end], start as u64) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                contents[start..end].fill(0);
+                unreadable_ranges.push(start..end);
+            }
+            result => result?,
+        }
+        start = end;
+    }
+    unreadable_ranges.extend((start < contents.len()).then_some(start..contents.len()));
+    Ok((contents, unreadable_ranges))
+}
+
 /// Atomically replaces segment `number` with the intact records in its `contents`, and returns its new size.
 fn rewrite_segment(file_system: &dyn FileSystem, number: u64, contents: &[u8]) -> io::Result<u64> {
     let (name, mut records) = (format_segment_name(number), Vec::new());
     scan_segment(&name, contents, |record| records.push(record))?;
     let rewritten = encode_segment(file_system.generate_salt(), &records);
+    link_into_quarantine(file_system, &name)?;
     replace_file(file_system, &format_spare_name(number), &name, &rewritten).map(|()| rewritten.len() as u64)
 }

@@ -90,6 +90,8 @@ struct State {
     random: ChaCha8Rng,
     is_sync_failing: bool,
     is_full: bool,
+    /// The number of reads that succeed before the next outage, and the number that then fail.
+    read_outage: (u64, u64),
     available_bytes: u64,
     remaining_operation_count: Option<u64>,
 }
@@ -100,6 +102,18 @@ impl State {
             Some(0) => return Err(io::Error::other("simulated crash")),
             Some(count) => *count -= 1,
             None => {}
+        }
+        Ok(())
+    }
+
+    fn begin_read(&mut self) -> io::Result<()> {
+        match &mut self.read_outage {
+            (_, 0) => {}
+            (0, failure_count) => {
+                *failure_count -= 1;
+                return Err(io::Error::other("simulated read outage"));
+            }
+            (success_count, _) => *success_count -= 1,
         }
         Ok(())
     }
@@ -150,6 +164,7 @@ impl MemoryFileSystem {
             random: ChaCha8Rng::seed_from_u64(seed),
             is_sync_failing: false,
             is_full: false,
+            read_outage: (0, 0),
             available_bytes: u64::MAX,
             remaining_operation_count: None,
         })
@@ -213,6 +228,11 @@ impl MemoryFileSystem {
     pub fn set_unreadable_offset(&self, name: &str, offset: usize) {
         let state = &mut *lock_state(&self.state);
         state.inodes.entry(state.entries[name]).and_modify(|inode| inode.unreadable_offset = Some(offset));
+    }
+
+    /// Lets the next `success_count` reads of any file succeed, and makes the `failure_count` reads after them fail.
+    pub fn schedule_read_outage(&self, success_count: u64, failure_count: u64) {
+        lock_state(&self.state).read_outage = (success_count, failure_count);
     }
 
     /// Passes the name, the version and the contents of each file that is certain to survive a power loss to `visit`. On
@@ -286,6 +306,19 @@ impl FileSystem for MemoryFileSystem {
         Ok(())
     }
 
+    /// An inode has one name here, so `destination` gets a copy of it.
+    fn link_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        let state = &mut *lock_state(&self.state);
+        state.begin_mutation()?;
+        state.check_space()?;
+        let inode = state.inodes[state.entries.get(source).ok_or(ErrorKind::NotFound)?].clone();
+        let number = state.next_inode_number;
+        state.next_inode_number += 1;
+        state.inodes.insert(number, Inode { handle_count: 0, ..inode });
+        state.change_directory(DirectoryChange { removed: None, added: Some((destination.into(), number)) });
+        Ok(())
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let state = &mut *lock_state(&self.state);
         state.begin_mutation()?;
@@ -347,7 +380,8 @@ impl File for MemoryFile {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let state = self.lock_valid_state()?;
+        let mut state = self.lock_valid_state()?;
+        state.begin_read()?;
         let range = offset as usize..offset as usize + buffer.len();
         let inode = &state.inodes[&self.number];
         if inode.unreadable_offset.is_some_and(|unreadable| range.contains(&unreadable)) {

@@ -1,15 +1,21 @@
 //! Converts a data directory of storage version 1, by copying each file behind a label.
+//!
+//! Release 0.1.0 recognizes a later version only by `identity`, and discards any other labelled file as corrupt. That
+//! file is therefore converted first, and a marker records that others remain.
 
 use std::io;
 
 use crate::data_directory::check_labels;
-use crate::file_system::{WRITEBACK_BYTES, install_file, open_durable_file};
+use crate::file_system::{WRITEBACK_BYTES, install_file, open_durable_file, replace_file};
 use crate::label::{Label, Owner};
-use crate::{FileSystem, checkpoint};
+use crate::segment::scan_segment;
+use crate::segment_pool::parse_segment_name;
+use crate::{FileSystem, LogRecord, checkpoint};
 
-/// The small file that every data directory has. It is converted last, so its version is that of the directory.
+/// The small file that every data directory has. Its version is that of the directory.
 pub const IDENTITY_FILE: &str = "identity";
 
+const MARKER_NAME: &str = "migration";
 const PARTIAL_NAME: &str = "migration.partial";
 
 /// The files that remain to be converted. An interrupted migration is found again, and continues.
@@ -20,29 +26,47 @@ pub struct Migration<'a> {
 }
 
 impl<'a> Migration<'a> {
-    /// Returns `None` unless the directory has version 1. Changes nothing.
+    /// Returns `None` unless the directory has version 1, or its migration is unfinished. Changes nothing.
     pub fn find(file_system: &'a dyn FileSystem, owner: &Owner) -> io::Result<Option<Migration<'a>>> {
-        let mut names = Vec::new();
+        let (mut names, mut is_identity_converted, mut has_marker) = (Vec::new(), false, false);
         for (name, label) in check_labels(file_system, owner)? {
             match label {
-                Some(Label::Owner(_)) if name == IDENTITY_FILE => return Ok(None),
+                _ if name == MARKER_NAME => has_marker = true,
+                Some(Label::Owner(_)) if name == IDENTITY_FILE => is_identity_converted = true,
                 Some(Label::Version1) => names.push(name),
                 _ => {}
             }
         }
-        names.sort_by_key(|name| name == IDENTITY_FILE);
-        Ok(Some(Migration { file_system, label: owner.encode_label()?, names }).filter(|found| !found.names.is_empty()))
+        names.sort_by_key(|name| name != IDENTITY_FILE);
+        let is_needed = has_marker || !(is_identity_converted || names.is_empty());
+        Ok(is_needed.then_some(Migration { file_system, label: owner.encode_label()?, names }))
     }
 
     /// Whether the checkpoint is still unconverted, and can be read directly from the file system.
     pub fn includes_checkpoint(&self) -> bool {
-        self.names.iter().any(|name| name == checkpoint::NAME)
+        self.includes_file(checkpoint::NAME)
+    }
+
+    pub fn includes_file(&self, name: &str) -> bool {
+        self.names.iter().any(|other| other == name)
+    }
+
+    /// Passes each intact record of the unconverted log segments to `visit`, with the name of its file.
+    pub fn visit_log_records(&self, mut visit: impl FnMut(&str, LogRecord)) -> io::Result<()> {
+        for name in self.names.iter().filter(|name| parse_segment_name(name).is_some()) {
+            let Some(file) = self.file_system.open_file(name)? else { continue };
+            scan_segment(name, &file.read_all()?, |record| visit(name, record))?;
+        }
+        Ok(())
     }
 
     /// Assigns the files to the owner for good, so the caller first checks whatever their contents reveal.
     pub fn convert_files(self) -> io::Result<()> {
-        let result = self.names.iter().try_for_each(|name| self.convert_file(name));
-        result.inspect_err(|_| drop(self.file_system.remove_file(PARTIAL_NAME)))
+        let result = replace_file(self.file_system, PARTIAL_NAME, MARKER_NAME, &self.label)
+            .and_then(|()| self.names.iter().try_for_each(|name| self.convert_file(name)));
+        result.inspect_err(|_| drop(self.file_system.remove_file(PARTIAL_NAME)))?;
+        self.file_system.remove_file(MARKER_NAME)?;
+        self.file_system.sync_directory()
     }
 
     fn convert_file(&self, name: &str) -> io::Result<()> {

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use latchdb_storage::{
-    CheckpointError, CheckpointReader, CheckpointWriter, FileSystem, MemoryFileSystem, discard_checkpoint,
+    CheckpointError, CheckpointReader, CheckpointWriter, FileSystem, MemoryFileSystem, quarantine_checkpoint,
     read_small_file, write_small_file,
 };
 use rand::{Rng, SeedableRng};
@@ -36,7 +36,7 @@ fn reads_back_empty_compressible_and_large_chunks() {
     write_checkpoint(&disk, &chunks).unwrap();
     disk.lose_power();
     assert!(read_checkpoint(&disk).unwrap() == Some(chunks));
-    discard_checkpoint(&*disk).unwrap();
+    quarantine_checkpoint(&*disk).unwrap();
     disk.lose_power();
     assert!(read_checkpoint(&disk).unwrap().is_none());
 }

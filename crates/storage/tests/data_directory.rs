@@ -7,7 +7,8 @@ use std::{fs, io};
 
 use latchdb_storage::{
     CheckpointError, CheckpointReader, CheckpointWriter, DataDirectory, DiskFileSystem, FileSystem, IDENTITY_FILE,
-    LABEL_BYTES, Log, LogOptions, LogRecord, MemoryFileSystem, Migration, Owner, read_small_file, write_small_file,
+    LABEL_BYTES, LOG_ID_FILE, Log, LogOptions, LogRecord, MemoryFileSystem, Migration, Owner, list_quarantined_files,
+    read_small_file, write_small_file,
 };
 
 const OPTIONS: LogOptions = LogOptions { segment_bytes: 256 };
@@ -167,7 +168,8 @@ fn treats_unreadable_checkpoint_as_damage() {
     assert!(matches!(reader.read_chunk(), Err(CheckpointError::Corrupt(_))));
 
     disk.set_unreadable_offset("checkpoint", 0);
-    let (directory, damage) = DataDirectory::open(disk, &build_owner()).unwrap();
+    let (directory, damage) = DataDirectory::open(disk.clone(), &build_owner()).unwrap();
+    assert_eq!(list_quarantined_files(&*disk).unwrap(), ["quarantine.0.checkpoint"]);
     assert_eq!(damage, ["checkpoint cannot be read"]);
     assert!(CheckpointReader::open(Arc::new(directory)).unwrap().is_none());
 }
@@ -228,5 +230,67 @@ fn appends_nothing_after_its_files_are_deleted_renamed_or_replaced() {
             assert!(log.append_and_sync(&[build_record(1)]).is_err(), "fault {index}");
         }
         assert!(write_checkpoint(directory.clone()).is_err() && directory.verify_files().is_err(), "fault {index}");
+    }
+}
+
+#[test]
+fn appends_nothing_after_a_segment_is_overwritten_with_an_older_copy() {
+    for is_idle in [false, true] {
+        let disk = Arc::new(MemoryFileSystem::new(1));
+        let directory = open_directory(&disk, &build_owner()).unwrap();
+        write_small_file(&*directory, LOG_ID_FILE, b"id").unwrap();
+        let (mut log, _) = Log::open(directory.clone(), LogOptions::default(), drop).unwrap();
+        log.append_and_sync(&[build_record(0)]).unwrap();
+        let older_contents = &read_files(&*disk)[FIRST_SEGMENT];
+        log.append_and_sync(&[build_record(1)]).unwrap();
+        disk.open_file(FIRST_SEGMENT).unwrap().unwrap().write_all_at(older_contents, 0).unwrap();
+        let result = if is_idle { directory.verify_files() } else { log.append_and_sync(&[build_record(2)]) };
+        assert!(result.unwrap_err().to_string().contains("replaced by an older copy"));
+        assert_eq!(list_quarantined_files(&*disk).unwrap(), ["quarantine.1.log_id"]);
+    }
+}
+
+#[test]
+fn quarantines_a_segment_with_an_unreadable_page_and_keeps_its_other_records() {
+    let disk = Arc::new(MemoryFileSystem::new(1));
+    let (mut log, _) = Log::open(open_directory(&disk, &build_owner()).unwrap(), LogOptions::default(), drop).unwrap();
+    log.append_and_sync(&Vec::from_iter((0..150).map(build_record))).unwrap();
+    disk.set_unreadable_offset(FIRST_SEGMENT, 5000);
+    for expected_count in [2, 0] {
+        let (directory, mut sequences) = (open_directory(&disk, &build_owner()).unwrap(), Vec::new());
+        let (_, corruptions) = Log::open(directory, OPTIONS, |record| sequences.push(record.sequence)).unwrap();
+        // Records of 76 bytes start at offset 304, and the page has the offsets 4096..8192.
+        assert_eq!((sequences, corruptions.len()), ((0..49).chain(104..150).collect(), expected_count));
+        assert_eq!(list_quarantined_files(&*disk).unwrap(), [format!("quarantine.0.{FIRST_SEGMENT}")]);
+    }
+}
+
+#[test]
+fn reports_no_damage_after_a_read_outage_of_any_start_and_length() {
+    for (success_count, failure_count) in (0..30).flat_map(|start| (1..20).map(move |length| (start, length))) {
+        let disk = create_disk(Some(&build_owner()), 1);
+        disk.schedule_read_outage(success_count, failure_count);
+        if let Ok(directory) = open_directory(&disk, &build_owner()) {
+            let result = CheckpointReader::open(directory.clone()).and_then(|reader| reader.unwrap().read_chunk());
+            assert!(!matches!(result, Err(CheckpointError::Corrupt(_))), "{success_count}, {failure_count}");
+            assert!(Log::open(directory, OPTIONS, drop).map_or(true, |(_, corruptions)| corruptions.is_empty()));
+        }
+        disk.schedule_read_outage(0, 0);
+        assert_files(open_directory(&disk, &build_owner()).unwrap());
+    }
+}
+
+#[test]
+fn migration_converts_no_file_before_the_identity() {
+    for (seed, operation_count) in (0..5).flat_map(|seed| (0..40).map(move |count| (seed, count))) {
+        let disk = create_disk(None, seed);
+        disk.lose_power();
+        let old_files = read_files(&*disk);
+        disk.crash_after_operations(Some(operation_count));
+        let _ = Migration::find(&*disk, &build_owner()).unwrap().unwrap().convert_files();
+        disk.lose_power();
+        let files = read_files(&*disk);
+        let is_unchanged = |name: &str| files[name] == old_files[name];
+        assert!(!is_unchanged(IDENTITY_FILE) || old_files.keys().all(|name| is_unchanged(name)), "{operation_count}");
     }
 }

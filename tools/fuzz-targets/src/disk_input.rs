@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use latchdb_storage::{
-    CheckpointError, CheckpointReader, CheckpointWriter, FileSystem, Log, LogOptions, LogRecord, MemoryFileSystem,
+    CheckpointError, CheckpointReader, CheckpointWriter, FileSystem, LOG_ID_FILE, Log, LogOptions, LogRecord,
+    MemoryFileSystem, write_small_file,
 };
 
 use crate::assertions::catch_invariant_violation;
@@ -125,7 +126,11 @@ fn check_startup(input: &[u8], write_parts: fn(Arc<dyn FileSystem>, &[&[u8]])) -
 }
 
 pub(crate) fn check_log_records(input: &[u8]) -> bool {
-    check_startup(input, write_log)
+    check_startup(input, |directory, payloads| {
+        // A log without an ID counts as damaged.
+        write_small_file(&*directory, LOG_ID_FILE, &[1]).unwrap();
+        write_log(directory, payloads)
+    })
 }
 
 pub(crate) fn check_checkpoint_chunks(input: &[u8]) -> bool {

@@ -37,6 +37,14 @@ impl ReplicatedState {
         self.replicator.handle_checkpoint(frontier);
     }
 
+    pub fn mark_state_damaged(&mut self) {
+        self.replicator.mark_state_damaged();
+    }
+
+    pub fn set_suspended(&mut self, is_suspended: bool) {
+        self.replicator.set_suspended(is_suspended);
+    }
+
     pub fn replay_record(&mut self, record: Record) -> bool {
         self.replicator.replay_record(record)
     }

@@ -11,14 +11,17 @@ use crate::message::Message;
 impl Replicator {
     /// Returns whether the applied entries of this region, and of destroyed regions, are on disk in two failure groups.
     pub fn get_redundancy(&self) -> Redundancy {
-        self.redundancy.get_redundancy(&self.view)
+        match self.redundancy.get_redundancy(&self.view) {
+            Redundancy::TwoCopies if self.catch_up.is_state_damaged => Redundancy::Unverified,
+            redundancy => redundancy,
+        }
     }
 
     /// Whether `replicas` can be removed. Repeat the call at every timer run until it returns `true`: meanwhile this
     /// region copies whatever would lose its second copy.
     pub fn has_two_copies_without(&mut self, replicas: &[ReplicaId]) -> bool {
         self.redundancy.exclude_replicas(&self.view, replicas);
-        self.get_redundancy() == Redundancy::TwoCopies
+        self.redundancy.get_redundancy(&self.view) == Redundancy::TwoCopies
     }
 
     /// Whether a state has two copies that consists of the applied entries of all regions, and of updates up to
@@ -43,9 +46,31 @@ impl Replicator {
             && self.view.detector.is_confirmed_since(peer, time)
     }
 
+    /// Whether `has_reported_two_copies_since` holds for every other member of this region.
+    pub fn have_peers_reported_two_copies_since(&self, time: Micros) -> bool {
+        // Each call also schedules the probe of its peer, so none is skipped.
+        self.view.list_local_peers().filter(|&peer| !self.has_reported_two_copies_since(peer, time)).count() == 0
+    }
+
+    /// Stops reporting two copies, and offering this replica's disk as one of them, for the rest of this process.
+    pub fn mark_state_damaged(&mut self) {
+        self.catch_up.is_state_damaged = true;
+        self.view.status.has_two_copies = false;
+    }
+
+    /// While `is_suspended`, this replica does not serve, as if it were catching up.
+    pub fn set_suspended(&mut self, is_suspended: bool) {
+        self.catch_up.is_suspended = is_suspended;
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.catch_up.is_suspended
+    }
+
     /// Whether the applied entries may lack a second copy that this region can write.
     pub fn is_awaiting_copies(&self) -> bool {
         self.catch_up.is_caught_up()
+            && !self.catch_up.is_state_damaged
             && !self.view.membership.has_single_failure_group(self.view.replica)
             && self.get_redundancy() != Redundancy::TwoCopies
     }
@@ -72,7 +97,7 @@ impl Replicator {
     }
 
     pub(super) fn report_disk(&mut self, auditor: ReplicaId, audit_id: u64) {
-        if self.disk.is_log_working() {
+        if self.disk.is_log_working() && !self.catch_up.is_state_damaged {
             let report = self.held.build_disk_report(self.disk.get_checkpoint(), self.catch_up.is_voter());
             self.outbox.send_after_sync(auditor, Message::ReportDisk { audit_id, report });
         }

@@ -189,7 +189,8 @@ impl ClusterDirectory {
             let _ = std::fs::remove_file(path.join(name));
         }
         files::create_empty_directory(&path)?;
-        self.create_certificate_files(replica, &path).map(|()| Some(path))
+        self.create_certificate_files(replica, &path)?;
+        files::sync_directory(&path).map(|()| Some(path))
     }
 
     /// Writes the directory of `replica`, with a new certificate if the cluster has TLS, and returns its path.

@@ -7,6 +7,9 @@ use super::index::Index;
 use super::{ColdBlock, ColdError, ColdFileId, ColdRecord, MAGIC, build_damage_error, format_file_name};
 use crate::{CheckpointError, CheckpointReader, FileSystem};
 
+/// The number of reads of a block while its whole file is unreadable. On a real disk they take about a minute.
+const OUTAGE_ATTEMPT_COUNT: usize = 15;
+
 pub struct ColdFile {
     pub(super) id: ColdFileId,
     pub(super) reader: CheckpointReader,
@@ -71,10 +74,16 @@ impl ColdFile {
         build_damage_error(self.id.number, reason)
     }
 
-    /// A failed read is repeated once, because the repair of a damaged file is expensive.
+    /// A failed read is repeated, because the repair of a damaged file is expensive. Every error is `Damaged`.
     pub fn read_block(&self, block_index: usize) -> Result<ColdBlock, ColdError> {
         let read_chunk = || self.reader.read_chunk_at(&mut { self.index.blocks[block_index][1] });
-        let chunk = read_chunk().or_else(|_| read_chunk()).map_err(|error| convert_error(self.id, error))?;
+        let mut result = read_chunk().or_else(|_| read_chunk());
+        for _ in 2..OUTAGE_ATTEMPT_COUNT {
+            if let Err(CheckpointError::Io(_)) = result {
+                result = read_chunk();
+            }
+        }
+        let chunk = result.map_err(|error| build_damage_error(self.id.number, error))?;
         chunk.and_then(ColdBlock::decode).ok_or_else(|| self.build_damage_error("a block is malformed"))
     }
 

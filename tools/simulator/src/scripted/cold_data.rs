@@ -89,7 +89,7 @@ fn damaged_cold_file_is_discarded_only_while_the_region_is_healthy() {
         script.wait_until(|script| has_discarded_file(script, 0));
         script.cluster.damage_disk(0, |_| {});
         script.restart_node(0);
-        assert!(has_alarm(script, 0, "discarded a corrupt checkpoint"));
+        assert!(has_alarm(script, 0, "quarantined a corrupt checkpoint"));
         script.wait_for_keys();
         wait_for_eviction(script);
     });
@@ -152,5 +152,23 @@ fn wait_that_ends_during_a_load_is_answered_after_the_load() {
             assert_eq!(script.wait_for_response(id).body, ResponseBody::Queries(vec![Ok(Answer::Pending)]));
         }
         assert!(script.get_status(0).counters.cold_loads > load_count);
+    });
+}
+
+#[test]
+fn replicas_that_find_damage_together_keep_their_files() {
+    run_scripts(&[3], &build_settings(), |script| {
+        commit_round(script, 0);
+        wait_for_eviction(script);
+        script.cut(&[0], &[1, 2]);
+        script.cut(&[1], &[2]);
+        script.run_for(3 * SECOND);
+        (0..3).for_each(|node| damage_cold_files(script, node));
+        script.heal(&[0], &[1, 2]);
+        script.heal(&[1], &[2]);
+        script.run_for(10 * SECOND);
+        assert!(
+            (0..3).all(|node| !has_discarded_file(script, node) && script.get_status(node).restart_blocker.is_some())
+        );
     });
 }

@@ -1,0 +1,14 @@
+# A replica that differed from its peers kept answering (K50)
+
+- **Found** as a known issue of 0.2.0. An independent tester (a model) wrote the script.
+- **Symptom:** after a log record was changed under a valid checksum, one replica raised `digest_mismatch`, stayed routable, and gave another
+  final value than its two peers.
+- **Cause:** `Auditor::check_report` only raised the alarm.
+- **Fix:** a replica answers each first report of a digest with its own, and after a difference reports to all peers. Each failure group votes.
+  - An outvoted replica stops serving queries, updates, backups and state deltas at once. If that still holds 3 s after the first difference, it writes
+    the marker `diverged`, and exits under the rule for a damaged cold file. The next start quarantines its checkpoint, cold files and log.
+  - In a tie, both sides stop serving after 3 s, until another failure group decides, or the other replica is removed or loses its log.
+- **Cost:** a region of three with one replica down and one corrupt serves nothing. An idle pair exchanges one more message.
+- **Limit:** digests are compared only after 2 s without updates, so answers before that cannot be prevented. A restart forgets a tie until the
+  next comparison.
+- **Tests:** `wrong/divergent_replica_keeps_answering`, `wrong/divergent_replica_is_repaired`.
