@@ -18,7 +18,7 @@ FIXTURE_DIRECTORY = Path(__file__).resolve().parents[3] / "crates/latchdb/tests/
 
 def install_fixture(cluster, fixture_directory):
     """The members keep the addresses of this run."""
-    cluster.start_regions("eu", "--no-proxy")
+    cluster.start_regions("eu", "--no-proxy", "--set", f"settings.memory_limit_bytes={256 << 20}")
     cluster.kill_replicas(*EU_NAMES)
     cluster.delete_data(*EU_NAMES)
     for name in EU_NAMES:
