@@ -44,7 +44,10 @@ impl Completion<'_> {
         if !is_completing_member(self.state) {
             return None;
         }
-        let group_indexes = self.state.get_store().list_marking_groups();
+        let group_indexes = self.state.get_store().list_activatable_groups();
+        if group_indexes.is_empty() && !self.state.get_store().list_marking_groups().is_empty() {
+            return None;
+        }
         if group_indexes.is_empty() {
             self.plan_seals().or_else(|| self.plan_retirements())
         } else {
