@@ -4,6 +4,9 @@
 //! nothing for it. After such an event, each replica of the region runs an **audit**: it collects the disk reports of
 //! the region, asks `latchdb-stream` which copies are missing, and requests them. It repeats that until none is.
 //!
+//! A disk can be lost before any event shows that. So a repeated increment, which cannot be logged again, requests an audit
+//! too, and is acknowledged only once one that began after its arrival has **confirmed** two copies.
+//!
 //! Another region audits its own streams. While no replica there reports two copies, they are audited here too.
 
 use std::collections::BTreeMap;
@@ -18,8 +21,13 @@ use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::view::{ClusterView, Random};
 
+/// A requested audit follows one that found two copies after this fraction of the round interval.
+const REQUESTED_AUDIT_DIVISOR: u64 = 10;
+
 struct Audit {
     id: u64,
+    /// Counts the audits of this process, from 1.
+    number: u64,
     regions: RegionSet,
     /// Those of `regions` for which no event has outdated this audit.
     current_regions: RegionSet,
@@ -42,6 +50,12 @@ pub(crate) struct RedundancyMonitor {
     last_removal: (usize, Micros),
     audit: Option<Audit>,
     next_audit_at: Micros,
+    /// The number and the start time of the last audit.
+    last_audit: (u64, Micros),
+    /// Audits of this region continue until `confirmed_number` has reached it.
+    requested_number: u64,
+    /// The number of the last audit that found two copies of every batch of this region.
+    confirmed_number: u64,
 }
 
 impl RedundancyMonitor {
@@ -62,6 +76,16 @@ impl RedundancyMonitor {
             |&(stream, _): &(StreamId, u64)| delegated.contains(view.membership.get_stream_region(stream));
         view.membership.list_regions().all(|region| self.verified.union(delegated).contains(region))
             && unapplied.get_positions().iter().all(is_delegated)
+    }
+
+    /// Returns the number of the next audit, which covers the entries of this region that are applied now.
+    pub fn request_audit(&mut self) -> u64 {
+        self.requested_number = self.last_audit.0 + 1;
+        self.requested_number
+    }
+
+    pub fn get_confirmed_number(&self) -> u64 {
+        self.confirmed_number
     }
 
     /// Stops counting the disks of `replicas`, for as long as this call is repeated.
@@ -131,11 +155,21 @@ impl RedundancyMonitor {
         if let Some(audit) = self.audit.take_if(|audit| is_due || is_complete(audit)) {
             self.finish_audit(view, outbox, audit);
         }
-        let regions = RegionSet::from_iter(view.membership.list_regions())
+        let mut regions = RegionSet::from_iter(view.membership.list_regions())
             .difference(self.verified.union(list_delegated_regions(view, self.last_removal.1)));
-        if is_due && is_caught_up && !regions.is_empty() {
-            let (id, frontier) = (random.random(), view.table.get_frontier());
-            self.audit = Some(Audit { id, regions, current_regions: regions, frontier, reports: BTreeMap::new() });
+        let is_requested = self.confirmed_number < self.requested_number;
+        if is_requested {
+            regions.insert(view.region);
+        }
+        let is_early_start = is_requested
+            && self.audit.is_none()
+            && self.verified.contains(view.region)
+            && view.now >= self.last_audit.1 + view.get_round_interval() / REQUESTED_AUDIT_DIVISOR;
+        if (is_due || is_early_start) && is_caught_up && !regions.is_empty() {
+            let (id, number, frontier) = (random.random(), self.last_audit.0 + 1, view.table.get_frontier());
+            self.last_audit = (number, view.now);
+            self.audit =
+                Some(Audit { id, number, regions, current_regions: regions, frontier, reports: BTreeMap::new() });
             self.next_audit_at = view.now + view.overload.scale_timeout(view.get_round_interval());
             outbox.multicast_message(reporters, Message::QueryDisk { audit_id: id });
         }
@@ -149,11 +183,16 @@ impl RedundancyMonitor {
             if missing.is_empty() && audit.current_regions.contains(region) {
                 self.verified.insert(region);
             }
+            let lacks_copy =
+                missing.iter().any(|(_, copy)| matches!(copy, MissingCopy::Batches { .. } | MissingCopy::Checkpoint));
+            if lacks_copy {
+                self.verified = self.verified.difference(RegionSet::from_iter([region]));
+            } else if region == view.region && audit.current_regions.contains(region) {
+                self.confirmed_number = audit.number;
+            }
             // An unreachable region probably has its disks. The regular checkpoints cover its entries soon enough.
             if list_owned_regions(view).contains(region) {
-                has_single_copy |= missing
-                    .iter()
-                    .any(|(_, copy)| matches!(copy, MissingCopy::Batches { .. } | MissingCopy::Checkpoint));
+                has_single_copy |= lacks_copy;
                 for (writer, copy) in missing {
                     outbox.multicast_message(Vec::from_iter(writer), Message::RequestCopy(copy));
                 }

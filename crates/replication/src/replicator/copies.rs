@@ -25,9 +25,19 @@ impl Replicator {
     }
 
     /// Whether a state has two copies that consists of the applied entries of all regions, and of updates up to
-    /// `unapplied`. Only then may an update be acknowledged because the state contains it.
+    /// `unapplied`. A disk may have been lost since the last evidence, so no client's update is acknowledged on this alone.
     pub fn has_two_copies_of_state(&self, unapplied: &Frontier) -> bool {
         self.redundancy.covers_state(&self.view, unapplied)
+    }
+
+    /// Returns a number that `get_confirmed_audit_number` reaches once disk reports from after this call show two copies
+    /// of the applied batches of this region.
+    pub fn request_audit(&mut self) -> u64 {
+        self.redundancy.request_audit()
+    }
+
+    pub fn get_confirmed_audit_number(&self) -> u64 {
+        self.redundancy.get_confirmed_number()
     }
 
     /// Returns a reachable member of this region, perhaps this one, that has not verified two copies of what it has
