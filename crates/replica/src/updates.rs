@@ -1,6 +1,7 @@
 //! Queues update requests, validates them into batches, and follows each batch to its outcome. A learner forwards them
 //! instead, in the order of the queue.
 
+mod awaited_claims;
 mod batch_limit;
 mod deferred;
 mod writer_issuer;
@@ -19,6 +20,7 @@ use latchdb_stream::{BatchOutcome, Scope};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use self::awaited_claims::AwaitedClaims;
 use self::deferred::DeferredParts;
 use self::writer_issuer::WriterIssuer;
 pub(crate) use self::writer_issuer::WriterRequester;
@@ -72,6 +74,7 @@ pub(crate) struct UpdatePipeline {
     pending: Vec<PendingBatch>,
     deferred: DeferredParts,
     rulings: AwaitedRulings,
+    claims: AwaitedClaims,
     /// Increments that are retried like `deferred` until their writer has an available owner, with their timeout error.
     undecided: Vec<(Part, CommandError)>,
     /// The time of the next retry of `deferred`, and the `compute_retry_version` of the last.
@@ -91,9 +94,11 @@ fn describe_refusal(refusal: Refusal) -> CommandError {
     CommandError::new(code, refusal.to_string())
 }
 
-/// Returns a number that increases with everything that a deferred update can be waiting for.
+/// Returns a number that changes with everything that a deferred update can be waiting for.
 fn compute_retry_version(state: &ReplicatedState) -> u64 {
-    state.get_table().get_version() + state.get_store().get_load_count()
+    // The end of a backfill that finds no key changes no version.
+    let polling_time = if state.get_store().has_race_backfills() { state.get_time() } else { 0 };
+    state.get_table().get_version() + state.get_store().get_load_count() + polling_time
 }
 
 impl UpdatePipeline {
@@ -106,6 +111,7 @@ impl UpdatePipeline {
             pending: Vec::new(),
             deferred: DeferredParts::default(),
             rulings: AwaitedRulings::default(),
+            claims: AwaitedClaims::default(),
             undecided: Vec::new(),
             writer_issuer: WriterIssuer::new(ChaCha8Rng::from_rng(&mut random)),
             next_retry_at: 0,
@@ -198,6 +204,7 @@ impl UpdatePipeline {
     pub fn run_turn(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.resolve_batches(state, outbox);
         self.rulings.resolve_parts(state, outbox, &mut self.open);
+        self.claims.resolve_parts(state, outbox, &mut self.open);
         self.writer_issuer.answer_requests(state, outbox);
         self.forwarder.resolve_replies(state, outbox, &mut self.open);
         self.resume_unblocked_parts(state, outbox);
@@ -294,7 +301,7 @@ impl UpdatePipeline {
                         if is_single_copy && !part.is_privileged() {
                             self.open.fail_part(state, outbox, &part, &NOT_ON_TWO_DISKS);
                         } else {
-                            self.open.resolve_part(state, outbox, &part, []);
+                            self.claims.acknowledge_part(state, outbox, &mut self.open, part);
                         }
                     }
                 }
@@ -343,7 +350,7 @@ impl UpdatePipeline {
             if validation.depends_on_batch {
                 parts.push(part);
             } else {
-                self.open.resolve_part(state, outbox, &part, []);
+                self.claims.acknowledge_part(state, outbox, &mut self.open, part);
             }
         }
         if let Some((stream, sequence)) = position {
@@ -449,7 +456,10 @@ impl UpdatePipeline {
         } else {
             (
                 ADMISSION_TIMEOUT,
-                CommandError::new(ErrorCode::Refused, "this replica does not yet accept updates to sealable keys"),
+                CommandError::new(
+                    ErrorCode::Refused,
+                    "this replica does not yet accept updates to sealable keys, or one that finishes a race",
+                ),
             )
         };
         for part in self.deferred.take_expired_polled_parts(now, timeout) {
@@ -475,6 +485,7 @@ impl UpdatePipeline {
         self.shed_queued_parts(state, outbox);
         self.forwarder.expire_parts(state, outbox, &mut self.open);
         self.rulings.expire_parts(state, outbox, &mut self.open);
+        self.claims.expire_parts(state, outbox, &mut self.open);
     }
 
     fn expire_undecided_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {

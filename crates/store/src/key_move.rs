@@ -143,7 +143,7 @@ impl Store {
     }
 
     /// Returns the next privileged updates that copy `source` to `destination`, or `None` after the last. They are
-    /// empty while the disk is being read, or while memory is being freed.
+    /// empty while the disk is being read, memory is being freed, or a proposal is undecided.
     pub fn read_moved_keys(
         &self,
         source: &Definition,
@@ -182,6 +182,9 @@ impl Store {
                     let operation = Operation::FeedAck { trigger: &trigger.name, group: &group.name };
                     packer.push(&Update { key, path: Path::ROOT, operation })?;
                 }
+            } else if cursor.proposal_count == 0 && self.is_deciding_proposals(keyspace) {
+                // The destination would claim an unclaimed finisher in table order.
+                break;
             } else if let Some(name) =
                 self.encode_moved_proposal([keyspace, destination], cursor.proposal_count, &mut payload)
             {

@@ -46,6 +46,7 @@ pub use codec::packing::ChunkPacker;
 pub use codec::payload::{PayloadBuilder, UpdateBatch};
 pub use codec::sections::Sections;
 pub use cold::{ColdDamage, ColdJob, ColdLane, ColdManifest, ColdStatistics};
+pub use decision::UnappliedGains;
 pub use export::StoredKey;
 pub use feed::Shard;
 pub use growth_history::GrowthHistory;

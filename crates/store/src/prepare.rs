@@ -42,6 +42,10 @@ pub struct OriginContext<'a> {
     pub is_admitted_globally: bool,
     /// Whether the stream may carry updates to sealable keyspaces whose home is `region`.
     pub is_admitted_regionally: bool,
+    /// Whether the stream may carry the claims of keyspaces without a home region.
+    pub is_counted_globally: bool,
+    /// Whether the stream may carry the claims of keyspaces whose home is `region`.
+    pub is_counted_regionally: bool,
     pub memory_pressure: MemoryPressure,
     /// Whether the request comes from the replica itself: it may name `$catalog` and acknowledge inactive groups.
     pub is_privileged: bool,
@@ -57,7 +61,7 @@ pub struct OriginContext<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Exception {
     Rejected(CommandError),
-    /// The stream is not admitted. The caller submits the update again later.
+    /// The stream is not admitted, or cannot order a race that the update could finish. The caller submits the update again later.
     Deferred,
     /// The key is being loaded. The caller submits the update again later.
     Loading,
@@ -147,6 +151,7 @@ impl Store {
         builder: &mut PayloadBuilder,
         exceptions: &mut Vec<(u32, Exception)>,
     ) -> bool {
+        self.advance_race_backfills();
         let initial_size = builder.get_size();
         let mut preparation = Preparation {
             store: self,
@@ -369,6 +374,9 @@ impl<'a> Preparation<'a> {
         {
             self.admit_update(update, keyspace, &keyspace.read_key(target))?;
         }
+        if !keyspace.triggers.is_empty() && !is_contained {
+            self.check_race_order(update.path, &lattice_update, keyspace, target)?;
+        }
         if self.context.is_baseline {
             self.acknowledge_baseline(update, &lattice_update, keyspace, target, false);
         }
@@ -431,6 +439,24 @@ impl<'a> Preparation<'a> {
         } else {
             self.context.is_admitted_globally
         }
+    }
+
+    #[inline(always)]
+    fn check_race_order(
+        &mut self,
+        path: Path<'_>,
+        update: &lattice::Update<'_>,
+        keyspace: &Keyspace,
+        target: &Target<'_>,
+    ) -> Result<(), Exception> {
+        let is_counted = match keyspace.home_region {
+            Some(_) => self.context.is_counted_regionally,
+            None => self.context.is_counted_globally,
+        };
+        if is_counted && !self.store.has_race_backfills() {
+            return Ok(());
+        }
+        self.store.admit_race_update(target, (path, update), is_counted, self.builder.get_unapplied_gains())
     }
 
     /// Admits an update that the state contains. It changes a key only if the original is lost, and seals must then

@@ -257,6 +257,9 @@ impl Store {
             Err(index) => keyspace.triggers.insert(index, trigger.clone()),
         }
         self.observers.feeds.add_group(trigger.index);
+        if trigger.group_indexes.len() == 1 && trigger.winner_count.is_some() {
+            self.observers.decisions.begin_race_backfill(trigger.index);
+        }
         if trigger.group_indexes.len() == 1 && keyspace.table.get_key_count() > 0 {
             self.maintenance.add_backfill(trigger.index);
         }

@@ -41,6 +41,8 @@ pub(crate) fn prepare_payload(store: &mut Store, updates: &PackedUpdates) -> Vec
         replica_regions: &[RegionId(0), RegionId(1)],
         is_admitted_globally: true,
         is_admitted_regionally: true,
+        is_counted_globally: true,
+        is_counted_regionally: true,
         memory_pressure: MemoryPressure::Normal,
         is_privileged: false,
         is_baseline: false,

@@ -120,6 +120,7 @@ impl ReplicatedState {
         let table = self.replicator.get_table();
         let is_decided = |stream, sequence| table.get_batch_outcome(stream, sequence) != BatchOutcome::Undecided;
         self.payload.get_unapplied_dots().remove_decided_batches(is_decided);
+        self.payload.get_unapplied_gains().remove_decided_batches(is_decided);
         let context = OriginContext {
             region: self.region,
             stream: self.replicator.get_own_stream().expect("a replica with an append time has a stream"),
@@ -127,6 +128,8 @@ impl ReplicatedState {
             replica_regions: self.replicator.get_membership().get_member_regions(),
             is_admitted_globally: self.replicator.is_admitted(Scope::Global),
             is_admitted_regionally: self.replicator.is_admitted(Scope::Regional),
+            is_counted_globally: self.replicator.is_counted(Scope::Global),
+            is_counted_regionally: self.replicator.is_counted(Scope::Regional),
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,
@@ -148,6 +151,7 @@ impl ReplicatedState {
         let has_sealable_update = self.payload.has_sealable_update();
         let (stream, sequence) = self.replicator.append_batch(Bytes::from(self.payload.finish()), has_sealable_update);
         self.payload.get_unapplied_dots().record_append(stream, sequence);
+        self.payload.get_unapplied_gains().record_append(stream, sequence);
         (stream, sequence)
     }
 }

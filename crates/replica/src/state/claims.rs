@@ -8,10 +8,13 @@ use latchdb_stream::{BatchOutcome, Scope};
 use super::ReplicatedState;
 
 /// Whether an origin in `region` may log claims for the keyspaces with `home_region`.
-fn is_admitted(replicator: &Replicator, region: RegionId, home_region: Option<RegionId>) -> bool {
+///
+/// A claim changes no key, so it needs no admission. Its timestamp exceeds every bound that its stream has inherited or
+/// shown, so no watermark passes it before it is applied.
+fn can_log_claims(replicator: &Replicator, region: RegionId, home_region: Option<RegionId>) -> bool {
     match home_region {
-        None => replicator.is_admitted(Scope::Global),
-        Some(home_region) => home_region == region && replicator.is_admitted(Scope::Regional),
+        None => replicator.is_counted(Scope::Global),
+        Some(home_region) => home_region == region && replicator.is_counted(Scope::Regional),
     }
 }
 
@@ -20,7 +23,7 @@ impl ReplicatedState {
     pub fn has_due_claims(&self) -> bool {
         let is_decided =
             |(stream, sequence)| self.get_table().get_batch_outcome(stream, sequence) != BatchOutcome::Undecided;
-        self.store.has_due_claims(|home_region| is_admitted(&self.replicator, self.region, home_region))
+        self.store.has_due_claims(|home_region| can_log_claims(&self.replicator, self.region, home_region))
             && self.last_claim_batch.is_none_or(is_decided)
             && self.replicator.find_refusal().is_none()
             && self.replicator.find_forwarding_target().is_none()
@@ -30,8 +33,8 @@ impl ReplicatedState {
     pub(super) fn add_due_claims(&mut self) -> bool {
         let has_claims = self.has_due_claims();
         if has_claims {
-            let is_admitted = |home_region| is_admitted(&self.replicator, self.region, home_region);
-            self.store.prepare_claims(is_admitted, &mut self.payload);
+            let can_log_claims = |home_region| can_log_claims(&self.replicator, self.region, home_region);
+            self.store.prepare_claims(can_log_claims, &mut self.payload);
         }
         has_claims
     }

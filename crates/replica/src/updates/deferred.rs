@@ -12,16 +12,16 @@ use latchdb_stream::Scope;
 use crate::open_requests::Part;
 use crate::state::ReplicatedState;
 
-/// By scope, whether this replica's stream is admitted.
-type Admission = [bool; 2];
+/// By scope, whether this replica's stream is admitted, and whether it is counted.
+type Admission = [(bool, bool); 2];
 
 fn get_admission(state: &ReplicatedState) -> Admission {
-    Scope::BOTH.map(|scope| state.get_replicator().is_admitted(scope))
+    Scope::BOTH.map(|scope| (state.get_replicator().is_admitted(scope), state.get_replicator().is_counted(scope)))
 }
 
 #[derive(Default)]
 pub(super) struct DeferredParts {
-    /// The parts that wait for admission, for their sender's frontier or for a cold key.
+    /// The parts that wait for admission, for their sender's frontier, for the backfill of a race or for a cold key.
     /// Each has the incomplete admission under which it would be deferred again, if that is known.
     polled: Vec<(Part, Option<Admission>)>,
     /// By scope, the updates to closed keys with their latest close timestamp, oldest part first.
@@ -37,7 +37,10 @@ impl DeferredParts {
 
     pub fn insert_unadmitted_part(&mut self, state: &ReplicatedState, part: Part) {
         let is_behind_sender = part.after.as_ref().is_some_and(|after| !state.get_table().dominates(after));
-        let admission = Some(get_admission(state)).filter(|admission| admission.contains(&false) && !is_behind_sender);
+        let is_incomplete = |admission: &Admission| admission.iter().any(|&(is_admitted, _)| !is_admitted);
+        let may_await_other_change = is_behind_sender || state.get_store().has_race_backfills();
+        let admission =
+            Some(get_admission(state)).filter(|admission| is_incomplete(admission) && !may_await_other_change);
         self.polled.push((part, admission));
     }
 

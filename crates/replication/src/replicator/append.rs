@@ -111,6 +111,11 @@ impl Replicator {
         self.origin.get_stream().is_some_and(|own| own.is_admitted(&self.view.table, scope))
     }
 
+    /// Whether the watermarks of `scope` wait for this replica's stream.
+    pub fn is_counted(&self, scope: Scope) -> bool {
+        self.get_own_stream().is_some_and(|stream| self.view.table.is_counted(stream, scope))
+    }
+
     /// Whether the next batch may carry updates to every sealable key that can still change.
     pub(super) fn is_fully_admitted(&self) -> bool {
         let is_region_destroyed = self.view.get_watermark(Scope::Regional) == Timestamp::MAX;

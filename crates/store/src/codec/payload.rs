@@ -12,7 +12,7 @@ use latchdb_lattice::Update;
 
 use super::name::{NameDecoder, NameEncoder, NameHead, NameSpan};
 use super::sections::encode_sections;
-use crate::decision::Proposal;
+use crate::decision::{Proposal, UnappliedGains};
 use crate::keyspace::Keyspace;
 use crate::writers::{MAX_WRITER_COUNT, UnappliedDots};
 
@@ -112,6 +112,8 @@ pub struct PayloadBuilder {
     last_writer: (WriterId, bool),
     /// They outlive `finish`.
     unapplied_dots: UnappliedDots,
+    /// They outlive `finish`.
+    unapplied_gains: UnappliedGains,
     has_sealable_update: bool,
 }
 
@@ -155,6 +157,11 @@ impl PayloadBuilder {
     /// An origin uses one builder for all its batches, and reports their positions and outcomes here.
     pub fn get_unapplied_dots(&mut self) -> &mut UnappliedDots {
         &mut self.unapplied_dots
+    }
+
+    /// They need the same reports as `get_unapplied_dots`.
+    pub fn get_unapplied_gains(&mut self) -> &mut UnappliedGains {
+        &mut self.unapplied_gains
     }
 
     /// Issues `writer_id`, which must be new. The payload must be appended to `stream`, which then owns the writer.

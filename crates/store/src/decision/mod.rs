@@ -1,11 +1,12 @@
 //! Decisions that need an order but no agreement: which ruling settles a round, and which keys win a race.
 //!
-//! An origin logs a *proposal* on an admitted stream, and every replica keeps the lowest one of each key. A proposal is
+//! An origin logs a *proposal* on a counted stream, and every replica keeps the lowest one of each key. A proposal is
 //! *decided* once the keyspace's finality watermark has reached its timestamp, because no lower one can then arrive.
 //! Proposals are in tables of their own, so a final key never changes.
 //!
 //! See `journal/rulings.md` and `journal/races.md`.
 
+mod finish;
 mod races;
 mod rulings;
 mod table;
@@ -17,6 +18,8 @@ use latchdb_command::{Ruling, Timestamp};
 use latchdb_encoding::{Reader, put_bytes, put_varint};
 use latchdb_schema::Trigger;
 
+use self::finish::BackfillStage;
+pub use self::finish::UnappliedGains;
 use self::races::Candidates;
 use self::table::{ProposalTable, StoredProposal};
 pub use self::transfer::ProposalScan;
@@ -68,6 +71,8 @@ struct Contest {
 pub struct Decisions {
     contests: BTreeMap<Subject, Contest>,
     decision_count: u64,
+    /// By trigger index.
+    race_backfills: BTreeMap<u32, BackfillStage>,
 }
 
 impl Decisions {

@@ -1,9 +1,10 @@
 //! Triggers with `first`, which fire only for the first keys to meet their condition.
 //!
-//! The updates themselves carry no order, and any stream accepts them. Every admitted origin logs a *claim* for each key
+//! The updates themselves carry no order. The origin of every counted stream logs a *claim* for each key
 //! that meets the condition and has none, until `first` keys have one. The keys with the lowest claims win.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use latchdb_command::{Path, RegionId, Timestamp};
@@ -25,6 +26,7 @@ const CANDIDATE_BYTES: usize = 128;
 pub(super) struct Candidates {
     names: BTreeMap<u64, Arc<[u8]>>,
     sequences: BTreeMap<Arc<[u8]>, u64>,
+    next_sequence: u64,
 }
 
 impl Candidates {
@@ -34,6 +36,11 @@ impl Candidates {
 
     pub fn get_key_count(&self) -> usize {
         self.names.len()
+    }
+
+    /// Returns the range from the sequence number of the oldest candidate to that of the next one to be added.
+    pub fn get_sequence_range(&self) -> Range<u64> {
+        self.names.first_key_value().map_or(self.next_sequence, |(&first, _)| first)..self.next_sequence
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -61,7 +68,7 @@ impl Contest {
     }
 }
 
-fn get_subject(trigger: &Trigger) -> super::Subject {
+pub(super) fn get_subject(trigger: &Trigger) -> super::Subject {
     (Keyspaces::convert_schema_index(trigger.keyspace_index) as u32, Some(trigger.index))
 }
 
@@ -74,8 +81,9 @@ impl Decisions {
             && contest.proposals.find_proposal(name).is_none()
             && !contest.candidates.sequences.contains_key(name)
         {
-            let Candidates { names, sequences } = &mut contest.candidates;
-            let (sequence, name) = (names.last_key_value().map_or(0, |(last, _)| last + 1), Arc::from(name));
+            let Candidates { names, sequences, next_sequence } = &mut contest.candidates;
+            let (sequence, name) = (*next_sequence, Arc::from(name));
+            *next_sequence += 1;
             sequences.insert(Arc::clone(&name), sequence);
             names.insert(sequence, name);
         }
@@ -98,30 +106,34 @@ impl Decisions {
 }
 
 impl Store {
-    /// Yields the claims that an origin may log, each as a keyspace, a trigger index and a name. `is_admitted` tells
-    /// whether its stream may carry sealable updates to the keyspaces with a given home region, or with none.
+    /// Yields the claims that an origin may log, each as a keyspace, a trigger index and a name. `is_counted` tells
+    /// whether its stream is counted for the keyspaces with a given home region, or with none.
     fn iter_due_claims(
         &self,
-        is_admitted: impl Fn(Option<RegionId>) -> bool,
+        is_counted: impl Fn(Option<RegionId>) -> bool,
     ) -> impl Iterator<Item = (&Keyspace, Option<u32>, &[u8])> {
         (self.observers.decisions.contests.iter())
             .filter(|(_, contest)| !contest.candidates.names.is_empty())
             .map(|(&(index, trigger_index), contest)| (&self.keyspaces[index as usize], trigger_index, contest))
-            .filter(move |(keyspace, ..)| keyspace.accepts_claims() && is_admitted(keyspace.home_region))
+            .filter(move |(keyspace, ..)| keyspace.accepts_claims() && is_counted(keyspace.home_region))
             .flat_map(|(keyspace, trigger_index, contest)| {
                 contest.candidates.iter_names().map(move |name| (keyspace, trigger_index, name))
             })
     }
 
     /// Whether `prepare_claims` would add a claim.
-    pub fn has_due_claims(&self, is_admitted: impl Fn(Option<RegionId>) -> bool) -> bool {
-        self.iter_due_claims(is_admitted).next().is_some()
+    pub fn has_due_claims(&self, is_counted: impl Fn(Option<RegionId>) -> bool) -> bool {
+        self.iter_due_claims(is_counted).next().is_some()
+    }
+
+    /// Whether an applied update or proposal of `keyspace` has yet to get a claim or a decision, and can get one.
+    pub(crate) fn is_deciding_proposals(&self, keyspace: &Keyspace) -> bool {
+        keyspace.accepts_claims() && self.observers.decisions.iter_undecided_names(keyspace.index).next().is_some()
     }
 
     /// Adds claims to `builder`. It adds the same ones again until their batch is applied.
-    pub fn prepare_claims(&self, is_admitted: impl Fn(Option<RegionId>) -> bool, builder: &mut PayloadBuilder) {
-        for (index, (keyspace, trigger_index, name)) in
-            (0..MAX_BATCH_CLAIM_COUNT).zip(self.iter_due_claims(is_admitted))
+    pub fn prepare_claims(&self, is_counted: impl Fn(Option<RegionId>) -> bool, builder: &mut PayloadBuilder) {
+        for (index, (keyspace, trigger_index, name)) in (0..MAX_BATCH_CLAIM_COUNT).zip(self.iter_due_claims(is_counted))
         {
             let claim = Proposal { trigger_index, timestamp: 0, content: &index.to_be_bytes() };
             builder.put_record(keyspace.index, name, Path::ROOT, &Change::Proposal(claim), None);
@@ -132,8 +144,10 @@ impl Store {
 
 impl Keyspace {
     /// The watermark of a destroyed home region is infinite, so each claim would be decided as soon as it is applied.
-    fn accepts_claims(&self) -> bool {
+    /// The source of a move accepts them, and its copy waits for their decision.
+    pub(super) fn accepts_claims(&self) -> bool {
         let has_known_scope = self.home_region.is_some() == self.definition.home_region.is_some();
-        has_known_scope && !self.is_retired() && !self.is_moving && self.watermark != Timestamp::MAX
+        let is_receiving_keys = self.is_moving && self.definition.moved_to.is_none();
+        has_known_scope && !self.is_retired() && !is_receiving_keys && self.watermark != Timestamp::MAX
     }
 }

@@ -138,6 +138,8 @@ impl Replica {
             replica_regions: &REPLICA_REGIONS,
             is_admitted_globally: true,
             is_admitted_regionally: true,
+            is_counted_globally: true,
+            is_counted_regionally: true,
             memory_pressure: MemoryPressure::Normal,
             is_privileged: false,
             is_baseline: false,

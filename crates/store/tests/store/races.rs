@@ -2,9 +2,11 @@
 
 use latchdb_command::{ErrorCode, Operation, RegionId, RegionSet, Timestamp};
 use latchdb_schema::SchemaChange;
-use latchdb_store::PayloadBuilder;
+use latchdb_store::{Exception, MoveCursor, PayloadBuilder};
 
-use crate::harness::{Batch, Outcome, Replica, create_feed_query, create_tally, create_update};
+use crate::harness::{
+    Batch, Outcome, Replica, TestUpdate, create_feed_query, create_increment, create_tally, create_update,
+};
 
 const SCHEMA: &str = r#"
     [keyspaces.laps]
@@ -116,4 +118,100 @@ fn retirement_and_activation_wait_for_undecided_claims() {
     assert_eq!(replica.list_old_events(&group_indexes), None);
     replica.finalize_keys(5);
     assert_eq!(replica.list_old_events(&group_indexes).map(|updates| updates.get_count()), Some(1));
+}
+
+fn list_deferred_offsets(replica: &mut Replica, updates: &[TestUpdate]) -> Vec<u32> {
+    let (_, exceptions) = replica.prepare_batch(updates, 1);
+    assert!(exceptions.iter().all(|(_, exception)| *exception == Exception::Deferred), "{exceptions:?}");
+    exceptions.into_iter().map(|(offset, _)| offset).collect()
+}
+
+#[test]
+fn uncounted_origin_defers_only_the_update_that_would_finish_a_key_of_any_type() {
+    let update = |operation| create_update("entries:ada", operation);
+    let members = ["a", "b", "c"];
+    let cases = [
+        ("tally", "at_least = 3", members.map(create_tally).map(update)),
+        ("counter", "at_least = 6", [1, 2, 3].map(|sequence| update(create_increment(0, sequence, 2)))),
+        ("max", "at_least = 3", [2, 2, 3].map(Operation::Max).map(update)),
+        ("min", "at_most = 3", [5, 4, 3].map(Operation::Min).map(update)),
+        ("set", "at_least = 3", members.map(|member| update(Operation::Add { member: member.as_bytes() }))),
+        ("set", "contains = 'c'", members.map(|member| update(Operation::Add { member: member.as_bytes() }))),
+        ("map(max)", "at_least = 3", members.map(|member| update(Operation::Max(9)).with_path([member]))),
+        (
+            "map(tally)",
+            "at = ['b'], at_least = 2",
+            [("a", "1"), ("b", "1"), ("b", "2")].map(|(member, id)| update(create_tally(id)).with_path([member])),
+        ),
+    ];
+    for (lattice_type, condition, updates) in cases {
+        println!("{lattice_type}: {condition}");
+        let mut replica = Replica::new(0);
+        let trigger = format!("{{ {condition}, first = 1, groups = ['payer'] }}");
+        replica
+            .extend_schema(&format!("keyspaces.entries = {{ type = '{lattice_type}', triggers.t = {trigger} }}"), None);
+        assert_eq!(list_deferred_offsets(&mut replica, &updates), []);
+        replica.context.is_counted_globally = false;
+        assert_eq!(list_deferred_offsets(&mut replica, &updates), [2]);
+        replica.commit_updates(&updates[..2], 1);
+        assert_eq!(list_deferred_offsets(&mut replica, &updates), [2]);
+    }
+}
+
+#[test]
+fn uncounted_origin_accepts_a_finisher_once_every_position_has_a_claim() {
+    let mut replica = create_replica(&["ada", "bob"]);
+    let laps = ["1", "2"].map(|lap| create_update("laps:cy", create_tally(lap)));
+    replica.context.is_counted_globally = false;
+    assert_eq!(list_deferred_offsets(&mut replica, &laps), [1]);
+    assert!(replica.is_awaiting_claim(b"laps:ada") && !replica.is_awaiting_claim(b"laps:cy"));
+    let claims = prepare_claims(&replica, 5);
+    replica.apply_batches([&claims]);
+    assert_eq!(list_deferred_offsets(&mut replica, &laps), []);
+    assert!(!replica.is_awaiting_claim(b"laps:ada"));
+}
+
+#[test]
+fn no_key_finishes_until_the_keys_that_preceded_the_race_have_their_claims() {
+    let mut replica = Replica::new(0);
+    replica.extend_schema("keyspaces.laps.type = 'tally'", None);
+    let create_laps = |key| ["1", "2"].map(|lap| create_update(key, create_tally(lap)));
+    replica.commit_updates(&create_laps("laps:old"), 1);
+    replica.extend_schema(SCHEMA, Some(true));
+    assert_eq!(list_deferred_offsets(&mut replica, &create_laps("laps:new")), [1]);
+    replica.finish_maintenance();
+    assert_eq!(list_deferred_offsets(&mut replica, &create_laps("laps:new")), [1]);
+    let old_claims = prepare_claims(&replica, 5);
+    replica.apply_batches([&old_claims]);
+    replica.commit_updates(&create_laps("laps:new"), 6);
+    let new_claims = prepare_claims(&replica, 7);
+    replica.apply_batches([&new_claims]);
+    replica.finalize_keys(7);
+    assert_eq!(list_winners(&mut replica), ["old", "new"]);
+}
+
+#[test]
+fn source_of_a_move_claims_its_finishers_and_the_copy_waits_for_their_decision() {
+    let mut replica = create_replica(&["zed", "ada"]);
+    for change in replica.get_schema().plan_move("laps", "moved", "keyspaces.moved.type = 'tally'", &[]).unwrap() {
+        replica.apply_schema_change(&change).unwrap();
+    }
+    let (mut cursor, mut claimed_keys) = (MoveCursor::default(), Vec::new());
+    let mut has_copy_ended = |replica: &Replica| {
+        let (source, destination) = replica.find_unfinished_move().unwrap();
+        (0..3).any(|_| {
+            let updates = replica.read_moved_keys(source, destination, &mut cursor).unwrap();
+            let claims = (updates.iter().flat_map(|updates| updates.iter()))
+                .filter(|update| matches!(update.operation, Operation::JoinProposal { .. }));
+            claimed_keys.extend(claims.map(|update| update.key.to_vec()));
+            updates.is_none()
+        })
+    };
+    assert!(!has_copy_ended(&replica));
+    let claims = prepare_claims(&replica, 5);
+    replica.apply_batches([&claims]);
+    assert!(!has_copy_ended(&replica));
+    replica.finalize_keys(5);
+    assert!(has_copy_ended(&replica));
+    assert_eq!(claimed_keys, [b"moved:zed", b"moved:ada"]);
 }

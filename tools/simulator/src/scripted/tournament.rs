@@ -6,6 +6,7 @@ use latchdb_command::admin::AdminRequest;
 use latchdb_command::{Answer, ErrorCode, FinalValue, Operation, Path, Query, RegionId, Ruling};
 use latchdb_replica::Settings;
 use latchdb_storage::MemoryFileSystem;
+use latchdb_stream::Scope;
 
 use super::script::{Script, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk};
@@ -118,16 +119,73 @@ fn race_ranks_the_finishers_of_a_cut_off_region_by_their_claims() {
     });
 }
 
+/// Each origin of the pair accepts one lap, since neither has applied the other's.
 #[test]
 fn finisher_on_an_uncounted_stream_displaces_no_winner() {
     run_tournaments(|script| {
         script.isolate_pair(PAIR, &MAJORITY);
-        for (name, node) in [("ada", 7), ("bob", 0), ("cy", 4)] {
+        script.submit_update(7, "laps:ada", build_lap("1"));
+        script.submit_update(8, "laps:ada", build_lap("2"));
+        script.wait_until(|script| script.get_status(7).closed_key_count == 1);
+        for (name, node) in [("bob", 0), ("cy", 4)] {
             finish_race(script, name, [node; 2]);
         }
         assert_eq!(list_winners(script, 0).len(), 2);
         script.heal(&MAJORITY, &PAIR);
         assert_eq!(wait_for_winners(script), ["laps:bob", "laps:cy", "laps:ada"]);
+    });
+}
+
+#[test]
+fn uncounted_origin_refuses_only_the_lap_that_would_finish_a_key() {
+    run_tournaments(|script| {
+        script.isolate_pair(PAIR, &MAJORITY);
+        let first_lap = script.submit_update(7, "laps:ada", build_lap("1"));
+        // The first lap is appended and not applied.
+        script.run_for(MILLISECOND / 100);
+        assert_eq!(script.run_update(7, "laps:ada", build_lap("2")), Some(ErrorCode::Refused));
+        script.wait_for_acknowledgement(first_lap);
+        assert_eq!(script.run_update(8, "laps:ada", build_lap("2")), Some(ErrorCode::Refused));
+        for key in ["laps:ada", "laps:bob"] {
+            assert_eq!(script.run_update(8, key, build_lap("1")), None);
+        }
+    });
+}
+
+#[test]
+fn region_that_restarts_in_a_partition_ranks_its_finishers_without_admission() {
+    run_tournaments(|script| {
+        script.run_for(15 * SECOND);
+        script.time_seal(0);
+        script.run_for(2 * SECOND);
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        SECOND_REGION.into_iter().for_each(|node| script.restart_node(node));
+        script.run_for(5 * SECOND);
+        let replicator = script.cluster.get_replica(4).unwrap().get_replicator();
+        assert!(replicator.is_counted(Scope::Global) && !replicator.is_admitted(Scope::Global));
+        for (name, node) in [("zed", 0), ("yan", 4), ("ada", 1)] {
+            finish_race(script, name, [node; 2]);
+        }
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        assert_eq!(wait_for_winners(script), ["laps:zed", "laps:yan", "laps:ada"]);
+    });
+}
+
+#[test]
+fn acknowledged_finisher_keeps_its_position_through_an_immediate_power_loss() {
+    run_tournaments(|script| {
+        script.run_for(SECOND);
+        let acknowledged_count = script.get_status(0).counters.acknowledged_updates;
+        script.submit_update(0, "laps:zed", Operation::Tally { event_id: b"1", amount: 2 });
+        while script.get_status(0).counters.acknowledged_updates == acknowledged_count {
+            script.run_for(MILLISECOND / 100);
+        }
+        FIRST_REGION.into_iter().for_each(|node| script.cluster.stop_process(node, StopKind::PowerLoss).unwrap());
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        ["yan", "ada"].into_iter().for_each(|name| finish_race(script, name, [4; 2]));
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        start_nodes(script, &FIRST_REGION);
+        assert_eq!(wait_for_winners(script), ["laps:zed", "laps:yan", "laps:ada"]);
     });
 }
 
