@@ -189,6 +189,12 @@ pub(crate) enum LogMessage {
         first_sequence: u64,
     },
     Batches(Vec<Batch>),
+    /// Replaces `Report` from wire version 5 on. `unsurveyed_members` is `StreamSurvey::list_missing_members`.
+    Report2 {
+        collector_id: u64,
+        report: LogReport,
+        unsurveyed_members: Vec<ReplicaId>,
+    },
 }
 
 /// What one member has. A member reports it also while it catches up.

@@ -54,29 +54,35 @@ enum HolderState {
     Unreachable,
 }
 
+#[derive(Default)]
 pub(super) struct LogCollector {
     id: u64,
     reports: BTreeMap<ReplicaId, LogReport>,
     /// The joins of the reports.
     applied: Frontier,
     logged: Frontier,
+    /// The members that may share an unknown stream with an earlier process of a reporter.
+    unsurveyed_members: BTreeSet<ReplicaId>,
     batches: BTreeMap<(StreamId, u64), Batch>,
     next_request_at: Micros,
 }
 
 impl LogCollector {
-    pub fn new(state: &mut ReplicatedState, id: u64) -> LogCollector {
-        let (reports, applied, logged, batches) = Default::default();
-        let mut collector = LogCollector { id, reports, applied, logged, batches, next_request_at: 0 };
-        collector.handle_report(state, state.get_id(), LogReport::new(state));
-        collector
+    pub fn new(id: u64) -> LogCollector {
+        LogCollector { id, ..LogCollector::default() }
     }
 
     pub fn get_id(&self) -> u64 {
         self.id
     }
 
-    pub fn handle_report(&mut self, state: &mut ReplicatedState, source: ReplicaId, report: LogReport) {
+    pub fn handle_report(
+        &mut self,
+        state: &mut ReplicatedState,
+        source: ReplicaId,
+        report: LogReport,
+        unsurveyed_members: Vec<ReplicaId>,
+    ) {
         let membership = state.get_membership();
         if self.reports.contains_key(&source)
             || !(membership.is_valid_frontier(&report.applied) && membership.is_valid_frontier(&report.logged))
@@ -86,6 +92,7 @@ impl LogCollector {
         }
         self.applied.join(&report.applied);
         self.logged.join(&report.logged);
+        self.unsurveyed_members.extend(unsurveyed_members);
         if source != state.get_id() {
             state.handle_frontier(source, &report.applied);
         }
@@ -141,13 +148,36 @@ impl LogCollector {
 
     /// Returns why `state` and the undecided batches may lack an acknowledged update, if they may.
     pub fn find_omission(&self, state: &ReplicatedState) -> Option<String> {
+        let (name, mut reasons) = (state.get_member_name(state.get_id()), Vec::new());
+        let needed_names =
+            Vec::from_iter(self.list_needed_members(state).into_iter().map(|id| state.get_member_name(id)));
         if state.list_unaccepted_losses().next().is_some() {
-            return Some("two replicas have lost their logs, and `replica accept-loss` has not run".to_owned());
+            reasons.push("two replicas have lost their logs, and `replica accept-loss` has not run".to_owned());
+        } else if !needed_names.is_empty() {
+            reasons.push(format!("the logs of {} are unreachable or lost", needed_names.join(", ")));
+        } else if !state.get_table().dominates(&self.applied) || !self.list_undecided_batches(state).1.is_empty() {
+            reasons.push(format!("{name} is behind its peers"));
         }
+        if let Some(destination) = state.get_store().find_incomplete_destination() {
+            reasons.push(format!("{name} has not applied the whole move to keyspace {:?}", destination.name));
+        }
+        // A restore activates every group with the snapshot, so that must hold the acknowledgements.
+        if state.get_catalog().has_deferred_activations() {
+            reasons.push(format!(
+                "{name} has not applied a `schema seal` or `--no-backfill`, and after the latter a restore may deliver \
+                 old events"
+            ));
+        }
+        (!reasons.is_empty()).then(|| reasons.join("; "))
+    }
+
+    /// Returns the members whose unavailable logs may have an acknowledged batch that no report covers.
+    fn list_needed_members(&self, state: &ReplicatedState) -> BTreeSet<ReplicaId> {
         let (membership, table) = (state.get_membership(), state.get_table());
         let mut needed_members = BTreeSet::new();
         // Two failure groups can commit on a stream that nobody else knows.
         let missing_members = self.list_missing_members(state);
+        needed_members.extend(missing_members.iter().filter(|member| self.unsurveyed_members.contains(member)));
         for region in membership.list_regions() {
             let missing = missing_members.iter().copied().filter(|&member| membership.get_region(member) == region);
             if BTreeSet::from_iter(missing.clone().map(|member| membership.get_failure_group(member))).len() > 1 {
@@ -160,17 +190,7 @@ impl LogCollector {
                 needed_members.extend(self.list_needed_holders(state, descriptor));
             }
         }
-        if !needed_members.is_empty() {
-            let names = Vec::from_iter(needed_members.into_iter().map(|member| state.get_member_name(member)));
-            return Some(format!("the logs of {} are unreachable or lost", names.join(", ")));
-        }
-        let is_behind = !table.dominates(&self.applied) || !self.list_undecided_batches(state).1.is_empty();
-        let name = state.get_member_name(state.get_id());
-        if let Some(destination) = state.get_store().find_incomplete_destination() {
-            return Some(format!("{name} has not applied the whole move to keyspace {:?}", destination.name));
-        }
-        // A restore activates every group with the snapshot, so that must hold the acknowledgements.
-        (is_behind || state.get_catalog().has_deferred_activations()).then(|| format!("{name} is behind its peers"))
+        needed_members
     }
 
     fn classify_holder(&self, state: &ReplicatedState, descriptor: &Descriptor, holder: Holder) -> HolderState {
@@ -183,7 +203,7 @@ impl LogCollector {
         }
     }
 
-    /// Returns the members whose logs are unavailable, and may have an acknowledged batch that no report covers.
+    /// Returns those of `list_needed_members` that the stream of `descriptor` needs.
     fn list_needed_holders(&self, state: &ReplicatedState, descriptor: &Descriptor) -> Vec<ReplicaId> {
         use HolderState::{LostLog, Restarted, Running, Unreachable};
         // An origin sends no batch to incarnation 0.

@@ -4,6 +4,7 @@
 mod header;
 mod logs;
 mod source;
+mod survey;
 
 pub use header::{BACKUP_VERSION, BackupHeader};
 pub(crate) use source::BackupSource;

@@ -9,13 +9,14 @@ use rand_chacha::ChaCha8Rng;
 
 use super::BackupHeader;
 use super::logs::{LogCollector, read_logged_batches};
+use super::survey::StreamSurvey;
 use crate::checkpoint::STEP_INTERVAL;
 use crate::genesis::Genesis;
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
-use crate::wire::{LogMessage, LogReport, PeerMessage};
+use crate::wire::{LogMessage, PeerMessage};
 
 /// A member that has not reported by then counts as unreachable, and undecided batches are read from the logs.
 const REPORT_TIMEOUT: Micros = 2 * SECOND;
@@ -56,6 +57,7 @@ struct Transfer {
 
 pub(crate) struct BackupSource {
     genesis: Genesis,
+    survey: StreamSurvey,
     preparations: Vec<Preparation>,
     transfers: Vec<Transfer>,
     next_step_at: Micros,
@@ -64,7 +66,14 @@ pub(crate) struct BackupSource {
 
 impl BackupSource {
     pub fn new(genesis: Genesis, random: ChaCha8Rng) -> BackupSource {
-        BackupSource { genesis, preparations: Vec::new(), transfers: Vec::new(), next_step_at: 0, random }
+        BackupSource {
+            genesis,
+            survey: StreamSurvey::default(),
+            preparations: Vec::new(),
+            transfers: Vec::new(),
+            next_step_at: 0,
+            random,
+        }
     }
 
     pub fn begin_backup(
@@ -78,7 +87,9 @@ impl BackupSource {
             let message = format!("this replica is serving {MAX_BACKUP_COUNT} backups already");
             return outbox.send_admin_response(id, Err(CommandError::new(ErrorCode::Overloaded, message)));
         }
-        let collector = LogCollector::new(state, self.random.random());
+        let mut collector = LogCollector::new(self.random.random());
+        let (report, unsurveyed_members) = (self.survey.build_report(state), self.survey.list_missing_members(state));
+        collector.handle_report(state, state.get_id(), report, unsurveyed_members);
         self.preparations.push(Preparation { id, started_at: state.get_time(), allow_incomplete, collector });
     }
 
@@ -90,22 +101,33 @@ impl BackupSource {
         message: LogMessage,
     ) {
         let mut collectors = self.preparations.iter_mut().map(|preparation| &mut preparation.collector);
-        let reply = match message {
-            LogMessage::RequestReport { collector_id } => {
-                LogMessage::Report { collector_id, report: LogReport::new(state) }
-            }
+        let (collector_id, report, unsurveyed_members) = match message {
+            LogMessage::RequestReport { collector_id } => return self.send_report(state, outbox, source, collector_id),
             LogMessage::RequestBatches { stream, first_sequence } => {
-                LogMessage::Batches(read_logged_batches(state, stream, first_sequence))
-            }
-            LogMessage::Report { collector_id, report } => {
-                if let Some(collector) = collectors.find(|collector| collector.get_id() == collector_id) {
-                    collector.handle_report(state, source, report);
-                }
-                return;
+                let reply = LogMessage::Batches(read_logged_batches(state, stream, first_sequence));
+                return outbox.send_message(state, source, PeerMessage::BackupLog(reply));
             }
             LogMessage::Batches(batches) => return collectors.for_each(|collector| collector.handle_batches(&batches)),
+            LogMessage::Report { collector_id, report } => (collector_id, report, Vec::new()),
+            LogMessage::Report2 { collector_id, report, unsurveyed_members } => {
+                (collector_id, report, unsurveyed_members)
+            }
         };
-        outbox.send_message(state, source, PeerMessage::BackupLog(reply));
+        self.survey.handle_report(state, source, collector_id, &report);
+        if let Some(collector) = collectors.find(|collector| collector.get_id() == collector_id) {
+            collector.handle_report(state, source, report, unsurveyed_members);
+        }
+    }
+
+    fn send_report(&mut self, state: &ReplicatedState, outbox: &mut Outbox, requester: ReplicaId, collector_id: u64) {
+        self.survey.handle_request(requester);
+        let report = self.survey.build_report(state);
+        let reply = if state.get_wire_version() >= 5 {
+            LogMessage::Report2 { collector_id, report, unsurveyed_members: self.survey.list_missing_members(state) }
+        } else {
+            LogMessage::Report { collector_id, report }
+        };
+        outbox.send_message(state, requester, PeerMessage::BackupLog(reply));
     }
 
     pub fn read_backup(&mut self, now: Micros, outbox: &mut Outbox, id: RequestId, backup_id: u64, chunk_index: u64) {
@@ -124,6 +146,7 @@ impl BackupSource {
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
+        self.survey.run_timers(state, outbox);
         for mut preparation in std::mem::take(&mut self.preparations) {
             let (collector, elapsed) = (&mut preparation.collector, state.get_time() - preparation.started_at);
             let is_expired = elapsed >= REQUEST_TIMEOUT;

@@ -1,6 +1,6 @@
-//! Waits until two failure groups of every region have checkpointed the batches that this replica has of its own region.
+//! Waits until two failure groups of every region have checkpointed what this replica has applied.
 //!
-//! Other regions log none of those batches, so until then they lose them together with this region.
+//! A region logs only its own batches. Until then, a restart makes it lose those of other regions.
 
 use std::collections::BTreeSet;
 
@@ -21,8 +21,7 @@ pub(super) struct CheckpointBarrier {
 
 impl CheckpointBarrier {
     pub fn new(state: &ReplicatedState, id: u64) -> CheckpointBarrier {
-        let mut frontier = state.get_table().get_frontier();
-        frontier.retain(|stream, _| state.is_local(stream.get_origin()));
+        let frontier = state.get_table().get_frontier();
         CheckpointBarrier { id, frontier, reporters: BTreeSet::new(), next_request_at: 0 }
     }
 
@@ -32,10 +31,16 @@ impl CheckpointBarrier {
         }
     }
 
-    /// Sends the requests that are due. The own region needs no checkpoint, because its holders have logged the batches.
-    pub fn poll_completion(&mut self, state: &ReplicatedState, outbox: &mut Outbox) -> bool {
+    /// Sends the requests that are due. The only region of a cluster needs no checkpoint.
+    pub fn poll_completion(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> bool {
+        if state.get_membership().get_region_count() == 1 {
+            return true;
+        }
+        if state.checkpoint_frontier(&self.frontier) {
+            self.reporters.insert(state.get_id());
+        }
         let (membership, mut awaited) = (state.get_membership(), Vec::new());
-        for region in membership.list_regions().filter(|&region| region != state.get_region()) {
+        for region in membership.list_regions() {
             let groups = membership.list_failure_groups(region);
             let (reported, missing): (Vec<_>, Vec<_>) =
                 groups.iter().partition(|group| group.iter().any(|member| self.reporters.contains(member)));
@@ -48,6 +53,7 @@ impl CheckpointBarrier {
             self.next_request_at = state.get_time() + REQUEST_INTERVAL;
             let check = OldEventCheck { group_indexes: Vec::new(), frontier: self.frontier.clone() };
             let request = PeerMessage::RequestStreams { id: self.id, old_event_check: Some(check) };
+            awaited.retain(|&member| member != state.get_id());
             outbox.multicast_message(state, awaited, &request);
         }
         is_complete

@@ -7,7 +7,7 @@
 use std::ops::ControlFlow;
 
 use latchdb_command::limits::MAX_KEY_BYTES;
-use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId, quote_bytes};
+use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId, Timestamp, quote_bytes};
 use latchdb_schema::SchemaChange;
 use latchdb_store::MoveCursor;
 use rand_chacha::ChaCha8Rng;
@@ -110,7 +110,9 @@ struct CopyProgress {
     check_cursor: MoveCursor,
     copy_cursor: MoveCursor,
     submitted_updates: Option<PackedUpdates>,
-    /// Starts once the whole copy is acknowledged.
+    /// Set once the whole copy is acknowledged.
+    copy_timestamp: Option<Timestamp>,
+    /// Starts once finality has passed `copy_timestamp`.
     checkpoint_barrier: Option<CheckpointBarrier>,
 }
 
@@ -141,15 +143,19 @@ impl KeyMover {
         }
         let (store, progress) = (state.get_store(), &mut self.progress);
         let Some((source, destination)) = store.find_unfinished_move() else { return Ok(()) };
-        if store.is_move_held(source, destination) || self.task.poll_barrier(state, outbox, None).is_some() {
-            return Ok(());
-        }
         if progress.destination_index != destination.index {
             *progress = CopyProgress { destination_index: destination.index, ..CopyProgress::default() };
         }
         let source_name = source.name.clone();
-        let change = match store.find_inconvertible_key(source, destination, &mut progress.check_cursor) {
-            ControlFlow::Continue(()) => return Ok(()),
+        if let Some(copy_timestamp) = progress.copy_timestamp {
+            self.finish_move(state, outbox, source_name, copy_timestamp);
+            return Ok(());
+        }
+        if store.is_move_held(source, destination) || self.task.poll_barrier(state, outbox, None).is_some() {
+            return Ok(());
+        }
+        match store.find_inconvertible_key(source, destination, &mut progress.check_cursor) {
+            ControlFlow::Continue(()) => {}
             ControlFlow::Break(Some(key)) => {
                 tracing::warn!(
                     key = quote_bytes(&key),
@@ -157,27 +163,41 @@ impl KeyMover {
                 );
                 // The proposal can lose to another, and the next search must then find the key again.
                 progress.check_cursor = MoveCursor::default();
-                SchemaChange::CancelMove { source: source_name }
+                let change = SchemaChange::CancelMove { source: source_name };
+                self.task.propose_change(state, CatalogChange::Schema(vec![change]), Vec::new());
             }
             ControlFlow::Break(None) => {
                 if progress.submitted_updates.is_none() || !self.task.have_updates_failed {
                     progress.submitted_updates =
                         store.read_moved_keys(source, destination, &mut progress.copy_cursor)?;
                 }
-                if let Some(packed) = progress.submitted_updates.clone() {
-                    self.task.submit_updates(state, outbox, updates, packed);
-                    return Ok(());
+                match progress.submitted_updates.clone() {
+                    Some(packed) => self.task.submit_updates(state, outbox, updates, packed),
+                    None => progress.copy_timestamp = Some(state.get_table().get_max_timestamp()),
                 }
-                let barrier = progress
-                    .checkpoint_barrier
-                    .get_or_insert_with(|| CheckpointBarrier::new(state, self.task.draw_id()));
-                if !barrier.poll_completion(state, outbox) {
-                    return Ok(());
-                }
-                SchemaChange::FinishMove { source: source_name, copy_timestamp: state.get_table().get_max_timestamp() }
             }
-        };
-        self.task.propose_change(state, CatalogChange::Schema(vec![change]), Vec::new());
+        }
         Ok(())
+    }
+
+    /// The destination opens once finality has passed `copy_timestamp`. The checkpoints must have that finality too, or a
+    /// region that restarts while another is down would refuse both keyspaces.
+    fn finish_move(
+        &mut self,
+        state: &mut ReplicatedState,
+        outbox: &mut Outbox,
+        source: String,
+        copy_timestamp: Timestamp,
+    ) {
+        if self.progress.checkpoint_barrier.is_none() && state.get_finality_watermarks().0 < copy_timestamp {
+            // Idle origins advance finality only for a closed key, such as that of a proposal.
+            return self.task.propose_change(state, CatalogChange::Void, Vec::new());
+        }
+        let barrier = (self.progress.checkpoint_barrier)
+            .get_or_insert_with(|| CheckpointBarrier::new(state, self.task.draw_id()));
+        if barrier.poll_completion(state, outbox) {
+            let change = SchemaChange::FinishMove { source, copy_timestamp };
+            self.task.propose_change(state, CatalogChange::Schema(vec![change]), Vec::new());
+        }
     }
 }

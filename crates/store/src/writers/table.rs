@@ -9,6 +9,7 @@ use hashbrown::HashTable;
 use latchdb_command::{StreamId, Timestamp, WriterId};
 use latchdb_encoding::{Reader, put_fixed, put_varint};
 
+use super::validation::ALIAS_FLAG;
 use super::window::{DotWindow, Run, WindowSize};
 use crate::codec::payload::Registration;
 
@@ -162,6 +163,11 @@ impl WriterTable {
 
     /// Gives every writer to `genesis_stream` of a restored cluster. With `is_moved`, that is in another region.
     pub fn reassign_writers(&mut self, genesis_stream: StreamId, is_moved: bool) {
+        // The other region can have an alias of the same writer. These served only retired keyspaces, because a restore
+        // needs the home region of every other one.
+        for alias in self.writers.extract_if(|writer| is_moved && writer.id.0 & ALIAS_FLAG != 0) {
+            self.window_size.replace_summand(alias.window.get_size(), WindowSize::default());
+        }
         // Fingerprints are seeded with the cluster ID.
         self.modify_windows(DotWindow::clear_fingerprints);
         for writer in &mut self.writers {

@@ -14,7 +14,7 @@ use crate::codec::payload::{PayloadBuilder, Registration};
 use crate::prepare::{Exception, OriginContext};
 
 /// Set in the ID of an alias. No ID that a client sends has this bit.
-const ALIAS_FLAG: u64 = 1 << 63;
+pub(super) const ALIAS_FLAG: u64 = 1 << 63;
 
 /// The streams of an origin's region, as far as it has applied them.
 pub trait StreamSuccession {

@@ -204,3 +204,26 @@ fn restored_group_without_backfill_gets_the_new_event_of_a_key_in_an_undecided_b
         assert_eq!(list_event_keys(script, "scored", "late").unwrap(), ["best:ada"]);
     });
 }
+
+#[test]
+fn backup_fails_if_only_a_stopped_member_and_an_old_disk_may_have_known_a_stream() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        let (pair, others) = ([4, 5], [0, 1, 2, 3]);
+        let old_disk = Arc::new(script.cluster.get_node(5).disk.clone_disk());
+        script.isolate_pair(pair, &others);
+        assert_eq!(script.run_update(4, "best:ada", Operation::Max(1)), None);
+        stop_nodes(script, &pair);
+        script.cluster.damage_disk(5, |disk| *disk = old_disk);
+        script.run_for(3 * SECOND);
+        script.heal(&pair, &others);
+        start_nodes(script, &[5]);
+        script.run_for(5 * SECOND);
+        let reason = download_backup(script, 0, false).err().expect("the backup lacks best:ada");
+        assert!(reason.contains("the logs of n4 are unreachable"), "{reason}");
+
+        start_nodes(script, &[4]);
+        script.run_for(5 * SECOND);
+        stop_nodes(script, &[4]);
+        assert_eq!(download_backup(script, 0, false).unwrap().header.key_count, 1);
+    });
+}

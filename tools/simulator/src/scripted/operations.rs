@@ -116,6 +116,7 @@ fn moved_keys_survive_the_loss_of_the_region_that_copied_them() {
         FIRST_REGION.into_iter().for_each(|node| script.destroy_node(node));
         start_nodes(script, &SECOND_REGION);
         script.wait_until(|script| script.list_statuses().all(|status| status.key_count == 11));
+        script.wait_until(|script| script.run_update(3, "moved:ada", Operation::Max(1)).is_none());
     });
 }
 
