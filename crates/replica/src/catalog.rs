@@ -99,6 +99,7 @@ pub(crate) struct Catalog {
     /// Increases whenever `members` changes.
     member_version: usize,
     deferred_activations: Vec<(Frontier, Vec<SchemaChange>)>,
+    is_restored: bool,
     /// 0 until the first `ActivateWireVersion`.
     activated_wire_version: u16,
 }
@@ -167,6 +168,11 @@ impl Catalog {
 
     pub fn get_activated_wire_version(&self) -> u16 {
         self.activated_wire_version
+    }
+
+    /// Whether this cluster starts from a backup.
+    pub fn is_restored(&self) -> bool {
+        self.is_restored
     }
 
     pub fn get_changes(&self) -> &[EncodedChange] {
@@ -363,6 +369,7 @@ impl Catalog {
                 self.voters.entry(*region).and_modify(Voters::finish_change);
             }
             CatalogChange::HoldFinality { watermarks } => {
+                self.is_restored = true;
                 store.hold_finality(self.get_version() + 1, watermarks.clone())
             }
             CatalogChange::ActivateWireVersion(version) => {

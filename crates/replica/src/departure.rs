@@ -4,7 +4,9 @@
 //! 2. After a barrier, `FinishDrain` names a frontier that covers every update that they accepted.
 //! 3. Once two failure groups of another region have checkpointed that frontier, the members are removed.
 
-use latchdb_command::{CommandError, Frontier, RegionId};
+use latchdb_command::{CommandError, Frontier, RegionId, Timestamp};
+use latchdb_schema::SchemaChange;
+use latchdb_stream::Scope;
 
 use crate::state::ReplicatedState;
 
@@ -30,6 +32,39 @@ pub(crate) fn find_other_region(state: &ReplicatedState, name: &str) -> Result<R
         Some(region) => Ok(region),
     }
     .map_err(CommandError::new_malformed)
+}
+
+/// Fails if `changes` add a keyspace or a race to a home region that was declared destroyed. Its regional watermark stays
+/// infinite even if it gets new members, so no key could close there and no race could be decided.
+pub(crate) fn check_home_regions(state: &ReplicatedState, changes: &[SchemaChange]) -> Result<(), CommandError> {
+    let is_destroyed = |name: &String| {
+        let mut regions = state.get_membership().list_regions().zip(state.get_catalog().get_regions());
+        regions.find(|(_, other)| *other == name).is_some_and(|(region, _)| {
+            state.get_membership().get_region_members(region).is_empty()
+                || state.get_table().get_watermark(Scope::Regional, region) == Timestamp::MAX
+        })
+    };
+    for (index, change) in changes.iter().enumerate() {
+        let is_race = matches!(changes.get(index + 1), Some(SchemaChange::LimitTrigger { .. }));
+        let (keyspace, home_region) = match change {
+            SchemaChange::AddKeyspace { keyspace, definition }
+            | SchemaChange::BeginMove { destination: keyspace, definition, .. } => {
+                (keyspace, definition.home_region.as_ref())
+            }
+            SchemaChange::AddTrigger { keyspace, .. } if is_race => {
+                let existing = state.get_store().get_schema().find_keyspace(keyspace.as_bytes());
+                (keyspace, existing.and_then(|existing| existing.home_region.as_ref()))
+            }
+            _ => continue,
+        };
+        if let Some(name) = home_region.filter(|name| is_destroyed(name)) {
+            return Err(CommandError::new_malformed(format!(
+                "keyspace {keyspace:?}: home_region {name:?} was declared destroyed, and cannot be a home region again. \
+                 Use another region, or add its new replicas under a new region name"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Returns whether this replica's checkpoint has the updates of every drained region that still has members. Otherwise

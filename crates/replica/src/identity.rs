@@ -20,6 +20,7 @@ use crate::genesis::{Genesis, StartError};
 pub(crate) struct Identity {
     cluster_id: ClusterId,
     name: String,
+    /// Releases up to 0.2.0 set it. It outlives the start of the region, and so is ignored.
     may_vote_on_genesis: bool,
 }
 
@@ -40,7 +41,7 @@ pub fn initialize_data_directory(
 ) -> Result<Arc<DataDirectory>, StartError> {
     let owner = derive_owner(genesis, name);
     let (directory, _) = DataDirectory::open(file_system, &owner)?;
-    update_identity(&directory, &owner, false)?;
+    update_identity(&directory, &owner)?;
     Ok(Arc::new(directory))
 }
 
@@ -68,16 +69,6 @@ pub(crate) fn write_log_id(file_system: &dyn FileSystem, log_id: LogId) -> io::R
     write_small_file(file_system, LOG_ID_FILE, &encode_value(&log_id))
 }
 
-fn write_identity(directory: &DataDirectory, owner: &Owner, may_vote_on_genesis: bool) -> io::Result<()> {
-    let (cluster_id, name) = (ClusterId(owner.cluster_id), owner.replica_name.clone());
-    write_small_file(directory, IDENTITY_FILE, &encode_value(&Identity { cluster_id, name, may_vote_on_genesis }))
-}
-
-/// A directory that has lost data may have lost the start of its region, and must not vote for a second one.
-pub(crate) fn revoke_genesis_vote(directory: &DataDirectory, owner: &Owner) -> io::Result<()> {
-    write_identity(directory, owner, false)
-}
-
 /// Returns `None` if the file is absent or corrupt. Fails if it names another replica than `owner`.
 pub(crate) fn read_identity(file_system: &dyn FileSystem, owner: &Owner) -> Result<Option<Identity>, StartError> {
     let identity = read_value(file_system, IDENTITY_FILE)?;
@@ -87,12 +78,14 @@ pub(crate) fn read_identity(file_system: &dyn FileSystem, owner: &Owner) -> Resu
     Ok(identity)
 }
 
-/// Returns whether this or an earlier start on `directory` had `is_founder`, which a wiped directory has forgotten.
-pub(crate) fn update_identity(directory: &DataDirectory, owner: &Owner, is_founder: bool) -> Result<bool, StartError> {
-    match read_identity(directory, owner)? {
-        Some(identity) if identity.may_vote_on_genesis || !is_founder => Ok(identity.may_vote_on_genesis),
-        _ => Ok(write_identity(directory, owner, is_founder).map(|()| is_founder)?),
+/// Writes the identity file if it is absent or corrupt.
+pub(crate) fn update_identity(directory: &DataDirectory, owner: &Owner) -> Result<(), StartError> {
+    if read_identity(directory, owner)?.is_none() {
+        let (cluster_id, name) = (ClusterId(owner.cluster_id), owner.replica_name.clone());
+        let identity = Identity { cluster_id, name, may_vote_on_genesis: false };
+        write_small_file(directory, IDENTITY_FILE, &encode_value(&identity))?;
     }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -3,9 +3,11 @@
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
 
+use crate::backup::BackupHeader;
 use crate::catalog::{CatalogChange, EncodedChange};
+use crate::checkpoint::CheckpointHeader;
 use crate::encoding::encode_value;
-use crate::genesis::StartError;
+use crate::genesis::{Genesis, StartError};
 use crate::state::ReplicatedState;
 use crate::wire_version::WireVersions;
 
@@ -14,6 +16,16 @@ use crate::wire_version::WireVersions;
 pub fn encode_initial_catalog() -> Vec<u8> {
     let changes = vec![CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.newest)];
     encode_value(&(changes, Vec::<ReplicaId>::new())).into()
+}
+
+impl BackupHeader {
+    /// Returns `StartOptions::join_catalog` for the members of `genesis`, which is a result of `derive_genesis`. It tells
+    /// a replica with an empty data directory that it lacks the restored data.
+    pub fn encode_join_catalog(&self, genesis: &Genesis) -> Result<Vec<u8>, StartError> {
+        let header: CheckpointHeader = postcard::from_bytes(&self.encode_checkpoint_header(genesis)?)
+            .expect("the bytes were encoded from a CheckpointHeader");
+        Ok(encode_value(&(header.catalog, header.removed)).into())
+    }
 }
 
 #[derive(Debug, Default, PartialEq)]

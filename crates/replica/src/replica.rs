@@ -381,7 +381,7 @@ impl Replica {
         encoded: &'a Bytes,
     ) -> postcard::Result<Option<(MessageHeader<'a>, PeerMessage)>> {
         let envelope = Envelope::decode(encoded)?;
-        if !check_history(&self.state, &mut self.alarms, source, envelope.header.history_ids) {
+        if !check_history(&mut self.state, &mut self.alarms, source, envelope.header.history_ids) {
             return Ok(None);
         }
         if envelope.header.catalog_version > self.get_catalog_version() && !envelope.is_catalog() {
@@ -623,10 +623,11 @@ impl Replica {
     }
 }
 
-/// Returns whether `peer`, which sent `history_ids`, can have this replica's history. Raises an alarm otherwise.
-fn check_history(state: &ReplicatedState, alarms: &mut Alarms, peer: ReplicaId, history_ids: &[u8]) -> bool {
+/// Returns whether `peer`, which sent `history_ids`, has this replica's history, which it may thereby select. Raises an
+/// alarm otherwise.
+fn check_history(state: &mut ReplicatedState, alarms: &mut Alarms, peer: ReplicaId, history_ids: &[u8]) -> bool {
     const ALARM_KIND: &str = "history_mismatch";
-    let Some(region) = state.get_table().find_diverged_region(history_ids) else { return true };
+    let Err(region) = state.bind_histories(history_ids) else { return true };
     if !alarms.is_raised(ALARM_KIND) {
         let description = format!(
             "replica {:?} has another history of region {:?}, and its messages are dropped: one of the two \

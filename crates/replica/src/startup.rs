@@ -22,9 +22,7 @@ use crate::checkpoint::CheckpointHeader;
 use crate::disk::LogPayload;
 use crate::divergence::DIVERGENCE_MARKER_FILE;
 use crate::genesis::{Genesis, StartError};
-use crate::identity::{
-    derive_owner, list_corrupt_files, read_identity, read_value, revoke_genesis_vote, update_identity, write_log_id,
-};
+use crate::identity::{derive_owner, list_corrupt_files, read_identity, read_value, update_identity, write_log_id};
 use crate::join_catalog::JoinCatalog;
 use crate::migration_check::check_single_history;
 use crate::removal_marker::{describe_removal, read_removal_marker};
@@ -36,8 +34,8 @@ pub struct StartOptions {
     pub name: String,
     /// The encoded catalog at the time when this replica was added. Empty for an initial member.
     pub join_catalog: Vec<u8>,
-    /// Allows this replica to vote on the genesis stream of its region, until its data directory is lost. Set it only
-    /// at the first start of a replica that was created together with its region.
+    /// Allows this process to vote on the genesis stream of its region. Set it only for a replica that was created together
+    /// with its region, and never again once a process of it has seen that region start.
     pub is_founder: bool,
     pub settings: Settings,
     /// Fresh entropy for every process start.
@@ -201,7 +199,7 @@ pub(crate) fn load_state(
     let directory = Arc::new(directory);
     let stored_log_id: Option<LogId> = read_value(&*directory, LOG_ID_FILE)?;
     let was_quarantined = !list_quarantined_files(&*directory)?.is_empty();
-    let may_vote_on_genesis = update_identity(&directory, &owner, options.is_founder)?;
+    update_identity(&directory, &owner)?;
     if let Some(informant) = read_removal_marker(&*directory)? {
         return Err(StartError::Removed(describe_removal(&options.name, &informant)));
     }
@@ -251,7 +249,7 @@ pub(crate) fn load_state(
     let create_loader = |is_damaged: bool| Loader {
         options,
         directory: Some(directory.clone()),
-        may_vote_on_genesis: may_vote_on_genesis && !is_damaged,
+        may_vote_on_genesis: options.is_founder && !is_damaged,
         log_id: stored_log_id.filter(|_| !is_damaged).unwrap_or(new_log_id),
         catalog: catalog.clone(),
         now,
@@ -292,10 +290,8 @@ pub(crate) fn load_state(
         invalidate_log_id(&*directory)?;
     }
     if is_damaged || stored_log_id.is_none() {
-        let revocation =
-            if is_damaged && may_vote_on_genesis { revoke_genesis_vote(&directory, &owner) } else { Ok(()) };
         // A replica must start on a full disk too. Without the file, the next start draws another ID.
-        if let Err(error) = revocation.and_then(|()| write_log_id(&*directory, new_log_id)) {
+        if let Err(error) = write_log_id(&*directory, new_log_id) {
             tracing::warn!(%error, "cannot write the file {LOG_ID_FILE}");
         }
     }

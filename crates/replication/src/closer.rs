@@ -1,4 +1,4 @@
-//! Decides when a stream must be closed, and by whom. A mistake here costs time, never a wrong answer.
+//! Decides when a stream must be closed, and by whom. Except in `may_close_genesis`, a mistake here costs only time.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -70,6 +70,8 @@ pub(crate) struct Closer {
     voted_at: BTreeMap<StreamId, Micros>,
     /// Oldest first.
     expectations: VecDeque<Expectation>,
+    /// Whether this cluster starts from a backup.
+    pub is_restored: bool,
 }
 
 impl Closer {
@@ -189,6 +191,11 @@ impl Closer {
         self.update_candidates(view, held);
         let expected = self.select_expectation(view);
         for candidate in self.candidates.values_mut() {
+            if candidate.descriptor.is_genesis()
+                && !may_close_genesis(view, held, &candidate.descriptor, self.is_restored)
+            {
+                continue;
+            }
             let Some((reason, delay)) = candidate.find_close_reason(view, held, origin, expected) else {
                 candidate.suspected_at = None;
                 continue;
@@ -255,6 +262,22 @@ impl Closer {
 fn needs_close(view: &ClusterView, held: &HeldStreams, descriptor: &Descriptor) -> bool {
     !view.table.is_closed(descriptor.stream)
         && (held.find_close(&view.table, descriptor.stream).is_none() || are_two_logs_missing(view, descriptor))
+}
+
+/// Whether this replica may propose the `Close` of `genesis`, which starts a history. No acceptor checks that for a forced
+/// ballot, and empty directories force one as soon as their join catalog has a removed founder.
+fn may_close_genesis(view: &ClusterView, held: &HeldStreams, genesis: &Descriptor, is_restored: bool) -> bool {
+    let region = view.membership.get_stream_region(genesis.stream);
+    // An update proves that the region has started, although its `Close` may be lost with two failure groups.
+    let has_update = || {
+        view.table
+            .list_open_streams(region)
+            .any(|state| !state.descriptor.is_genesis() && state.get_update_timestamp() > 0)
+    };
+    // The `Close` of a region without members has no successor, and starts nothing.
+    view.membership.get_region_members(region).is_empty()
+        || (held.is_acceptor(genesis, false) || has_update())
+            && !(is_restored && view.table.lacks_restored_batch(region))
 }
 
 /// Whether two holders are removed, or answer probes with other logs than `descriptor` names.

@@ -139,7 +139,7 @@ impl Server {
             genesis: genesis.clone(),
             name: config.name.clone(),
             join_catalog,
-            is_founder: permit.is_some(),
+            is_founder: permit.as_ref().is_some_and(Permit::is_original),
             settings: memory::fit_settings(config.settings.clone(), memory::find_usable_bytes()),
             seed: rand::random(),
             wall_clock: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_micros() as u64),
@@ -148,8 +148,6 @@ impl Server {
             StartError::Failed(reason) => ServerError::from_file(&config.data_directory, reason),
             StartError::Removed(_) | StartError::Outdated { .. } => error.into(),
         })?;
-        // The data directory has recorded the permit, and the replica has not voted yet.
-        permit.iter().try_for_each(Permit::remove_file)?;
         let data_directory = parts.2.get_directory();
 
         let local_id = parts.0.get_id();
@@ -175,6 +173,7 @@ impl Server {
             metrics.clone(),
             security.clone(),
             expected_repair_bytes,
+            permit,
         )?;
         let (region, failure_group) =
             transport.get_member(local_id).map(|member| (member.region, member.failure_group)).unwrap_or_default();

@@ -95,7 +95,7 @@ pub struct HeldStreams {
     streams: BTreeMap<StreamId, HeldStream>,
     /// Whether the operator has permitted this replica to start its region. Without this rule, wiping three directories
     /// would let their replicas close a genesis stream a second time. The last of three votes needs no permit, as it
-    /// needs no log.
+    /// needs no log. A forced ballot needs every member, so only its proposer needs one.
     may_vote_on_genesis: bool,
 }
 

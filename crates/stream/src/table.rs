@@ -34,9 +34,13 @@ pub enum BatchOutcome {
     Forgotten,
 }
 
-/// Random bits of the first stream of a region. It is `UNKNOWN_HISTORY` until the `Close` that names it is applied.
+/// Random bits of the first stream of a region, which the `Close` of its genesis stream names.
 type HistoryId = [u8; 4];
 const UNKNOWN_HISTORY: HistoryId = [0; 4];
+
+fn compute_history_id(genesis_close: &Close) -> HistoryId {
+    genesis_close.successor.map_or(UNKNOWN_HISTORY, |first| (first.stream.0 as u32).max(1).to_le_bytes())
+}
 
 #[derive(Debug, Default)]
 pub struct StreamTable {
@@ -49,7 +53,7 @@ pub struct StreamTable {
     /// The genesis stream of each region. Those of the first `initial_region_count` regions are the global roots.
     genesis_indexes: Vec<usize>,
     initial_region_count: usize,
-    /// By region, identifies the `Close` of its genesis stream.
+    /// By region, identifies the `Close` of its genesis stream, which may be only bound and not applied yet.
     history_ids: Vec<HistoryId>,
     /// The streams whose `Close` has a `Loss`.
     lossy_indexes: Vec<usize>,
@@ -80,6 +84,7 @@ impl StreamTable {
             let index = self.insert_stream(membership.get_genesis_descriptor(region), region);
             self.genesis_indexes.push(index);
             self.region_bytes.push(0);
+            self.history_ids.push(UNKNOWN_HISTORY);
         }
         self.recount_streams();
     }
@@ -223,7 +228,13 @@ impl StreamTable {
     }
 
     fn update_history_ids(&mut self) {
-        self.history_ids = self.genesis_indexes.iter().map(|&index| self.streams[index].compute_history_id()).collect();
+        for region in self.list_regions() {
+            let genesis = &self.streams[self.genesis_indexes[usize::from(region.0)]];
+            let history_id = genesis.close.as_ref().map_or(UNKNOWN_HISTORY, compute_history_id);
+            if history_id != UNKNOWN_HISTORY {
+                self.history_ids[usize::from(region.0)] = history_id;
+            }
+        }
     }
 
     /// Returns the streams of `region` that have no applied `Close`.
@@ -242,17 +253,39 @@ impl StreamTable {
         (0..self.genesis_indexes.len() as u8).map(RegionId)
     }
 
-    /// Returns the argument for a peer's `find_diverged_region`.
+    /// Returns the argument for a peer's `bind_histories`.
     pub fn get_history_ids(&self) -> &[u8] {
         self.history_ids.as_flattened()
     }
 
-    /// Returns a region whose genesis stream has another `Close` at the peer that sent `history_ids`. That takes a
-    /// second set of holders that may vote on it, such as copies of newly initialized data directories.
-    pub fn find_diverged_region(&self, history_ids: &[u8]) -> Option<RegionId> {
-        let mut pairs = self.history_ids.iter().zip(history_ids.as_chunks().0);
-        let index = pairs.position(|(own, other)| own != other && ![own, other].contains(&&UNKNOWN_HISTORY))?;
-        Some(RegionId(index as u8))
+    /// Adopts those of a peer's `history_ids` that are unknown here, so that no later message can bring entries of
+    /// another history. Call it before that peer's message is handled.
+    ///
+    /// Fails with a region whose genesis stream has another `Close` at the peer, and then adopts nothing.
+    pub fn bind_histories(&mut self, history_ids: &[u8]) -> Result<(), RegionId> {
+        let peer_ids = history_ids.as_chunks().0;
+        let mut pairs = self.history_ids.iter().zip(peer_ids);
+        if let Some(index) = pairs.position(|(own, other)| own != other && ![own, other].contains(&&UNKNOWN_HISTORY)) {
+            return Err(RegionId(index as u8));
+        }
+        for (own, other) in self.history_ids.iter_mut().zip(peer_ids).filter(|(own, _)| **own == UNKNOWN_HISTORY) {
+            *own = *other;
+        }
+        Ok(())
+    }
+
+    /// Adopts the history that a logged `close` starts, if any. The other records of that log belong to it.
+    pub fn bind_logged_history(&mut self, close: &Close, membership: &Membership) {
+        let own = &mut self.history_ids[usize::from(membership.get_stream_region(close.descriptor.stream).0)];
+        if close.descriptor.is_genesis() && *own == UNKNOWN_HISTORY {
+            *own = compute_history_id(close);
+        }
+    }
+
+    /// Whether `region` is an initial one, and lacks the batch that a restore would have put into its genesis stream.
+    pub fn lacks_restored_batch(&self, region: RegionId) -> bool {
+        let index = usize::from(region.0);
+        index < self.initial_region_count && self.streams[self.genesis_indexes[index]].sequence == 0
     }
 
     /// Returns the size of the applied entries of each region.

@@ -54,6 +54,9 @@ impl Backup {
         let genesis = self.header.derive_genesis(cluster_id, members)?;
         cluster.trace_phase(|| format!("restore as {genesis:?}"));
         cluster.replace_machines(genesis.clone());
+        let join_catalog = self.header.encode_join_catalog(&genesis)?;
+        (0..cluster.get_node_count())
+            .for_each(|node| cluster.get_node_mut(node).join_catalog.clone_from(&join_catalog));
         cluster.list_nodes().try_for_each(|node| self.write_checkpoint(&genesis, cluster.get_node(node)))
     }
 

@@ -58,6 +58,20 @@ async fn spare_copies_do_not_start_the_cluster_again() {
 }
 
 #[tokio::test]
+async fn copies_of_the_permits_start_no_region_without_bootstrap() {
+    let cluster = start_cluster().await;
+    initialize_production(&cluster, " --insecure");
+    cluster.kill_replicas(&["eu"]).unwrap();
+    let script = "rm -r deployment && cp -a production deployment";
+    assert!(Command::new("sh").args(["-c", script]).current_dir(cluster.get_directory()).status().unwrap().success());
+    cluster.spawn_replicas(&["eu"]).await.unwrap();
+    cluster.wait_until_responding(&["eu"], WAIT_TIMEOUT).await.unwrap();
+    assert_not_started(&cluster).await;
+    run_latchdb(cluster.get_directory(), "bootstrap --cluster-directory deployment").unwrap();
+    RespConnection::open(&cluster, "eu-1").await.retry_update("MAX best:a 1").await;
+}
+
+#[tokio::test]
 async fn failed_bootstrap_keeps_its_permits_and_the_last_voter_needs_none() {
     let cluster = start_cluster().await;
     initialize_production(&cluster, " --insecure");

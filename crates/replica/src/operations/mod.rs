@@ -26,10 +26,12 @@ use self::members::{plan_additions, plan_address_changes};
 use self::task::Task;
 use self::upgrade::VersionActivation;
 use crate::catalog::CatalogChange;
+use crate::departure::check_home_regions;
 use crate::interface::RequestId;
 use crate::join_catalog::JoinCatalog;
 use crate::outbox::Outbox;
 use crate::peer_reports::ReportCollector;
+use crate::region_start::list_region_starters;
 use crate::state::ReplicatedState;
 use crate::updates::UpdatePipeline;
 use crate::wire::{OldEventCheck, PeerReport, StreamReport};
@@ -225,6 +227,9 @@ impl CatalogOperation {
             Step::Wait(timeout_error) => self.timeout_error = timeout_error,
             Step::Submit(packed) => self.task.submit_updates(state, outbox, updates, packed),
             Step::Propose(change, description) => {
+                if let CatalogChange::Schema(changes) = &change {
+                    check_home_regions(state, changes)?;
+                }
                 self.timeout_error = NOT_FINAL;
                 self.task.propose_change(state, change, description);
             }
@@ -277,6 +282,7 @@ impl CatalogOperation {
             AdminRequest::PlanSchema { schema: text, backfill } => {
                 let (schema, regions) = (state.get_store().get_schema(), &state.get_catalog().list_home_regions());
                 let mut changes = schema.plan_changes(text, regions, *backfill).map_err(convert_schema_error)?;
+                check_home_regions(state, &changes)?;
                 changes.extend(list_activations(schema, text, regions)?);
                 self.task.report.extend(changes.iter().map(|change| format!("would have {change}")));
                 Ok(Step::Done)
@@ -399,9 +405,9 @@ pub(crate) fn describe_join(state: &ReplicatedState) -> Result<AdminResponse, Co
     }
     let streams = state.get_table().list_active_streams();
     let unstarted = streams.filter(|stream| stream.descriptor.is_genesis() && stream.close.is_none());
-    let founders = unstarted.flat_map(|stream| stream.descriptor.holders);
+    let founders = unstarted.flat_map(|stream| list_region_starters(state, &stream.descriptor));
     Ok(AdminResponse::JoinCatalog {
         catalog: Binary(JoinCatalog::encode(state)),
-        founders: founders.map(|founder| state.get_catalog().get_member(founder.replica).name.clone()).collect(),
+        founders: founders.map(|founder| state.get_member_name(founder).to_owned()).collect(),
     })
 }

@@ -95,6 +95,7 @@ impl ReplicatedState {
                 let is_draining = catalog.is_draining(options.replica);
                 let mut replicator = Replicator::new(options, now);
                 replicator.set_draining(is_draining);
+                replicator.set_restored(catalog.is_restored());
                 replicator
             },
             store,

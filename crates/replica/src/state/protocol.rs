@@ -1,6 +1,6 @@
 //! The methods of the `Replicator` that leave the frontier unchanged, and so need no matching change to the store.
 
-use latchdb_command::{Frontier, ReplicaId, StreamId};
+use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
 use latchdb_replication::{Impairment, Message, Micros, Output, Pause, SyncTicket};
 use latchdb_stream::{Batch, Record};
 
@@ -71,6 +71,10 @@ impl ReplicatedState {
 
     pub fn remove_members(&mut self, replicas: &[ReplicaId]) {
         self.replicator.remove_members(replicas);
+    }
+
+    pub fn bind_histories(&mut self, history_ids: &[u8]) -> Result<(), RegionId> {
+        self.replicator.bind_histories(history_ids)
     }
 
     pub fn permit_genesis_vote(&mut self) {

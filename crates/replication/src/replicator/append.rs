@@ -52,7 +52,14 @@ impl Replicator {
 
     /// Returns why updates may be neither appended nor forwarded, if that is so.
     pub fn find_refusal(&self) -> Option<Refusal> {
-        if self.is_draining { Some(Refusal::Draining) } else { self.find_temporary_refusal() }
+        if self.is_draining {
+            Some(Refusal::Draining)
+        } else if self.find_open_genesis().is_some() {
+            // An update from before the start would belong to no history.
+            self.find_local_refusal().or(Some(Refusal::RegionNotStarted))
+        } else {
+            self.find_temporary_refusal()
+        }
     }
 
     /// A draining replica refuses updates, but keeps its role and commits heartbeats.

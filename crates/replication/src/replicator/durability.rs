@@ -17,6 +17,9 @@ impl Replicator {
             Record::Removed(removed) => self.remove_members(&removed),
             Record::Probe => {}
             record => {
+                if let Record::Close(close) = &record {
+                    self.view.table.bind_logged_history(close, &self.view.membership);
+                }
                 self.inbox.schedule_stream(record.get_position().0);
                 self.held.apply_record(record);
             }

@@ -8,6 +8,7 @@ mod clock_setting;
 mod copies;
 mod durability;
 mod forgetting;
+mod history;
 mod holding;
 mod messages;
 #[cfg(test)]

@@ -8,17 +8,17 @@ use std::time::{Duration, Instant};
 
 use latchdb_command::admin::AdminResponse;
 use latchdb_replica::{
-    CheckpointCommand, CheckpointWorker, Input, LogCommand, LogWorker, Micros, Output, Replica, RequestId,
+    CheckpointCommand, CheckpointWorker, Input, LogCommand, LogWorker, Micros, Output, Replica, RequestId, StartError,
 };
 
 use super::cold::ColdWorkers;
 use super::handle::Route;
 use super::{Completion, EngineHandle, Event, disk};
-use crate::ServerError;
 use crate::metrics::Metrics;
 use crate::peer::PeerSender;
 use crate::security::Security;
 use crate::system::{minimize_timer_slack, spawn_thread};
+use crate::{Permit, ServerError};
 
 /// A turn does about a millisecond of work, so a much longer one points to a starved or swapping machine.
 const SLOW_TURN_DURATION: Duration = Duration::from_millis(100);
@@ -43,6 +43,8 @@ pub(super) struct Driver {
     /// The catalog version of the published triggers, and whether it was current.
     published_catalog: Option<(u32, bool)>,
     is_stale: bool,
+    /// Its file is deleted once the region has started.
+    permit: Option<Permit>,
     /// When the engine thread will run its next turn at the latest.
     wake_time: Micros,
 }
@@ -57,6 +59,7 @@ pub(crate) fn start_engine(
     metrics: Arc<Metrics>,
     security: Arc<Security>,
     expected_repair_bytes: Arc<AtomicU64>,
+    permit: Option<Permit>,
 ) -> Result<(), ServerError> {
     let mut driver = Driver {
         log: disk::start_log_thread(log_worker, handle.clone(), metrics.clone())?,
@@ -74,6 +77,7 @@ pub(crate) fn start_engine(
         completions: Vec::new(),
         published_catalog: None,
         is_stale: false,
+        permit,
         wake_time: 0,
     };
     driver.dispatch_outputs();
@@ -188,6 +192,7 @@ impl Driver {
 
     /// Collects the outputs of a turn before it wakes any thread, so that each consumer makes one system call for all.
     fn dispatch_outputs(&mut self) {
+        self.remove_used_permit();
         let mut log_commands = Vec::new();
         let mut is_shutdown_ready = false;
         while let Some(output) = self.replica.poll_output() {
@@ -219,6 +224,14 @@ impl Driver {
         if let Err(error) = self.replica.check_wire_version() {
             // Every later turn reports it again.
             let _ = self.handle.failure.set(error);
+        }
+    }
+
+    /// Blocks once in the life of a region, so that no update is acknowledged while this replica's permit exists.
+    fn remove_used_permit(&mut self) {
+        let permit = self.permit.take_if(|_| self.replica.get_replicator().find_open_genesis().is_none());
+        if let Some(Err(error)) = permit.as_ref().map(Permit::remove_file) {
+            let _ = self.handle.failure.set(StartError::Failed(format!("cannot delete the used permit: {error}")));
         }
     }
 

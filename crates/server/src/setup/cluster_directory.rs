@@ -85,10 +85,14 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
         members: topology.replicas.iter().map(TopologyReplica::to_member).collect(),
         schema,
     };
-    match &backup_file {
-        Some(path) => genesis = verify_backup(path)?.derive_genesis(genesis.cluster_id, genesis.members)?,
-        None => validate_genesis(&genesis)?,
-    }
+    let initial_catalog = match &backup_file {
+        Some(path) => {
+            let header = verify_backup(path)?;
+            genesis = header.derive_genesis(genesis.cluster_id, genesis.members)?;
+            header.encode_join_catalog(&genesis)?
+        }
+        None => validate_genesis(&genesis).map(|()| encode_initial_catalog())?,
+    };
 
     files::create_empty_directory(output_directory)?;
     create_genesis_file(&output_directory.join(GENESIS_FILE), &genesis)?;
@@ -102,10 +106,7 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
     for replica in &replicas {
         directory.create_replica_directory(replica, &join_options)?;
     }
-    // The checkpoint of a restored replica has its catalog.
-    if join_options.backup_file.is_none() {
-        directory.update_join_catalogs(&encode_initial_catalog())?;
-    }
+    directory.update_join_catalogs(&initial_catalog)?;
     files::sync_directory(output_directory)?;
     Ok(directory)
 }
@@ -268,12 +269,14 @@ impl ClusterDirectory {
     fn create_permit(&self, replica: &TopologyReplica) -> Result<(), ServerError> {
         let TopologyReplica { name, region, resp_address, .. } = replica.clone();
         let (path, cluster_id) = (self.path.join(get_permit_path(&name)), self.genesis.cluster_id.to_string());
-        let (permit, directory) =
-            (Permit { path, cluster_id, name, region, resp_address }, self.path.join(PERMITS_DIRECTORY));
+        let (permit, directory) = (
+            Permit { path, cluster_id, name, region, resp_address, file_id: String::new() },
+            self.path.join(PERMITS_DIRECTORY),
+        );
         std::fs::create_dir_all(&directory).map_err(|error| ServerError::from_file(&directory, error))?;
         // A repeated `replica add` writes the directory of a moved replica again.
         permit.remove_file()?;
-        files::create_toml_file(&permit.path, &permit)?;
+        permit.create_file()?;
         [&directory, &self.path].into_iter().try_for_each(|path| files::sync_directory(path))
     }
 

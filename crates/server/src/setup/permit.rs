@@ -1,11 +1,14 @@
 //! A permit lets one new replica vote on the start of its region, once.
 //!
-//! It stays outside the replica's directory, so no copy of that directory can start the region a second time. It is
-//! consumed by the replica if that runs where it was created, and otherwise by `latchdb bootstrap`.
+//! It stays outside the replica's directory, so no copy of that directory can start the region a second time. A replica
+//! uses the original file by itself. A copy of that file may outlive the start, so only `latchdb bootstrap` uses one.
+//! Either deletes the file once the region has started, and nothing else stores the right to vote.
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +23,18 @@ pub struct Permit {
     pub name: String,
     pub region: String,
     pub resp_address: String,
+    /// The result of `identify_file` when this file was created.
+    #[serde(default)]
+    pub(super) file_id: String,
+}
+
+/// Returns a value that differs for a copy of the file `path`, and after a reboot, which a copy of a whole disk needs.
+fn identify_file(path: &Path) -> Result<String, ServerError> {
+    let metadata = fs::metadata(path).map_err(|error| ServerError::from_file(path, error))?;
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let created_at = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+    let created_ns = created_at.unwrap_or_default().as_nanos();
+    Ok(format!("{}:{}:{}:{created_ns}", boot_id.trim(), metadata.dev(), metadata.ino()))
 }
 
 impl Permit {
@@ -29,6 +44,19 @@ impl Permit {
             Err(_) if !path.exists() => Ok(None),
             result => Ok(Some(Permit { path: path.to_owned(), ..result? })),
         }
+    }
+
+    pub(super) fn create_file(mut self) -> Result<(), ServerError> {
+        files::create_file(&self.path, "", files::PUBLIC_MODE)?;
+        self.file_id = identify_file(&self.path)?;
+        let text = toml::to_string(&self).map_err(|error| ServerError::from_file(&self.path, error))?;
+        let result = fs::write(&self.path, text).and_then(|()| fs::File::open(&self.path)?.sync_all());
+        result.map_err(|error| ServerError::from_file(&self.path, error))
+    }
+
+    /// Whether the file is no copy, and the machine has not restarted since its creation.
+    pub(crate) fn is_original(&self) -> bool {
+        identify_file(&self.path).is_ok_and(|file_id| file_id == self.file_id)
     }
 
     /// Durably removes the file.

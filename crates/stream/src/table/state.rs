@@ -7,7 +7,6 @@ use latchdb_command::{RegionId, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::forgotten::{ForgottenStreams, StreamIdSet};
-use super::{HistoryId, UNKNOWN_HISTORY};
 use crate::entry::{Close, Descriptor};
 use crate::membership::Membership;
 use crate::validation::are_in_range;
@@ -117,11 +116,6 @@ impl StreamState {
     pub(super) fn list_edges(&self) -> impl Iterator<Item = (StreamId, [StreamBounds; 2])> {
         let successor = self.close.and_then(|close| close.successor).map(|next| (next.stream, self.bounds));
         self.admissions.iter().copied().chain(successor)
-    }
-
-    pub(super) fn compute_history_id(&self) -> HistoryId {
-        let successor = self.close.and_then(|close| close.successor);
-        successor.map_or(UNKNOWN_HISTORY, |first| (first.stream.0 as u32).max(1).to_le_bytes())
     }
 
     /// A genesis stream has the forgotten streams of its region.

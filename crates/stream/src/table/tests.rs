@@ -301,3 +301,28 @@ fn every_position_of_a_session_frontier_is_decided_after_a_lossy_close() {
     let outcomes = [lagging, table].map(|table| table.get_batch_outcome(alias, sequence));
     assert_eq!(outcomes, [BatchOutcome::Undecided, BatchOutcome::Discarded]);
 }
+
+#[test]
+fn table_without_a_history_is_bound_to_the_first_that_it_meets() {
+    let membership = build_membership();
+    let genesis = membership.get_genesis_descriptor(RegionId(0));
+    let closes = [1, 2].map(|number| {
+        let successor = Descriptor { stream: StreamId::new(ReplicaId(0), number), generation: 1, ..genesis };
+        Close { descriptor: genesis, length: 0, successor: Some(successor), loss: None }
+    });
+    let [first, second] = closes.map(|close| {
+        let mut table = StreamTable::new(&membership, 1);
+        table.apply_entry(&Entry::Close(close.into()), &membership);
+        table.get_history_ids().to_vec()
+    });
+    let [mut empty, mut restarted, mut peer] = [(); 3].map(|()| StreamTable::new(&membership, 1));
+    assert_eq!(empty.bind_histories(peer.get_history_ids()), Ok(()));
+    assert_eq!(empty.bind_histories(&first), Ok(()));
+    assert_eq!(peer.bind_histories(empty.get_history_ids()), Ok(()));
+    restarted.bind_logged_history(&closes[0], &membership);
+    for mut table in [empty, restarted, peer] {
+        table.adopt_streams(StreamTable::new(&membership, 1).get_streams(), RegionSet::ALL);
+        assert_eq!(table.bind_histories(&second), Err(RegionId(0)));
+        assert_eq!(table.bind_histories(&first), Ok(()));
+    }
+}

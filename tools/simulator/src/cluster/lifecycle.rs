@@ -90,7 +90,6 @@ impl Cluster {
             process.usage.cost_percent =
                 model.cost_percent * self.random.draw_range(100..=100 + model.cost_spread_percent) / 100;
         }
-        state.is_founder = false;
         state.start_count += 1;
         state.is_host_up = true;
         self.schedule_turn(node, 0);
@@ -101,7 +100,8 @@ impl Cluster {
     pub fn stop_process(&mut self, node: NodeIndex, kind: StopKind) -> Result<(), Violation> {
         self.trace_event(node, || format!("STOP {kind:?}"));
         let disk = self.nodes[node].disk.clone();
-        if self.nodes[node].process.is_some() {
+        if let Some(replica) = self.get_replica(node) {
+            self.nodes[node].is_founder &= replica.get_replicator().find_open_genesis().is_some();
             self.record_counters(node);
             disk.crash_after_operations(Some(self.random.draw_range(0..=4)));
             if !self.get_process(node).log_queue.is_empty() {

@@ -18,7 +18,7 @@ pub struct Node {
     pub region: usize,
     /// What `StartOptions::join_catalog` gets.
     pub join_catalog: Vec<u8>,
-    /// What `StartOptions::is_founder` gets. The first start clears it.
+    /// What `StartOptions::is_founder` gets. A process that sees its region start clears it.
     pub is_founder: bool,
     pub disk: Arc<MemoryFileSystem>,
     /// What is durable on `disk`.

@@ -11,6 +11,7 @@ mod corruption;
 mod counters;
 mod delta_shares;
 mod heavy_requests;
+mod history;
 mod lost_logs;
 mod member_changes;
 mod operations;
