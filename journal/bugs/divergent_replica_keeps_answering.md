@@ -8,6 +8,8 @@
   - An outvoted replica stops serving queries, updates, backups and state deltas at once. If that still holds 3 s after the first difference, it writes
     the marker `diverged`, and exits under the rule for a damaged cold file. The next start quarantines its checkpoint, cold files and log.
   - In a tie, both sides stop serving after 3 s, until another failure group decides, or the other replica is removed or loses its log.
+  - A replica that has stopped serving also supplies no batch with a payload. In a first version it did: a returning third replica fetched the corrupt
+    batch, and outvoted the correct replica. A third replica that lacks an update therefore decides no tie, and an operator must.
 - **Cost:** a region of three with one replica down and one corrupt serves nothing. An idle pair exchanges one more message.
 - **Limit:** digests are compared only after 2 s without updates, so answers before that cannot be prevented. A restart forgets a tie until the
   next comparison.

@@ -166,6 +166,9 @@ pub struct Status {
     pub refusal_reason: Option<String>,
     /// Why stopping this replica now could stall writes or seals, or losing its disk could lose updates.
     pub restart_blocker: Option<String>,
+    /// The age of the oldest report of a member of the region, on which `restart_blocker` rests.
+    #[serde(default)]
+    pub peer_status_age_ms: u64,
     /// A hash of all keys and values, if it was requested.
     pub digest: Option<String>,
     pub key_count: u64,

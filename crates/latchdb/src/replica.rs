@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
@@ -14,6 +14,9 @@ use crate::bootstrap::print_start_steps;
 use crate::confirmation::require_confirmation;
 use crate::connection::{Connection, ConnectionArguments, build_response_error, retry_until_timeout};
 use crate::input_file::InputFile;
+
+/// A replica probes every member of a healthy region within this time, so the first status is normally fresh enough.
+const PROBE_DELAY: Duration = Duration::from_millis(300);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -149,7 +152,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             apply_change(&connection, &AdminRequest::ActivateWireVersion { version, is_dry_run })?
         }
         Action::CheckRestart => {
-            let name = retry_until_timeout(connection.get_timeout(), || check_restart(connection.get_status()));
+            let started_at = Instant::now();
+            std::thread::sleep(PROBE_DELAY);
+            let name = retry_until_timeout(connection.get_timeout(), || check_restart(&connection, started_at));
             println!("{} is safe to restart.", name.context("the replica is not safe to restart")?);
         }
     }
@@ -286,14 +291,18 @@ fn wait_until_ready(
     Ok(())
 }
 
-/// Returns the replica's name if it is safe to stop.
-fn check_restart(status: anyhow::Result<Status>) -> Result<String, CommandError> {
-    let Status { name, region, failure_group, members, restart_blocker, .. } = check_readiness(status)?;
-    let mut other_groups =
-        members.iter().filter(|member| member.region == region && member.failure_group != failure_group);
-    let unreachable = other_groups.find(|member| member.is_reachable == Some(false));
+/// Returns the replica's name if it is safe to stop, according to reports of its region from after `started_at`.
+fn check_restart(connection: &Connection, started_at: Instant) -> Result<String, CommandError> {
+    let max_age = started_at.elapsed();
+    let Status { name, region, members, restart_blocker, peer_status_age_ms, .. } =
+        check_readiness(connection.get_status())?;
+    // The `restart_blocker` of release 0.2.0 omits unreachable members.
+    let unreachable = members.iter().find(|member| member.region == region && member.is_reachable == Some(false));
     match restart_blocker.or(unreachable.map(|member| format!("{} is unreachable", member.name))) {
         Some(reason) => Err(build_transient_error(reason)),
+        None if Duration::from_millis(peer_status_age_ms) >= max_age => {
+            Err(build_transient_error("a member of the region has not answered since this command started".to_owned()))
+        }
         None => Ok(name),
     }
 }

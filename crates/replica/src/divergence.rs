@@ -147,7 +147,7 @@ impl DivergenceMonitor {
              undamaged. Its next start quarantines its data, and repairs it"
         } else {
             "until the digests of more failure groups show which state is wrong: start the other replicas, and pause \
-             updates for 10 s"
+             updates for 10 s. If that decides nothing, empty the data directory of the wrong one"
         };
         let names = Vec::from_iter(self.disputing_peers.keys().map(|&peer| state.get_member_name(peer))).join(", ");
         let description =

@@ -60,14 +60,16 @@ fn list_seal_blockers(
 
 fn describe_restart_blocker(state: &ReplicatedState) -> Option<String> {
     let replicator = state.get_replicator();
-    if let Some(holder) = replicator.find_restart_blocker() {
-        return Some(format!(
-            "a stream shared with {} could not be closed without this replica",
-            state.get_member_name(holder)
-        ));
+    if let Some(name) = replicator.find_unreachable_peer().map(|peer| state.get_member_name(peer)) {
+        Some(format!("{name} is unreachable"))
+    } else if let Some(name) = replicator.find_restart_blocker().map(|holder| state.get_member_name(holder)) {
+        Some(format!("a stream shared with {name} could not be closed or replaced without this replica"))
+    } else if let Some(name) = replicator.find_unverified_member().map(|member| state.get_member_name(member)) {
+        Some(format!("the updates that {name} has applied are not yet known to be on disk in two failure groups"))
+    } else {
+        (!replicator.is_majority_without_self())
+            .then(|| "the other replicas of this region are no majority of its voters".to_owned())
     }
-    let name = state.get_member_name(replicator.find_unverified_member()?);
-    Some(format!("the updates that {name} has applied are not yet known to be on disk in two failure groups"))
 }
 
 fn list_member_statuses(state: &ReplicatedState, arrivals: &ArrivalTimes) -> Vec<MemberStatus> {
@@ -116,6 +118,7 @@ pub(crate) fn build_status(state: &ReplicatedState, arrivals: &ArrivalTimes, dig
         is_origin: replicator.is_origin(),
         refusal_reason: refusal.map(|refusal| refusal.to_string()),
         restart_blocker: describe_restart_blocker(state),
+        peer_status_age_ms: replicator.get_peer_status_age().div_ceil(MILLISECOND),
         redundancy: replicator.get_redundancy(),
         digest: digest.map(|digest| format!("{digest:032x}")),
         key_count: statistics.key_count,

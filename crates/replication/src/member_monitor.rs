@@ -19,18 +19,14 @@ struct SecondProcess {
 
 #[derive(Default)]
 pub(crate) struct MemberMonitor {
-    /// The members of its own region that each peer of another region did not reach at its last reply, if any.
+    /// The members of its own region that each peer did not reach at its last reply, if any.
     unreachable_by_reporter: BTreeMap<ReplicaId, Vec<ReplicaId>>,
     second_processes: BTreeMap<ReplicaId, SecondProcess>,
 }
 
-/// Returns the members of this region that a reply to a probe of `prober` names as unreachable.
-pub(crate) fn list_unreachable_members(view: &ClusterView, prober: ReplicaId) -> Vec<ReplicaId> {
-    if view.is_local(prober) {
-        Vec::new()
-    } else {
-        view.list_local_peers().filter(|&peer| !view.is_live(peer)).collect()
-    }
+/// Returns the members of this region that a reply to a probe names as unreachable.
+pub(crate) fn list_unreachable_members(view: &ClusterView) -> Vec<ReplicaId> {
+    view.list_local_peers().filter(|&peer| !view.is_live(peer)).collect()
 }
 
 impl MemberMonitor {
@@ -42,12 +38,17 @@ impl MemberMonitor {
         }
     }
 
+    /// Whether the last reply of `reporter` named `member`, of its own region, as unreachable.
+    pub fn is_reported_unreachable(&self, reporter: ReplicaId, member: ReplicaId) -> bool {
+        self.unreachable_by_reporter.get(&reporter).is_some_and(|members| members.contains(&member))
+    }
+
     /// Whether `member` of another region answers this replica, or a replica of that region that answers this one.
     pub fn is_reported_reachable(&self, view: &ClusterView, member: ReplicaId) -> bool {
-        view.membership.get_region_members(view.membership.get_region(member)).iter().any(|reporter| {
-            view.is_live(*reporter)
-                && self.unreachable_by_reporter.get(reporter).is_none_or(|members| !members.contains(&member))
-        })
+        view.membership
+            .get_region_members(view.membership.get_region(member))
+            .iter()
+            .any(|reporter| view.is_live(*reporter) && !self.is_reported_unreachable(*reporter, member))
     }
 
     pub fn handle_probe(&mut self, view: &ClusterView, source: ReplicaId, incarnation: u64) {

@@ -1,47 +1,66 @@
-"""Two replicas with different digests answer nothing until a third decides, and the wrong one then repairs itself.
+"""Two replicas with different digests answer nothing until the tie is decided, and the wrong one is then repaired.
 
-Steps: seal a round, and kill eu-1 and eu-3. Change the slot's value in the log of eu-1, with a matching checksum, and
-start it. Once eu-1 and eu-2 have compared their digests, start eu-3. Restart eu-1 when it exits, as a supervisor does.
+Steps: seal a round while eu-3 runs, and pause eu-3. Kill eu-1, change the slot's value in its log with a matching
+checksum, and start it. Once eu-1 and eu-2 refuse to answer, resume eu-3. Restart eu-1 when it exits, as a supervisor does.
+In the second check, eu-3 is down during the round, so it can decide nothing, and the operator empties the disk of eu-1.
 Promises: G5, B11, G9.
-Expected: no replica answers during the tie. Afterwards all have the right value, and no file stays in quarantine.
+Expected: no replica gives the wrong value after the comparison. In the end all have the right one, and no quarantine.
 """
+
+import signal
+from functools import partial
 
 from harness import EU_NAMES, Cluster, Verdict, require_equal, run_checks, wait_until
 from known_support import get_data_directory, query_replicas
-from log_corruption import RIGHT_VALUE, replace_logged_value
+from log_corruption import RIGHT_VALUE, WRONG_VALUE, replace_logged_value
 from resp import Error
 
 QUERY = ("FINAL", "rounds:1")
+PAIR_NAMES = ("eu-1", "eu-2")
 
 
-def check_repair(cluster: Cluster) -> Verdict:
-    cluster.start_regions("eu", "--no-proxy")
-    have_checkpoints = wait_until(lambda: all(cluster.get_counter(name, "checkpoints") for name in EU_NAMES), 60)
-    require_equal(have_checkpoints, True, "the checkpoints that follow the first start")
+def start_with_wrong_value(cluster: Cluster, has_third_copy: bool) -> None:
+    cluster.start_regions("eu", "--no-proxy", "--set", "settings.checkpoint_interval_ms=3600000")
     cluster.kill_replicas("eu-3")
+    cluster.start_replicas("eu-3")
+    cluster.run_latchdb("replica", "check-restart", "--timeout-seconds", 60, at="eu-1")
+    have_checkpoints = wait_until(lambda: all(cluster.get_counter(name, "checkpoints") for name in EU_NAMES), 60)
+    require_equal(have_checkpoints, True, "the checkpoints that follow a start")
+    if not has_third_copy:
+        cluster.kill_replicas("eu-3")
     cluster.require_replies(["eu-1"], ("FILL", "rounds:1", 0, RIGHT_VALUE), "OK")
-    cluster.require_replies(EU_NAMES[:2], QUERY, [RIGHT_VALUE])
+    cluster.require_replies(EU_NAMES if has_third_copy else PAIR_NAMES, QUERY, [RIGHT_VALUE])
+    if has_third_copy:
+        cluster.processes["eu-3"].send_signal(signal.SIGSTOP)
     cluster.kill_replicas("eu-1")
-    directory = get_data_directory(cluster, "eu-1")
-    require_equal(sum(map(replace_logged_value, directory.glob("log-*"))) > 0, True, "a changed record")
+    record_count = sum(map(replace_logged_value, get_data_directory(cluster, "eu-1").glob("log-*")))
+    require_equal(record_count > 0, True, "a changed record")
     cluster.start_replicas("eu-1")
 
-    def is_tie_refused() -> bool:
-        has_alarms = all("answers nothing" in str(cluster.get_status(name).get("alarms")) for name in EU_NAMES[:2])
-        replies = query_replicas(cluster, EU_NAMES[:2], *QUERY).values()
-        return has_alarms and all(reply == Error("LAGGING") for reply in replies)
 
-    if not wait_until(is_tie_refused, 60):
-        return Verdict(
-            False, f"during the tie, FINAL is {query_replicas(cluster, EU_NAMES[:2], *QUERY)}, expected LAGGING"
-        )
-    cluster.start_replicas("eu-3")
-    if not wait_until(lambda: cluster.has_exited("eu-1"), 60):
-        return Verdict(False, f"eu-1 did not exit, and has the alarms {cluster.get_status('eu-1').get('alarms')}")
+def is_tie_refused(cluster: Cluster) -> bool:
+    has_alarms = all("answers nothing" in str(cluster.get_status(name).get("alarms")) for name in PAIR_NAMES)
+    return has_alarms and all(reply == Error("LAGGING") for reply in query_replicas(cluster, PAIR_NAMES, *QUERY).values())
+
+
+def check_repair(has_third_copy: bool, cluster: Cluster) -> Verdict:
+    start_with_wrong_value(cluster, has_third_copy)
+    if not wait_until(lambda: is_tie_refused(cluster), 60):
+        return Verdict(False, f"in the tie, FINAL is {query_replicas(cluster, PAIR_NAMES, *QUERY)}, expected LAGGING")
+    if has_third_copy:
+        cluster.processes["eu-3"].send_signal(signal.SIGCONT)
+        if not wait_until(lambda: cluster.has_exited("eu-1"), 60):
+            return Verdict(False, f"eu-1 did not exit, and has the alarms {cluster.get_status('eu-1').get('alarms')}")
+    else:
+        cluster.start_replicas("eu-3")
+        if wait_until(lambda: [WRONG_VALUE] in query_replicas(cluster, EU_NAMES, *QUERY).values(), 20):
+            return Verdict(False, f"after the start of eu-3, a replica replied {WRONG_VALUE}, expected LAGGING")
+        cluster.kill_replicas("eu-1")
+        cluster.delete_data("eu-1")
     cluster.start_replicas("eu-1")
     is_repaired, summary = cluster.check_replies(EU_NAMES, QUERY, [RIGHT_VALUE])
-    is_cleaned = wait_until(lambda: not list(directory.glob("quarantine.*")), 60)
+    is_cleaned = wait_until(lambda: not list(get_data_directory(cluster, "eu-1").glob("quarantine.*")), 60)
     return Verdict(is_repaired and is_cleaned, f"{summary}; the quarantine is empty: {is_cleaned}, expected True")
 
 
-run_checks(check_repair)
+run_checks(partial(check_repair, True), partial(check_repair, False))

@@ -44,7 +44,7 @@ impl Replicator {
                 let status = PeerStatus { active_generation: self.origin.get_active_generation(), ..view.status };
                 let members = requests_report.then(|| view.detector.build_reports(view.list_local_peers(), now));
                 let clock = self.origin.clock.read_for_peer(now, self.catch_up.is_serving());
-                let unreachable = list_unreachable_members(view, source);
+                let unreachable = list_unreachable_members(view);
                 let reply = Message::ProbeReply { incarnation, sent_at, status, clock, members, unreachable };
                 outbox.send_message(source, reply);
                 if requests_report {
@@ -113,6 +113,7 @@ impl Replicator {
             Message::QueryDisk { audit_id } => self.report_disk(source, audit_id),
             Message::ReportDisk { audit_id, report } => self.redundancy.handle_report(source, audit_id, report),
             Message::RequestCopy(copy) => self.write_copy(copy),
+            Message::ReadLog { .. } if self.catch_up.is_suspended => {}
             Message::ReadLog { descriptor, sequences } => {
                 outbox.send_message(source, Message::LogChunk(read_chunk(&self.held, descriptor, sequences)));
             }
@@ -224,6 +225,10 @@ impl Replicator {
                 .or_else(|| self.cache.get_batch(stream, sequence).cloned().map(Entry::Batch))
                 .or_else(|| self.held.get_committed_entry(stream, sequence))
                 .or_else(|| self.inbox.get_entry(stream, sequence).cloned())
+                // The payload may be the corrupt one, and a peer that copied it would vote for it.
+                .filter(|entry| {
+                    !(self.catch_up.is_suspended && matches!(entry, Entry::Batch(batch) if !batch.payload.is_empty()))
+                })
         };
         let mut remainder = Some(range);
         while let Some(range @ FetchRange { first, last, max_bytes, .. }) = remainder {

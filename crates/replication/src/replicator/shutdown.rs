@@ -4,6 +4,8 @@ use latchdb_command::ReplicaId;
 use latchdb_stream::{Descriptor, Holder};
 
 use super::Replicator;
+use crate::clock::Micros;
+use crate::mirrors::can_mirror;
 
 impl Replicator {
     /// Stops accepting updates and new streams to mirror, and lets the mirrors close this replica's stream.
@@ -25,17 +27,38 @@ impl Replicator {
         })
     }
 
-    /// Returns a holder whose state makes it unsafe to stop this replica: their stream could not be closed without it.
+    /// Returns a holder whose state makes it unsafe to stop this replica: without it, their stream could not be closed, or
+    /// not be replaced.
     pub fn find_restart_blocker(&self) -> Option<ReplicaId> {
-        let shared = self.closer.list_open_streams().filter(|open| open.find_holder(self.view.replica).is_some());
-        let holders = shared.flat_map(|open| open.holders.map(|holder| (holder, open.list_replicas().len())));
-        let has_slow_disk =
-            |replica| self.view.get_live_status(replica).is_some_and(|status| status.role.has_slow_disk);
-        holders
-            .filter(|(holder, _)| holder.replica != self.view.replica)
-            .find(|&(holder, holder_count)| {
-                holder_count < 3 || !self.view.is_running(holder) || has_slow_disk(holder.replica)
-            })
-            .map(|(holder, _)| holder.replica)
+        let view = &self.view;
+        let has_slow_disk = |replica| view.get_live_status(replica).is_some_and(|status| status.role.has_slow_disk);
+        let mut shared = self.closer.list_open_streams().filter(|open| open.find_holder(view.replica).is_some());
+        shared.find_map(|open| {
+            let others = open.holders.into_iter().filter(|holder| holder.replica != view.replica);
+            let is_blocker = |holder: &Holder| {
+                open.list_replicas().len() < 3
+                    || !can_mirror(view, *holder)
+                    || has_slow_disk(holder.replica)
+                    || others.clone().any(|other| self.members.is_reported_unreachable(holder.replica, other.replica))
+            };
+            others.clone().find(is_blocker).map(|holder| holder.replica)
+        })
+    }
+
+    /// Returns a member of this region that does not answer. Its disk may be lost, which no audit would show yet.
+    pub fn find_unreachable_peer(&self) -> Option<ReplicaId> {
+        self.view.list_local_peers().find(|&peer| !self.view.is_live(peer))
+    }
+
+    /// Whether the other reachable members are a majority of this region.
+    pub fn is_majority_without_self(&self) -> bool {
+        let view = &self.view;
+        view.membership.is_majority(view.region, |member| member != view.replica && view.is_live(member))
+    }
+
+    /// Returns the age of the oldest status that this replica has of a member of its region.
+    pub fn get_peer_status_age(&self) -> Micros {
+        let times = self.view.list_local_peers().map(|peer| self.view.detector.get_status_time(peer));
+        times.min().map_or(0, |time| self.view.now.saturating_sub(time))
     }
 }

@@ -251,3 +251,15 @@ fn removal_succeeds_only_after_a_slow_disk_has_written_the_second_copy() {
         script.cluster.check_removal(0).unwrap();
     });
 }
+
+#[test]
+fn restart_is_blocked_while_a_member_of_the_own_failure_group_is_unreachable() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        assert_eq!(script.get_status(0).failure_group, script.get_status(3).failure_group);
+        stop_nodes(script, &[3]);
+        script.run_for(SECOND / 2);
+        assert!(script.get_status(0).peer_status_age_ms >= 500);
+        script.run_for(5 * SECOND);
+        assert_eq!(script.get_status(0).restart_blocker.as_deref(), Some("n3 is unreachable"));
+    });
+}
