@@ -65,8 +65,8 @@ async fn round_trips_every_type_through_both_formats() {
     }
     let csv = run_against_cluster(&source, "export --format csv").unwrap();
     assert_contains(&csv, r#""friends:ada","","'=HYPERLINK(""x""),"#);
-    assert_contains(&csv, r#""rounds:1","","",0,"'+ada","final","""#);
-    assert_contains(&csv, r#""leaders:may","","ada","",-5,"open","""#);
+    assert_contains(&csv, r#""rounds:1","","",0,"'+ada","final","","""#);
+    assert_contains(&csv, r#""leaders:may","","ada","",-5,"open","","""#);
 
     let copy = source.start_sibling(BINARY, &ClusterOptions::new(&["eu"], SCHEMA)).await;
     import_file(&copy, "rows.csv", csv).unwrap();
@@ -85,7 +85,7 @@ const TYPES: [(&str, &[&[&str]]); 9] = [
     ("min", &[&["MIN", "9223372036854775807"]]),
     ("tally", &[&["TALLY", "a", "9223372036854775807"], &["TALLY", "b"]]),
     ("tally(2)", &[&["TALLY", "a", "3"]]),
-    ("set", &[&["SADD", ""], &["SADD", " a"], &["SADD", "'"], &["SADD", "="]]),
+    ("set", &[&["SADD", ""], &["SADD", " a"], &["SADD", "'"], &["SADD", "="], &["SADD", "\0\x1a\u{fffd}"]]),
     ("top(2)", &[&["SCORE", "", "1"], &["SCORE", "a\n", "1"]]),
     ("map(set)", &[&["SADD", "", "AT", ""], &["SADD", "a", "AT", " "]]),
     ("map(tally(2))", &[&["TALLY", "a", "2", "AT", "x"]]),
@@ -267,6 +267,18 @@ async fn repeats_an_import_after_its_keys_are_sealed() {
 }
 
 #[tokio::test]
+async fn repeated_import_keeps_the_events_of_a_keyspace_seal() {
+    let schema = "keyspaces.wins = { type = 'tally', sealable = true, triggers.over = { outcome = 'sealed', groups = ['payer'] } }";
+    let cluster = TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], schema)).await;
+    let import_wins =
+        || import_file(&cluster, "wins.csv --event-id redis --acknowledge-events", "key,value\nwins:ada,5\n");
+    import_wins().unwrap();
+    run_against_cluster(&cluster, "schema seal wins --yes").unwrap();
+    import_wins().unwrap();
+    assert_eq!(RespConnection::open(&cluster, "eu-1").await.read_feed("over", "payer", WAIT_MS).await.len(), 1);
+}
+
+#[tokio::test]
 async fn takes_no_total_row_or_repeated_header_as_key() {
     let cluster = start_cluster().await;
     let arguments = "wins.csv --keyspace wins --event-id redis --deliver-events";
@@ -279,7 +291,12 @@ async fn takes_no_total_row_or_repeated_header_as_key() {
     assert_contains(&error, "line 3 is a second header with other columns");
     assert_contains(&import_file(&cluster, arguments, "member\nbob\n").unwrap_err(), "has no column \"key\"");
 
-    import_file(&cluster, arguments, "key,member\ntotally,total\n\u{feff}Key,Member\nkey,bob\n").unwrap();
+    let list_arguments = "friends.csv --template key=friends:all --map member=player";
+    let error = import_file(&cluster, list_arguments, "player\nada\nPlayer\n").unwrap_err();
+    assert_contains(&error, "line 3 is \"Player\", which can be a value or a second header");
+
+    let output = import_file(&cluster, arguments, "key,member\ntotally,total\n\u{feff}Key,Member\nkey,bob\n").unwrap();
+    assert_contains(&output, "Skipped 1 lines that repeat the header");
     import_file(&cluster, "friends.csv", "key,member\nfriends:Grand Total,ada\n").unwrap();
     import_file(&cluster, "friends.jsonl --keyspace friends", r#"{"key":"Total","member":"ada"}"#).unwrap();
     let expected = r#"{"key":"friends:Grand Total","member":"ada","state":"open"}
@@ -288,6 +305,76 @@ async fn takes_no_total_row_or_repeated_header_as_key() {
 {"key":"friends:totally","member":"total","state":"open"}
 "#;
     assert_eq!(export_sorted_rows(&cluster), expected);
+}
+
+#[tokio::test]
+async fn rejects_invalid_utf16_in_both_formats() {
+    let cluster = start_cluster().await;
+    for (name, prefix, suffix) in [
+        ("rows.csv", "key,member\nfriends:a,b", "\n"),
+        ("rows.jsonl", "\n{\"key\":\"friends:a\",\"member\":\"b", "\"}"),
+    ] {
+        let units = [0xfeff].into_iter().chain(prefix.encode_utf16()).chain([0xd83d]).chain(suffix.encode_utf16());
+        let error = import_file(&cluster, name, Vec::from_iter(units.flat_map(u16::to_le_bytes))).unwrap_err();
+        assert_contains(&error, "line 2");
+        assert_contains(&error, "U+FFFD");
+    }
+}
+
+#[tokio::test]
+async fn recognizes_an_export_whose_state_is_ignored_or_deleted() {
+    let cluster = start_cluster().await;
+    let connection = RespConnection::open(&cluster, "eu-1").await;
+    connection.retry_update("TALLY wins:ada match 50").await;
+    let csv = run_against_cluster(&cluster, "export --format csv").unwrap();
+    assert_contains(&csv, r#""wins:ada","","","","","open","",50"#);
+    for options in ["", " --ignore-others", " --map value=tally_total"] {
+        let arguments = format!("wins.csv --event-id copy --deliver-events{options}");
+        let error = import_file(&cluster, &arguments, "key,tally_total\nwins:bob,50\n").unwrap_err();
+        assert_contains(&error, "a redelivered event would count twice");
+    }
+    let rows = "key,index,value,state\nrounds:1,0,a,conflict\nrounds:1,0,b,conflict\nrounds:1,1,c,conflict\n\
+        rounds:1,0,d,ruling\n";
+    import_file(&cluster, "rounds.csv --ignore state", rows).unwrap();
+    assert_eq!(connection.run_command::<Vec<String>>(&format!("OUTCOME rounds:1 WAIT {WAIT_MS}")).await, ["d", "c"]);
+}
+
+#[tokio::test]
+async fn acknowledges_exactly_the_events_that_the_rows_of_a_key_fire_together() {
+    let schema = r#"
+        [keyspaces.badges]
+        type = "set"
+        triggers.collector = { at_least = 3, groups = ["payer", "mailer"] }
+        [keyspaces.rounds]
+        type = "slots(2)"
+        triggers.sealed = { outcome = "sealed", groups = ["payer"] }
+        triggers.conflict = { outcome = "conflict", groups = ["payer"] }
+    "#;
+    let cluster = TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], schema)).await;
+    let connection = RespConnection::open(&cluster, "eu-1").await;
+    for update in ["SADD badges:lifted z", "SADD badges:paid y", "SADD badges:paid z", "FILL rounds:lifted 1 b"] {
+        connection.retry_update(update).await;
+    }
+    // The first row of `badges:paid` fires its event, and its other rows are in a later request.
+    let other_rows: String = (0..5_000).map(|index| format!("badges:other{index},a,,\n")).collect();
+    let content = format!(
+        "key,member,index,value\nbadges:paid,a,,\nbadges:lifted,a,,\nrounds:paid,,0,a\nrounds:lifted,,0,a\n\
+         rounds:disputed,,0,a\nrounds:disputed,,1,a\n{other_rows}badges:paid,b,,\nbadges:paid,c,,\nbadges:lifted,b,,\n\
+         badges:lifted,b,,\nrounds:paid,,1,b\nrounds:disputed,,1,b\n"
+    );
+    for _ in 0..2 {
+        assert_eq!(import_file(&cluster, "rows.csv --acknowledge-events", &content).unwrap(), "Imported 5012 rows.\n");
+        wait_until_final(&cluster).await;
+        for (trigger, group, expected) in [
+            ("collector", "payer", &["badges:lifted"][..]),
+            ("collector", "mailer", &["badges:lifted"]),
+            ("sealed", "payer", &["rounds:lifted"]),
+            ("conflict", "payer", &[]),
+        ] {
+            let events = connection.read_feed(trigger, group, 0).await;
+            assert_eq!(Vec::from_iter(events.iter().map(|event| event.0.as_str())), expected, "{trigger} {group}");
+        }
+    }
 }
 
 #[tokio::test]
@@ -309,7 +396,10 @@ async fn writes_nothing_from_file_with_one_bad_row() {
         (baseline, "losses:bob,,1", "no keyspace is named \"losses\""),
         (baseline, "shots:bob,,1", "use a keyspace of type tally"),
         (baseline, "seasons:1,,1", "extend path"),
-        (baseline, "badges:bob,gold,", "fires on several rows together"),
+        (baseline, "friends:bob,c", "line 3: the row ends with \"c\", before the column \"value\""),
+        (baseline, "wins:bob,,1\0\0", "line 3: value \"1\\0\\0\" has the character U+0000"),
+        (baseline, "friends:bob,c\u{1a},", "has the character U+001A"),
+        (baseline, "friends:bob,'@cy,", "line 3: member \"'@cy\" starts with an apostrophe"),
         ("bad.csv --keyspace friends", "", "line 2: key \"friends:ada\" already starts with its keyspace"),
         ("bad.csv --event-id redis", "wins:bob,,1", "pass --acknowledge-events"),
         ("bad.csv --deliver-events", "wins:bob,,1", "pass --event-id"),

@@ -49,7 +49,8 @@ pub struct OriginContext<'a> {
     pub memory_pressure: MemoryPressure,
     /// Whether the request comes from the replica itself: it may name `$catalog` and acknowledge inactive groups.
     pub is_privileged: bool,
-    /// Whether each update also acknowledges the events that it would fire by itself, in the same batch.
+    /// Whether each update also acknowledges the events that it would fire by itself, in the same batch, and whether a
+    /// `FeedAck` may precede its event.
     pub is_baseline: bool,
     /// Whether the request is an admin's import, to which `max_amount` does not apply.
     pub is_import: bool,
@@ -388,7 +389,8 @@ impl<'a> Preparation<'a> {
         Ok(())
     }
 
-    /// Acknowledges, for every group, the events that `lattice_update` fires on an empty key.
+    /// Acknowledges, for every group, the thresholds that `lattice_update` meets on an empty key. An outcome would hold
+    /// for any key of a sealed keyspace.
     ///
     /// An update that enters the batch repeats acknowledgements that this replica has applied, because another replica
     /// may apply this batch before theirs.
@@ -404,15 +406,16 @@ impl<'a> Preparation<'a> {
         let mut cell = Cell::default();
         let _ = cell.value.apply_update(keyspace.get_type(), update.path.iter(), lattice_update);
         let decisions = &self.store.observers.decisions;
-        let fired = keyspace
-            .triggers
-            .iter()
-            .filter(|trigger| keyspace.meets_condition(trigger, target.key.name, &cell, decisions));
-        for &group_index in fired.flat_map(|trigger| &trigger.group_indexes) {
-            let state = self.store.observers.feeds.get_feed(group_index).get_event_state(target.key);
-            if !is_contained || state != EventState::Acknowledged {
-                let change = Change::FeedAck { group_index };
-                self.builder.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
+        for trigger in &keyspace.triggers {
+            let is_fired = trigger.condition.as_threshold().is_some()
+                && keyspace.meets_condition(trigger, target.key.name, &cell, decisions);
+            for &group_index in &trigger.group_indexes {
+                let state = self.store.observers.feeds.get_feed(group_index).get_event_state(target.key);
+                let is_needed = if state == EventState::Acknowledged { !is_contained } else { is_fired };
+                if is_needed {
+                    let change = Change::FeedAck { group_index };
+                    self.builder.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
+                }
             }
         }
     }
@@ -593,13 +596,16 @@ impl<'a> Preparation<'a> {
         trigger_name: &str,
         group_name: &str,
     ) -> Result<(), Exception> {
-        let (group, keyspace) = self.store.find_group(trigger_name, group_name, self.context.is_privileged)?;
+        let may_be_inactive = self.context.is_privileged || self.context.is_baseline;
+        let (group, keyspace) = self.store.find_group(trigger_name, group_name, may_be_inactive)?;
         let trigger = &self.store.schema.get_triggers()[group.trigger_index as usize];
         if keyspace.index != target.keyspace_index {
             let problem = format!("is not in keyspace {:?} of trigger {trigger_name:?}", keyspace.definition.name);
             return Err(reject_update(ErrorCode::Malformed, update.key, &problem));
         }
         match self.store.observers.feeds.get_feed(group.index).get_event_state(target.key) {
+            // The updates that fire the event follow, and their batch must have the acknowledgement.
+            _ if self.context.is_baseline => {}
             EventState::Acknowledged if self.context.is_state_durable => return Ok(()),
             EventState::Acknowledged | EventState::Pending => {}
             EventState::Absent => {

@@ -6,13 +6,14 @@ use latchdb_lattice::{Lattice, LatticeType, Slots, Value};
 use latchdb_schema::Keyspace;
 use latchdb_store::{RoundOutcome, StoredKey};
 
-use crate::row::{POSITION_STATE, RULING_STATE};
+use crate::row::{CONFLICT_STATE, FINAL_STATE, NEVER_STATE, OPEN_STATE, POSITION_STATE, RULING_STATE};
 
 #[derive(Clone, Copy)]
 pub enum Content<'a> {
     /// A key that was sealed without a value.
     Empty,
     Number(i64),
+    TallyTotal(i64),
     Member(&'a [u8]),
     Score(&'a [u8], i64),
     Slot(u32, &'a [u8]),
@@ -22,7 +23,7 @@ pub struct Row<'a> {
     pub key: &'a [u8],
     pub path: Vec<&'a [u8]>,
     pub content: Content<'a>,
-    /// `open`, `final`, `conflict` or `never` for a part of the value, and otherwise `RULING_STATE` or `POSITION_STATE`.
+    /// One of `EXPORT_STATES`.
     pub state: &'static str,
 }
 
@@ -31,10 +32,10 @@ type Visitor<'v> = dyn FnMut(&Row<'_>) -> io::Result<()> + 'v;
 /// Calls `visit` at least once. A disputed slot has one row for each of its values.
 pub fn visit_rows(keyspace: &Keyspace, stored: &StoredKey<'_>, visit: &mut Visitor<'_>) -> io::Result<()> {
     let state = match stored.outcome {
-        None => "open",
-        Some(RoundOutcome::Sealed) => "final",
-        Some(RoundOutcome::Conflict) => "conflict",
-        Some(RoundOutcome::Incomplete) => "never",
+        None => OPEN_STATE,
+        Some(RoundOutcome::Sealed) => FINAL_STATE,
+        Some(RoundOutcome::Conflict) => CONFLICT_STATE,
+        Some(RoundOutcome::Incomplete) => NEVER_STATE,
     };
     let key = [keyspace.name.as_bytes(), b":", stored.name].concat();
     let mut row = Row { key: &key, path: Vec::new(), content: Content::Empty, state };
@@ -85,6 +86,9 @@ fn visit_value<'a>(
         (Value::Set(set), _) => set.iter().map(Content::Member).collect(),
         (Value::Top(top), _) => {
             top.get_entries().iter().map(|entry| Content::Score(&entry.member, entry.score)).collect()
+        }
+        (_, LatticeType::Tally { .. }) => {
+            vec![value.get_number(lattice_type).map_or(Content::Empty, Content::TallyTotal)]
         }
         _ => vec![value.get_number(lattice_type).map_or(Content::Empty, Content::Number)],
     };

@@ -7,9 +7,12 @@ use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
 
 use super::flatten::{Content, Row};
-use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL, Format, INCOMPLETE_STATE, escape_formula, has_outer_white_space};
+use crate::row::{
+    BASE64_ENCODING, EMPTY_BASE64_CELL, Format, INCOMPLETE_STATE, TALLY_TOTAL_COLUMN, escape_formula,
+    find_damage_indicator, has_outer_white_space,
+};
 
-const CSV_COLUMNS: [&str; 7] = ["key", "path", "member", "index", "value", "state", "encoding"];
+const CSV_COLUMNS: [&str; 8] = ["key", "path", "member", "index", "value", "state", "encoding", TALLY_TOTAL_COLUMN];
 
 /// A number is a decimal string, which a JSON reader with 53-bit integers cannot round.
 #[derive(Default, Serialize)]
@@ -26,20 +29,28 @@ struct TextRow {
     state: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     encoding: Option<&'static str>,
+    #[serde(skip)]
+    tally_total: Option<i64>,
 }
 
 impl TextRow {
     fn new(row: &Row<'_>, format: Format) -> TextRow {
+        let mut tally_total = None;
         let (member, slot, number) = match row.content {
             Content::Empty => (None, None, None),
-            Content::Number(number) => (None, None, Some(number)),
+            Content::TallyTotal(total) if format == Format::Csv => {
+                tally_total = Some(total);
+                (None, None, None)
+            }
+            Content::Number(number) | Content::TallyTotal(number) => (None, None, Some(number)),
             Content::Member(member) => (Some(member), None, None),
             Content::Score(member, score) => (Some(member), None, Some(score)),
             Content::Slot(index, value) => (None, Some((index, value)), None),
         };
         let slot_value = slot.map(|slot| slot.1);
         let mut texts = row.path.iter().copied().chain([row.key]).chain(member).chain(slot_value);
-        let is_base64 = texts.any(|text| str::from_utf8(text).is_err())
+        let is_plain = |text| format == Format::Jsonl || find_damage_indicator(text).is_none();
+        let is_base64 = texts.any(|text| !str::from_utf8(text).is_ok_and(is_plain))
             || (format == Format::Csv && !has_plain_csv_form(row.key, member, slot_value));
         let encode_text =
             |bytes: &[u8]| if is_base64 { STANDARD.encode(bytes) } else { String::from_utf8_lossy(bytes).into_owned() };
@@ -56,6 +67,7 @@ impl TextRow {
             value: number.map(|number| number.to_string()).or(slot_value.map(escape_text)),
             state: row.state,
             encoding: is_base64.then_some(BASE64_ENCODING),
+            tally_total,
         }
     }
 }
@@ -102,13 +114,14 @@ impl<W: Write> RowWriter<W> {
     fn write_text_row(&mut self, row: TextRow) -> io::Result<()> {
         match self {
             RowWriter::Jsonl(output) => {
-                serde_json::to_writer(&mut *output, &row)?;
-                output.write_all(b"\n")
+                writeln!(output, "{}", serde_json::to_string(&row)?.replace(char::REPLACEMENT_CHARACTER, "\\ufffd"))
             }
             RowWriter::Csv(writer) => {
-                let TextRow { key, path, member, index, value, state, encoding } = row;
+                let TextRow { key, path, member, index, value, state, encoding, tally_total } = row;
                 let path = if path.is_empty() { None } else { Some(serde_json::to_string(&path)?) };
-                writer.serialize((key, path, member, index, value, state, encoding)).map_err(convert_csv_error)
+                writer
+                    .serialize((key, path, member, index, value, state, encoding, tally_total))
+                    .map_err(convert_csv_error)
             }
         }
     }

@@ -9,7 +9,7 @@ use base64::engine::general_purpose::STANDARD;
 use latchdb_command::limits::validate_update;
 use latchdb_command::{Operation, Path, Update, get_keyspace, quote_bytes};
 use latchdb_lattice::LatticeType;
-use latchdb_schema::{Keyspace, Schema, Trigger, TriggerCondition};
+use latchdb_schema::{Keyspace, Schema};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::Interpretation;
@@ -183,9 +183,10 @@ impl<'a> Converter<'a> {
                  already acted on these values, or --deliver-events"
             );
             ensure!(
-                !needs_several_rows(keyspace, trigger),
-                "trigger {trigger_name:?} fires on several rows together, which --acknowledge-events does not cover: \
-                 import into a keyspace without it, and then add it with `schema apply --no-backfill`"
+                !(keyspace.requires_seal && trigger.condition.is_outcome()),
+                "trigger {trigger_name:?} fires only after a SEAL, which --acknowledge-events does not cover: import \
+                 into a keyspace without it, send SEAL for the old rounds, and add it with `schema apply --no-backfill`. \
+                 That discards the event of every final round, so applications must not write to the keyspace before"
             );
         }
         Ok(())
@@ -230,13 +231,4 @@ fn check_export_row(keyspace: &Keyspace) -> anyhow::Result<()> {
 fn may_be_exported_without_value(keyspace: &Keyspace) -> bool {
     keyspace.requires_seal
         || keyspace.is_sealable && !matches!(keyspace.lattice_type, LatticeType::Slots { .. } | LatticeType::Counter)
-}
-
-fn needs_several_rows(keyspace: &Keyspace, trigger: &Trigger) -> bool {
-    let target_type = keyspace.lattice_type.resolve_path(trigger.iter_path());
-    matches!(
-        (target_type, &trigger.condition),
-        (Ok(LatticeType::Set | LatticeType::Map(_)), TriggerCondition::AtLeast(2..))
-            | (Ok(LatticeType::Slots { .. }), _)
-    )
 }

@@ -8,7 +8,7 @@ use super::csv_records::{Record, RecordReader};
 use super::input::MAX_LINE_BYTES;
 use super::mapping::{CellUsage, Cells, FIELD_NAMES, Layout, Mapping, Row};
 use super::template::normalize_column_name;
-use crate::row::{has_outer_white_space, unescape_formula};
+use crate::row::{find_damage_indicator, has_outer_white_space, unescape_formula};
 
 /// The last word of the label that spreadsheets put on a row of sums, as in "Grand Total", in common locales.
 const TOTAL_LABELS: [&str; 14] = [
@@ -28,11 +28,12 @@ const TOTAL_LABELS: [&str; 14] = [
     "합계",
 ];
 
+/// Returns the number of skipped lines that repeat the header.
 pub fn visit_csv_rows(
     mut text: impl BufRead,
     mapping: &Mapping,
     mut visit: impl FnMut(u64, Row) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<u64> {
     let mut prefix = Vec::new();
     text.by_ref().take(MAX_LINE_BYTES).read_to_end(&mut prefix)?;
     let mut reader = RecordReader::new(prefix.as_slice().chain(text), find_delimiter(&prefix), MAX_LINE_BYTES);
@@ -42,22 +43,32 @@ pub fn visit_csv_rows(
             result => return result,
         }
     };
-    let Some(Record { line_number, cells }) = read_nonblank_record()? else { return Ok(()) };
+    let Some(Record { line_number, cells }) = read_nonblank_record()? else { return Ok(0) };
     let layout = mapping.resolve_layout(list_column_names(&cells).collect()).map_err(|error| {
         anyhow!("the header in line {line_number} {error}. If it is a title, remove every line above the header")
     })?;
+    let (mut repeated_header_count, is_export) = (0, layout.has_export_column());
     while let Some(Record { line_number, cells }) = read_nonblank_record()? {
         // Concatenated files repeat their header.
-        if !list_column_names(&cells).eq(layout.columns.iter().map(String::as_str)) {
+        if list_column_names(&cells).eq(layout.columns.iter().map(String::as_str)) {
             ensure!(
-                !is_header(&cells, &layout),
-                "line {line_number} is a second header with other columns: import each file by itself"
+                layout.columns.iter().filter(|name| !name.is_empty()).count() > 1,
+                "line {line_number} is {:?}, which can be a value or a second header: remove the line, or give the \
+                 column another name",
+                cells.concat()
             );
-            let row = check_unnamed_cells(&cells, &layout, mapping).and_then(|()| layout.build_row(&cells));
-            visit(line_number, row.with_context(|| format!("line {line_number}"))?)?;
+            repeated_header_count += 1;
+            continue;
         }
+        ensure!(
+            !is_header(&cells, &layout),
+            "line {line_number} is a second header with other columns: import each file by itself"
+        );
+        let row =
+            check_cell_count(&cells, &layout, mapping).and_then(|()| layout.build_row(&CsvCells { cells, is_export }));
+        visit(line_number, row.with_context(|| format!("line {line_number}"))?)?;
     }
-    Ok(())
+    Ok(repeated_header_count)
 }
 
 /// Returns the delimiter that the first line has most often outside quotes. A comma is likeliest within a name.
@@ -81,8 +92,16 @@ fn is_header(cells: &[String], layout: &Layout) -> bool {
         || (used_columns.peek().is_some() && used_columns.all(|name| names.contains(name)))
 }
 
-/// A cell beyond the header usually means that a delimiter inside a value has shifted the others.
-fn check_unnamed_cells(cells: &[String], layout: &Layout, mapping: &Mapping) -> anyhow::Result<()> {
+/// A cell beyond the header usually means that a delimiter inside a value has shifted the others. A missing one means
+/// that the file is truncated, or that an omitted cell has shifted the others.
+fn check_cell_count(cells: &[String], layout: &Layout, mapping: &Mapping) -> anyhow::Result<()> {
+    if let Some(name) = layout.columns.iter().skip(cells.len()).find(|name| !name.is_empty()) {
+        bail!(
+            "the row ends with {:?}, before the column {name:?}: check that the file is complete, and write a \
+             delimiter for each empty cell",
+            cells.last().expect("a record has a cell")
+        );
+    }
     let is_unnamed =
         |index| layout.columns.get(index).is_none_or(|name: &String| name.is_empty() && !mapping.ignore_others);
     match cells.iter().enumerate().find(|(index, cell)| !cell.is_empty() && is_unnamed(*index)) {
@@ -98,10 +117,22 @@ fn is_total_label(cell: &str) -> bool {
     !label.contains(':') && TOTAL_LABELS.contains(&last_word.to_lowercase().as_str())
 }
 
+struct CsvCells {
+    cells: Vec<String>,
+    is_export: bool,
+}
+
 /// An empty cell is an absent value.
-impl Cells for Vec<String> {
+impl Cells for CsvCells {
     fn get_text(&self, index: usize, usage: CellUsage) -> anyhow::Result<Option<String>> {
-        let Some(cell) = self.get(index).filter(|cell| !cell.is_empty()) else { return Ok(None) };
+        let Some(cell) = self.cells.get(index).filter(|cell| !cell.is_empty()) else { return Ok(None) };
+        if let Some(character) = find_damage_indicator(cell) {
+            bail!(
+                "{cell:?} has the character U+{:04X}, which indicates invalid text or a damaged file: correct it, or \
+                 escape it in JSON Lines to keep it",
+                u32::from(character)
+            );
+        }
         ensure!(
             usage != CellUsage::Subject || !is_total_label(cell),
             "{cell:?} looks like a row of totals: remove the row, or use JSON Lines if it is a name"
@@ -110,7 +141,12 @@ impl Cells for Vec<String> {
             usage == CellUsage::Content || !has_outer_white_space(cell),
             "{cell:?} starts or ends with white space: remove it, or use JSON Lines to keep it"
         );
-        Ok(Some(unescape_formula(cell).to_owned()))
+        let text = unescape_formula(cell);
+        ensure!(
+            self.is_export || text == cell,
+            "{cell:?} starts with an apostrophe that may only escape a formula: remove it, or use JSON Lines to keep it"
+        );
+        Ok(Some(text.to_owned()))
     }
 
     fn get_path(&self, index: usize) -> anyhow::Result<Vec<String>> {

@@ -28,18 +28,19 @@ impl Input {
         Ok(Input { file, format: if is_pipe { format } else { Some(Format::choose_for_file(format, path)?) } })
     }
 
-    /// Calls `visit` with each row and its line number. An error of the file itself names its line.
+    /// Calls `visit` with each row and its line number. An error of the file itself names its line. Returns the number of
+    /// skipped lines that repeat the header.
     pub fn visit_rows(
         &mut self,
         mapping: &Mapping,
         visit: impl FnMut(u64, Row) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<u64> {
         self.file.rewind()?;
         let decoder = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(&self.file);
         let mut text = BufReader::new(decoder);
         match self.format {
-            Some(Format::Jsonl) => visit_json_rows(text, mapping, visit),
-            None if text.fill_buf()?.starts_with(b"{") => visit_json_rows(text, mapping, visit),
+            Some(Format::Jsonl) => visit_json_rows(text, mapping, visit).map(|()| 0),
+            None if text.fill_buf()?.starts_with(b"{") => visit_json_rows(text, mapping, visit).map(|()| 0),
             _ => visit_csv_rows(text, mapping, visit),
         }
     }

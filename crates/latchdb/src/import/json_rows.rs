@@ -83,6 +83,10 @@ pub fn visit_json_rows(
 }
 
 fn parse_object(line: &[u8]) -> anyhow::Result<Object> {
+    ensure!(
+        !line.utf8_chunks().any(|chunk| chunk.valid().contains(char::REPLACEMENT_CHARACTER)),
+        "the character U+FFFD indicates invalid text: correct it, or write it as \\ufffd to keep it"
+    );
     serde_json::from_slice(line.trim_ascii_end()).map_err(|error| {
         let (reason, position) = locate_json_error(line, error);
         anyhow!("{reason} at column {}", position.column)

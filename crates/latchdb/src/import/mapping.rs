@@ -3,13 +3,12 @@
 use anyhow::{Context, anyhow, bail, ensure};
 
 use super::template::{Part, Template, iter_columns, normalize_column_name, parse_template};
-use crate::row::INCOMPLETE_STATE;
+use crate::row::{EXPORT_STATES, OPEN_STATE, TALLY_TOTAL_COLUMN};
 
 /// A column with one of these names gives that field, unless an option says otherwise.
 pub const FIELD_NAMES: [&str; 8] = ["key", "path", "member", "index", "value", "event_id", "encoding", "state"];
 /// The last two fields only describe an export.
 const MAPPABLE_FIELD_NAMES: &[&str] = FIELD_NAMES.split_at(6).0;
-const EXPORT_STATES: [&str; 4] = ["open", "final", "conflict", INCOMPLETE_STATE];
 
 type Assignment<C> = (&'static str, Template<C>);
 
@@ -87,6 +86,8 @@ pub struct Layout {
     path_index: Option<usize>,
     /// The column `state` of a file that may be an export, if an option has taken or skipped it.
     hidden_state_index: Option<usize>,
+    /// The column `TALLY_TOTAL_COLUMN`, which no option turns off either.
+    tally_total_index: Option<usize>,
     has_constant_key: bool,
 }
 
@@ -107,7 +108,9 @@ impl Mapping {
             assignments.push((*field, template.iter().map(resolve_part).collect::<Result<Vec<_>, _>>()?));
         }
         let (mut path_index, mut hidden_state_index) = (None, None);
-        for (index, name) in columns.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
+        let tally_total_index = columns.iter().position(|name| name == TALLY_TOTAL_COLUMN);
+        let other_columns = columns.iter().enumerate().filter(|&(index, _)| Some(index) != tally_total_index);
+        for (index, name) in other_columns.filter(|(_, name)| !name.is_empty()) {
             if self.mentions_column(name) {
                 if name == "state" && columns.iter().any(|name| name == "key") {
                     hidden_state_index = Some(index);
@@ -127,7 +130,7 @@ impl Mapping {
         let key = assignments.iter().find(|assignment| assignment.0 == "key");
         let key = key.context("has no column \"key\": pass --map key=COLUMN or --template key=TEMPLATE")?;
         let has_constant_key = iter_columns(&key.1).next().is_none();
-        Ok(Layout { columns, assignments, path_index, hidden_state_index, has_constant_key })
+        Ok(Layout { columns, assignments, path_index, hidden_state_index, tally_total_index, has_constant_key })
     }
 
     pub fn validate_options(&self) -> anyhow::Result<()> {
@@ -157,6 +160,13 @@ impl Mapping {
 }
 
 impl Layout {
+    /// Whether the file has a column that marks an export.
+    pub fn has_export_column(&self) -> bool {
+        self.tally_total_index.is_some()
+            || self.hidden_state_index.is_some()
+            || self.assignments.iter().any(|assignment| assignment.0 == "state")
+    }
+
     pub fn iter_used_columns(&self) -> impl Iterator<Item = &String> {
         self.assignments.iter().flat_map(|assignment| iter_columns(&assignment.1)).map(|&index| &self.columns[index])
     }
@@ -183,6 +193,13 @@ impl Layout {
                 "encoding" => row.encoding = text,
                 _ => row.state = text,
             }
+        }
+        if let Some(index) = self.tally_total_index
+            && let Some(total) =
+                cells.get_text(index, CellUsage::Content).map_err(|error| anyhow!("{TALLY_TOTAL_COLUMN} {error}"))?
+        {
+            row.value.get_or_insert(total);
+            row.state.get_or_insert_with(|| OPEN_STATE.to_owned());
         }
         Ok(row)
     }

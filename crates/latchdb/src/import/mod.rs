@@ -5,6 +5,7 @@ mod csv_records;
 mod csv_rows;
 mod disputes;
 mod input;
+mod joint_events;
 mod json_rows;
 mod mapping;
 mod rulings;
@@ -23,6 +24,7 @@ use latchdb_schema::Schema;
 use self::convert::Converter;
 use self::disputes::DisputedSlots;
 use self::input::Input;
+use self::joint_events::{JOINT_EVENT_WIRE_VERSION, JointEvents};
 use self::mapping::Mapping;
 use self::rulings::Rulings;
 use self::upload::{Upload, UploadMode};
@@ -55,7 +57,7 @@ struct Interpretation {
     /// The event ID of tally rows without their own. Use the same one whenever you repeat the import.
     #[arg(long, value_name = "ID")]
     event_id: Option<String>,
-    /// Deliver no event that an imported value fires by itself, such as a prize that was already paid.
+    /// Deliver no event that the imported rows fire by themselves, such as a prize that was already paid.
     #[arg(long, conflicts_with = "deliver_events")]
     acknowledge_events: bool,
     /// Deliver the events that imported values fire.
@@ -72,7 +74,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
     let (mut converter, mut disputes) = (Converter::new(&schema, interpretation), DisputedSlots::default());
     let (mut read_count, mut row_count, mut rulings) = (0, 0, Rulings::default());
-    input
+    let mut joint_events = JointEvents::new(&schema);
+    let repeated_header_count = input
         .visit_rows(mapping, |line_number, row| {
             read_count += 1;
             let is_ruling = row.state.as_deref() == Some(RULING_STATE);
@@ -82,13 +85,21 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                     return rulings.add_row(line_number, update);
                 }
                 disputes.record_update(update);
-                Ok(())
+                if interpretation.acknowledge_events { joint_events.record_update(update) } else { Ok(()) }
             };
             converter.convert_row(row, record_update).with_context(|| format!("line {line_number}"))
         })
-        .and_then(|()| rulings.validate_updates(&schema))
+        .and_then(|count| rulings.validate_updates(&schema).map(|()| count))
         .with_context(|| format!("nothing was imported from {input_file:?}"))?;
     ensure!(read_count > 0, "{input_file:?} has no rows");
+    ensure!(
+        joint_events.is_empty() || connection.get_status()?.wire_version >= JOINT_EVENT_WIRE_VERSION,
+        "nothing was imported: --acknowledge-events for a trigger that several rows fire together needs `latchdb replica \
+         activate-version {JOINT_EVENT_WIRE_VERSION}`"
+    );
+    if repeated_header_count > 0 {
+        println!("Skipped {repeated_header_count} lines that repeat the header.");
+    }
     if read_count > row_count {
         println!("Skipped {} rows of keys without a value.", read_count - row_count);
     }
@@ -110,7 +121,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         (false, 1..) => UploadMode::Admin,
         (false, 0) => UploadMode::Client,
     };
-    let mut upload = Upload::new(&connection, mode, progress);
+    let mut upload = Upload::new(&connection, mode, &joint_events, progress);
     converter = Converter::new(&schema, interpretation);
     let rejected_count = input
         .visit_rows(mapping, |line_number, row| {
@@ -121,7 +132,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             };
             converter.convert_row(row, send_update).with_context(|| format!("stopped at line {line_number}"))
         })
-        .and_then(|()| disputes.into_batches().try_for_each(|rows| upload.push_inseparable_rows(rows)))
+        .and_then(|_| disputes.into_batches().try_for_each(|rows| upload.push_inseparable_rows(rows)))
         .and_then(|()| rulings.visit_updates(&schema, |line_number, update| upload.push_row(line_number, update)))
         .and_then(|()| upload.finish())
         .context("the import is incomplete, and is safe to repeat")?;

@@ -1,11 +1,14 @@
 //! Sends the updates of an import in batches.
 
+use std::collections::HashSet;
+
 use anyhow::Context;
 use indicatif::ProgressBar;
 use latchdb_client::{CommandError, PackedUpdates, UpdateBatch};
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
-use latchdb_command::{Update, UpdatePacker};
+use latchdb_command::{Path, Update, UpdatePacker};
 
+use super::joint_events::JointEvents;
 use crate::connection::{Connection, build_response_error, retry_until_timeout};
 
 /// Small enough not to delay the updates of applications.
@@ -38,27 +41,47 @@ pub enum UploadMode {
 pub struct Upload<'a> {
     connection: &'a Connection,
     mode: UploadMode,
+    joint_events: &'a JointEvents<'a>,
     batch: RowBatch,
+    /// The keys whose `joint_events` are acknowledged in `batch`.
+    acknowledged_keys: HashSet<Vec<u8>>,
     rejected_count: u64,
     progress: ProgressBar,
 }
 
 impl<'a> Upload<'a> {
-    pub fn new(connection: &'a Connection, mode: UploadMode, progress: ProgressBar) -> Upload<'a> {
-        Upload { connection, mode, batch: RowBatch::default(), rejected_count: 0, progress }
+    pub fn new(
+        connection: &'a Connection,
+        mode: UploadMode,
+        joint_events: &'a JointEvents<'a>,
+        progress: ProgressBar,
+    ) -> Upload<'a> {
+        let (batch, acknowledged_keys) = Default::default();
+        Upload { connection, mode, joint_events, batch, acknowledged_keys, rejected_count: 0, progress }
     }
 
     pub fn push_row(&mut self, line_number: u64, update: &Update<'_>) -> anyhow::Result<()> {
-        self.batch.push_row(line_number, update)?;
+        self.append_row(line_number, update)?;
         self.flush_full_batch()
     }
 
     /// Sends all of `rows` in the same request.
     pub fn push_inseparable_rows(&mut self, mut rows: RowBatch) -> anyhow::Result<()> {
         for (update, line_number) in rows.packer.finish().iter().zip(rows.line_numbers) {
-            self.batch.push_row(line_number, &update)?;
+            self.append_row(line_number, &update)?;
         }
         self.flush_full_batch()
+    }
+
+    /// Replicas can apply requests in any order, so each has the acknowledgements of its keys.
+    fn append_row(&mut self, line_number: u64, update: &Update<'_>) -> Result<(), CommandError> {
+        let acknowledgements = self.joint_events.list_acknowledgements(update.key);
+        if !acknowledgements.is_empty() && self.acknowledged_keys.insert(update.key.to_vec()) {
+            for operation in acknowledgements {
+                self.batch.push_row(line_number, &Update { key: update.key, path: Path::ROOT, operation })?;
+            }
+        }
+        self.batch.push_row(line_number, update)
     }
 
     fn flush_full_batch(&mut self) -> anyhow::Result<()> {
@@ -79,6 +102,7 @@ impl<'a> Upload<'a> {
 
     fn flush_batch(&mut self) -> anyhow::Result<()> {
         let RowBatch { mut packer, line_numbers } = std::mem::take(&mut self.batch);
+        self.acknowledged_keys.clear();
         let updates = packer.finish();
         let rejections = retry_until_timeout(self.connection.get_timeout(), || {
             let failures = self.send_updates(&updates)?;
@@ -87,13 +111,16 @@ impl<'a> Upload<'a> {
                 None => Ok(failures),
             }
         });
-        for (index, error) in rejections.with_context(|| format!("cannot write from line {} on", line_numbers[0]))? {
+        let mut rejections = rejections.with_context(|| format!("cannot write from line {} on", line_numbers[0]))?;
+        // A row shares its line number with its acknowledgements, and a ruling with its `SEAL`.
+        rejections.dedup_by_key(|(index, _)| line_numbers[*index as usize]);
+        for (index, error) in rejections {
             self.rejected_count += 1;
             if self.rejected_count <= MAX_PRINTED_REJECTIONS {
                 self.progress.suspend(|| eprintln!("line {}: {error}", line_numbers[index as usize]));
             }
         }
-        self.progress.inc(line_numbers.len() as u64);
+        self.progress.inc(line_numbers.chunk_by(PartialEq::eq).count() as u64);
         Ok(())
     }
 
