@@ -111,7 +111,7 @@ pub(crate) fn format_catalog_key(version: u32) -> Vec<u8> {
 /// Checks the members and the schema of `genesis`.
 pub fn validate_genesis(genesis: &Genesis) -> Result<(), StartError> {
     let (catalog, _, _) = Catalog::load_genesis(&Genesis { schema: String::new(), ..genesis.clone() })?;
-    Schema::parse(&genesis.schema, &catalog.regions).map(drop).map_err(describe_schema_error)
+    Schema::default().plan_changes(&genesis.schema, &catalog.regions, None).map(drop).map_err(describe_schema_error)
 }
 
 fn describe_schema_error(error: SchemaError) -> StartError {
@@ -153,10 +153,7 @@ impl Catalog {
         for (region, member) in catalog.add_members(&genesis.members, &mut store).into_iter().zip(&genesis.members) {
             membership.add_member(region, &member.failure_group);
         }
-        // A restored cluster may lack the home region of a keyspace that a later change retires.
-        let schema = Schema::parse_formatted(&genesis.schema).map_err(describe_schema_error)?;
-        let regions = Vec::from_iter(schema.get_keyspaces().iter().filter_map(|keyspace| keyspace.home_region.clone()));
-        for change in Schema::default().plan_changes(&genesis.schema, &regions, None).map_err(describe_schema_error)? {
+        for change in Schema::plan_genesis(&genesis.schema).map_err(describe_schema_error)? {
             store.apply_schema_change(&change).map_err(describe_schema_error)?;
         }
         Ok((catalog, membership, store))

@@ -47,6 +47,8 @@ pub(crate) struct Forwarder {
     sent_bytes: usize,
     /// The highest request ID from each recent process of each member, by issuer, oldest first.
     received: BTreeMap<ReplicaId, VecDeque<(u64, u64)>>,
+    /// By home region, the member that got the last part.
+    last_home_targets: BTreeMap<RegionId, ReplicaId>,
     random: ChaCha8Rng,
 }
 
@@ -58,6 +60,7 @@ impl Forwarder {
             last_id: 0,
             sent_bytes: 0,
             received: BTreeMap::new(),
+            last_home_targets: BTreeMap::new(),
             random,
         }
     }
@@ -76,15 +79,18 @@ impl Forwarder {
     ) {
         let mut members = state.list_reachable_members(home);
         members.shuffle(&mut self.random);
-        let Some(target) =
-            members.into_iter().max_by_key(|&member| state.get_replicator().rate_update_receiver(member))
-        else {
+        // One route keeps the order in which the updates of a pipeline finish their keys.
+        let preferred = self.last_home_targets.get(&home).filter(|_| state.get_store().has_open_race_in_region(home));
+        let rate_member =
+            |member: &ReplicaId| (state.get_replicator().rate_update_receiver(*member), preferred == Some(member));
+        let Some(target) = members.into_iter().max_by_key(rate_member) else {
             let message = format!(
                 "the keyspace's home region {:?} is unreachable",
                 state.get_catalog().get_regions()[usize::from(home.0)]
             );
             return open.fail_part(state, outbox, &part, &CommandError::new(ErrorCode::WrongRegion, message));
         };
+        self.last_home_targets.insert(home, target);
         self.send_part(state, outbox, open, part, target);
     }
 

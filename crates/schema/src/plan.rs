@@ -3,7 +3,7 @@
 use latchdb_lattice::LatticeType;
 
 use crate::file::{KeyspaceTable, SchemaFile, TriggerTable, format_condition};
-use crate::validate::{check_name, resolve_keyspace};
+use crate::validate::{check_name, check_race_has_group, resolve_keyspace};
 use crate::{Keyspace, Schema, SchemaChange, SchemaError};
 
 impl Schema {
@@ -14,8 +14,7 @@ impl Schema {
 
     /// Parses the output of `format_toml`, whose home regions are known to be valid. Indexes are not preserved.
     pub fn parse_formatted(text: &str) -> Result<Schema, SchemaError> {
-        let tables = SchemaFile::parse(text)?.keyspaces.into_values();
-        Schema::parse(text, &tables.filter_map(|table| table.home_region).collect::<Vec<_>>())
+        Schema::build_accepted_plan(text).map(|planner| planner.planned)
     }
 
     /// Returns the changes that add the definitions in the TOML `text` to this schema. A definition that the schema
@@ -29,7 +28,20 @@ impl Schema {
         regions: &[String],
         backfill: Option<bool>,
     ) -> Result<Vec<SchemaChange>, SchemaError> {
-        self.build_plan(text, regions, backfill).map(|planner| planner.changes)
+        let planner = self.build_plan(text, regions, backfill)?;
+        planner.planned.get_triggers()[self.get_triggers().len()..].iter().try_for_each(check_race_has_group)?;
+        Ok(planner.changes)
+    }
+
+    /// Returns the changes that create the schema `text` of an existing cluster's genesis. It may have what
+    /// `plan_changes` rejects: a home region that a restored cluster lacks, or a trigger with `first` and no group.
+    pub fn plan_genesis(text: &str) -> Result<Vec<SchemaChange>, SchemaError> {
+        Schema::build_accepted_plan(text).map(|planner| planner.changes)
+    }
+
+    fn build_accepted_plan(text: &str) -> Result<Planner, SchemaError> {
+        let tables = SchemaFile::parse(text)?.keyspaces.into_values();
+        Schema::default().build_plan(text, &tables.filter_map(|table| table.home_region).collect::<Vec<_>>(), None)
     }
 
     /// Returns the changes that begin the move of `source` to `destination`, which the TOML `text` defines, or none if

@@ -73,6 +73,15 @@ pub fn check_winner_count(trigger: &Trigger, winner_count: u32) -> Result<(), Sc
     Err(SchemaError::InvalidTrigger { trigger: trigger.name.clone(), reason })
 }
 
+/// A trigger has no effect until it has a group, so a race without one would record no order.
+pub fn check_race_has_group(trigger: &Trigger) -> Result<(), SchemaError> {
+    if trigger.winner_count.is_none() || !trigger.group_indexes.is_empty() {
+        return Ok(());
+    }
+    let reason = "groups is empty: a trigger with first needs a group to record the order of its keys".to_owned();
+    Err(SchemaError::InvalidTrigger { trigger: trigger.name.clone(), reason })
+}
+
 fn check_threshold(keyspace: &Keyspace, trigger: &Trigger, threshold: &Threshold<'_>) -> Result<(), String> {
     let member = if let Threshold::Contains(member) = threshold { Some(*member) } else { None };
     if let Some(length) = trigger.iter_path().chain(member).map(<[u8]>::len).find(|&length| length > MEMBER_LIMIT) {

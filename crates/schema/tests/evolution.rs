@@ -178,6 +178,15 @@ fn inactive_group_prevents_the_plan_of_a_move_but_not_its_replay() {
 }
 
 #[test]
+fn existing_race_without_a_group_still_loads_and_can_be_applied_again() {
+    let text = "keyspaces.wins = { type = 'tally', triggers.race = { at_least = 1, first = 3 } }";
+    let mut schema = Schema::default();
+    Schema::plan_genesis(text).unwrap().iter().for_each(|change| schema.apply_change(change).unwrap());
+    assert_eq!(schema.find_trigger("race").unwrap().winner_count, Some(3));
+    assert_eq!(schema.plan_changes(text, &[], None), Ok(Vec::new()));
+}
+
+#[test]
 fn rejects_invalid_or_changed_tournament_settings() {
     let existing = "[keyspaces]\nrounds.type = 'slots(2)'\n\
         wins = { type = 'map(tally)', max_amount = 1, triggers.race = { at_least = 1, first = 3 } }";
@@ -190,6 +199,7 @@ fn rejects_invalid_or_changed_tournament_settings() {
         ("new = { type = 'tally', max_amount = 0 }", "max_amount is 0"),
         ("new = { type = 'tally', triggers.t = { at_least = 1, first = 0 } }", "first"),
         ("new = { type = 'tally', triggers.t = { at_least = 1, first = 1_000_001 } }", "first"),
+        ("new = { type = 'tally', triggers.t = { at_least = 1, first = 1 } }", "groups is empty"),
         ("new = { type = 'slots(2)', triggers.t = { outcome = 'decided', first = 1 } }", "first"),
         ("new = { type = 'slots(2)', triggers.t = { disputed = false } }", "disputed"),
         ("new = { type = 'set', triggers.t = { disputed = true } }", "slots"),

@@ -23,7 +23,7 @@ type UnclaimedKeys = Vec<(u32, Vec<u8>)>;
 #[derive(Default)]
 pub(super) struct AwaitedClaims {
     parts: Vec<(Part, UnclaimedKeys)>,
-    /// `Store::get_version` at the last check of all parts.
+    /// The store's version plus its load count at the last check of all parts.
     checked_version: u64,
 }
 
@@ -53,7 +53,8 @@ impl AwaitedClaims {
     /// Acknowledges the parts whose claims have been applied.
     pub fn resolve_parts(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, open: &mut OpenRequests) {
         let store = state.get_store();
-        if std::mem::replace(&mut self.checked_version, store.get_version()) == store.get_version() {
+        let version = store.get_version() + store.get_load_count();
+        if std::mem::replace(&mut self.checked_version, version) == version {
             return;
         }
         let claimed = self.parts.extract_if(.., |(_, keys)| {

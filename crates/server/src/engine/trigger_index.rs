@@ -1,6 +1,6 @@
-//! The part of the schema that client threads need to authorize a `FEED`.
+//! The part of the schema that client threads need to authorize a `FEED`, and to order the updates of a race.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use latchdb_schema::Schema;
 
@@ -9,6 +9,8 @@ pub(crate) struct TriggerIndex {
     pub catalog_version: u32,
     pub is_schema_current: bool,
     pub keyspace_by_trigger: HashMap<String, String>,
+    /// The names of the keyspaces that have a trigger with `first`.
+    pub race_keyspaces: HashSet<Vec<u8>>,
     /// The triggers of the schema below this index need no further update.
     pub settled_trigger_count: usize,
 }
@@ -20,6 +22,8 @@ impl TriggerIndex {
         for named in triggers.iter().filter_map(|trigger| schema.find_trigger(&trigger.name)) {
             self.keyspace_by_trigger.insert(named.name.clone(), keyspaces[named.keyspace_index as usize].name.clone());
         }
+        let races = triggers.iter().filter(|trigger| trigger.winner_count.is_some());
+        self.race_keyspaces.extend(races.map(|race| keyspaces[race.keyspace_index as usize].name.clone().into_bytes()));
         let is_moving = triggers.iter().map(|trigger| keyspaces[trigger.keyspace_index as usize].is_receiving_keys());
         self.settled_trigger_count += is_moving.take_while(|is_moving| !is_moving).count();
     }

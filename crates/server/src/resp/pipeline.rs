@@ -22,7 +22,7 @@ use latchdb_replica::RequestId;
 use super::context::Context;
 use super::group::{Group, GroupIndex, GroupState};
 use super::read_set::ReadSet;
-use super::update_order::UpdatesInFlight;
+use super::update_order::{UpdatesInFlight, WriterIssuers};
 use crate::engine::RequestKind;
 
 /// Bounds the memory of a response whose answers may each be a page.
@@ -74,6 +74,7 @@ pub(super) struct Pipeline {
     updates: UpdatePacker,
     open_updates: Option<UpdateGroup>,
     updates_in_flight: UpdatesInFlight,
+    writer_issuers: WriterIssuers,
     /// When the first and the last of the latest consecutive groups of updates were refused.
     refusal_period: Option<(Instant, Instant)>,
     queries: QueryPacker,
@@ -116,6 +117,18 @@ impl Pipeline {
     pub fn is_update_blocked(&mut self, update: &Update<'_>, after: &Option<SessionStart>) -> bool {
         self.open_updates.is_some_and(|open| open.is_held && !self.can_extend_group(open, after))
             || self.is_read_pending(update.key)
+    }
+
+    /// Whether `update` is an increment in a race, and has to wait for earlier ones that may take another route.
+    #[inline]
+    pub fn is_race_increment_blocked(&mut self, context: &Context<'_>, update: &Update<'_>) -> bool {
+        if self.open_updates.is_none() && self.updates_in_flight.is_empty() {
+            self.writer_issuers = WriterIssuers::None;
+        }
+        self.writer_issuers.include_update(update) == Some(WriterIssuers::Multiple) && {
+            let keyspace = update.key.split(|&byte| byte == b':').next().unwrap_or_default();
+            context.gateway.engine.triggers.read().unwrap().race_keyspaces.contains(keyspace)
+        }
     }
 
     /// Whether `push_combined_updates` has to wait for a response.
@@ -172,6 +185,7 @@ impl Pipeline {
     #[inline]
     fn pack_update(&mut self, update: &Update<'_>) -> Result<(), CommandError> {
         self.updates.push(update)?;
+        self.writer_issuers = self.writer_issuers.include_update(update).unwrap_or(self.writer_issuers);
         let open = self.open_updates.as_mut().expect("open_update_group has opened a group");
         open.is_order_sensitive |= update.operation.is_order_sensitive();
         open.is_held = open.is_held || self.updates_in_flight.conflicts_with(update);

@@ -4,7 +4,8 @@ use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use latchdb_command::{
-    Answer, ClusterId, ErrorCode, Frontier, Operation, Query, Request, Response, ResponseBody, SessionToken, StreamId,
+    Answer, ClusterId, ErrorCode, Frontier, Operation, Query, ReplicaId, Request, Response, ResponseBody, SessionToken,
+    StreamId, WriterId,
 };
 use latchdb_replica::{Input, RequestId};
 use proptest::prelude::*;
@@ -227,6 +228,24 @@ fn holds_only_updates_that_conflict_with_a_request_in_flight() {
     assert_eq!(harness.request_count, 4);
     assert_eq!(harness.take_replies(), format!("{}-SEALED model\r\n", "+OK\r\n".repeat(6)));
     assert_eq!(harness.request_count, 5, "the held updates share one request");
+}
+
+#[test]
+fn increment_in_a_race_waits_only_for_the_writers_of_other_replicas() {
+    let gateway = create_gateway();
+    Arc::make_mut(&mut gateway.engine.triggers.write().unwrap()).race_keyspaces.insert(b"race".to_vec());
+    let mut harness = Harness::new(&gateway);
+    let mut send_increment = |key: &str, issuer, number| {
+        harness.send_input(&format!("INCRBY {key} 1 DOT {} 1\r\n", WriterId::new(ReplicaId(issuer), number).0))
+    };
+    for (key, issuer, number) in [("race:a", 1, 1), ("race:b", 1, 2), ("other:a", 2, 3)] {
+        assert_eq!(send_increment(key, issuer, number), Stop::NeedsInput);
+    }
+    assert_eq!(send_increment("race:c", 2, 4), Stop::Blocked);
+    assert_eq!(harness.request_count, 3);
+    harness.take_replies();
+    harness.send_input("");
+    assert_eq!(harness.request_count, 4);
 }
 
 #[test]

@@ -219,9 +219,9 @@ impl Store {
     }
 
     fn has_undecided_race(&self, keyspace: &Keyspace) -> bool {
-        // No key has an empty name.
-        let mut races = keyspace.triggers.iter().filter(|trigger| trigger.winner_count.is_some());
-        races.any(|trigger| !self.observers.decisions.has_lost_race(trigger, &[]))
+        // A checkpoint, a state delta and a move bring the claims after the keys, which may not fit in memory.
+        let may_lack_claims = keyspace.watermark == 0 || self.cold.pacing.is_repair_short_of_memory();
+        !may_lack_claims && self.has_open_race(keyspace)
     }
 
     /// A checkpoint has the marks of only those keys that have an entry.

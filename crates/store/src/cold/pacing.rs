@@ -29,6 +29,11 @@ impl Pacing {
     pub fn is_deferring(&self) -> bool {
         self.deferral == Deferral::Active
     }
+
+    /// Whether a running repair has brought the store close to the install ceiling.
+    pub fn is_repair_short_of_memory(&self) -> bool {
+        self.deferral == Deferral::Exhausted
+    }
 }
 
 impl ColdTier {

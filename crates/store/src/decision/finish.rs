@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use latchdb_command::{Operation, Path, StreamId, Update};
+use latchdb_command::{Operation, Path, RegionId, StreamId, Update};
 use latchdb_lattice::{self as lattice, LatticeType, MAX_TOTAL, Max, Threshold};
 use latchdb_schema::Trigger;
 
@@ -66,14 +66,21 @@ impl Decisions {
         self.race_backfills.insert(trigger_index, BackfillStage::Scanning);
     }
 
-    /// Whether `trigger` has `first`, fewer keys than that have a claim, and the key `name` has none.
-    fn can_enter_race(&self, trigger: &Trigger, name: &[u8]) -> bool {
+    /// Whether `trigger` has `first`, and fewer keys than that have a claim.
+    fn is_race_open(&self, trigger: &Trigger) -> bool {
         trigger.winner_count.is_some_and(|winner_count| {
-            self.contests.get(&get_subject(trigger)).is_none_or(|contest| {
-                contest.proposals.get_key_count() < winner_count as usize
-                    && contest.proposals.find_proposal(name).is_none()
-            })
+            let contest = self.contests.get(&get_subject(trigger));
+            contest.is_none_or(|contest| contest.proposals.get_key_count() < winner_count as usize)
         })
+    }
+
+    /// Whether the race of `trigger` is open, and the key `name` has no claim in it.
+    fn can_enter_race(&self, trigger: &Trigger, name: &[u8]) -> bool {
+        self.is_race_open(trigger)
+            && self
+                .contests
+                .get(&get_subject(trigger))
+                .is_none_or(|contest| contest.proposals.find_proposal(name).is_none())
     }
 }
 
@@ -175,9 +182,25 @@ impl Store {
         Ok(())
     }
 
-    /// Whether any key needs a claim.
+    /// Whether a key that finishes now could still win a race of `keyspace`.
+    pub(crate) fn has_open_race(&self, keyspace: &Keyspace) -> bool {
+        keyspace.triggers.iter().any(|trigger| self.observers.decisions.is_race_open(trigger))
+    }
+
+    /// Whether a keyspace with `home_region` has a race that a key could still win.
+    pub fn has_open_race_in_region(&self, home_region: RegionId) -> bool {
+        let mut keyspaces = self.keyspaces.iter_resident();
+        keyspaces.any(|keyspace| keyspace.home_region == Some(home_region) && self.has_open_race(keyspace))
+    }
+
+    /// Returns `false` only if `is_awaiting_claim` holds for no key.
     pub fn has_race_candidates(&self) -> bool {
+        let is_loading = |keyspace: &Keyspace| keyspace.cold.requests.borrow().count_trigger_loads() > 0;
         self.observers.decisions.contests.values().any(|contest| contest.candidates.get_key_count() > 0)
+            || self
+                .keyspaces
+                .iter_with_cold_files()
+                .any(|keyspace| is_loading(keyspace) && self.has_open_race(keyspace))
     }
 
     /// Whether `update` is to a key for which `is_awaiting_claim` holds.
@@ -185,15 +208,17 @@ impl Store {
         !matches!(update.operation, Operation::FeedAck { .. }) && self.is_awaiting_claim(update.key)
     }
 
-    /// Whether `key` meets the condition of a race, and no applied claim records yet whether it has a position.
+    /// Whether `key` meets the condition of a race, or is being loaded to find out, and no applied claim records yet whether it
+    /// has a position.
     pub fn is_awaiting_claim(&self, key: &[u8]) -> bool {
         let Some(target) = self.keyspaces.locate_key(key, false) else { return false };
         let (keyspace, decisions) = (&self.keyspaces[target.keyspace_index as usize], &self.observers.decisions);
         keyspace.triggers.iter().any(|trigger| {
-            decisions.contests.get(&get_subject(trigger)).is_some_and(|contest| contest.candidates.get_key_count() > 0)
-                && keyspace.accepts_claims()
-                && is_firing_when_final(keyspace.get_type(), trigger, &keyspace.read_summary(&target))
-                && decisions.can_enter_race(trigger, target.key.name)
+            let contest = decisions.contests.get(&get_subject(trigger));
+            let may_have_finished = keyspace.cold.requests.borrow().has_name(target.key.name)
+                || contest.is_some_and(|contest| contest.candidates.get_key_count() > 0)
+                    && is_firing_when_final(keyspace.get_type(), trigger, &keyspace.read_summary(&target));
+            may_have_finished && keyspace.accepts_claims() && decisions.can_enter_race(trigger, target.key.name)
         })
     }
 }

@@ -1,7 +1,10 @@
 //! Triggers with `first`.
 
+use std::sync::Arc;
+
 use latchdb_command::{ErrorCode, Operation, RegionId, RegionSet, Timestamp};
 use latchdb_schema::SchemaChange;
+use latchdb_storage::MemoryFileSystem;
 use latchdb_store::{Exception, MoveCursor, PayloadBuilder};
 
 use crate::harness::{
@@ -214,4 +217,35 @@ fn source_of_a_move_claims_its_finishers_and_the_copy_waits_for_their_decision()
     replica.finalize_keys(5);
     assert!(has_copy_ended(&replica));
     assert_eq!(claimed_keys, [b"moved:zed", b"moved:ada"]);
+}
+
+/// Returns a replica with `watermark` that has tried to evict a large tally, which is one event short of an open race.
+fn evict_during_race(watermark: Timestamp) -> Replica {
+    let mut replica = Replica::new(0);
+    replica.extend_schema(&SCHEMA.replacen("at_least = 2", "at_least = 101", 1), None);
+    replica.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 0);
+    let event_ids = (0..100).map(|event_id| &*event_id.to_string().leak());
+    replica.commit_updates(&Vec::from_iter(event_ids.map(|id| create_update("laps:ada", create_tally(id)))), 1);
+    replica.finalize_keys(watermark);
+    replica.finish_eviction();
+    replica
+}
+
+#[test]
+fn tally_leaves_memory_in_an_open_race_only_while_the_claims_may_be_missing() {
+    assert_eq!([0, 1].map(|watermark| evict_during_race(watermark).get_cold_statistics().file_count), [1, 0]);
+}
+
+#[test]
+fn cold_key_that_may_have_finished_awaits_its_load_and_then_its_claim() {
+    let mut replica = evict_during_race(0);
+    let lap = create_replica(&[]).commit_update("laps:ada", create_tally("last"), 2);
+    replica.apply_batches([&lap]);
+    assert!(!replica.has_due_claims(|_| true));
+    assert!(replica.has_race_candidates() && replica.is_awaiting_claim(b"laps:ada"));
+    replica.finish_cold_work();
+    assert!(replica.is_awaiting_claim(b"laps:ada"));
+    let claims = prepare_claims(&replica, 5);
+    replica.apply_batches([&claims]);
+    assert!(!replica.is_awaiting_claim(b"laps:ada"));
 }
