@@ -9,7 +9,9 @@ pub(crate) fn encode_value(value: &impl Serialize) -> Bytes {
 
 pub(crate) fn encode_with_prefix(prefix: &[u8], value: &impl Serialize) -> Vec<u8> {
     let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).unwrap_or(0);
-    let mut encoded = Vec::with_capacity(prefix.len() + size);
-    encoded.extend_from_slice(prefix);
-    postcard::to_extend(value, encoded).expect("every protocol type can be serialized")
+    let mut encoded = vec![0; prefix.len() + size];
+    encoded[..prefix.len()].copy_from_slice(prefix);
+    // `to_extend` would copy a payload byte by byte, which takes seconds for a batch of hundreds of megabytes.
+    postcard::to_slice(value, &mut encoded[prefix.len()..]).expect("every protocol type can be serialized");
+    encoded
 }

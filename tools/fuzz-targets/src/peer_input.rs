@@ -23,7 +23,7 @@ const SEEDS_PER_MESSAGE_KIND: usize = 3;
 
 fn encode_frames(messages: impl IntoIterator<Item = Bytes>) -> Vec<u8> {
     let mut bytes = Vec::new();
-    block_on(write_frames(&mut bytes, &messages.into_iter().filter_map(Frame::new).collect::<Vec<_>>())).unwrap();
+    block_on(write_frames(&mut bytes, &messages.into_iter().map(Frame::new).collect::<Vec<_>>())).unwrap();
     bytes
 }
 

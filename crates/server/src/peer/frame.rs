@@ -1,4 +1,7 @@
 //! Message framing: a `u32` length, a CRC-32 of the length and the payload, and the payload. Little-endian.
+//!
+//! A message of over `MAX_MESSAGE_BYTES` is sent as consecutive fragments. No origin forms a batch of that size, but the
+//! log of release 0.2.0 can hold one, and its stream cannot be closed until it has reached the other holders.
 
 use std::io::{self, IoSlice};
 
@@ -7,6 +10,10 @@ use latchdb_replica::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const HEADER_BYTES: usize = 8;
+/// Set in the length of every fragment but the last.
+const CONTINUATION_FLAG: u32 = 1 << 31;
+/// A peer whose newest wire version is lower closes the connection when it reads `CONTINUATION_FLAG`.
+pub(super) const FRAGMENT_WIRE_VERSION: u16 = 5;
 const READ_BUFFER_BYTES: usize = 128 << 10;
 /// Two slices per frame stay within `IOV_MAX`.
 pub(super) const MAX_FRAMES_PER_WRITE: usize = 512;
@@ -19,9 +26,19 @@ pub(super) struct Frame {
 }
 
 impl Frame {
-    /// Returns `None` if `payload` exceeds `MAX_MESSAGE_BYTES`.
-    pub fn new(payload: Bytes) -> Option<Frame> {
-        (payload.len() <= MAX_MESSAGE_BYTES).then(|| Frame { header: compute_header(&payload), payload })
+    /// `payload` has at most `MAX_MESSAGE_BYTES`.
+    pub fn new(payload: Bytes) -> Frame {
+        Frame { header: compute_header(&payload, false), payload }
+    }
+
+    /// Returns the fragments of `message`. No other frame may be written between them.
+    pub fn split_message(message: &Bytes) -> Vec<Frame> {
+        let build_fragment = |start: usize| {
+            let end = message.len().min(start + MAX_MESSAGE_BYTES);
+            let payload = message.slice(start..end);
+            Frame { header: compute_header(&payload, end < message.len()), payload }
+        };
+        (0..message.len()).step_by(MAX_MESSAGE_BYTES).map(build_fragment).collect()
     }
 
     /// Returns the memory that the frame occupies in a queue.
@@ -30,8 +47,8 @@ impl Frame {
     }
 }
 
-fn compute_header(payload: &[u8]) -> [u8; HEADER_BYTES] {
-    let length = payload.len() as u32;
+fn compute_header(payload: &[u8], is_continued: bool) -> [u8; HEADER_BYTES] {
+    let length = payload.len() as u32 | if is_continued { CONTINUATION_FLAG } else { 0 };
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&length.to_le_bytes());
     hasher.update(payload);
@@ -54,11 +71,13 @@ pub(super) async fn write_frames(writer: &mut (impl AsyncWrite + Unpin), frames:
 pub(super) struct FrameReader<R> {
     reader: R,
     buffer: BytesMut,
+    /// The payloads of the fragments of an incomplete message.
+    fragments: Vec<Bytes>,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(reader: R) -> FrameReader<R> {
-        FrameReader { reader, buffer: BytesMut::new() }
+        FrameReader { reader, buffer: BytesMut::new(), fragments: Vec::new() }
     }
 
     /// Returns at least one message. Each has an allocation of its own, because the replica may keep it for long.
@@ -66,7 +85,9 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         let mut messages = Vec::new();
         loop {
             while let Some(&header) = self.buffer.first_chunk::<HEADER_BYTES>() {
-                let length = (&header[..]).get_u32_le() as usize;
+                let length_field = (&header[..]).get_u32_le();
+                let length = (length_field & !CONTINUATION_FLAG) as usize;
+                let is_continued = length_field & CONTINUATION_FLAG != 0;
                 if length > MAX_MESSAGE_BYTES {
                     return Err(build_error(format!("message length {length} exceeds {MAX_MESSAGE_BYTES} bytes")));
                 }
@@ -76,10 +97,17 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                 }
                 self.buffer.advance(HEADER_BYTES);
                 let payload = self.read_payload(length).await?;
-                if compute_header(&payload) != header {
+                if compute_header(&payload, is_continued) != header {
                     return Err(build_error(format!("checksum mismatch in a message of {length} bytes")));
                 }
-                messages.push(payload);
+                if !is_continued && self.fragments.is_empty() {
+                    messages.push(payload);
+                    continue;
+                }
+                self.fragments.push(payload);
+                if !is_continued {
+                    messages.push(std::mem::take(&mut self.fragments).concat().into());
+                }
             }
             if !messages.is_empty() {
                 return Ok(messages);
@@ -132,7 +160,7 @@ mod tests {
 
     fn encode_frames(lengths: &[usize]) -> (Vec<Bytes>, Vec<u8>) {
         let messages: Vec<Bytes> = lengths.iter().map(|&length| (0..length).map(|byte| byte as u8).collect()).collect();
-        let frames: Vec<_> = messages.iter().cloned().filter_map(Frame::new).collect();
+        let frames: Vec<_> = messages.iter().cloned().map(Frame::new).collect();
         let mut bytes = Vec::new();
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         runtime.block_on(write_frames(&mut bytes, &frames)).unwrap();

@@ -113,6 +113,7 @@ impl Acceptor {
     ) {
         let Ok(options) = SockRef::from(stream.get_socket()).try_clone() else { return };
         let Some(replaced) = self.register_connection(preamble, accept_index) else { return };
+        self.transport.newest_peer_versions.lock().unwrap().insert(preamble.source, preamble.wire_versions.newest);
         let mut members = self.transport.members.subscribe();
         let source_index = usize::from(preamble.source.0);
         tokio::select! {

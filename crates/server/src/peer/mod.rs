@@ -12,6 +12,7 @@ mod sender;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
@@ -74,6 +75,8 @@ pub(crate) struct Transport {
     /// Once it is cancelled, each writer ends when its queue is empty.
     shutdown: CancellationToken,
     writers: TaskTracker,
+    /// The newest wire version that each peer supports, by its last inbound connection.
+    newest_peer_versions: Mutex<HashMap<ReplicaId, u16>>,
     /// The name of a member that has rejected this replica as removed.
     removal_informant: SetOnce<String>,
 }
@@ -102,6 +105,7 @@ impl Transport {
             metrics,
             shutdown: CancellationToken::new(),
             writers: TaskTracker::new(),
+            newest_peer_versions: Mutex::default(),
             removal_informant: SetOnce::new(),
         }
     }

@@ -81,12 +81,12 @@ impl Link {
         }
     }
 
-    /// Returns the new length of the queue, or `None` if it is full.
-    pub fn push_frame(&self, frame: &Frame) -> Option<usize> {
-        self.budget.try_acquire(frame.get_queued_size()).then(|| {
+    /// Queues the `frames` of one message. Returns whether the queue was empty, or `None` if it is full.
+    pub fn push_frames(&self, frames: &[Frame]) -> Option<bool> {
+        self.budget.try_acquire(frames.iter().map(Frame::get_queued_size).sum()).then(|| {
             let mut queue = self.queue.lock().unwrap();
-            queue.push(frame.clone());
-            queue.len()
+            queue.extend_from_slice(frames);
+            queue.len() == frames.len()
         })
     }
 

@@ -11,7 +11,7 @@ use latchdb_replica::{Lane, MAX_MESSAGE_BYTES};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
-use super::frame::Frame;
+use super::frame::{FRAGMENT_WIRE_VERSION, Frame};
 use super::outbound::{Link, run_writer};
 use super::{LANES, ROTATION_LENGTH, Transport};
 
@@ -73,12 +73,35 @@ impl PeerSender {
 
     /// Never blocks. The message may stay queued until `wake_writers`.
     pub fn queue_message(&mut self, destinations: &[ReplicaId], lane: Lane, message: Bytes) {
-        let byte_count = message.len();
-        let Some(frame) = Frame::new(message) else {
-            tracing::error!(byte_count, ?lane, "dropped a peer message of more than {MAX_MESSAGE_BYTES} bytes");
-            self.transport.metrics.dropped_peer_messages[lane as usize].inc_by(destinations.len() as u64);
-            return;
+        if message.len() > MAX_MESSAGE_BYTES {
+            return self.queue_fragments(destinations, lane, &message);
+        }
+        self.queue_frames(destinations, lane, &[Frame::new(message)]);
+    }
+
+    /// Uses the repair lane, because probes would be dropped while the fragments fill the queue of the control lane.
+    #[cold]
+    fn queue_fragments(&mut self, destinations: &[ReplicaId], lane: Lane, message: &Bytes) {
+        let (capable, outdated): (Vec<_>, Vec<_>) = {
+            let versions = self.transport.newest_peer_versions.lock().unwrap();
+            destinations
+                .iter()
+                .partition(|peer| versions.get(peer).is_some_and(|&newest| newest >= FRAGMENT_WIRE_VERSION))
         };
+        if !outdated.is_empty() {
+            tracing::error!(
+                byte_count = message.len(),
+                ?lane,
+                "dropped a peer message of more than {MAX_MESSAGE_BYTES} bytes: upgrade the replicas {outdated:?}"
+            );
+            self.transport.metrics.dropped_peer_messages[lane as usize].inc_by(outdated.len() as u64);
+        }
+        if !capable.is_empty() {
+            self.queue_frames(&capable, Lane::Repair, &Frame::split_message(message));
+        }
+    }
+
+    fn queue_frames(&mut self, destinations: &[ReplicaId], lane: Lane, frames: &[Frame]) {
         let transport = self.transport.clone();
         let (mut links, members) = (transport.links.lock().unwrap(), transport.members.borrow());
         let find_member = |id: ReplicaId| members.get(usize::from(id.0))?.as_ref();
@@ -94,19 +117,19 @@ impl PeerSender {
             let is_remote = || find_member(transport.local_id).is_some_and(|local| local.region != member.region);
             if lane != Lane::Broadcast || !is_remote() {
                 let link = get_link(lane, 0);
-                self.push_frame(link, &frame);
+                self.push_frames(link, frames);
                 continue;
             }
             let link = get_link(lane, get_rotation_index(transport.started_at));
             if !link.is_connected() {
                 // Probes keep the control lane open, while dialing takes round trips. One duplicate starts the dialing.
                 let control_link = get_link(Lane::Control, 0);
-                self.push_frame(control_link, &frame);
+                self.push_frames(control_link, frames);
                 if link.has_frames() {
                     continue;
                 }
             }
-            self.push_frame(link, &frame);
+            self.push_frames(link, frames);
         }
     }
 
@@ -116,10 +139,10 @@ impl PeerSender {
         Writer { link, task: task.abort_handle() }
     }
 
-    fn push_frame(&mut self, link: Arc<Link>, frame: &Frame) {
-        match link.push_frame(frame) {
-            Some(1) => self.links_to_wake.push(link),
-            Some(_) => {}
+    fn push_frames(&mut self, link: Arc<Link>, frames: &[Frame]) {
+        match link.push_frames(frames) {
+            Some(true) => self.links_to_wake.push(link),
+            Some(false) => {}
             None => _ = self.transport.metrics.dropped_peer_messages[link.lane as usize].inc(),
         }
     }

@@ -80,7 +80,8 @@ impl Store {
     /// Has no effect if the group is active.
     #[cold]
     pub(crate) fn mark_key(&mut self, group_index: u32, name: &[u8]) {
-        if let Some(index) = self.inactive_groups.iter().position(|group| group.group_index == group_index)
+        if let Ok(index) = self.inactive_groups.binary_search_by_key(&group_index, |group| group.group_index)
+            && !self.inactive_groups[index].marked_keys.contains(name)
             && !self.is_old_event(&self.inactive_groups[index], name)
         {
             self.inactive_groups[index].marked_keys.insert(name);

@@ -23,6 +23,35 @@ pub struct UnmarkedValues {
     cells: BTreeMap<Vec<u8>, Cell>,
 }
 
+/// What some sections have for one key.
+#[derive(Default)]
+struct KeyRecords<'a> {
+    updates: Vec<(Path<'a>, Update<'a>)>,
+    marked_groups: BTreeSet<u32>,
+}
+
+/// Returns the records by keyspace index and name. A batch has marks for each group, so one pass for each would be quadratic.
+fn collect_records<'a>(
+    sections: impl IntoIterator<Item = UpdateBatch<'a>>,
+) -> BTreeMap<u32, BTreeMap<Vec<u8>, KeyRecords<'a>>> {
+    let mut keyspaces = BTreeMap::<u32, BTreeMap<Vec<u8>, KeyRecords<'a>>>::new();
+    for section in sections {
+        section.visit_records(|record| {
+            let keys = keyspaces.entry(record.keyspace_index).or_default();
+            let key = match keys.get_mut(record.name) {
+                Some(key) => key,
+                None => keys.entry(record.name.to_vec()).or_default(),
+            };
+            match record.change {
+                Change::Mark { group_index } => _ = key.marked_groups.insert(group_index),
+                Change::Update(update) if !record.may_be_duplicate => key.updates.push((record.path, update)),
+                _ => {}
+            }
+        });
+    }
+    keyspaces
+}
+
 /// Returns the value of the key `name` in a form that accepts the keyspace's updates.
 fn copy_value(store: &Store, keyspace: &Keyspace, name: &[u8]) -> Cell {
     let cell = keyspace.read_key(&store.keyspaces.locate_name(keyspace.index, name)).into_owned();
@@ -46,18 +75,15 @@ impl Store {
     /// ones that are not applied, and end at `positions`.
     pub fn track_unmarked_values(&mut self, batches: &[UpdateBatch<'_>], positions: &Frontier) {
         let mut old_values = std::mem::take(&mut self.observers.feeds.unmarked_values);
+        let mut records = None;
         for group in &self.inactive_groups {
             let values = old_values.remove(&group.group_index).unwrap_or_else(|| {
                 let (keyspace, mut cells) = (&self.keyspaces[group.keyspace_index as usize], BTreeMap::new());
-                for section in iter_sections(batches) {
-                    section.visit_records(|record| {
-                        if record.keyspace_index == keyspace.index && !cells.contains_key(record.name) {
-                            let is_marked = group.marked_keys.contains(record.name);
-                            let cell =
-                                if is_marked { Cell::default() } else { copy_value(self, keyspace, record.name) };
-                            cells.insert(record.name.to_vec(), cell);
-                        }
-                    });
+                let records = records.get_or_insert_with(|| collect_records(iter_sections(batches)));
+                for name in records.get(&keyspace.index).into_iter().flat_map(BTreeMap::keys) {
+                    let is_marked = group.marked_keys.contains(name);
+                    let cell = if is_marked { Cell::default() } else { copy_value(self, keyspace, name) };
+                    cells.insert(name.clone(), cell);
                 }
                 UnmarkedValues { positions: positions.clone(), cells }
             });
@@ -83,31 +109,30 @@ impl Store {
 
     /// Joins the updates of `batch` that have no mark, and removes the marks of the keys that thereby prove old.
     pub(super) fn join_unmarked_updates(&mut self, batch: &UpdateBatch<'_>) {
+        let mut records = None;
         for index in 0..self.inactive_groups.len() {
             let (group_index, keyspace_index) =
                 (self.inactive_groups[index].group_index, self.inactive_groups[index].keyspace_index);
             let values = self.observers.feeds.unmarked_values.get_mut(&group_index);
             let Some(UnmarkedValues { cells, .. }) = values.filter(|values| !values.cells.is_empty()) else { continue };
-            let (mut updates, mut marked_names) = (Vec::new(), BTreeSet::new());
-            batch.visit_records(|record| match record.change {
-                _ if record.keyspace_index != keyspace_index || !cells.contains_key(record.name) => {}
-                Change::Mark { group_index: marked_index } if marked_index == group_index => {
-                    marked_names.insert(record.name.to_vec());
-                }
-                Change::Update(update) if !record.may_be_duplicate => {
-                    updates.push((record.name.to_vec(), record.path, update))
-                }
-                _ => {}
-            });
-            updates.retain(|(name, ..)| !marked_names.contains(name));
+            let records = records.get_or_insert_with(|| collect_records([*batch]));
+            let keys = records.get(&keyspace_index).into_iter().flatten();
+            let unmarked_keys = Vec::from_iter(
+                keys.filter(|(name, key)| cells.contains_key(*name) && !key.marked_groups.contains(&group_index)),
+            );
             let lattice_type = self.keyspaces[keyspace_index as usize].get_type();
-            for (name, path, update) in &updates {
-                // `join_batches` rejects an invalid update.
-                _ = cells.get_mut(name).map(|cell| cell.value.apply_update(lattice_type, path.iter(), update));
+            for &(name, key) in &unmarked_keys {
+                for (path, update) in &key.updates {
+                    // `join_batches` rejects an invalid update.
+                    _ = cells.get_mut(name).map(|cell| cell.value.apply_update(lattice_type, path.iter(), update));
+                }
             }
             let marked_keys = &self.inactive_groups[index].marked_keys;
             let is_old = |name: &[u8]| self.has_fired_unmarked(group_index, name);
-            if updates.iter().any(|(name, ..)| marked_keys.contains(name) && is_old(name)) {
+            if unmarked_keys
+                .iter()
+                .any(|(name, key)| !key.updates.is_empty() && marked_keys.contains(name) && is_old(name))
+            {
                 let mut remaining_keys = Set::default();
                 marked_keys.iter().filter(|name| !is_old(name)).for_each(|name| _ = remaining_keys.insert(name));
                 let group = &mut self.inactive_groups[index];
