@@ -2,16 +2,26 @@
 //!
 //! Two members of different failure groups can commit to a stream that no other replica knows. If one of them then loses
 //! its log or is removed, no audit elsewhere can find those batches. Only the other one, the *survivor*, can.
+//!
+//! What a replica knows of its peers' logs is stored, so it also notices a loss that happened while it was down.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
 use latchdb_command::ReplicaId;
-use latchdb_replication::Micros;
+use latchdb_replication::{Micros, SECOND};
+use latchdb_storage::{DataDirectory, write_small_file};
+use latchdb_store::{ColdJob, ColdLane};
 use latchdb_stream::LogId;
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::encode_value;
+use crate::identity::read_value;
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
+
+pub(crate) const PEER_LOGS_FILE: &str = "peer_logs";
+const WRITE_RETRY_INTERVAL: Micros = SECOND;
 
 /// `survivor` has not reported two copies since the log of `lost` was lost or removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,8 +30,25 @@ pub(crate) struct UnverifiedLoss {
     pub survivor: ReplicaId,
 }
 
-#[derive(Default)]
+/// The contents of `PEER_LOGS_FILE`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PeerLogs {
+    log_ids: Vec<(ReplicaId, LogId)>,
+    losses: Vec<UnverifiedLoss>,
+}
+
+/// The state that the tracker shares with its job.
+struct StoredPeerLogs {
+    contents: PeerLogs,
+    is_writing: bool,
+    has_failed: bool,
+}
+
 pub(crate) struct DiskLossTracker {
+    directory: Arc<DataDirectory>,
+    stored: Arc<Mutex<StoredPeerLogs>>,
+    retry_at: Micros,
+    job: Option<ColdJob>,
     /// The last known log of each other member of this region.
     log_ids: BTreeMap<ReplicaId, Option<LogId>>,
     /// Each loss ends with a report of its survivor from after this time.
@@ -29,6 +56,48 @@ pub(crate) struct DiskLossTracker {
 }
 
 impl DiskLossTracker {
+    /// Reads `PEER_LOGS_FILE` with blocking I/O.
+    pub fn load(directory: Arc<DataDirectory>, state: &ReplicatedState) -> std::io::Result<DiskLossTracker> {
+        let contents: PeerLogs = read_value(&*directory, PEER_LOGS_FILE)?.unwrap_or_default();
+        // After damage, the catalog may be older than this file.
+        let is_known = |replica| state.get_membership().is_known(replica);
+        let log_ids = contents.log_ids.iter().filter(|(peer, _)| is_known(*peer));
+        let losses = contents.losses.iter().filter(|loss| is_known(loss.lost) && is_known(loss.survivor));
+        Ok(DiskLossTracker {
+            log_ids: log_ids.map(|&(peer, log_id)| (peer, Some(log_id))).collect(),
+            losses: losses.map(|&loss| (loss, state.get_time())).collect(),
+            stored: Arc::new(Mutex::new(StoredPeerLogs { contents, is_writing: false, has_failed: false })),
+            directory,
+            retry_at: 0,
+            job: None,
+        })
+    }
+
+    pub fn take_job(&mut self) -> Option<ColdJob> {
+        self.job.take()
+    }
+
+    /// Writes `PEER_LOGS_FILE` if it is out of date, with one job at a time.
+    pub fn store_changes(&mut self, now: Micros) {
+        let log_ids = self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?))).collect();
+        let (contents, mut stored) = (PeerLogs { log_ids, losses: self.list_losses() }, self.stored.lock().unwrap());
+        if stored.is_writing || if stored.has_failed { now < self.retry_at } else { stored.contents == contents } {
+            return;
+        }
+        (stored.is_writing, self.retry_at) = (true, now + WRITE_RETRY_INTERVAL);
+        let (directory, stored) = (self.directory.clone(), self.stored.clone());
+        self.job = Some(ColdJob::new(ColdLane::Background, move || {
+            let result = write_small_file(&*directory, PEER_LOGS_FILE, &encode_value(&contents));
+            let mut stored = stored.lock().unwrap();
+            if let Err(error) = &result
+                && !stored.has_failed
+            {
+                tracing::warn!(%error, "cannot write the file {PEER_LOGS_FILE}");
+            }
+            *stored = StoredPeerLogs { contents, is_writing: false, has_failed: result.is_err() };
+        }));
+    }
+
     pub fn list_losses(&self) -> Vec<UnverifiedLoss> {
         self.losses.keys().copied().collect()
     }
@@ -41,9 +110,10 @@ impl DiskLossTracker {
             let survivors = peers.clone().filter(|&peer| !membership.is_same_failure_group(peer, lost));
             self.losses.extend(survivors.map(|survivor| (UnverifiedLoss { lost, survivor }, time)));
         };
-        for (removed, _) in self.log_ids.extract_if(.., |&peer, _| !membership.is_member(peer)) {
-            // A replica that is catching up learns of old removals. The delay lets the survivors learn of a new one.
-            if replicator.is_serving() {
+        for (removed, log_id) in self.log_ids.extract_if(.., |&peer, _| !membership.is_member(peer)) {
+            // A replica that is catching up also learns of the removals of members that it has never seen. The delay lets
+            // the survivors learn of a new removal.
+            if replicator.is_serving() || log_id.is_some() {
                 record_loss(removed, state.get_time() + REQUEST_TIMEOUT);
             }
         }

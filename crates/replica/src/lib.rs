@@ -20,6 +20,7 @@ mod formats;
 mod forward;
 mod frame_router;
 mod genesis;
+mod genesis_confirmation;
 mod identity;
 mod inspection;
 mod interface;

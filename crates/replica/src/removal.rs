@@ -57,8 +57,8 @@ pub(crate) struct Removals {
 }
 
 impl Removals {
-    pub fn new(random: ChaCha8Rng) -> Removals {
-        Removals { pending: Vec::new(), loss_tracker: DiskLossTracker::default(), random }
+    pub fn new(loss_tracker: DiskLossTracker, random: ChaCha8Rng) -> Removals {
+        Removals { pending: Vec::new(), loss_tracker, random }
     }
 
     pub fn submit_request(
@@ -157,6 +157,7 @@ impl Removals {
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.loss_tracker.observe_members(state);
+        self.loss_tracker.store_changes(state.get_time());
         self.pending.retain_mut(|removal| {
             removal.losses.extend(self.loss_tracker.list_losses());
             let response = match removal.advance(state, &mut self.random) {

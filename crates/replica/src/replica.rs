@@ -20,9 +20,11 @@ use crate::backup::BackupSource;
 use crate::checkpoint::Checkpointer;
 use crate::cold_monitor::ColdMonitor;
 use crate::disk::{CheckpointWorker, DiskEvent, DiskOutcome, LogWorker};
+use crate::disk_losses::DiskLossTracker;
 use crate::forward::NOT_CONFIRMED;
 use crate::frame_router::FrameRouter;
 use crate::genesis::StartError;
+use crate::genesis_confirmation::GenesisConfirmation;
 use crate::interface::{Input, Output, RequestId};
 use crate::join_catalog::JoinCatalog;
 use crate::loss_alarm::{check_lost_logs, check_restore_hold};
@@ -69,6 +71,7 @@ pub struct Replica {
     checkpointer: Checkpointer,
     cold_monitor: ColdMonitor,
     quarantine_cleaner: QuarantineCleaner,
+    genesis_confirmation: GenesisConfirmation,
     deltas: DeltaExchange,
     auditor: Auditor,
     arrivals: ArrivalTimes,
@@ -105,11 +108,15 @@ impl Replica {
             updates: UpdatePipeline::new(&options.settings, ChaCha8Rng::from_rng(&mut random)),
             queries: QueryPipeline::new(options.settings.max_waiting_requests),
             operations: Operations::new(options.settings.memory_limit_bytes, ChaCha8Rng::from_rng(&mut random)),
-            removals: Removals::new(ChaCha8Rng::from_rng(&mut random)),
+            removals: Removals::new(
+                DiskLossTracker::load(directory.clone(), &state)?,
+                ChaCha8Rng::from_rng(&mut random),
+            ),
             backups: BackupSource::new(options.genesis, ChaCha8Rng::from_rng(&mut random)),
             checkpointer: Checkpointer::new(&options.settings, ChaCha8Rng::from_rng(&mut random)),
             cold_monitor: ColdMonitor::new(directory.clone()),
             quarantine_cleaner: QuarantineCleaner::new(directory.clone())?,
+            genesis_confirmation: GenesisConfirmation::load(directory.clone())?,
             deltas: DeltaExchange::new(now, history, &mut random),
             auditor: Auditor::new(directory.clone(), ChaCha8Rng::from_rng(&mut random)),
             arrivals: ArrivalTimes::default(),
@@ -579,7 +586,10 @@ impl Replica {
             tracing::info!("caught up");
             self.checkpointer.request_checkpoint(state.get_time());
         }
-        self.checkpointer.run_timers(state, outbox, &self.deltas);
+        self.genesis_confirmation.run_timers(state);
+        if self.genesis_confirmation.is_confirmed() {
+            self.checkpointer.run_timers(state, outbox, &self.deltas);
+        }
         check_lost_logs(state, alarms);
         check_restore_hold(state, alarms);
         check_replication(state, alarms);
@@ -602,8 +612,13 @@ impl Replica {
 
     /// Returns disk work that the driver executes in any order, on other threads. It runs a turn after each job.
     pub fn take_cold_jobs(&mut self) -> impl Iterator<Item = ColdJob> + use<> {
-        let jobs =
-            [self.cold_monitor.take_job(), self.quarantine_cleaner.take_job(), self.auditor.divergence.take_job()];
+        let jobs = [
+            self.cold_monitor.take_job(),
+            self.quarantine_cleaner.take_job(),
+            self.genesis_confirmation.take_job(),
+            self.auditor.divergence.take_job(),
+            self.removals.loss_tracker.take_job(),
+        ];
         self.state.take_cold_jobs().into_iter().chain(jobs.into_iter().flatten())
     }
 

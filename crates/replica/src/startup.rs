@@ -9,7 +9,7 @@ use latchdb_replication::{Micros, ReplicatorOptions};
 use latchdb_storage::{
     CheckpointError, CheckpointReader, ColdError, DataDirectory, FileSystem, IDENTITY_FILE, LOG_ID_FILE, Log,
     LogOptions, Migration, Owner, invalidate_log_id, list_quarantined_files, quarantine_checkpoint, quarantine_files,
-    quarantine_log, remove_other_cold_files,
+    quarantine_log, relabel_files, remove_other_cold_files, write_small_file,
 };
 use latchdb_stream::{LogId, Record};
 use rand::{RngExt, SeedableRng};
@@ -20,8 +20,10 @@ use crate::alarms::Alarms;
 use crate::catalog::{Catalog, EncodedChange, check_encoded_changes, select_new_changes};
 use crate::checkpoint::CheckpointHeader;
 use crate::disk::LogPayload;
+use crate::disk_losses::PEER_LOGS_FILE;
 use crate::divergence::DIVERGENCE_MARKER_FILE;
 use crate::genesis::{Genesis, StartError};
+use crate::genesis_confirmation::UNCONFIRMED_MARKER_FILE;
 use crate::identity::{derive_owner, list_corrupt_files, read_identity, read_value, update_identity, write_log_id};
 use crate::join_catalog::JoinCatalog;
 use crate::migration_check::check_single_history;
@@ -148,6 +150,9 @@ fn migrate_directory(
     file_system: &Arc<dyn FileSystem>,
     owner: &Owner,
 ) -> Result<(), StartError> {
+    if file_system.open_file(UNCONFIRMED_MARKER_FILE)?.is_some() {
+        relabel_files(&**file_system, owner)?;
+    }
     let Some(migration) = Migration::find(&**file_system, owner)? else { return Ok(()) };
     if migration.includes_file(IDENTITY_FILE) {
         read_identity(&**file_system, owner)?;
@@ -170,14 +175,17 @@ fn migrate_directory(
     if file_system.open_file(LOG_ID_FILE)?.is_none() {
         write_log_id(&**file_system, LogId::UNKNOWN)?;
     }
-    // The search is repeated to include that file.
+    if file_system.open_file(UNCONFIRMED_MARKER_FILE)?.is_none() {
+        write_small_file(&**file_system, UNCONFIRMED_MARKER_FILE, &[])?;
+    }
+    // The search is repeated to include those files.
     Ok(Migration::find(&**file_system, owner)?.map_or(Ok(()), Migration::convert_files)?)
 }
 
 /// Opens the directory, and quarantines its corrupt small files. Also returns a description of each damaged file.
 fn open_directory(file_system: Arc<dyn FileSystem>, owner: &Owner) -> std::io::Result<(DataDirectory, Vec<String>)> {
     let (directory, mut damage) = DataDirectory::open(file_system, owner)?;
-    let corrupt_names = list_corrupt_files(&directory, &[IDENTITY_FILE, LOG_ID_FILE])?;
+    let corrupt_names = list_corrupt_files(&directory, &[IDENTITY_FILE, LOG_ID_FILE, PEER_LOGS_FILE])?;
     if !corrupt_names.is_empty() {
         quarantine_files(&directory, |name| corrupt_names.contains(&name))?;
     }

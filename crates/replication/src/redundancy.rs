@@ -46,6 +46,8 @@ pub(crate) struct RedundancyMonitor {
     verified: RegionSet,
     /// Whether the last audit found a batch without two copies, in a region for which this one is responsible.
     has_single_copy: bool,
+    /// The regions without their founders in which a member has reported two copies since the last removal.
+    rebuilt_regions: RegionSet,
     /// The number of removed members, and when it last rose.
     last_removal: (usize, Micros),
     audit: Option<Audit>,
@@ -62,7 +64,7 @@ impl RedundancyMonitor {
     pub fn get_redundancy(&self, view: &ClusterView) -> Redundancy {
         if self.has_single_copy || view.membership.has_single_failure_group(view.replica) {
             Redundancy::SingleCopy
-        } else if list_owned_regions(view).difference(self.verified).is_empty() {
+        } else if self.list_owned_regions(view).difference(self.verified).is_empty() {
             Redundancy::TwoCopies
         } else {
             Redundancy::Unverified
@@ -127,6 +129,7 @@ impl RedundancyMonitor {
     pub fn observe_processes(&mut self, view: &ClusterView) {
         if self.last_removal.0 != view.membership.get_removed_count() {
             self.last_removal = (view.membership.get_removed_count(), view.now);
+            self.rebuilt_regions = RegionSet::EMPTY;
         }
         let members =
             view.membership.get_region_members(view.region).iter().filter(|&&member| self.is_counted(view, member));
@@ -147,6 +150,7 @@ impl RedundancyMonitor {
     pub fn run_timers(&mut self, view: &ClusterView, outbox: &mut Outbox, random: &mut Random, is_caught_up: bool) {
         self.excluded.retain(|_, until| view.now < *until);
         self.observe_processes(view);
+        self.update_rebuilt_regions(view);
         let reporters = Vec::from_iter(
             self.processes.iter().filter(|&&process| view.is_running(process)).map(|process| process.replica),
         );
@@ -155,12 +159,15 @@ impl RedundancyMonitor {
         if let Some(audit) = self.audit.take_if(|audit| is_due || is_complete(audit)) {
             self.finish_audit(view, outbox, audit);
         }
-        let mut regions = RegionSet::from_iter(view.membership.list_regions())
-            .difference(self.verified.union(list_delegated_regions(view, self.last_removal.1)));
+        let delegated = list_delegated_regions(view, self.last_removal.1).difference(self.list_owned_regions(view));
+        let mut regions =
+            RegionSet::from_iter(view.membership.list_regions()).difference(self.verified.union(delegated));
         let is_requested = self.confirmed_number < self.requested_number;
         if is_requested {
             regions.insert(view.region);
         }
+        // The region whose copy was missing may have taken over meanwhile.
+        self.has_single_copy &= !regions.is_empty();
         let is_early_start = is_requested
             && self.audit.is_none()
             && self.verified.contains(view.region)
@@ -191,7 +198,7 @@ impl RedundancyMonitor {
                 self.confirmed_number = audit.number;
             }
             // An unreachable region probably has its disks. The regular checkpoints cover its entries soon enough.
-            if list_owned_regions(view).contains(region) {
+            if self.list_owned_regions(view).contains(region) {
                 has_single_copy |= lacks_copy;
                 for (writer, copy) in missing {
                     outbox.multicast_message(Vec::from_iter(writer), Message::RequestCopy(copy));
@@ -201,25 +208,54 @@ impl RedundancyMonitor {
         // An excluded member still has its disk, so what is missing without it raises no alarm.
         self.has_single_copy = has_single_copy && (self.has_single_copy || self.excluded.is_empty());
     }
+
+    /// Returns the regions whose entries this region must store: itself, those without members, and those whose members
+    /// may all have been added after a destruction, until they have taken over.
+    fn list_owned_regions(&self, view: &ClusterView) -> RegionSet {
+        let is_owned = |&region: &RegionId| {
+            region == view.region || (has_lost_founders(view, region) && !self.rebuilt_regions.contains(region))
+        };
+        view.membership.list_regions().filter(is_owned).collect()
+    }
+
+    /// A new member opens a stream only once it has caught up, and its report then covers the region's earlier entries.
+    fn update_rebuilt_regions(&mut self, view: &ClusterView) {
+        let has_own_stream = |member: ReplicaId| {
+            view.table
+                .list_active_streams()
+                .any(|state| state.sequence > 0 && state.descriptor.stream.get_origin() == member)
+        };
+        let has_taken_over =
+            |&member: &ReplicaId| reports_two_copies(view, member, self.last_removal.1) && has_own_stream(member);
+        let is_rebuilt = |&region: &RegionId| {
+            has_lost_founders(view, region)
+                && (self.rebuilt_regions.contains(region)
+                    || view.membership.get_region_members(region).iter().any(has_taken_over))
+        };
+        self.rebuilt_regions = view.membership.list_regions().filter(is_rebuilt).collect();
+    }
 }
 
-/// Returns the regions whose entries this region must store: itself, and those without members.
-fn list_owned_regions(view: &ClusterView) -> RegionSet {
-    let is_owned = |&region: &RegionId| region == view.region || view.membership.get_region_members(region).is_empty();
-    view.membership.list_regions().filter(is_owned).collect()
+/// Whether the holders of the genesis stream of `region` are all removed, as in every region that was ever without members.
+fn has_lost_founders(view: &ClusterView, region: RegionId) -> bool {
+    let founders = view.membership.get_genesis_descriptor(region).holders;
+    founders.iter().all(|founder| !view.membership.is_member(founder.replica))
 }
 
-/// Returns the other regions in which a replica that answers its probes on time reports two copies, in reply
-/// to a probe from after `since`.
+/// Whether `member` answers its probes on time, and reports two copies in reply to a probe from after `since`.
+fn reports_two_copies(view: &ClusterView, member: ReplicaId, since: Micros) -> bool {
+    view.get_live_status(member).is_some_and(|status| status.has_two_copies)
+        && !view.detector.is_silent(member, view.now)
+        && view.detector.is_confirmed_since(member, since)
+        && !view.membership.has_single_failure_group(member)
+}
+
+/// Returns the other regions in which a replica `reports_two_copies`.
 fn list_delegated_regions(view: &ClusterView, since: Micros) -> RegionSet {
-    let reports_two_copies = |&member: &ReplicaId| {
-        view.get_live_status(member).is_some_and(|status| status.has_two_copies)
-            && !view.detector.is_silent(member, view.now)
-            && view.detector.is_confirmed_since(member, since)
-            && !view.membership.has_single_failure_group(member)
+    let is_delegated = |&region: &RegionId| {
+        view.membership.get_region_members(region).iter().any(|&member| reports_two_copies(view, member, since))
     };
-    let remote_regions = view.membership.list_regions().filter(|&region| region != view.region);
-    remote_regions.filter(|&region| view.membership.get_region_members(region).iter().any(reports_two_copies)).collect()
+    view.membership.list_regions().filter(|&region| region != view.region).filter(is_delegated).collect()
 }
 
 #[cfg(test)]

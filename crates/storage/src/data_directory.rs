@@ -58,7 +58,7 @@ impl TrackedFile {
 }
 
 /// Excludes spares, partial files and whatever else an operator keeps here, none of which is ever read.
-fn is_final_name(name: &str) -> bool {
+pub(crate) fn is_final_name(name: &str) -> bool {
     let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
     name.bytes().all(is_allowed) && !name.starts_with(SPARE_PREFIX)
 }

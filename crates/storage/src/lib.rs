@@ -33,7 +33,7 @@ pub use file_system::{File, FileSystem};
 pub use label::{FORMAT_VERSION, LABEL_BYTES, Owner};
 pub use log::{Log, LogOptions, quarantine_log};
 pub use memory::MemoryFileSystem;
-pub use migration::{IDENTITY_FILE, Migration};
+pub use migration::{IDENTITY_FILE, Migration, relabel_files};
 pub use quarantine::{LOG_ID_FILE, invalidate_log_id, list_quarantined_files, quarantine_files};
 pub use segment::{LogRecord, MAX_PAYLOAD_BYTES};
 pub use small_file::{read_small_file, write_small_file};

@@ -5,9 +5,9 @@
 
 use std::io;
 
-use crate::data_directory::check_labels;
+use crate::data_directory::{check_labels, is_final_name};
 use crate::file_system::{WRITEBACK_BYTES, install_file, open_durable_file, replace_file};
-use crate::label::{Label, Owner};
+use crate::label::{Label, Owner, read_prefix};
 use crate::segment::scan_segment;
 use crate::segment_pool::parse_segment_name;
 use crate::{FileSystem, LogRecord, checkpoint};
@@ -60,7 +60,7 @@ impl<'a> Migration<'a> {
         Ok(())
     }
 
-    /// Assigns the files to the owner for good, so the caller first checks whatever their contents reveal.
+    /// Assigns the files to the owner, so the caller first checks whatever their contents reveal.
     pub fn convert_files(self) -> io::Result<()> {
         let result = replace_file(self.file_system, PARTIAL_NAME, MARKER_NAME, &self.label)
             .and_then(|()| self.names.iter().try_for_each(|name| self.convert_file(name)));
@@ -81,4 +81,21 @@ impl<'a> Migration<'a> {
         }
         install_file(self.file_system, &*copy, PARTIAL_NAME, name)
     }
+}
+
+/// Gives the genesis hash of `owner` to each file of that replica and cluster that has another one.
+pub fn relabel_files(file_system: &dyn FileSystem, owner: &Owner) -> io::Result<()> {
+    for name in file_system.list_files()?.into_iter().filter(|name| is_final_name(name)) {
+        // `DataDirectory::open` reports an unreadable file.
+        if let Some(file) = file_system.open_file(&name)?
+            && let Ok(prefix) = read_prefix(&*file)
+            && let Label::Owner(actual) = Label::decode(&name, &prefix)?
+            && actual.genesis_hash != owner.genesis_hash
+            && *owner == (Owner { genesis_hash: owner.genesis_hash, ..actual })
+        {
+            file.write_all_at(&owner.encode_label()?, 0)?;
+            file.sync_data()?;
+        }
+    }
+    Ok(())
 }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use self::samples::build_samples;
 use crate::checkpoint::FirstChunk;
 use crate::disk::LogPayload;
+use crate::disk_losses::PeerLogs;
 use crate::encoding::encode_value;
 use crate::identity::Identity;
 use crate::wire::{Envelope, MessageHeader, PeerMessage};
@@ -61,6 +62,7 @@ fn stored_types_keep_their_encoding() {
         format_values::<BackupHeader>("backup"),
         format_values::<Identity>("identity"),
         format_values::<LogId>("log_id"),
+        format_values::<PeerLogs>("peer_logs"),
     ];
     assert_pinned("stored", FIRST_PINNED_VERSION, &lines.into_iter().flatten().collect());
 }

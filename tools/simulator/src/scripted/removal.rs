@@ -3,6 +3,7 @@
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{ErrorCode, ResponseBody};
 use latchdb_replica::Settings;
+use latchdb_storage::FileSystem;
 
 use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes, wipe_disk, write_scores};
@@ -96,8 +97,11 @@ fn removal_is_refused_if_a_wiped_witness_has_not_caught_up_with_the_replica_that
         wipe_disk(script, 4);
         script.heal(&[0, 4], &MAJORITY);
         start_nodes(script, &[4]);
-        // Node 2 has then never seen the first log of node 4, and depends on the other witnesses.
-        script.restart_node(2);
+        // Node 2 then knows nothing of the first log of node 4, and depends on the other witnesses.
+        stop_nodes(script, &[2]);
+        let disk = &script.cluster.get_node(2).disk;
+        ["peer_logs", "manifest"].into_iter().for_each(|name| disk.remove_file(name).unwrap());
+        start_nodes(script, &[2]);
         script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
         let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
         let refusal = script.run_admin_request(2, removal.clone()).unwrap_err();
@@ -174,5 +178,26 @@ fn survivors_truncate_the_records_of_a_destroyed_region() {
             let held = script.cluster.get_replica(0).unwrap().get_replicator().get_held_streams();
             held.list_streams().all(|stream| stream.get_origin().0 < 3)
         });
+    });
+}
+
+#[test]
+fn removal_is_refused_if_every_witness_was_down_during_the_loss() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        write_to_unknown_stream(script);
+        stop_nodes(script, &[0, 1, 2, 3, 4, 5]);
+        wipe_disk(script, 4);
+        script.heal(&[0, 4], &MAJORITY);
+        start_nodes(script, &[1, 2, 3, 4, 5]);
+        // In the second round, the witnesses have stored the loss instead of the old log.
+        for _ in 0..2 {
+            script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+            script.run_for(2 * SECOND);
+            let refusal =
+                script.run_admin_request(2, AdminRequest::RemoveReplica { name: "n0".to_owned() }).unwrap_err();
+            assert!(refusal.message.starts_with("n0 may have the last copy"), "{refusal}");
+            stop_nodes(script, &MAJORITY);
+            start_nodes(script, &MAJORITY);
+        }
     });
 }
