@@ -148,7 +148,9 @@ impl OwnStream {
 
     /// Admits the stream `descriptor` of `region` in the next batch, if that makes it counted.
     pub fn admit_stream(&mut self, table: &StreamTable, descriptor: Descriptor, region: RegionId) {
-        let scope = if region == self.region { Scope::Regional } else { Scope::Global };
+        // A region that was once destroyed has no counted stream in its own scope, and never gets one.
+        let is_regional = region == self.region && table.get_watermark(Scope::Regional, region) != Timestamp::MAX;
+        let scope = if is_regional { Scope::Regional } else { Scope::Global };
         let is_needed = match table.is_closed(descriptor.stream) {
             true => descriptor.is_genesis(),
             false => !table.is_counted(descriptor.stream, scope),

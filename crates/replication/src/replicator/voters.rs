@@ -58,7 +58,9 @@ impl Replicator {
         }
         let mut next = membership.get_region_members(region).to_vec();
         next.retain(|member| voters.current.contains(member) || self.is_available(*member));
-        if next == voters.current {
+        // In a rebuilt region, the first replica to start could not vote alone: it would first have to match every member.
+        let is_rebuilt = !voters.current.iter().any(|&voter| membership.is_member(voter));
+        if next == voters.current || (is_rebuilt && 2 * next.len() <= membership.get_region_members(region).len()) {
             return None;
         }
         // A change that cannot finish would only raise the number of members that a majority needs.

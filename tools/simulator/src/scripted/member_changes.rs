@@ -1,6 +1,6 @@
 //! Additions and removals that would give both sides of a split region a majority, if they changed the votes at once.
 
-use latchdb_command::admin::AdminRequest;
+use latchdb_command::admin::{AdminRequest, MemberDefinition};
 use latchdb_command::{RegionId, ReplicaId};
 use latchdb_replica::Settings;
 use latchdb_replication::Replicator;
@@ -38,6 +38,10 @@ fn declare_destroyed(node: NodeIndex) -> AdminRequest {
 fn add_members(script: &mut Script, node: NodeIndex, group_indexes: &[usize]) {
     let indexes = script.cluster.get_node_count()..;
     let replicas = Vec::from_iter(indexes.zip(group_indexes).map(|(index, &group)| define_member(index, "r0", group)));
+    add_definitions(script, node, replicas);
+}
+
+fn add_definitions(script: &mut Script, node: NodeIndex, replicas: Vec<MemberDefinition>) {
     let addition = AdminRequest::AddReplicas { replicas: replicas.clone() };
     script.wait_until(|script| script.run_admin_request(node, addition.clone()).is_ok());
     let join_catalog = script.cluster.get_replica(node).unwrap().encode_join_catalog();
@@ -168,5 +172,65 @@ fn voter_change_finishes_only_once_the_new_voters_have_checkpointed_the_old_chec
         script.heal(&region, &other_region);
         wait_for_voters(script);
         assert_ne!(count_checkpoints(script), checkpoint_counts);
+    });
+}
+
+/// Destroys nodes 3 to 5, adds `member_count` machines to their region, and starts the first three.
+fn rebuild_second_region(script: &mut Script, member_count: usize) {
+    script.cluster.suspend_region_checks(1, true);
+    (3..6).for_each(|node| script.destroy_node(node));
+    let declaration = AdminRequest::DeclareDestroyed { names: (3..6).map(|node| format!("n{node}")).collect() };
+    script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+    let replicas = Vec::from_iter((0..member_count).map(|index| define_member(6 + index, "r1", index % 3)));
+    add_definitions(script, 0, replicas);
+    start_nodes(script, &[6, 7, 8]);
+}
+
+#[test]
+fn rebuilt_region_gets_a_majority_although_one_member_never_starts() {
+    run_scripts(&[3, 3], &build_settings(), |script| {
+        rebuild_second_region(script, 4);
+        script.wait_until(|script| {
+            let voters = get_replicator(script, 6).get_membership().get_voters(RegionId(1));
+            voters.is_some_and(|voters| voters.current == [6, 7, 8].map(ReplicaId))
+        });
+        assert!(!write_and_checkpoint(script, 6));
+    });
+}
+
+#[test]
+fn destroyed_region_is_no_home_region_even_with_new_members() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let build_request = |schema: String| AdminRequest::ApplySchema { schema, backfill: Some(true) };
+        let define_keyspace = |name: &str| format!("[keyspaces.{name}]\ntype = \"tally\"\nhome_region = \"r1\"\n");
+        script.run_admin_request(0, build_request(define_keyspace("old"))).unwrap();
+        rebuild_second_region(script, 3);
+
+        let race = "triggers.race = { at_least = 1, first = 10, groups = [\"payer\"] }";
+        let (source, destination) = ("old".to_owned(), "new".to_owned());
+        for request in [
+            build_request(define_keyspace("new")),
+            build_request(define_keyspace("old") + race),
+            AdminRequest::MoveKeyspace { source, destination, schema: define_keyspace("new") },
+        ] {
+            script.wait_until(|script| script.list_statuses().all(|status| status.is_serving));
+            let error = script.run_admin_request(0, request).unwrap_err();
+            assert!(error.message.contains("was declared destroyed"), "{error}");
+        }
+        script.run_admin_request(0, build_request(define_keyspace("old"))).unwrap();
+    });
+}
+
+#[test]
+fn origins_of_a_rebuilt_region_admit_each_other() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        rebuild_second_region(script, 3);
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        script.run_for(5 * SECOND);
+        script.cut(&[0, 1, 2], &[6, 7, 8]);
+        for node in [6, 7, 8] {
+            script.restart_node(node);
+            script.wait_until(|script| script.get_status(node).is_ready);
+        }
     });
 }
