@@ -146,10 +146,17 @@ async fn backs_up_updates_that_only_the_logs_of_restarted_holders_have() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn two_mirrors_suffice_for_a_backup_unless_one_has_lost_its_log() {
+async fn two_restarted_mirrors_give_only_a_marked_backup() {
     let (cluster, mirrors) = (start_cluster(&["eu"]).await, ["eu-2", "eu-3"]);
     write_and_kill(&cluster, &["eu"]).await;
-    assert_complete_backup(&cluster, &mirrors, "eu-3").await;
+    cluster.spawn_replicas(&mirrors).await.unwrap();
+    cluster.wait_until_responding(&mirrors, WAIT_TIMEOUT).await.unwrap();
+    let run_command = async |command: &str| run_operator_command(&cluster, "eu-3", command).await;
+    let error = run_command("backup all.backup --timeout-seconds 5").await.unwrap_err();
+    assert_contains(&error, "the logs of eu-1 are unreachable or lost");
+    assert_contains(&run_command("backup all.backup --allow-incomplete").await.unwrap(), "Wrote 2 keys");
+    let rows = run_command("export --backup-file all.backup --allow-incomplete").await.unwrap();
+    assert_contains(&rows, r#"{"key":"shots:ada","value":"12","#);
 
     cluster.kill_replicas(&["eu-2"]).unwrap();
     std::fs::remove_dir_all(cluster.find_replica("eu-2").unwrap().data_directory).unwrap();
