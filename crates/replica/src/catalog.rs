@@ -23,6 +23,8 @@ use crate::wire_version::WireVersions;
 
 /// A message ends with the change that reaches this size. Its receiver asks for the rest.
 const PAGE_BYTES: usize = 4 << 20;
+/// A keyspace that is added after the activation of this version hashes event IDs with SipHash.
+const KEYED_EVENT_HASH_WIRE_VERSION: u16 = 5;
 /// From this wire version on, the catalog names the voters of each region.
 const VOTERS_WIRE_VERSION: u16 = 5;
 
@@ -111,7 +113,10 @@ pub(crate) fn format_catalog_key(version: u32) -> Vec<u8> {
 /// Checks the members and the schema of `genesis`.
 pub fn validate_genesis(genesis: &Genesis) -> Result<(), StartError> {
     let (catalog, _, _) = Catalog::load_genesis(&Genesis { schema: String::new(), ..genesis.clone() })?;
-    Schema::default().plan_changes(&genesis.schema, &catalog.regions, None).map(drop).map_err(describe_schema_error)
+    Schema::default()
+        .plan_changes(genesis.get_schema_text(), &catalog.regions, None)
+        .map(drop)
+        .map_err(describe_schema_error)
 }
 
 fn describe_schema_error(error: SchemaError) -> StartError {
@@ -153,7 +158,10 @@ impl Catalog {
         for (region, member) in catalog.add_members(&genesis.members, &mut store).into_iter().zip(&genesis.members) {
             membership.add_member(region, &member.failure_group);
         }
-        for change in Schema::plan_genesis(&genesis.schema).map_err(describe_schema_error)? {
+        if genesis.has_keyed_event_hash() {
+            store.enable_keyed_event_hash();
+        }
+        for change in Schema::plan_genesis(genesis.get_schema_text()).map_err(describe_schema_error)? {
             store.apply_schema_change(&change).map_err(describe_schema_error)?;
         }
         Ok((catalog, membership, store))
@@ -370,7 +378,10 @@ impl Catalog {
                 store.hold_finality(self.get_version() + 1, watermarks.clone())
             }
             CatalogChange::ActivateWireVersion(version) => {
-                self.activated_wire_version = self.activated_wire_version.max(*version)
+                self.activated_wire_version = self.activated_wire_version.max(*version);
+                if *version >= KEYED_EVENT_HASH_WIRE_VERSION {
+                    store.enable_keyed_event_hash();
+                }
             }
         }
         self.assign_initial_voters();

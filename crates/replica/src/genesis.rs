@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::Catalog;
 use crate::wire_version::WireVersions;
 
+/// The first line of `Genesis::schema` in a cluster whose initial keyspaces hash event IDs with SipHash. The catalog
+/// cannot record that, because a replica may accept updates to them before it has any catalog change.
+const KEYED_EVENT_HASH_LINE: &str = "keyed_event_hash = true\n";
+
 /// Every replica starts from the same value. Later changes are replicated through the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
@@ -15,11 +19,25 @@ pub struct Genesis {
     pub event_seed: u64,
     /// The index of a member is its `ReplicaId`.
     pub members: Vec<MemberDefinition>,
-    /// The initial schema as TOML.
+    /// The initial schema as TOML. Read it with `get_schema_text`.
     pub schema: String,
 }
 
 impl Genesis {
+    /// Call it once, for a new cluster.
+    pub fn enable_keyed_event_hash(&mut self) {
+        self.schema.insert_str(0, KEYED_EVENT_HASH_LINE);
+    }
+
+    pub(crate) fn has_keyed_event_hash(&self) -> bool {
+        self.schema.starts_with(KEYED_EVENT_HASH_LINE)
+    }
+
+    /// Returns the schema file from which the cluster was initialized.
+    pub fn get_schema_text(&self) -> &str {
+        self.schema.strip_prefix(KEYED_EVENT_HASH_LINE).unwrap_or(&self.schema)
+    }
+
     /// Returns the name and the genesis stream of each initial region, indexed by `RegionId`.
     pub fn list_regions(&self) -> Result<Vec<(String, StreamId)>, StartError> {
         let (catalog, membership, _) = Catalog::load_genesis(self)?;

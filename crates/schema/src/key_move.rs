@@ -50,11 +50,17 @@ fn find_incompatibility(source: &Keyspace, destination: &Keyspace) -> Option<Str
 
 impl Schema {
     /// Returns the name that the keys of `keyspace` had before their first move. Feed event IDs derive from it.
-    pub fn get_original_name<'a>(&'a self, mut keyspace: &'a Keyspace) -> &'a str {
+    pub fn get_original_name<'a>(&'a self, keyspace: &'a Keyspace) -> &'a str {
+        &self.get_original_keyspace(keyspace).name
+    }
+
+    /// Returns the keyspace in which the keys of `keyspace` were before their first move.
+    #[inline]
+    pub fn get_original_keyspace<'a>(&'a self, mut keyspace: &'a Keyspace) -> &'a Keyspace {
         while let Some(source) = keyspace.moved_from {
             keyspace = &self.keyspaces[source.keyspace_index as usize];
         }
-        &keyspace.name
+        keyspace
     }
 
     /// The result does not depend on `Group::is_active`, which differs between replicas of one catalog version.

@@ -17,6 +17,7 @@ mod cell;
 mod codec;
 mod cold;
 mod decision;
+mod event_hash;
 mod export;
 mod feed;
 mod growth_history;

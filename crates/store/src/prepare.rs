@@ -8,7 +8,6 @@ use latchdb_command::{
 use latchdb_encoding::Reader;
 use latchdb_lattice::{self as lattice, Lattice, LatticeType};
 use latchdb_schema::SealState;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cell::Cell;
 use crate::codec::payload::{Change, PayloadBuilder};
@@ -282,7 +281,7 @@ impl<'a> Preparation<'a> {
                 {
                     return Err(reject_amount(update.key, amount, max_amount));
                 }
-                lattice::Update::Tally { event_hash: xxh3_64_with_seed(event_id, self.store.event_seed), amount }
+                lattice::Update::Tally { event_hash: self.store.hash_event_id(keyspace, event_id), amount }
             }
             Operation::Increment { amount, dot: increment_dot } => {
                 dot = Some(increment_dot);

@@ -48,6 +48,8 @@ pub struct Store {
     /// `None` until the first use, and during each use.
     pub(crate) scratch: Option<Box<Scratch>>,
     pub(crate) event_seed: u64,
+    /// The schema index of the first keyspace that was added after `enable_keyed_event_hash`.
+    pub(crate) first_keyed_index: Option<u32>,
     pub(crate) applied_update_count: u64,
     pub(crate) wall_clock: Timestamp,
     pub(crate) global_watermark: Timestamp,
@@ -88,6 +90,7 @@ impl Store {
             cold: ColdTier::default(),
             scratch: None,
             event_seed,
+            first_keyed_index: None,
             applied_update_count: 0,
             wall_clock: 0,
             global_watermark: 0,

@@ -175,7 +175,7 @@ pub(crate) fn reuse_files(directory: &Path, options: &ClusterOptions) -> Result<
                 "regions or replicas_per_region",
                 genesis.members.iter().map(|replica| &replica.name).eq(placements.iter().map(|replica| &replica.name)),
             ),
-            ("schema", genesis.schema == options.schema),
+            ("schema", genesis.get_schema_text() == options.schema),
             ("base_port", options.base_port.is_none() || options.base_port == first_port),
             ("tls", manifest.ca_file.is_some() == options.is_secure),
             ("no_proxy", manifest.replicas.iter().all(|replica| replica.is_proxied() == options.has_proxy)),

@@ -91,7 +91,11 @@ pub fn initialize_cluster(output_directory: &Path, options: InitOptions) -> Resu
             genesis = header.derive_genesis(genesis.cluster_id, genesis.members)?;
             header.encode_join_catalog(&genesis)?
         }
-        None => validate_genesis(&genesis).map(|()| encode_initial_catalog())?,
+        None => {
+            genesis.enable_keyed_event_hash();
+            validate_genesis(&genesis)?;
+            encode_initial_catalog()
+        }
     };
 
     files::create_empty_directory(output_directory)?;

@@ -4,6 +4,7 @@ mod cold;
 mod cold_harness;
 mod convergence;
 mod corruption;
+mod event_hashes;
 mod feeds;
 mod harness;
 mod keyspace_seal;
