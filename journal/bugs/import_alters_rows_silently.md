@@ -8,6 +8,7 @@
 - **Fix:** a row needs every named column. A cell with NUL, U+001A or U+FFFD is an error, and an export encodes those. A
   repeated header is counted, and is an error in a file of one column. An escaped formula is an error unless the file is an
   export.
+- **Also:** a space after the delimiter became part of a slot value. That is now an error outside an export, as it is for a key.
 - **Cost:** files that omit trailing empty cells are refused, as is a text with U+FFFD in an export of 0.2.0. A file that is cut
   within the last cell of a row cannot be told from one without a final line end.
 - **Tests:** `tests/faults/wrong/import_alters_rows_silently.py`, `writes_nothing_from_file_with_one_bad_row`,

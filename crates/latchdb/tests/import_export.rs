@@ -415,6 +415,8 @@ async fn writes_nothing_from_file_with_one_bad_row() {
         let content = format!("key,member,state\nfriends:ada,bob,open\n{row}\n");
         assert_contains(&import_file(&cluster, "bad.csv --deliver-events", content).unwrap_err(), expected);
     }
+    let error = import_file(&cluster, "bad.csv", "key, index, value\nrounds:1, 0, ada\n").unwrap_err();
+    assert_contains(&error, "line 2: value \" ada\" starts or ends with white space");
     assert_contains(&import_file(&cluster, "bad.csv", "key,wins\n").unwrap_err(), "has the column \"wins\"");
     assert_eq!(cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap().key_count, 0);
 }

@@ -59,6 +59,8 @@ pub(crate) enum CatalogChange {
         voters: Vec<ReplicaId>,
     },
     FinishVoterChange(RegionId),
+    /// See `Store::set_hold_end`.
+    SetHoldEnd(Timestamp),
 }
 
 /// A `CatalogChange` as the history keeps it. In postcard, both have the same encoding.
@@ -377,6 +379,7 @@ impl Catalog {
                 self.is_restored = true;
                 store.hold_finality(self.get_version() + 1, watermarks.clone())
             }
+            CatalogChange::SetHoldEnd(timestamp) => store.set_hold_end(*timestamp),
             CatalogChange::ActivateWireVersion(version) => {
                 self.activated_wire_version = self.activated_wire_version.max(*version);
                 if *version >= KEYED_EVENT_HASH_WIRE_VERSION {

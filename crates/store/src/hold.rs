@@ -6,6 +6,9 @@
 //! The hold ends like a seal, through a *release key* in the catalog keyspace. An origin that has applied a value for
 //! that key accepts no further update to a closed key. Once the key is final here, every origin has stopped, and all
 //! that they accepted is applied here.
+//!
+//! That key can be lost together with its region, which must not bring the hold back. So from wire version 5 on, the hold
+//! ends only once the catalog has the timestamp of the final key.
 
 use latchdb_command::Timestamp;
 use latchdb_schema::Keyspace as Definition;
@@ -18,6 +21,8 @@ pub struct FinalityHold {
     release_key: Vec<u8>,
     /// The finality watermark of each keyspace in the backup, by schema index.
     watermarks: Vec<Timestamp>,
+    /// See `Store::set_hold_end`.
+    end_timestamp: Option<Timestamp>,
 }
 
 impl FinalityHold {
@@ -45,8 +50,22 @@ impl Store {
     /// `hold_id` differs from that of every earlier hold, whose release key may be in the store.
     pub fn hold_finality(&mut self, hold_id: u32, watermarks: Vec<Timestamp>) {
         let release_key = format!("{CATALOG_KEYSPACE}:release-{hold_id}").into_bytes();
-        self.hold = Some(FinalityHold { release_key, watermarks });
+        self.hold = Some(FinalityHold { release_key, watermarks, end_timestamp: None });
         self.assign_watermarks();
+    }
+
+    /// Makes the hold end once global finality reaches `timestamp`, whether or not the store has the release key.
+    /// `timestamp` is a result of `find_unrecorded_hold_end`, or `Timestamp::MAX` until there is one.
+    pub fn set_hold_end(&mut self, timestamp: Timestamp) {
+        self.hold.iter_mut().for_each(|hold| hold.end_timestamp = Some(timestamp));
+        self.assign_watermarks();
+    }
+
+    /// Returns the close timestamp of the final release key, if the hold waits for `set_hold_end`.
+    pub fn find_unrecorded_hold_end(&self) -> Option<Timestamp> {
+        let is_unrecorded = self.hold.as_ref()?.end_timestamp == Some(Timestamp::MAX);
+        self.get_release_timestamp()
+            .filter(|&close_timestamp| is_unrecorded && self.global_watermark >= close_timestamp)
     }
 
     /// Call it during a hold, once the store has all restored keys, with the last `timestamp` of their backup. From the
@@ -67,6 +86,10 @@ impl Store {
         Some(&self.hold.as_ref()?.release_key)
     }
 
+    fn get_hold_end(&self) -> Option<Timestamp> {
+        self.hold.as_ref()?.end_timestamp
+    }
+
     fn get_release_timestamp(&self) -> Option<Timestamp> {
         let target = self.keyspaces.locate_key(self.get_hold_release_key()?, true)?;
         self.keyspaces[CATALOG_INDEX as usize].read_key(&target).get_close_timestamp()
@@ -78,10 +101,12 @@ impl Store {
         self.hold.as_ref().is_some_and(|hold| !cell.is_final(hold.get_watermark_limit(keyspace)))
             && keyspace.index != CATALOG_INDEX
             && self.get_release_timestamp().is_none()
+            && self.get_hold_end().is_none_or(|timestamp| timestamp == Timestamp::MAX)
     }
 
     pub(crate) fn release_hold_if_final(&mut self) {
-        if self.get_release_timestamp().is_some_and(|timestamp| timestamp <= self.global_watermark) {
+        let end_timestamp = self.get_hold_end().or_else(|| self.get_release_timestamp());
+        if end_timestamp.is_some_and(|timestamp| timestamp <= self.global_watermark) {
             self.hold = None;
         }
     }

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::Interpretation;
 use super::mapping::Row;
-use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL, INCOMPLETE_STATE, POSITION_STATE};
+use crate::row::{BASE64_ENCODING, EMPTY_BASE64_CELL, INCOMPLETE_STATE, POSITION_STATE, has_outer_white_space};
 
 /// Converts the rows of one pass over a file.
 pub struct Converter<'a> {
@@ -148,6 +148,10 @@ impl<'a> Converter<'a> {
             LatticeType::Slots { slot_count } => {
                 let index = parse_number("index", fields.row.index.take(), "a non-negative integer")?;
                 ensure!(index < *slot_count, "index is {index}: expected less than {slot_count}");
+                let Row { value, may_have_padding, .. } = &fields.row;
+                if let Some(value) = value.as_ref().filter(|value| *may_have_padding && has_outer_white_space(value)) {
+                    bail!("value {value:?} starts or ends with white space: remove it, or use JSON Lines to keep it");
+                }
                 text = fields.take_text("value", |row| &mut row.value)?;
                 Operation::Fill { index, value: &text }
             }

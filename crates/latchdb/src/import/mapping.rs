@@ -23,6 +23,8 @@ pub struct Row {
     pub encoding: Option<String>,
     /// Marks a row of an export.
     pub state: Option<String>,
+    /// Whether white space around `value` may belong to the delimiters.
+    pub may_have_padding: bool,
 }
 
 #[derive(clap::Args)]

@@ -180,8 +180,9 @@ impl BackupHeader {
         // This also overrules an undecided proposal for its version, which could add members of the old cluster.
         let hold = CatalogChange::HoldFinality { watermarks: self.list_hold_limits()? };
         let activation = CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.newest);
+        let additions = [hold, activation, CatalogChange::SetHoldEnd(Timestamp::MAX)];
         Ok(encode_value(&CheckpointHeader {
-            catalog: self.catalog.iter().map(translate_change).chain([hold, activation]).map(Into::into).collect(),
+            catalog: self.catalog.iter().map(translate_change).chain(additions).map(Into::into).collect(),
             removed: Vec::new(),
             position: SnapshotPosition { streams, visible },
         }))

@@ -161,15 +161,17 @@ impl KeyMover {
                     key = quote_bytes(&key),
                     "cancelling a move, because a key is too long, or has reached its cap or k"
                 );
-                // The proposal can lose to another, and the next search must then find the key again.
-                progress.check_cursor = MoveCursor::default();
-                let change = SchemaChange::CancelMove { source: source_name };
-                self.task.propose_change(state, CatalogChange::Schema(vec![change]), Vec::new());
+                self.cancel_move(state, source_name);
             }
             ControlFlow::Break(None) => {
                 if progress.submitted_updates.is_none() || !self.task.have_updates_failed {
-                    progress.submitted_updates =
-                        store.read_moved_keys(source, destination, &mut progress.copy_cursor)?;
+                    match store.read_moved_keys(source, destination, &mut progress.copy_cursor) {
+                        Ok(updates) => progress.submitted_updates = updates,
+                        Err(error) => {
+                            self.cancel_move(state, source_name);
+                            return Err(error);
+                        }
+                    }
                 }
                 match progress.submitted_updates.clone() {
                     Some(packed) => self.task.submit_updates(state, outbox, updates, packed),
@@ -178,6 +180,12 @@ impl KeyMover {
             }
         }
         Ok(())
+    }
+
+    /// The proposal can lose to another, and the next attempt must then find the same reason.
+    fn cancel_move(&mut self, state: &ReplicatedState, source: String) {
+        self.progress = CopyProgress::default();
+        self.task.propose_change(state, CatalogChange::Schema(vec![SchemaChange::CancelMove { source }]), Vec::new());
     }
 
     /// The destination opens once finality has passed `copy_timestamp`. The checkpoints must have that finality too, or a

@@ -392,6 +392,9 @@ fn plan_loss_acceptance(state: &ReplicatedState) -> Result<Step, CommandError> {
         let message = "a stream with lost logs is not closed yet, which needs every member; repeat the request";
         return Ok(Step::Wait(CommandError::new(ErrorCode::Unknown, message)));
     }
+    if let Some(timestamp) = state.get_store().find_unrecorded_hold_end() {
+        return Ok(Step::Propose(CatalogChange::SetHoldEnd(timestamp), Vec::new()));
+    }
     let Some(key) = state.get_store().get_hold_release_key() else { return Ok(Step::Done) };
     let mut packer = UpdatePacker::default();
     packer.push(&Update { key, path: Path::ROOT, operation: Operation::Fill { index: 0, value: b"" } })?;

@@ -43,6 +43,29 @@ fn hold_accepts_updates_to_closed_keys_until_its_release_key_closes() {
 }
 
 #[test]
+fn hold_with_a_logged_end_ends_only_with_it_and_even_without_its_release_key() {
+    let [mut replica, mut survivor] = [0, 1].map(Replica::new);
+    for replica in [&mut replica, &mut survivor] {
+        replica.hold_finality(1, Vec::new());
+        replica.set_hold_end(u64::MAX);
+        replica.commit_update("prizes:closed", Operation::Seal, 2);
+    }
+    let release_key = String::from_utf8(replica.get_hold_release_key().unwrap().to_vec()).unwrap();
+    replica.context.is_privileged = true;
+    replica.commit_update(&release_key, create_fill(0, ""), 6);
+    assert_eq!(replica.find_unrecorded_hold_end(), None);
+    replica.finalize_keys(7);
+    assert_eq!(replica.run_query(&create_final_query("prizes:closed")), Ok(Answer::Pending));
+
+    survivor.set_hold_end(replica.find_unrecorded_hold_end().unwrap());
+    survivor.finalize_keys(5);
+    assert_eq!(survivor.validate_update(create_update("prizes:closed", create_tally("a"))), Outcome::Deferred);
+    assert_eq!(survivor.run_query(&create_final_query("prizes:closed")), Ok(Answer::Pending));
+    survivor.finalize_keys(6);
+    assert_eq!(survivor.run_query(&create_final_query("prizes:closed")), Ok(Answer::Final(FinalValue::Integer(0))));
+}
+
+#[test]
 fn hold_does_not_reopen_a_key_that_was_final_in_the_backup() {
     let mut original = Replica::new(0);
     original.commit_update("prizes:final", Operation::Seal, 1);

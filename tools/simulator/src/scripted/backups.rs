@@ -8,7 +8,7 @@ use latchdb_command::{Answer, ClusterId, Dot, FinalValue, Operation, Path, Query
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
-use super::two_copies::{start_nodes, stop_nodes};
+use super::two_copies::{start_nodes, stop_nodes, wipe_disk};
 use crate::backup::Backup;
 use crate::cluster::{NodeIndex, Reply};
 use crate::scenario::define_members;
@@ -225,5 +225,20 @@ fn backup_fails_if_only_a_stopped_member_and_an_old_disk_may_have_known_a_stream
         script.run_for(5 * SECOND);
         stop_nodes(script, &[4]);
         assert_eq!(download_backup(script, 0, false).unwrap().header.key_count, 1);
+    });
+}
+
+#[test]
+fn backup_fails_if_every_disk_is_empty() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(1)), None);
+        script.cluster.suspend_region_checks(0, true);
+        stop_nodes(script, &[0, 1, 2]);
+        (0..3).for_each(|node| wipe_disk(script, node));
+        // Every simulated founder has a permit, so all three would start another history.
+        start_nodes(script, &[0, 1]);
+        script.run_for(3 * SECOND);
+        let reason = download_backup(script, 0, false).err().expect("the backup lacks best:ada");
+        assert!(reason.contains("has no data"), "{reason}");
     });
 }

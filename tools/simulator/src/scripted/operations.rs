@@ -1,7 +1,8 @@
 //! Moves, retirements and seals that coincide with a fault, a restore or each other.
 
-use latchdb_command::admin::AdminRequest;
-use latchdb_command::{Answer, ClusterId, ErrorCode, FinalValue, Operation, Path, Query};
+use latchdb_command::admin::{AdminRequest, Binary};
+use latchdb_command::limits::MAX_KEY_BYTES;
+use latchdb_command::{Answer, ClusterId, ErrorCode, FinalValue, Operation, Path, Query, Update, UpdatePacker};
 use latchdb_replica::Settings;
 use latchdb_schema::{Keyspace, SealState};
 
@@ -155,5 +156,23 @@ fn seal_that_has_taken_effect_is_not_reported_as_rejected_after_a_retirement() {
         script.heal(&[2], &[0, 1]);
         let Reply::Admin(result) = script.wait_for_reply(seal) else { panic!("request {seal} got no admin reply") };
         assert!(result.as_ref().err().is_none_or(|error| error.code == ErrorCode::Unknown), "{result:?}");
+    });
+}
+
+#[test]
+fn move_is_cancelled_if_an_update_of_its_copy_exceeds_a_limit() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        apply_schema(
+            script,
+            "keyspaces.best = { type = 'max', triggers.scored = { at_least = 1, groups = ['payer'] } }",
+        );
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(1)), None);
+        let (key, mut packer) = (format!("{:x<MAX_KEY_BYTES$}", "best:"), UpdatePacker::default());
+        let operation = Operation::FeedAck { trigger: "scored", group: "payer" };
+        packer.push(&Update { key: key.as_bytes(), path: Path::ROOT, operation }).unwrap();
+        let updates = Binary(packer.finish().as_bytes().clone());
+        script.run_admin_request(0, AdminRequest::ImportBaseline { updates }).unwrap();
+        script.run_admin_request(0, build_move("best", "max")).unwrap_err();
+        assert_eq!(list_event_keys(script, "scored", "payer").unwrap(), ["best:ada"]);
     });
 }
