@@ -18,6 +18,8 @@
   - Refusing the command in a partition. A split can follow it at once.
   - Joint majorities from `AddReplicas` on. Members that never start would stop truncation.
   - Resetting `is_voter` after a removal. A restart forgets the earlier members, and removals have no order.
+- **A bug in the first version:** the background proposal and an operator's request in a distant region voided each other at every retry, which
+  the simulator showed as `replacement_stalled`. A voter change now waits 1.5 to 3 s after a lost proposal.
 - **Cost:**
   - Two catalog variants, so the rule needs wire version 5. Until that is active, votes change as in 0.2.0, whose replicas must
     compute the same majorities.

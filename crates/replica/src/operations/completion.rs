@@ -34,7 +34,9 @@ impl Completion<'_> {
         if !self.task.poll_ready(self.state, self.outbox, self.updates)? {
             return Ok(());
         }
-        if let Some(change) = plan_voter_change(self.state).or_else(|| self.plan_schema_change()) {
+        let voter_change = plan_voter_change(self.state)
+            .filter(|_| self.state.get_time() >= self.task.backoff_until && !self.state.has_catalog_proposal());
+        if let Some(change) = voter_change.or_else(|| self.plan_schema_change()) {
             self.task.propose_change(self.state, change, Vec::new());
         }
         Ok(())

@@ -16,11 +16,15 @@ use crate::updates::UpdatePipeline;
 use crate::wire::{OldEventCheck, StreamReport};
 
 const RETRY_DELAY: Micros = 150 * MILLISECOND;
+/// Two proposals conflict unless they are a trip between regions apart, which can exceed `RETRY_DELAY`.
+const BACKOFF_DELAY: Micros = 1500 * MILLISECOND;
 
 pub(super) struct Task {
     id: u64,
     random: ChaCha8Rng,
     next_step_at: Micros,
+    /// Until then, a change that no request waits for leaves the catalog to the competitor of the last proposal.
+    pub backoff_until: Micros,
     /// The version that this task has proposed, with the change and its description.
     proposal: Option<(u32, CatalogChange, Vec<String>)>,
     has_updates_in_flight: bool,
@@ -37,6 +41,7 @@ impl Task {
             id: random.random(),
             random: ChaCha8Rng::from_rng(random),
             next_step_at: 0,
+            backoff_until: 0,
             proposal: None,
             has_updates_in_flight: false,
             have_updates_failed: false,
@@ -61,6 +66,7 @@ impl Task {
                 self.next_step_at = state.get_time();
             } else {
                 self.next_step_at = draw_deadline(&mut self.random, state.get_time(), RETRY_DELAY);
+                self.backoff_until = draw_deadline(&mut self.random, state.get_time(), BACKOFF_DELAY);
             }
         }
         if self.has_updates_in_flight || state.get_time() < self.next_step_at || !state.get_replicator().is_serving() {

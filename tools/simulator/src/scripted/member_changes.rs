@@ -234,3 +234,19 @@ fn origins_of_a_rebuilt_region_admit_each_other() {
         }
     });
 }
+
+#[test]
+fn voter_change_yields_to_the_request_of_a_distant_region() {
+    run_scripts(&[4, 3], &build_settings(), |script| {
+        let delays = &mut script.cluster.network.region_delays;
+        (delays[0][1], delays[1][0]) = (130 * MILLISECOND, 130 * MILLISECOND);
+        script.destroy_node(3);
+        script.run_for(5 * SECOND);
+        let catalog_version = script.get_status(0).catalog_version;
+        script.cluster.submit_admin_request(0, declare_destroyed(3));
+        script.run_admin_request(4, AdminRequest::AddReplicas { replicas: vec![define_member(7, "r0", 0)] }).unwrap();
+        // The first version is void, since both regions have proposed it.
+        assert_eq!(script.get_status(4).catalog_version, catalog_version + 2);
+        wait_for_voters(script);
+    });
+}
