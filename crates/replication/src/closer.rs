@@ -19,6 +19,9 @@ use crate::view::{ClusterView, Random};
 const PROPOSER_STAGGER: Micros = 4 * SLOW_COMMIT;
 /// How long another holder has to finish both phases of its ballot, or a live origin to close its own stream.
 const COMPETITOR_TIMEOUT: Micros = 2 * RESPONSE_TIMEOUT;
+/// The timeouts of a ballot double with each round after this one, since a slow disk or a large batch can outlast them.
+const LAST_UNDELAYED_ROUND: u64 = 2;
+const MAX_BACKOFF_EXPONENT: u64 = 5;
 /// How long a stream may trail this replica, in addition to a few ticks: the longest interval between two heartbeats, and
 /// one retransmission. Every seal waits for the slowest origin, so this is what one failing machine can add to all of them.
 const LAG_TIMEOUT: Micros = RESPONSE_TIMEOUT + RESPONSE_TIMEOUT / 2;
@@ -253,9 +256,14 @@ impl Closer {
         let Some(candidate) = self.candidates.get_mut(&stream) else { return };
         candidate.highest_round = candidate.highest_round.max(promised.round);
         if candidate.proposal.take_if(|proposal| proposal.get_ballot() < promised).is_some() {
-            candidate.next_attempt_at = view.draw_deadline(random, view.overload.scale_timeout(COMPETITOR_TIMEOUT));
+            let timeout = compute_backoff_factor(promised.round) * COMPETITOR_TIMEOUT;
+            candidate.next_attempt_at = view.draw_deadline(random, view.overload.scale_timeout(timeout));
         }
     }
+}
+
+fn compute_backoff_factor(round: u64) -> u64 {
+    1 << round.saturating_sub(LAST_UNDELAYED_ROUND).min(MAX_BACKOFF_EXPONENT)
 }
 
 /// Whether the stream has no `Close`, or an unapplied one whose batches may be lost with the logs of two holders.
@@ -425,7 +433,9 @@ impl Candidate {
         if !may_vote || view.status.is_leaving {
             return None;
         }
-        let slowdown = if quorum == Quorum::AllMembers { 5 } else { 1 };
+        let promised = held.get_promised_ballot(self.descriptor.stream);
+        let backoff_factor = compute_backoff_factor(self.highest_round.max(promised.round));
+        let slowdown = backoff_factor.max(if quorum == Quorum::AllMembers { 5 } else { 1 });
         let [competitor_timeout, retransmit_timeout] =
             [COMPETITOR_TIMEOUT, RESPONSE_TIMEOUT].map(|timeout| view.overload.scale_timeout(slowdown * timeout));
         if self.proposal.as_ref().is_none_or(|proposal| {
@@ -433,7 +443,6 @@ impl Candidate {
                 || proposal.get_unapplied_close() != unapplied_close
                 || proposal.get_ballot().proposer != view.get_identity()
         }) {
-            let promised = held.get_promised_ballot(self.descriptor.stream);
             let is_contested = promised.round > 0 && promised.proposer.replica != view.replica;
             if is_contested && view.now < voted_at + 2 * competitor_timeout && self.next_attempt_at < voted_at {
                 self.next_attempt_at = view.draw_deadline(random, competitor_timeout);

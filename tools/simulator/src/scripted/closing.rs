@@ -130,3 +130,15 @@ fn split_region_goes_quiet_although_its_replicas_cannot_reach_one_watermark() {
         assert_eq!(script.get_status(9).counters.closed_streams, closed_count);
     });
 }
+
+#[test]
+fn competing_ballots_back_off_until_a_slow_disk_can_vote() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let stream = script.cluster.get_replica(0).unwrap().get_replicator().get_own_stream().unwrap();
+        script.cluster.get_node_mut(2).max_disk_latency = 3 * SECOND;
+        script.run_for(5 * SECOND);
+        script.restart_node(0);
+        script.run_for(40 * SECOND);
+        assert!(script.cluster.get_replica(1).unwrap().get_replicator().get_table().is_closed(stream));
+    });
+}
