@@ -16,7 +16,7 @@ pub(super) type GroupIndex = usize;
 static NEW_MEMBER_COUNT: Answer = Answer::Progress(0);
 
 pub(super) struct Group {
-    /// The `AFTER` argument of every command in the group.
+    /// The `AFTER` argument of every query in the group. Updates need no token, so any can share a group.
     pub after: Option<SessionStart>,
     pub state: GroupState,
     pub item_count: u32,
@@ -26,7 +26,7 @@ pub(super) struct Group {
 pub(super) enum GroupState {
     Unsubmitted,
     Submitted(Submission),
-    /// The token is present for `AFTER`.
+    /// The token is that of the response, if there was one.
     Answered(ResponseBody, Option<Arc<SessionToken>>),
 }
 
@@ -60,17 +60,19 @@ impl Group {
             unreachable!("only a submitted group gets a response");
         };
         let Response { body, token } = context.complete_request(submission, response);
-        let token = self.after.as_ref().map(|after| match (after, &body) {
-            // The answer to a query already covers the token of its request.
-            (SessionStart::New, _) | (_, ResponseBody::Queries(_)) => token,
-            (SessionStart::After(after), _) => join_tokens(Some(after), token),
-        });
-        self.state = GroupState::Answered(body, token);
+        self.state = GroupState::Answered(body, Some(token));
     }
 
     /// Writes a reply for each of the next `count` items. Returns `false` if the group is not answered.
-    pub fn write_items(&mut self, writer: &mut ReplyWriter<'_>, count: u32, is_set_addition: bool) -> bool {
+    pub fn write_items(
+        &mut self,
+        writer: &mut ReplyWriter<'_>,
+        count: u32,
+        is_set_addition: bool,
+        after: &Option<SessionStart>,
+    ) -> bool {
         let GroupState::Answered(body, token) = &self.state else { return false };
+        let token = build_reply_token(after, body, token);
         let (indexes, token) = (self.replied_count..self.replied_count + count, token.as_deref());
         match body {
             ResponseBody::Queries(results) => {
@@ -93,8 +95,9 @@ impl Group {
     }
 
     /// Writes one reply for the next `count` updates. Returns `false` if the group is not answered.
-    pub fn write_combined(&mut self, writer: &mut ReplyWriter<'_>, count: u32) -> bool {
+    pub fn write_combined(&mut self, writer: &mut ReplyWriter<'_>, count: u32, after: &Option<SessionStart>) -> bool {
         let GroupState::Answered(body, token) = &self.state else { return false };
+        let token = build_reply_token(after, body, token);
         let error = match body {
             ResponseBody::Updates { failures } => combine_errors(
                 select_failures(failures, self.replied_count, count).iter().map(|failure| &failure.1),
@@ -106,6 +109,19 @@ impl Group {
         writer.write_result(error.as_ref().map_or(Ok(None), Err), token.as_deref());
         self.replied_count += count;
         true
+    }
+}
+
+/// Returns the token for the reply to a command with `after`, whose request got `body` and `token`.
+fn build_reply_token(
+    after: &Option<SessionStart>,
+    body: &ResponseBody,
+    token: &Option<Arc<SessionToken>>,
+) -> Option<Arc<SessionToken>> {
+    match (after.as_ref()?, body) {
+        // The answer to a query already covers the token of its request.
+        (SessionStart::New, _) | (_, ResponseBody::Queries(_)) => token.clone(),
+        (SessionStart::After(after), _) => Some(join_tokens(Some(after), token.clone()?)),
     }
 }
 

@@ -251,8 +251,8 @@ impl<'a> Handler<'a> {
             _ => _ = self.context.get_rights()?,
         }
         let is_blocked = match &command {
-            Command::Update { update, after } => {
-                self.pipeline.is_update_blocked(update, after)
+            Command::Update { update, .. } => {
+                self.pipeline.is_update_blocked(update)
                     || self.pipeline.is_race_increment_blocked(&self.context, update)
             }
             Command::FeedAck { updates, .. } => self.pipeline.are_combined_updates_blocked(updates),

@@ -54,11 +54,13 @@ enum PendingReply {
         group: GroupIndex,
         count: u32,
         is_set_addition: bool,
+        after: Option<SessionStart>,
     },
     /// One reply for the next `count` updates of `group`.
     Combined {
         group: GroupIndex,
         count: u32,
+        after: Option<SessionStart>,
     },
     Literal(Vec<u8>),
 }
@@ -114,9 +116,8 @@ impl Pipeline {
 
     /// Whether `push_update` has to wait for a response.
     #[inline]
-    pub fn is_update_blocked(&mut self, update: &Update<'_>, after: &Option<SessionStart>) -> bool {
-        self.open_updates.is_some_and(|open| open.is_held && !self.can_extend_group(open, after))
-            || self.is_read_pending(update.key)
+    pub fn is_update_blocked(&mut self, update: &Update<'_>) -> bool {
+        self.open_updates.is_some_and(|open| open.is_held && self.updates.is_full()) || self.is_read_pending(update.key)
     }
 
     /// Whether `update` is an increment in a race, and has to wait for earlier ones that may take another route.
@@ -175,9 +176,10 @@ impl Pipeline {
         after: Option<SessionStart>,
         byte_count: usize,
     ) -> Result<(), CommandError> {
-        let group = self.open_update_group(context, after)?.index;
+        check_session(context, &after)?;
+        let group = self.open_update_group(context);
         self.pack_update(update)?;
-        self.push_item_reply(group, matches!(update.operation, Operation::Add { .. }), byte_count);
+        self.push_item_reply(group, matches!(update.operation, Operation::Add { .. }), after, byte_count);
         Ok(())
     }
 
@@ -206,12 +208,13 @@ impl Pipeline {
         if self.updates.get_count() + count > MAX_REQUEST_ITEMS || packer.get_byte_count() > MAX_ITEM_BYTES {
             self.submit_updates(context);
         }
-        let group = self.open_update_group(context, after)?.index;
+        check_session(context, &after)?;
+        let group = self.open_update_group(context);
         for update in updates {
             self.pack_update(update).expect("the updates fit an empty packer, and this one has room for them");
         }
         self.get_group(group).item_count += count;
-        self.push_reply(PendingReply::Combined { group, count }, byte_count);
+        self.push_reply(PendingReply::Combined { group, count, after }, byte_count);
         Ok(())
     }
 
@@ -241,7 +244,8 @@ impl Pipeline {
             }
             _ => {
                 self.defer_queries();
-                let index = self.create_group(context, after)?;
+                check_session(context, &after)?;
+                let index = self.create_group(after.clone());
                 let wait_deadline = (wait_ms > 0)
                     .then(|| context.arrivals.get_arrival_time(byte_count) + Duration::from_millis(wait_ms.into()));
                 *self.open_queries.insert(QueryGroup {
@@ -259,7 +263,7 @@ impl Pipeline {
         if let Some(reads) = &mut self.unanswered_reads {
             reads.insert_query(query, open.index);
         }
-        self.push_item_reply(open.index, false, byte_count);
+        self.push_item_reply(open.index, false, after, byte_count);
         Ok(())
     }
 
@@ -335,11 +339,11 @@ impl Pipeline {
         while let Some((reply, byte_count)) = self.replies.front() {
             let writer = &mut ReplyWriter::new(output, version);
             let is_written = match *reply {
-                PendingReply::Items { group, count, is_set_addition } => {
-                    self.groups[group - self.first_group].write_items(writer, count, is_set_addition)
+                PendingReply::Items { group, count, is_set_addition, ref after } => {
+                    self.groups[group - self.first_group].write_items(writer, count, is_set_addition, after)
                 }
-                PendingReply::Combined { group, count } => {
-                    self.groups[group - self.first_group].write_combined(writer, count)
+                PendingReply::Combined { group, count, ref after } => {
+                    self.groups[group - self.first_group].write_combined(writer, count, after)
                 }
                 PendingReply::Literal(ref bytes) => {
                     output.extend_from_slice(bytes);
@@ -361,29 +365,20 @@ impl Pipeline {
         &mut self.groups[index - self.first_group]
     }
 
-    fn create_group(&mut self, context: &Context<'_>, after: Option<SessionStart>) -> Result<GroupIndex, CommandError> {
-        after.clone().map(|after| context.gateway.accept_session(after)).transpose()?;
+    fn create_group(&mut self, after: Option<SessionStart>) -> GroupIndex {
         self.groups.push_back(Group::new(after));
-        Ok(self.first_group + self.groups.len() - 1)
+        self.first_group + self.groups.len() - 1
     }
 
     #[inline]
-    fn can_extend_group(&self, open: UpdateGroup, after: &Option<SessionStart>) -> bool {
-        !self.updates.is_full() && self.groups[open.index - self.first_group].after == *after
-    }
-
-    #[inline]
-    fn open_update_group(
-        &mut self,
-        context: &Context<'_>,
-        after: Option<SessionStart>,
-    ) -> Result<UpdateGroup, CommandError> {
+    fn open_update_group(&mut self, context: &Context<'_>) -> GroupIndex {
         match self.open_updates {
-            Some(open) if self.can_extend_group(open, &after) => Ok(open),
+            Some(open) if !self.updates.is_full() => open.index,
             _ => {
                 self.submit_updates(context);
-                let index = self.create_group(context, after)?;
-                Ok(*self.open_updates.insert(UpdateGroup { index, is_order_sensitive: false, is_held: false }))
+                let index = self.create_group(None);
+                self.open_updates = Some(UpdateGroup { index, is_order_sensitive: false, is_held: false });
+                index
             }
         }
     }
@@ -418,18 +413,29 @@ impl Pipeline {
     }
 
     #[inline]
-    fn push_item_reply(&mut self, group: GroupIndex, is_set_addition: bool, byte_count: usize) {
+    fn push_item_reply(
+        &mut self,
+        group: GroupIndex,
+        is_set_addition: bool,
+        after: Option<SessionStart>,
+        byte_count: usize,
+    ) {
         self.get_group(group).item_count += 1;
         match self.replies.back_mut() {
             Some((
-                PendingReply::Items { group: last_group, count, is_set_addition: is_last_set_addition },
+                PendingReply::Items {
+                    group: last_group,
+                    count,
+                    is_set_addition: is_last_set_addition,
+                    after: last_after,
+                },
                 charged_bytes,
-            )) if (*last_group, *is_last_set_addition) == (group, is_set_addition) => {
+            )) if (*last_group, *is_last_set_addition) == (group, is_set_addition) && *last_after == after => {
                 *count += 1;
                 *charged_bytes += byte_count + COMMAND_OVERHEAD_BYTES;
                 self.charged_bytes += byte_count + COMMAND_OVERHEAD_BYTES;
             }
-            _ => self.push_reply(PendingReply::Items { group, count: 1, is_set_addition }, byte_count),
+            _ => self.push_reply(PendingReply::Items { group, count: 1, is_set_addition, after }, byte_count),
         }
     }
 
@@ -437,4 +443,10 @@ impl Pipeline {
         self.charged_bytes += byte_count + COMMAND_OVERHEAD_BYTES;
         self.replies.push_back((reply, byte_count + COMMAND_OVERHEAD_BYTES));
     }
+}
+
+/// Rejects a token of another cluster.
+#[inline]
+fn check_session(context: &Context<'_>, after: &Option<SessionStart>) -> Result<(), CommandError> {
+    after.clone().map_or(Ok(()), |after| context.gateway.accept_session(after).map(drop))
 }

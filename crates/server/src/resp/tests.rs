@@ -215,6 +215,22 @@ fn coalesces_alternating_updates_and_queries_into_two_requests() {
 }
 
 #[test]
+fn updates_with_different_tokens_share_a_request_and_get_their_own_tokens() {
+    let gateway = create_gateway();
+    let mut harness = Harness::new(&gateway);
+    let tokens = [build_token(6, 2), build_token(7, 3)];
+    harness
+        .send_input(&String::from_iter(tokens.iter().map(|token| format!("SEAL k AFTER {}\r\n", token.format_text()))));
+    let replies = harness.take_replies();
+    assert_eq!(harness.request_count, 1);
+    let expected = tokens.map(|mut token| {
+        token.join(&build_token(ISSUER, 1));
+        token
+    });
+    assert_eq!(Vec::from_iter(replies.lines().filter_map(|line| SessionToken::parse_text(line).ok())), expected);
+}
+
+#[test]
 fn holds_only_updates_that_conflict_with_a_request_in_flight() {
     let gateway = create_gateway();
     let mut harness = Harness::new(&gateway);
