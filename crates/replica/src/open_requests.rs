@@ -82,6 +82,8 @@ pub(crate) struct Part {
     /// Forwarded updates to sealable keys are deferred until this frontier is applied.
     pub after: Option<Arc<Frontier>>,
     pub kind: RequestKind,
+    /// Whether it has only repeated increments, whose originals had two copies after the request arrived.
+    pub has_confirmed_copies: bool,
 }
 
 impl Part {
@@ -165,6 +167,7 @@ impl OpenRequests {
             excluded: Vec::new(),
             after: None,
             kind: requester.get_kind(),
+            has_confirmed_copies: false,
         }
     }
 
@@ -211,10 +214,9 @@ impl OpenRequests {
         }
     }
 
-    /// Does what `select_updates` does, for updates that await a ruling.
-    pub fn select_rulings(&mut self, part: &Part, offsets: &[u32]) -> Part {
+    /// Makes the token of the response cover the decision of a ruling of `part`.
+    pub fn record_ruling(&mut self, part: &Part) {
         self.get_request(part).has_ruling = true;
-        self.select_updates(part, offsets)
     }
 
     /// Keeps `part`, which was selected from an unresolved part, until `take_unblocked_parts` returns it.

@@ -4,6 +4,7 @@
 mod awaited_claims;
 mod batch_limit;
 mod deferred;
+mod repetitions;
 mod writer_issuer;
 mod writer_routing;
 
@@ -22,6 +23,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::awaited_claims::AwaitedClaims;
 use self::deferred::DeferredParts;
+use self::repetitions::{COPIES_NOT_CONFIRMED, RepeatedIncrements};
 use self::writer_issuer::WriterIssuer;
 pub(crate) use self::writer_issuer::WriterRequester;
 use self::writer_routing::{IncrementRoute, MAX_HOP_COUNT, OWNER_TIMEOUT, route_increments};
@@ -74,6 +76,7 @@ pub(crate) struct UpdatePipeline {
     pending: Vec<PendingBatch>,
     deferred: DeferredParts,
     rulings: AwaitedRulings,
+    repetitions: RepeatedIncrements,
     claims: AwaitedClaims,
     /// Increments that are retried like `deferred` until their writer has an available owner, with their timeout error.
     undecided: Vec<(Part, CommandError)>,
@@ -111,6 +114,7 @@ impl UpdatePipeline {
             pending: Vec::new(),
             deferred: DeferredParts::default(),
             rulings: AwaitedRulings::default(),
+            repetitions: RepeatedIncrements::default(),
             claims: AwaitedClaims::default(),
             undecided: Vec::new(),
             writer_issuer: WriterIssuer::new(ChaCha8Rng::from_rng(&mut random)),
@@ -208,6 +212,9 @@ impl UpdatePipeline {
         self.writer_issuer.answer_requests(state, outbox);
         self.forwarder.resolve_replies(state, outbox, &mut self.open);
         self.resume_unblocked_parts(state, outbox);
+        while let Some(part) = self.repetitions.pop_confirmed_part(state) {
+            self.enqueue_part(part);
+        }
         if self.get_retry_time(state).is_some_and(|time| time <= state.get_time()) {
             self.next_retry_at = state.get_time() + DEFERRAL_RETRY_INTERVAL;
             self.retried_version = compute_retry_version(state);
@@ -283,7 +290,10 @@ impl UpdatePipeline {
     }
 
     pub fn get_deadline(&self, state: &ReplicatedState) -> Option<Micros> {
-        if self.open.has_unblocked_parts() || self.rulings.has_unchecked_parts() {
+        if self.open.has_unblocked_parts()
+            || self.rulings.has_unchecked_parts()
+            || self.repetitions.has_confirmed_part(state)
+        {
             return Some(0);
         }
         self.get_append_time(state).into_iter().chain(self.get_retry_time(state)).min()
@@ -337,6 +347,7 @@ impl UpdatePipeline {
                     is_privileged: part.is_privileged(),
                     is_baseline: part.kind == RequestKind::Baseline,
                     is_import: matches!(part.kind, RequestKind::Baseline | RequestKind::Import),
+                    has_confirmed_copies: part.has_confirmed_copies,
                 };
                 validated.push((batch.add_updates(&part.updates, permissions, part.after.as_deref()), part));
             }
@@ -370,10 +381,12 @@ impl UpdatePipeline {
         let mut offsets_by_home: BTreeMap<Option<RegionId>, Vec<u32>> = BTreeMap::new();
         let mut offsets_by_owner: BTreeMap<WriterOwner, Vec<u32>> = BTreeMap::new();
         let (mut blocked_offsets, mut ruling_offsets) = (Vec::new(), Vec::new());
-        let mut loading_offsets = Vec::new();
+        let (mut loading_offsets, mut repeated_offsets) = (Vec::new(), Vec::new());
         let mut late_offsets_by_scope: [(Vec<u32>, Timestamp); 2] = Default::default();
         for (offset, exception) in exceptions {
-            part.exclude_update(offset);
+            if exception != Exception::RepeatsRuling {
+                part.exclude_update(offset);
+            }
             match exception {
                 Exception::Rejected(error) => {
                     match error.code {
@@ -385,6 +398,8 @@ impl UpdatePipeline {
                 }
                 Exception::Undecided(owner) => offsets_by_owner.entry(owner).or_default().push(offset),
                 Exception::AwaitsRuling => ruling_offsets.push(offset),
+                Exception::RepeatsRuling => self.open.record_ruling(part),
+                Exception::RepeatsIncrement => repeated_offsets.push(offset),
                 Exception::Blocked => blocked_offsets.push(offset),
                 Exception::Loading => loading_offsets.push(offset),
                 Exception::Late { close_timestamp, has_home_region } => {
@@ -398,7 +413,11 @@ impl UpdatePipeline {
             }
         }
         if !ruling_offsets.is_empty() {
-            self.rulings.add_part(self.open.select_rulings(part, &ruling_offsets));
+            self.open.record_ruling(part);
+            self.rulings.add_part(self.open.select_updates(part, &ruling_offsets));
+        }
+        if !repeated_offsets.is_empty() {
+            self.repetitions.insert_part(state, self.open.select_updates(part, &repeated_offsets));
         }
         if !blocked_offsets.is_empty() {
             let blocked = self.open.select_updates(part, &blocked_offsets);
@@ -470,6 +489,9 @@ impl UpdatePipeline {
         }
         while let Some(part) = self.deferred.pop_expired_late_part(now, REQUEST_TIMEOUT) {
             self.open.fail_part(state, outbox, &part, &NOT_FINAL);
+        }
+        for part in self.repetitions.take_expired_parts(now) {
+            self.open.fail_part(state, outbox, &part, &COPIES_NOT_CONFIRMED);
         }
         let is_cut_off = !self.pending.is_empty() && !state.get_replicator().is_mirror_available();
         for batch in &mut self.pending {

@@ -53,11 +53,12 @@ pub struct OriginContext<'a> {
     pub is_baseline: bool,
     /// Whether the request is an admin's import, to which `max_amount` does not apply.
     pub is_import: bool,
-    /// Whether the whole state is on two disks. Otherwise an update enters the batch even if the state contains it.
+    /// Whether all that the state contains of these updates is on two disks. Otherwise such an update enters the batch
+    /// again, unless it is an increment.
     pub is_state_durable: bool,
 }
 
-/// Why an update is neither in the batch nor already contained in the state.
+/// Why an update is not simply acknowledged, with the batch or as contained in the state.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Exception {
     Rejected(CommandError),
@@ -78,6 +79,10 @@ pub enum Exception {
     Undecided(WriterOwner),
     /// The key has a ruling, in the state or in the batch. `Store::find_ruling_result` has the reply once one has won.
     AwaitsRuling,
+    /// The ruling has won, and is in the batch again. The token of its acknowledgement must cover that decision.
+    RepeatsRuling,
+    /// The dot has counted. The caller submits the update again once the applied batches of this region have two copies.
+    RepeatsIncrement,
 }
 
 impl From<CommandError> for Exception {
@@ -340,7 +345,17 @@ impl<'a> Preparation<'a> {
         let is_contained = match (dot, lattice_update) {
             (Some(client_dot), lattice::Update::Increment { amount, .. }) => {
                 let fingerprint = || compute_fingerprint(target, update.path, amount);
-                dot = self.dots.validate_dot(client_dot, keyspace.home_region.is_some(), fingerprint, self.builder)?;
+                let result =
+                    self.dots.validate_dot(client_dot, keyspace.home_region.is_some(), fingerprint, self.builder);
+                let has_counted = match &result {
+                    Err(Exception::Rejected(error)) => error.code == ErrorCode::Duplicate,
+                    result => matches!(result, Ok(None)),
+                };
+                // A second record of an increment would count twice.
+                if has_counted && !self.context.is_state_durable {
+                    return Err(Exception::RepeatsIncrement);
+                }
+                dot = result?;
                 dot.is_none()
             }
             (_, lattice::Update::Max(number) | lattice::Update::Min(number)) if keyspace.layout != Layout::Cell => {
@@ -353,10 +368,7 @@ impl<'a> Preparation<'a> {
                 cell.value.contains_update(keyspace.get_type(), update.path.iter(), &lattice_update)
             }
         };
-        // A second record of an increment would count twice.
-        if is_contained
-            && (self.context.is_state_durable || matches!(lattice_update, lattice::Update::Increment { .. }))
-        {
+        if is_contained && self.context.is_state_durable {
             if self.context.is_baseline {
                 self.acknowledge_baseline(update, &lattice_update, keyspace, target, true);
             }
@@ -541,7 +553,8 @@ impl<'a> Preparation<'a> {
         Ok(())
     }
 
-    /// A key that has a ruling gets no second one from this origin, which would have a later timestamp.
+    /// A key that has a ruling gets no other one from this origin, which would have a later timestamp. The winner is logged
+    /// again like any repeated update.
     #[cold]
     fn prepare_ruling(
         &mut self,
@@ -556,15 +569,28 @@ impl<'a> Preparation<'a> {
         }
         self.check_home_region(keyspace)?;
         keyspace.check_ruling(update.key, &keyspace.read_key(target), ruling)?;
-        if !self.store.observers.decisions.has_ruling(keyspace, target.key.name) {
-            check_keyspace_writable(update, keyspace)?;
-            self.is_admitted(keyspace).then_some(()).ok_or(Exception::Deferred)?;
-            let change = Change::Proposal(Proposal { trigger_index: None, timestamp: 0, content: ruling.as_bytes() });
-            self.builder.mark_sealable();
-            self.put_marks_once(keyspace, target.key.name);
-            self.builder.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
-        }
-        Err(Exception::AwaitsRuling)
+        let decisions = &self.store.observers.decisions;
+        let exception = match decisions.find_ruling_timestamp(keyspace, target.key.name) {
+            None => {
+                check_keyspace_writable(update, keyspace)?;
+                Exception::AwaitsRuling
+            }
+            Some(_) if self.context.is_state_durable => return Err(Exception::AwaitsRuling),
+            Some(timestamp) => match decisions.find_winning_ruling(keyspace, target.key.name) {
+                Some(winner) if winner.iter().eq(ruling.iter()) => Exception::RepeatsRuling,
+                Some(_) => return Err(Exception::AwaitsRuling),
+                None => {
+                    let has_home_region = keyspace.home_region.is_some();
+                    return Err(Exception::Late { close_timestamp: timestamp, has_home_region });
+                }
+            },
+        };
+        self.is_admitted(keyspace).then_some(()).ok_or(Exception::Deferred)?;
+        let change = Change::Proposal(Proposal { trigger_index: None, timestamp: 0, content: ruling.as_bytes() });
+        self.builder.mark_sealable();
+        self.put_marks_once(keyspace, target.key.name);
+        self.builder.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);
+        Err(exception)
     }
 
     /// Accepts only the updates of `Store::read_moved_keys`. No key of the destination is final before all of them are

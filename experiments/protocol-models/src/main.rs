@@ -6,6 +6,7 @@ mod explorer;
 mod first_k;
 mod keyspace_seal;
 mod mirror_commit;
+mod repetitions;
 mod rulings;
 mod stream_writers;
 mod watermarks;
@@ -23,6 +24,7 @@ fn list_scenarios(name_filter: &str) -> Vec<Scenario> {
         ("mirror_commit", mirror_commit::list_scenarios()),
         ("first_k", first_k::list_scenarios()),
         ("batch_sections", batch_sections::list_scenarios()),
+        ("repetitions", repetitions::list_scenarios()),
     ];
     let scenarios = models.into_iter().flat_map(|(model_name, scenarios)| {
         scenarios

@@ -28,6 +28,8 @@ pub(crate) struct UpdatePermissions {
     pub is_privileged: bool,
     pub is_baseline: bool,
     pub is_import: bool,
+    /// See `Part::has_confirmed_copies`.
+    pub has_confirmed_copies: bool,
 }
 
 pub(crate) struct Validation {
@@ -77,8 +79,12 @@ impl OpenBatch<'_> {
         permissions: UpdatePermissions,
         after: Option<&Frontier>,
     ) -> Validation {
-        let UpdatePermissions { memory_pressure, is_privileged, is_baseline, is_import } = permissions;
-        let mut context = OriginContext { memory_pressure, is_privileged, is_baseline, is_import, ..self.context };
+        let UpdatePermissions { memory_pressure, is_privileged, is_baseline, is_import, has_confirmed_copies } =
+            permissions;
+        // A disk may have been lost unnoticed, so a client's repetition needs evidence from after its arrival.
+        let is_state_durable = has_confirmed_copies || is_privileged && self.context.is_state_durable;
+        let mut context =
+            OriginContext { memory_pressure, is_privileged, is_baseline, is_import, is_state_durable, ..self.context };
         let is_behind_sender = after.is_some_and(|frontier| !self.table.dominates(frontier));
         if is_behind_sender {
             (context.is_admitted_globally, context.is_admitted_regionally) = (false, false);

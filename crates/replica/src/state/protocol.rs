@@ -65,6 +65,10 @@ impl ReplicatedState {
         self.replicator.has_two_copies_without(replicas)
     }
 
+    pub fn request_audit(&mut self) -> u64 {
+        self.replicator.request_audit()
+    }
+
     pub fn checkpoint_frontier(&mut self, frontier: &Frontier) -> bool {
         self.replicator.checkpoint_frontier(frontier)
     }

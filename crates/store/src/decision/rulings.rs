@@ -1,6 +1,6 @@
 //! Rulings, which give one value to each disputed slot of a round that is final in conflict.
 
-use latchdb_command::{CommandError, ErrorCode, Operation, Ruling, Update};
+use latchdb_command::{CommandError, ErrorCode, Operation, Ruling, Timestamp, Update};
 
 use crate::Store;
 use crate::cell::Cell;
@@ -14,10 +14,9 @@ use super::Decisions;
 const MAX_LISTED_INDEX_COUNT: usize = 16;
 
 impl Decisions {
-    /// Whether the key `name` has a ruling, decided or not.
-    pub fn has_ruling(&self, keyspace: &Keyspace, name: &[u8]) -> bool {
-        let contest = self.contests.get(&(keyspace.index, None));
-        contest.is_some_and(|contest| contest.proposals.find_proposal(name).is_some())
+    /// Returns the timestamp of the lowest ruling of the key `name`, decided or not.
+    pub fn find_ruling_timestamp(&self, keyspace: &Keyspace, name: &[u8]) -> Option<Timestamp> {
+        Some(self.contests.get(&(keyspace.index, None))?.proposals.find_proposal(name)?.timestamp)
     }
 
     pub fn find_winning_ruling(&self, keyspace: &Keyspace, name: &[u8]) -> Option<Ruling<'_>> {

@@ -189,6 +189,7 @@ impl Replica {
                 assert!(batch.payload.is_empty() || exceptions[0].1 == Exception::AwaitsRuling);
                 match &exceptions[0].1 {
                     Exception::Blocked => unreachable!("the request has no earlier update"),
+                    Exception::RepeatsRuling | Exception::RepeatsIncrement => unreachable!("the state is durable"),
                     Exception::AwaitsRuling => Outcome::AwaitsRuling,
                     Exception::Deferred | Exception::Loading | Exception::Late { .. } => Outcome::Deferred,
                     Exception::Forward(region) => Outcome::Forwarded(region.0),

@@ -179,3 +179,24 @@ fn ruling_travels_in_point_in_time_snapshots_and_is_freed_with_its_keyspace() {
     copy.finish_maintenance();
     assert!(copy.get_statistics().memory_bytes < initial_bytes);
 }
+
+#[test]
+fn repeated_ruling_is_logged_again_once_it_has_won() {
+    let mut replica = create_disputed_replica(0);
+    replica.finalize_keys(5);
+    let ruling = prepare_ruling(&mut replica, "bob", 7);
+    replica.apply_batches([&ruling]);
+    replica.context.is_state_durable = false;
+    let build_request = |value| [create_update(KEY, create_ruling(&[(1, value)]))];
+    let late = Exception::Late { close_timestamp: 7, has_home_region: false };
+    assert_eq!(replica.prepare_batch(&build_request("bob"), 8).1, [(0, late)]);
+    replica.finalize_keys(7);
+    assert!(prepare_ruling(&mut replica, "cy", 8).payload.is_empty());
+    let (repetition, exceptions) = replica.prepare_batch(&build_request("bob"), 8);
+    assert_eq!(exceptions, [(0, Exception::RepeatsRuling)]);
+
+    let mut restarted = create_disputed_replica(0);
+    restarted.apply_batches([&repetition]);
+    restarted.finalize_keys(8);
+    assert_eq!(restarted.run_query(&OUTCOME), create_list_answer(&["ada", "bob"]));
+}

@@ -242,3 +242,20 @@ proptest! {
         prop_assert_eq!(receiver.compute_digest(), origin.compute_digest());
     }
 }
+
+#[test]
+fn counted_dot_needs_confirmed_copies_with_or_without_its_fingerprint() {
+    let increment = create_update("shots:a", create_increment(0, 1, 5));
+    let mut origin = Replica::new(0);
+    origin.commit_updates(std::slice::from_ref(&increment), 2);
+    let chunks = origin.take_snapshot(0);
+    let regions = [("eu".to_owned(), SUCCESSOR)];
+    let chunks = Vec::from_iter(chunks.iter().flat_map(|chunk| origin.convert_chunk(chunk, &regions).unwrap()));
+    let restored = Replica::from_snapshot(0, &chunks);
+    for (mut replica, expected) in [(origin, Outcome::Contained), (restored, Outcome::Rejected(ErrorCode::Duplicate))] {
+        assert_eq!(replica.validate_update(increment.clone()), expected);
+        replica.context.is_state_durable = false;
+        let (batch, exceptions) = replica.prepare_batch(std::slice::from_ref(&increment), 3);
+        assert_eq!((batch.payload, exceptions), (Vec::new(), vec![(0, Exception::RepeatsIncrement)]));
+    }
+}

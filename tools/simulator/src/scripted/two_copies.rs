@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use latchdb_command::admin::{AdminRequest, Redundancy};
+use latchdb_command::{Answer, Condition, Path, Query, ResponseBody, Threshold};
 use latchdb_replica::Settings;
 use latchdb_storage::MemoryFileSystem;
 
+use super::counters::{commit_increment, create_counter_dot, submit_increment};
 use super::script::{Script, run_scripts};
 use crate::cluster::{NodeIndex, StopKind};
 use crate::time::SECOND;
@@ -261,5 +263,49 @@ fn restart_is_blocked_while_a_member_of_the_own_failure_group_is_unreachable() {
         assert!(script.get_status(0).peer_status_age_ms >= 500);
         script.run_for(5 * SECOND);
         assert_eq!(script.get_status(0).restart_blocker.as_deref(), Some("n3 is unreachable"));
+    });
+}
+
+#[test]
+fn resent_update_survives_the_undetected_loss_of_its_region() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        script.run_for(2 * SECOND);
+        write_scores(script, 3, 1);
+        script.wait_for_keys();
+        script.cut(&[0, 1, 2], &[3, 4, 5]);
+        (3..6).for_each(|node| script.destroy_node(node));
+        script.key_count = 0;
+        write_scores(script, 0, 1);
+
+        stop_nodes(script, &[0, 1, 2]);
+        start_nodes(script, &[0, 1, 2]);
+        script.wait_for_keys();
+    });
+}
+
+#[test]
+fn resent_increment_is_acknowledged_only_after_the_copies_of_its_lost_holders_are_replaced() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        let dot = create_counter_dot(script);
+        commit_increment(script, 0, dot);
+        script.run_for(SECOND);
+        let replicator = script.cluster.get_replica(0).unwrap().get_replicator();
+        let holders =
+            replicator.get_table().get_stream(replicator.get_own_stream().unwrap()).unwrap().descriptor.holders;
+        let holders = holders.map(|holder| NodeIndex::from(holder.replica.0));
+        let survivors = Vec::from_iter((0..6).filter(|node| !holders.contains(node)));
+        script.cluster.suspend_region_checks(0, true);
+        holders.into_iter().for_each(|node| script.destroy_node(node));
+        script.wait_until(|script| {
+            let id = submit_increment(script, survivors[0], dot);
+            script.wait_for_response(id).body == ResponseBody::Updates { failures: Vec::new() }
+        });
+
+        stop_nodes(script, &survivors);
+        start_nodes(script, &survivors);
+        let condition = Condition::Threshold { key: b"hits:a", path: Path::ROOT, threshold: Threshold::AtLeast(1) };
+        script.wait_until(|script| {
+            script.run_query(survivors[0], &Query::Condition(condition.clone())) == Ok(Answer::Yes)
+        });
     });
 }
