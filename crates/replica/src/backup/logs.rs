@@ -158,7 +158,10 @@ impl LogCollector {
         } else if !state.get_table().dominates(&self.applied) || !self.list_undecided_batches(state).1.is_empty() {
             reasons.push(format!("{name} is behind its peers"));
         }
-        if state.get_table().get_frontier().get_positions().iter().all(|&(_, sequence)| sequence == 0) {
+        let membership = state.get_membership();
+        let mut genesis_streams =
+            membership.list_regions().map(|region| membership.get_genesis_descriptor(region).stream);
+        if genesis_streams.all(|stream| state.get_table().get_sequence(stream) == 0) {
             reasons.push(format!("{name} has no data: the cluster has not been bootstrapped, or has lost its disks"));
         }
         if let Some(destination) = state.get_store().find_incomplete_destination() {

@@ -175,6 +175,21 @@ fn backup_fails_if_a_restarted_holder_may_have_an_old_disk_and_the_other_one_is_
 }
 
 #[test]
+fn restarted_holder_does_not_replace_the_log_of_a_stopped_one_that_it_has_surveyed() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.cut(&[2], &[0, 1]);
+        stop_nodes(script, &[0, 1]);
+        start_nodes(script, &[0, 1]);
+        script.run_for(8 * SECOND);
+        stop_nodes(script, &[0]);
+        script.heal(&[2], &[0, 1]);
+        script.run_for(3 * SECOND);
+        let reason = download_backup(script, 2, false).err().expect("the earlier streams of n0 cannot be closed");
+        assert!(reason.contains("the logs of n0 are unreachable"), "{reason}");
+    });
+}
+
+#[test]
 fn backup_needs_no_third_holder_while_two_have_not_restarted() {
     run_scripts(&[3], &Settings::default(), |script| {
         assert_eq!(script.run_update(0, "best:ada", Operation::Max(1)), None);
@@ -235,8 +250,7 @@ fn backup_fails_if_every_disk_is_empty() {
         script.cluster.suspend_region_checks(0, true);
         stop_nodes(script, &[0, 1, 2]);
         (0..3).for_each(|node| wipe_disk(script, node));
-        // Every simulated founder has a permit, so all three would start another history.
-        start_nodes(script, &[0, 1]);
+        start_nodes(script, &[0, 1, 2]);
         script.run_for(3 * SECOND);
         let reason = download_backup(script, 0, false).err().expect("the backup lacks best:ada");
         assert!(reason.contains("has no data"), "{reason}");

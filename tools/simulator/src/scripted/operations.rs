@@ -1,9 +1,10 @@
 //! Moves, retirements and seals that coincide with a fault, a restore or each other.
 
-use latchdb_command::admin::{AdminRequest, Binary};
+use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
 use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::{Answer, ClusterId, ErrorCode, FinalValue, Operation, Path, Query, Update, UpdatePacker};
-use latchdb_replica::Settings;
+use latchdb_replica::{BackupHeader, Settings};
+use latchdb_replication::Lane;
 use latchdb_schema::{Keyspace, SealState};
 
 use super::backups::{apply_schema, download_backup, list_event_keys, restore_backup};
@@ -54,13 +55,26 @@ fn backup_waits_for_the_copy_of_a_move_that_finishes_after_its_peers_have_report
         }
         script.wait_for_keys();
         script.cluster.submit_admin_request(0, build_move("best", "max"));
-        script.wait_until(|script| script.get_status(0).key_count > script.key_count as u64);
-        let stall_end = script.cluster.get_time() + 2500 * MILLISECOND;
-        script.cluster.network.stall_links(&list_links(&[0, 1, 2], &[3]), stall_end);
-        let backup = download_backup(script, 3, false).or_else(|_| download_backup(script, 3, false)).unwrap();
-        let store = backup.header.create_store().unwrap();
-        assert!(store.get_schema().find_keyspace(b"best").unwrap().is_retired);
-        assert_eq!(backup.header.key_count, script.key_count as u64);
+        wait_for_keyspace(script, 3, "moved", Keyspace::is_receiving_keys);
+        // Without the report of n2, the backup begins 2 s after the other reports.
+        script.cluster.network.stall_lane((2, 3), Lane::Control, script.cluster.get_time() + 3 * SECOND);
+        let request = script.cluster.submit_admin_request(3, AdminRequest::BeginBackup { allow_incomplete: false });
+        script.wait_until(|script| script.get_status(3).key_count > script.key_count as u64);
+        let stall_end = script.cluster.get_time() + 3 * SECOND;
+        for link in list_links(&[0, 1, 2], &[3]) {
+            for lane in [Lane::Broadcast, Lane::Repair] {
+                script.cluster.network.stall_lane(link, lane, stall_end);
+            }
+        }
+        wait_for_keyspace(script, 3, "best", |source| source.is_retired);
+        assert!(script.get_status(3).key_count < script.key_count as u64);
+        match script.wait_for_reply(request) {
+            Reply::Admin(Ok(AdminResponse::BackupStarted { header, .. })) => {
+                assert_eq!(BackupHeader::decode(&header.0).unwrap().key_count, script.key_count as u64)
+            }
+            Reply::Admin(Err(error)) => assert!(error.message.contains("the whole move"), "{error}"),
+            reply => panic!("request {request} got {reply:?}"),
+        }
     });
 }
 
