@@ -182,6 +182,11 @@ impl Catalog {
         self.is_restored
     }
 
+    /// Returns the encoded size of all changes.
+    pub fn get_byte_count(&self) -> usize {
+        self.changes.iter().map(|change| change.0.len()).sum()
+    }
+
     pub fn get_changes(&self) -> &[EncodedChange] {
         &self.changes
     }

@@ -18,6 +18,9 @@ use crate::interface::{Output, RequestId};
 use crate::state::ReplicatedState;
 use crate::wire::{MessageHeader, PeerMessage};
 
+/// Writing a catalog of this size after each checkpoint costs less than keeping its log segment.
+const SMALL_CATALOG_BYTES: usize = 4 << 10;
+
 #[derive(Default)]
 pub(crate) struct Outbox {
     outputs: VecDeque<Output>,
@@ -156,9 +159,9 @@ impl Outbox {
     }
 
     /// Replaces the catalog's records with one, so that they keep no old segment from deletion. That one stays, so that
-    /// the log can be replayed even if the checkpoint is corrupt.
+    /// the log can be replayed even if the checkpoint is corrupt. A small catalog is written again even if it has one record.
     pub fn compact_catalog_records(&mut self, catalog: &Catalog) {
-        if self.has_catalog_suffixes {
+        if self.has_catalog_suffixes || catalog.get_byte_count() <= SMALL_CATALOG_BYTES {
             self.rewrite_catalog(catalog);
         }
         self.issue_log_command(LogAction::Truncate(Frontier::default()));

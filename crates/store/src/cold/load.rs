@@ -166,12 +166,14 @@ impl Store {
                 let mut new_files = keyspace.cold.files.clone();
                 new_files.retain(|file| has_flushed && !file_numbers.contains(&file.get_id().number));
                 for (name, record) in names.iter().zip(records) {
-                    let (key, keyspace) = (self.keyspaces.hash_name(name), &mut self.keyspaces[keyspace_index]);
+                    let key = self.keyspaces.hash_name(name);
                     // An eviction may have moved a part of the value from memory to a newer record.
                     if new_files.iter().any(|file| file.may_contain(key.hash)) {
                         outdated_names.push(name.clone());
                         continue;
                     }
+                    self.join_unmarked_record(keyspace_index, name, record.as_ref().map(|(cell, _)| cell));
+                    let keyspace = &mut self.keyspaces[keyspace_index];
                     keyspace.cold.requests.get_mut().remove_name(name);
                     keyspace.join_record(key, record, &mut self.observers);
                     self.cold.counters.load_count += 1;

@@ -72,6 +72,7 @@ impl Store {
         self.join_unmarked_updates(batch);
         batch.visit_records(|record| {
             if let Change::Mark { group_index } = record.change {
+                self.track_loading_key(group_index, record.keyspace_index, record.name);
                 self.mark_key(group_index, record.name);
             }
         })
@@ -139,20 +140,21 @@ impl Store {
         self.maintenance.is_backfilling(group.trigger_index)
             || keyspace.find_unprocessed_key().is_some()
             || self.is_awaiting_finality(group)
-            || (self.observers.decisions.iter_undecided_names(keyspace.index))
-                .any(|name| !group.marked_keys.contains(name))
             || self.is_group_awaiting_sweep(keyspace, group.group_index)
             || keyspace.cold.requests.borrow().count_trigger_loads() > 0
     }
 
-    /// Whether `group` has an outcome trigger, and a key that closed before the group was added is not final. The finality
-    /// of the catalog change rules that out, except during the hold after a restore.
+    /// Whether a key that is not marked can fire the trigger of `group` once finality advances: by its outcome, its ruling
+    /// or its claim. That lasts only during the hold after a restore, which does not stop the finality of the catalog.
     fn is_awaiting_finality(&self, group: &InactiveGroup) -> bool {
         let keyspace = &self.keyspaces[group.keyspace_index as usize];
-        let is_unmarked = |&(_, id): &(_, _)| !group.marked_keys.contains(keyspace.table.get_entry(id).name);
-        self.schema.get_triggers()[group.trigger_index as usize].condition.is_outcome()
-            && keyspace.definition.seal_state != SealState::Sealed
-            && keyspace.closed_keys.iter().any(is_unmarked)
+        let trigger = &self.schema.get_triggers()[group.trigger_index as usize];
+        let is_unmarked = |name: &[u8]| !group.marked_keys.contains(name);
+        let mut closed_names = keyspace.closed_keys.iter().map(|&(_, id)| keyspace.table.get_entry(id).name);
+        let is_open_keyspace = keyspace.definition.seal_state != SealState::Sealed;
+        (trigger.condition.is_outcome() && is_open_keyspace && closed_names.any(is_unmarked))
+            || ((trigger.condition.is_outcome() || trigger.winner_count.is_some())
+                && self.observers.decisions.iter_undecided_names(keyspace.index).any(is_unmarked))
     }
 
     /// Returns those of `list_marking_groups` that do not have to wait for the end of the hold after a restore.

@@ -3,17 +3,22 @@
 //! A restarted holder applies the last batches of its log only with their stream's `Close`. If it was cut off, no other
 //! replica has seen their keys fire, and marks can arrive first. So for each key of a logged, undecided batch, it keeps
 //! a second value that receives only the updates without a mark. If that value meets the threshold, the event is old.
+//!
+//! A key that is marked while a trigger waits for its cold record gets such a value too. Eviction writes no later record of
+//! a key with a pending load, so the record that is then read has no marked update.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, Path};
 use latchdb_lattice::{LatticeType, Set, Update};
 
+use super::InactiveGroup;
 use crate::Store;
 use crate::cell::Cell;
 use crate::codec::payload::{Change, UpdateBatch};
 use crate::codec::sections::iter_sections;
-use crate::keyspace::{Keyspace, Layout, is_firing_when_final};
+use crate::cold::LoadPriority;
+use crate::keyspace::{Keyspace, Keyspaces, Layout, Requirement, Target, is_firing_when_final};
 
 /// The unmarked values for one inactive group.
 #[derive(Default)]
@@ -21,6 +26,20 @@ pub struct UnmarkedValues {
     /// The ends of the batches that named the keys.
     positions: Frontier,
     cells: BTreeMap<Vec<u8>, Cell>,
+    /// The keys of `cells` whose cold record is being loaded.
+    loading_names: BTreeSet<Vec<u8>>,
+}
+
+impl UnmarkedValues {
+    /// Starts with the present value of the key `name`, which must not be marked.
+    fn track_key(&mut self, keyspaces: &Keyspaces, keyspace: &Keyspace, name: &[u8]) {
+        let target = keyspaces.locate_name(keyspace.index, name);
+        if keyspace.request_if_cold(&target, Requirement::Value) {
+            keyspace.request_load(name, LoadPriority::Request);
+            self.loading_names.insert(name.to_vec());
+        }
+        self.cells.insert(name.to_vec(), copy_value(keyspace, &target));
+    }
 }
 
 /// What some sections have for one key.
@@ -52,9 +71,9 @@ fn collect_records<'a>(
     keyspaces
 }
 
-/// Returns the value of the key `name` in a form that accepts the keyspace's updates.
-fn copy_value(store: &Store, keyspace: &Keyspace, name: &[u8]) -> Cell {
-    let cell = keyspace.read_key(&store.keyspaces.locate_name(keyspace.index, name)).into_owned();
+/// Returns the value of `target` in memory, in a form that accepts the keyspace's updates.
+fn copy_value(keyspace: &Keyspace, target: &Target<'_>) -> Cell {
+    let cell = keyspace.read_key(target).into_owned();
     if keyspace.layout != Layout::Counter {
         return cell;
     }
@@ -78,14 +97,16 @@ impl Store {
         let mut records = None;
         for group in &self.inactive_groups {
             let values = old_values.remove(&group.group_index).unwrap_or_else(|| {
-                let (keyspace, mut cells) = (&self.keyspaces[group.keyspace_index as usize], BTreeMap::new());
+                let keyspace = &self.keyspaces[group.keyspace_index as usize];
+                let mut values = UnmarkedValues { positions: positions.clone(), ..UnmarkedValues::default() };
                 let records = records.get_or_insert_with(|| collect_records(iter_sections(batches)));
                 for name in records.get(&keyspace.index).into_iter().flat_map(BTreeMap::keys) {
-                    let is_marked = group.marked_keys.contains(name);
-                    let cell = if is_marked { Cell::default() } else { copy_value(self, keyspace, name) };
-                    cells.insert(name.clone(), cell);
+                    match group.marked_keys.contains(name) {
+                        true => _ = values.cells.insert(name.clone(), Cell::default()),
+                        false => values.track_key(&self.keyspaces, keyspace, name),
+                    }
                 }
-                UnmarkedValues { positions: positions.clone(), cells }
+                values
             });
             self.observers.feeds.unmarked_values.insert(group.group_index, values);
         }
@@ -127,17 +148,51 @@ impl Store {
                     _ = cells.get_mut(name).map(|cell| cell.value.apply_update(lattice_type, path.iter(), update));
                 }
             }
-            let marked_keys = &self.inactive_groups[index].marked_keys;
-            let is_old = |name: &[u8]| self.has_fired_unmarked(group_index, name);
-            if unmarked_keys
-                .iter()
-                .any(|(name, key)| !key.updates.is_empty() && marked_keys.contains(name) && is_old(name))
+            self.unmark_old_keys(index, unmarked_keys.iter().map(|(name, _)| name.as_slice()));
+        }
+    }
+
+    /// Call it before the mark of a batch is recorded for the key `name`.
+    pub(super) fn track_loading_key(&mut self, group_index: u32, keyspace_index: u32, name: &[u8]) {
+        let Some(keyspace) = self.keyspaces.get(keyspace_index as usize) else { return };
+        let is_unmarked = |group: &InactiveGroup| {
+            (group.group_index, group.keyspace_index) == (group_index, keyspace_index)
+                && !group.marked_keys.contains(name)
+        };
+        let is_loading = keyspace.cold.requests.borrow().has_name(name);
+        if is_loading
+            && self.inactive_groups.iter().any(is_unmarked)
+            && let Some(values) = self.observers.feeds.unmarked_values.get_mut(&group_index)
+            && !values.cells.contains_key(name)
+        {
+            values.track_key(&self.keyspaces, keyspace, name);
+        }
+    }
+
+    /// Joins the cold record that a load has found for the key `name`, if any, into the values that wait for it.
+    pub(crate) fn join_unmarked_record(&mut self, keyspace_index: usize, name: &[u8], record: Option<&Cell>) {
+        for index in 0..self.inactive_groups.len() {
+            let group = &self.inactive_groups[index];
+            if group.keyspace_index as usize == keyspace_index
+                && let Some(values) = self.observers.feeds.unmarked_values.get_mut(&group.group_index)
+                && values.loading_names.remove(name)
+                && let Some((cell, record)) = values.cells.get_mut(name).zip(record)
             {
-                let mut remaining_keys = Set::default();
-                marked_keys.iter().filter(|name| !is_old(name)).for_each(|name| _ = remaining_keys.insert(name));
-                let group = &mut self.inactive_groups[index];
-                (group.marked_keys, group.checked_sequence) = (remaining_keys, 0);
+                cell.join_cell(record.clone(), self.keyspaces[keyspace_index].get_type());
+                self.unmark_old_keys(index, [name]);
             }
+        }
+    }
+
+    /// Removes the marks of the old keys of `inactive_groups[index]`, if one of `changed_names` has become one.
+    fn unmark_old_keys<'a>(&mut self, index: usize, changed_names: impl IntoIterator<Item = &'a [u8]>) {
+        let InactiveGroup { group_index, marked_keys, .. } = &self.inactive_groups[index];
+        let is_old = |name: &[u8]| self.has_fired_unmarked(*group_index, name);
+        if changed_names.into_iter().any(|name| marked_keys.contains(name) && is_old(name)) {
+            let mut remaining_keys = Set::default();
+            marked_keys.iter().filter(|name| !is_old(name)).for_each(|name| _ = remaining_keys.insert(name));
+            let group = &mut self.inactive_groups[index];
+            (group.marked_keys, group.checked_sequence) = (remaining_keys, 0);
         }
     }
 }
