@@ -40,7 +40,9 @@ def start_with_wrong_value(cluster: Cluster, has_third_copy: bool) -> None:
 
 def is_tie_refused(cluster: Cluster) -> bool:
     has_alarms = all("answers nothing" in str(cluster.get_status(name).get("alarms")) for name in PAIR_NAMES)
-    return has_alarms and all(reply == Error("LAGGING") for reply in query_replicas(cluster, PAIR_NAMES, *QUERY).values())
+    return has_alarms and all(
+        reply == Error("LAGGING") for reply in query_replicas(cluster, PAIR_NAMES, *QUERY).values()
+    )
 
 
 def check_repair(has_third_copy: bool, cluster: Cluster) -> Verdict:

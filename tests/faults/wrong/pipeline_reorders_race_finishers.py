@@ -61,9 +61,11 @@ def check_race_order(cluster: Cluster) -> Verdict:
 
     keys = [f"wins:{index:02}" for index in range(PLAYER_COUNT)]
     tokens = [connection.execute_command("TALLY", "logins:all", key, "AFTER", "new")[1] for key in keys]
-    send_updates(connection, [("TALLY", key, "match-1", "AFTER", token) for key, token in zip(keys, tokens)])
+    send_updates(
+        connection, [("TALLY", key, "match-1", "AFTER", token) for key, token in zip(keys, tokens, strict=False)]
+    )
     winners = read_winners(connection, "race", PLAYER_COUNT)
-    wrong_count = sum(winner != key for winner, key in zip(winners, keys))
+    wrong_count = sum(winner != key for winner, key in zip(winners, keys, strict=False))
     return Verdict(
         counter_winner == "kills:ada" and wrong_count == 0,
         f"first_blood goes to {counter_winner}, expected kills:ada; {wrong_count} of {PLAYER_COUNT} positions of race "
