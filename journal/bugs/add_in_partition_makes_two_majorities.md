@@ -18,7 +18,9 @@
   - Refusing the command in a partition. A split can follow it at once.
   - Joint majorities from `AddReplicas` on. Members that never start would stop truncation.
   - Resetting `is_voter` after a removal. A restart forgets the earlier members, and removals have no order.
-- **A bug in the first version:** the background proposal and an operator's request in a distant region voided each other at every retry, which
+- **Bugs in the first version:** six removals in quick succession used up the majority before any handover had ended, which
+  `growth/closed_stream_growth.py` showed. `replica remove` now waits until the region can lose a failure group, unless seals may be stuck.
+  And the background proposal and an operator's request in a distant region voided each other at every retry, which
   the simulator showed as `replacement_stalled`. A voter change now waits 1.5 to 3 s after a lost proposal.
 - **Cost:**
   - Two catalog variants, so the rule needs wire version 5. Until that is active, votes change as in 0.2.0, whose replicas must

@@ -29,6 +29,8 @@ enum Phase {
     /// Nothing has changed yet.
     FirstCheck,
     SecondCheck,
+    /// Both checks have passed. The next stop must not leave the region without a majority.
+    VoterChange,
     /// The members of a drained region stay until its updates are in two checkpoints here. Then they count as destroyed.
     Drained,
     /// The disks are declared destroyed, and the response waits until the removal, and what the reachable members have
@@ -167,6 +169,8 @@ impl Removals {
                         let mut peers = state.get_membership().get_region_members(state.get_region()).to_vec();
                         peers.retain(|&peer| peer != state.get_id());
                         outbox.multicast_message(state, peers, &PeerMessage::ConfirmRemoval(removal.replicas.clone()));
+                        removal.phase = Phase::VoterChange;
+                        return true;
                     }
                     let describe = |&replica| format!("removed replica {}", state.get_member_name(replica));
                     Ok(AdminResponse::Done(removal.replicas.iter().map(describe).collect()))
@@ -195,6 +199,9 @@ fn create_collector(random: &mut ChaCha8Rng) -> ReportCollector {
 impl PendingRemoval {
     /// Fails with what the removal waits for.
     fn advance(&mut self, state: &mut ReplicatedState, random: &mut ChaCha8Rng) -> Result<(), String> {
+        if self.phase == Phase::VoterChange {
+            return self.check_votes(state);
+        }
         if self.phase == Phase::Drained {
             let has_second_copy =
                 state.get_membership().spans_failure_groups(state.get_id(), |peer| self.collector.has_report(peer));
@@ -220,6 +227,16 @@ impl PendingRemoval {
         }
         self.check_durability(state)?;
         if self.phase == Phase::Destroyed { self.check_survivors(state) } else { Ok(()) }
+    }
+
+    /// A voter change needs seals, and a removal must succeed without them.
+    fn check_votes(&self, state: &mut ReplicatedState) -> Result<(), String> {
+        let may_seals_be_stuck = state.list_unaccepted_losses().next().is_some()
+            || (state.get_time() >= self.deadline && state.has_catalog_proposal());
+        if state.get_replicator().is_awaiting_voter_change() && !may_seals_be_stuck {
+            return Err("the remaining replicas have not yet checkpointed, and taken over its vote".to_owned());
+        }
+        Ok(())
     }
 
     fn check_losses(&self, state: &ReplicatedState) -> Result<(), String> {

@@ -250,3 +250,18 @@ fn voter_change_yields_to_the_request_of_a_distant_region() {
         wait_for_voters(script);
     });
 }
+
+#[test]
+fn region_can_lose_a_failure_group_after_each_removal() {
+    run_scripts(&[9], &Settings::default(), |script| {
+        for node in 3..9 {
+            stop_nodes(script, &[node]);
+            let removal = AdminRequest::RemoveReplica { name: format!("n{node}") };
+            script.wait_until(|script| script.run_admin_request(0, removal.clone()).is_ok());
+            let membership = get_replicator(script, 0).get_membership();
+            for group in 0..3 {
+                assert!(membership.is_majority(RegionId(0), |member| membership.get_failure_group(member) != group));
+            }
+        }
+    });
+}
