@@ -1,10 +1,7 @@
 //! Computes state digests, and compares them between idle replicas.
 
-use std::sync::Arc;
-
 use latchdb_command::ReplicaId;
 use latchdb_replication::{Micros, SECOND};
-use latchdb_storage::DataDirectory;
 use latchdb_store::ScanId;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -44,7 +41,7 @@ pub(crate) struct Auditor {
 }
 
 impl Auditor {
-    pub fn new(directory: Arc<DataDirectory>, random: ChaCha8Rng) -> Auditor {
+    pub fn new(divergence: DivergenceMonitor, random: ChaCha8Rng) -> Auditor {
         Auditor {
             running: None,
             queued_requests: Vec::new(),
@@ -53,7 +50,7 @@ impl Auditor {
             changed_at: 0,
             next_report_at: 0,
             mismatch_count: 0,
-            divergence: DivergenceMonitor::new(directory),
+            divergence,
             random,
         }
     }
@@ -119,7 +116,7 @@ impl Auditor {
             .filter(|&peer| peer != state.get_id())
             .collect();
         let position_hash = hash_position(state);
-        self.divergence.set_own_digest(position_hash, digest);
+        self.divergence.set_own_digest(state.get_time(), position_hash, digest);
         let destinations = if self.divergence.is_vote_open() {
             peers
         } else {
@@ -139,7 +136,7 @@ impl Auditor {
         digest: u128,
     ) {
         if let Some(own_digest) = self.get_current_digest(state).filter(|_| self.is_idle(state)) {
-            self.divergence.set_own_digest(hash_position(state), own_digest);
+            self.divergence.set_own_digest(state.get_time(), hash_position(state), own_digest);
         }
         let Some(own_digest) = self.divergence.find_own_digest(position_hash) else { return };
         if self.divergence.record_peer_digest(state.get_time(), peer, digest) {

@@ -55,7 +55,7 @@ impl ColdMonitor {
 ///
 /// This replica has reported no two copies since `damaged_since`, and so does every damaged or repairing peer. Of two
 /// replicas that find damage, the later one therefore keeps its state.
-pub(crate) fn can_discard_state(state: &ReplicatedState, damaged_since: Micros) -> bool {
+fn can_discard_state(state: &ReplicatedState, damaged_since: Micros) -> bool {
     let replicator = state.get_replicator();
     !replicator.has_single_failure_group() && replicator.have_peers_reported_two_copies_since(damaged_since)
 }

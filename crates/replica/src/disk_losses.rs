@@ -6,22 +6,20 @@
 //! What a replica knows of its peers' logs is stored, so it also notices a loss that happened while it was down.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use latchdb_command::ReplicaId;
-use latchdb_replication::{Micros, SECOND};
-use latchdb_storage::{DataDirectory, write_small_file};
-use latchdb_store::{ColdJob, ColdLane};
+use latchdb_replication::Micros;
+use latchdb_storage::DataDirectory;
+use latchdb_store::ColdJob;
 use latchdb_stream::LogId;
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::encode_value;
-use crate::identity::read_value;
 use crate::state::ReplicatedState;
+use crate::stored_value::StoredValue;
 use crate::timing::REQUEST_TIMEOUT;
 
 pub(crate) const PEER_LOGS_FILE: &str = "peer_logs";
-const WRITE_RETRY_INTERVAL: Micros = SECOND;
 
 /// `survivor` has not reported two copies since the log of `lost` was lost or removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,18 +35,8 @@ pub(crate) struct PeerLogs {
     losses: Vec<UnverifiedLoss>,
 }
 
-/// The state that the tracker shares with its job.
-struct StoredPeerLogs {
-    contents: PeerLogs,
-    is_writing: bool,
-    has_failed: bool,
-}
-
 pub(crate) struct DiskLossTracker {
-    directory: Arc<DataDirectory>,
-    stored: Arc<Mutex<StoredPeerLogs>>,
-    retry_at: Micros,
-    job: Option<ColdJob>,
+    file: StoredValue<PeerLogs>,
     /// The last known log of each other member of this region.
     log_ids: BTreeMap<ReplicaId, Option<LogId>>,
     /// Each loss ends with a report of its survivor from after this time.
@@ -58,7 +46,7 @@ pub(crate) struct DiskLossTracker {
 impl DiskLossTracker {
     /// Reads `PEER_LOGS_FILE` with blocking I/O.
     pub fn load(directory: Arc<DataDirectory>, state: &ReplicatedState) -> std::io::Result<DiskLossTracker> {
-        let contents: PeerLogs = read_value(&*directory, PEER_LOGS_FILE)?.unwrap_or_default();
+        let (file, contents) = StoredValue::<PeerLogs>::load(directory, PEER_LOGS_FILE)?;
         // After damage, the catalog may be older than this file.
         let is_known = |replica| state.get_membership().is_known(replica);
         let log_ids = contents.log_ids.iter().filter(|(peer, _)| is_known(*peer));
@@ -66,36 +54,17 @@ impl DiskLossTracker {
         Ok(DiskLossTracker {
             log_ids: log_ids.map(|&(peer, log_id)| (peer, Some(log_id))).collect(),
             losses: losses.map(|&loss| (loss, state.get_time())).collect(),
-            stored: Arc::new(Mutex::new(StoredPeerLogs { contents, is_writing: false, has_failed: false })),
-            directory,
-            retry_at: 0,
-            job: None,
+            file,
         })
     }
 
     pub fn take_job(&mut self) -> Option<ColdJob> {
-        self.job.take()
+        self.file.take_job()
     }
 
-    /// Writes `PEER_LOGS_FILE` if it is out of date, with one job at a time.
     pub fn store_changes(&mut self, now: Micros) {
         let log_ids = self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?))).collect();
-        let (contents, mut stored) = (PeerLogs { log_ids, losses: self.list_losses() }, self.stored.lock().unwrap());
-        if stored.is_writing || if stored.has_failed { now < self.retry_at } else { stored.contents == contents } {
-            return;
-        }
-        (stored.is_writing, self.retry_at) = (true, now + WRITE_RETRY_INTERVAL);
-        let (directory, stored) = (self.directory.clone(), self.stored.clone());
-        self.job = Some(ColdJob::new(ColdLane::Background, move || {
-            let result = write_small_file(&*directory, PEER_LOGS_FILE, &encode_value(&contents));
-            let mut stored = stored.lock().unwrap();
-            if let Err(error) = &result
-                && !stored.has_failed
-            {
-                tracing::warn!(%error, "cannot write the file {PEER_LOGS_FILE}");
-            }
-            *stored = StoredPeerLogs { contents, is_writing: false, has_failed: result.is_err() };
-        }));
+        self.file.store_value(now, PeerLogs { log_ids, losses: self.list_losses() });
     }
 
     pub fn list_losses(&self) -> Vec<UnverifiedLoss> {

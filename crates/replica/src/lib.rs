@@ -45,6 +45,7 @@ mod shedding;
 mod startup;
 mod state;
 mod status;
+mod stored_value;
 mod timing;
 mod updates;
 mod wire;

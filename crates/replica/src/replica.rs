@@ -21,6 +21,7 @@ use crate::checkpoint::Checkpointer;
 use crate::cold_monitor::ColdMonitor;
 use crate::disk::{CheckpointWorker, DiskEvent, DiskOutcome, LogWorker};
 use crate::disk_losses::DiskLossTracker;
+use crate::divergence::DivergenceMonitor;
 use crate::forward::NOT_CONFIRMED;
 use crate::frame_router::FrameRouter;
 use crate::genesis::StartError;
@@ -118,7 +119,10 @@ impl Replica {
             quarantine_cleaner: QuarantineCleaner::new(directory.clone())?,
             genesis_confirmation: GenesisConfirmation::load(directory.clone())?,
             deltas: DeltaExchange::new(now, history, &mut random),
-            auditor: Auditor::new(directory.clone(), ChaCha8Rng::from_rng(&mut random)),
+            auditor: Auditor::new(
+                DivergenceMonitor::load(directory.clone(), &mut state)?,
+                ChaCha8Rng::from_rng(&mut random),
+            ),
             arrivals: ArrivalTimes::default(),
             postponed: PostponedMessages::default(),
             next_timer_at: now,

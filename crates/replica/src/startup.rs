@@ -9,7 +9,7 @@ use latchdb_replication::{Micros, ReplicatorOptions};
 use latchdb_storage::{
     CheckpointError, CheckpointReader, ColdError, DataDirectory, FileSystem, IDENTITY_FILE, LOG_ID_FILE, Log,
     LogOptions, Migration, Owner, invalidate_log_id, list_quarantined_files, quarantine_checkpoint, quarantine_files,
-    quarantine_log, relabel_files, remove_other_cold_files, write_small_file,
+    relabel_files, remove_other_cold_files, write_small_file,
 };
 use latchdb_stream::{LogId, Record};
 use rand::{RngExt, SeedableRng};
@@ -21,7 +21,6 @@ use crate::catalog::{Catalog, EncodedChange, check_encoded_changes, select_new_c
 use crate::checkpoint::CheckpointHeader;
 use crate::disk::LogPayload;
 use crate::disk_losses::PEER_LOGS_FILE;
-use crate::divergence::DIVERGENCE_MARKER_FILE;
 use crate::genesis::{Genesis, StartError};
 use crate::genesis_confirmation::UNCONFIRMED_MARKER_FILE;
 use crate::identity::{derive_owner, list_corrupt_files, read_identity, read_value, update_identity, write_log_id};
@@ -218,7 +217,7 @@ pub(crate) fn load_state(
     let mut malformed_count = 0;
     let log_options = LogOptions { segment_bytes: options.settings.log_segment_bytes };
     let mut version_error = None;
-    let (mut log, mut corruptions) = Log::open(directory.clone(), log_options, |record| {
+    let (log, mut corruptions) = Log::open(directory.clone(), log_options, |record| {
         if let Some(changes) = LogPayload::find_encoded_changes(&record.payload)
             && let Err(error) = check_encoded_changes(changes, supported)
         {
@@ -235,16 +234,6 @@ pub(crate) fn load_state(
     })?;
     version_error.map_or(Ok(()), Err)?;
 
-    if directory.open_file(DIVERGENCE_MARKER_FILE)?.is_some() {
-        // The catalog and the removals are kept, because the join catalog may name no living peer.
-        records.retain(|(_, record)| matches!(record, Record::Removed(_)));
-        drop(log);
-        quarantine_checkpoint(&*directory)?;
-        quarantine_log(&*directory)?;
-        quarantine_files(&*directory, |name| name == DIVERGENCE_MARKER_FILE)?;
-        (log, _) = Log::open(directory.clone(), log_options, drop)?;
-        damage.push("the state differed from that of the other replicas".to_owned());
-    }
     if stored_log_id.is_none() && damage.is_empty() && (was_quarantined || !records.is_empty()) {
         damage.push(format!("{LOG_ID_FILE} is missing, or an earlier process has found damage and quarantined it"));
     }

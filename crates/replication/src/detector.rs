@@ -221,6 +221,13 @@ impl FailureDetector {
         }
     }
 
+    /// Keeps a report from replacing the next probe of `replica`.
+    pub fn require_direct_probe(&mut self, replica: ReplicaId) {
+        if let Some(peer) = self.get_peer_mut(replica) {
+            peer.awaited_at.update(|awaited_at| awaited_at.max(peer.confirmed_at));
+        }
+    }
+
     /// If the connection of the probe that follows a reset fails too, the process has ended.
     pub fn handle_disconnect(&mut self, replica: ReplicaId, now: Micros) {
         let Some(peer) = self.get_peer_mut(replica).filter(|peer| peer.live_until > now) else { return };

@@ -38,6 +38,10 @@ impl MemberMonitor {
         }
     }
 
+    pub fn has_reported_unreachable_member(&self, reporter: ReplicaId) -> bool {
+        self.unreachable_by_reporter.contains_key(&reporter)
+    }
+
     /// Whether the last reply of `reporter` named `member`, of its own region, as unreachable.
     pub fn is_reported_unreachable(&self, reporter: ReplicaId, member: ReplicaId) -> bool {
         self.unreachable_by_reporter.get(&reporter).is_some_and(|members| members.contains(&member))

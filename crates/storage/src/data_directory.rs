@@ -138,16 +138,13 @@ impl DataDirectory {
     /// Quarantines the file `name`, and makes `verify_files` fail. The next start finds the file missing.
     pub fn discard_damaged_file(&self, name: &str) -> io::Result<()> {
         quarantine_files(self, |other| other == name)?;
-        self.report_damage(&format!("file {name:?} was damaged"));
+        self.0
+            .loss
+            .get_or_init(|| format!("file {name:?} was damaged: start the replica again to repair it from its peers"));
         Ok(())
     }
 
-    /// Makes `verify_files` and every later write fail with `description`.
-    pub fn report_damage(&self, description: &str) {
-        self.0.loss.get_or_init(|| format!("{description}: start the replica again to repair it from its peers"));
-    }
-
-    /// Fails if, and only if, damage was reported, or another program has deleted, renamed, truncated or replaced a file.
+    /// Fails if, and only if, a file was discarded, or another program has deleted, renamed, truncated or replaced one.
     /// The process must then stop, because its memory no longer describes its disk.
     pub fn verify_files(&self) -> io::Result<()> {
         let files = self.0.files.lock().unwrap().clone();

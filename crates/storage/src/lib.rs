@@ -31,7 +31,7 @@ pub use data_directory::DataDirectory;
 pub use disk::{DiskFileSystem, create_durable_directory};
 pub use file_system::{File, FileSystem};
 pub use label::{FORMAT_VERSION, LABEL_BYTES, Owner};
-pub use log::{Log, LogOptions, quarantine_log};
+pub use log::{Log, LogOptions};
 pub use memory::MemoryFileSystem;
 pub use migration::{IDENTITY_FILE, Migration, relabel_files};
 pub use quarantine::{LOG_ID_FILE, invalidate_log_id, list_quarantined_files, quarantine_files};

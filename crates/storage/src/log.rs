@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crate::file_system::{open_durable_file, replace_file};
 use crate::header::HEADER_BYTES;
-use crate::quarantine::{link_into_quarantine, quarantine_files};
+use crate::quarantine::link_into_quarantine;
 use crate::segment::{
     LogRecord, MAX_PAYLOAD_BYTES, RECORD_HEADER_BYTES, encode_record, encode_segment, get_encoded_size, scan_segment,
 };
@@ -196,10 +196,6 @@ impl Log {
         };
         self.summaries.iter().map(get_used_bytes).sum()
     }
-}
-
-pub fn quarantine_log(file_system: &dyn FileSystem) -> io::Result<()> {
-    quarantine_files(file_system, |name| parse_segment_name(name).is_some())
 }
 
 /// Returns the contents of `file` with zeros in its permanently unreadable ranges, and those ranges.

@@ -1,10 +1,10 @@
-"""Two replicas with different digests answer nothing until the tie is decided, and the wrong one is then repaired.
+"""A replica whose digest lacks the most votes answers nothing, also after a restart, until its disk is emptied.
 
 Steps: seal a round while eu-3 runs, and pause eu-3. Kill eu-1, change the slot's value in its log with a matching
-checksum, and start it. Once eu-1 and eu-2 refuse to answer, resume eu-3. Restart eu-1 when it exits, as a supervisor does.
-In the second check, eu-3 is down during the round, so it can decide nothing, and the operator empties the disk of eu-1.
+checksum, and start it. Once eu-1 and eu-2 refuse to answer, resume eu-3, and then restart eu-1. In the second check, eu-3
+is down during the round, so it can decide nothing. Finally the operator empties the disk of eu-1.
 Promises: G5, B11, G9.
-Expected: no replica gives the wrong value after the comparison. In the end all have the right one, and no quarantine.
+Expected: no replica gives the wrong value after the comparison. In the end all have the right one.
 """
 
 import signal
@@ -51,18 +51,16 @@ def check_repair(has_third_copy: bool, cluster: Cluster) -> Verdict:
         return Verdict(False, f"in the tie, FINAL is {query_replicas(cluster, PAIR_NAMES, *QUERY)}, expected LAGGING")
     if has_third_copy:
         cluster.processes["eu-3"].send_signal(signal.SIGCONT)
-        if not wait_until(lambda: cluster.has_exited("eu-1"), 60):
-            return Verdict(False, f"eu-1 did not exit, and has the alarms {cluster.get_status('eu-1').get('alarms')}")
-    else:
-        cluster.start_replicas("eu-3")
-        if wait_until(lambda: [WRONG_VALUE] in query_replicas(cluster, EU_NAMES, *QUERY).values(), 20):
-            return Verdict(False, f"after the start of eu-3, a replica replied {WRONG_VALUE}, expected LAGGING")
+        if not (verdict := cluster.check_replies(EU_NAMES[1:], QUERY, [RIGHT_VALUE]))[0]:
+            return verdict
         cluster.kill_replicas("eu-1")
-        cluster.delete_data("eu-1")
+    cluster.start_replicas("eu-1" if has_third_copy else "eu-3")
+    if wait_until(lambda: [WRONG_VALUE] in query_replicas(cluster, EU_NAMES, *QUERY).values(), 20):
+        return Verdict(False, f"after the tie, a replica replied {WRONG_VALUE}, expected LAGGING")
+    cluster.kill_replicas("eu-1")
+    cluster.delete_data("eu-1")
     cluster.start_replicas("eu-1")
-    is_repaired, summary = cluster.check_replies(EU_NAMES, QUERY, [RIGHT_VALUE])
-    is_cleaned = wait_until(lambda: not list(get_data_directory(cluster, "eu-1").glob("quarantine.*")), 60)
-    return Verdict(is_repaired and is_cleaned, f"{summary}; the quarantine is empty: {is_cleaned}, expected True")
+    return cluster.check_replies(EU_NAMES, QUERY, [RIGHT_VALUE])
 
 
 run_checks(partial(check_repair, True), partial(check_repair, False))

@@ -12,7 +12,7 @@ impl Replicator {
     /// Returns whether the applied entries of this region, and of destroyed regions, are on disk in two failure groups.
     pub fn get_redundancy(&self) -> Redundancy {
         match self.redundancy.get_redundancy(&self.view) {
-            Redundancy::TwoCopies if self.catch_up.is_state_damaged => Redundancy::Unverified,
+            Redundancy::TwoCopies if self.catch_up.is_state_damaged || self.is_suspended() => Redundancy::Unverified,
             redundancy => redundancy,
         }
     }
@@ -80,7 +80,7 @@ impl Replicator {
     /// Whether the applied entries may lack a second copy that this region can write.
     pub fn is_awaiting_copies(&self) -> bool {
         self.catch_up.is_caught_up()
-            && !self.catch_up.is_state_damaged
+            && !(self.catch_up.is_state_damaged || self.is_suspended())
             && !self.view.membership.has_single_failure_group(self.view.replica)
             && self.get_redundancy() != Redundancy::TwoCopies
     }

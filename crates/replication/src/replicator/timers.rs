@@ -106,6 +106,10 @@ impl Replicator {
 
     fn send_probes(&mut self, relays: &[ReplicaId]) {
         let partners = self.list_probe_partners();
+        // Such a reply can block a restart, and only a later reply of the same partner ends that.
+        for &partner in partners.iter().filter(|&&partner| self.members.has_reported_unreachable_member(partner)) {
+            self.view.detector.require_direct_probe(partner);
+        }
         let neighbors = Vec::from_iter(self.broadcaster.list_neighbors());
         self.prober.select_anchors(&self.view, self.find_forwarding_target().filter(|_| self.is_serving()));
         let plan = self.prober.plan_probes(&self.view, &partners, &neighbors, relays);
