@@ -92,6 +92,8 @@ impl Shard {
             replica_regions: &[REGION],
             is_admitted_globally: true,
             is_admitted_regionally: true,
+            is_counted_globally: true,
+            is_counted_regionally: true,
             memory_pressure: MemoryPressure::Normal,
             is_state_durable: true,
             is_privileged: false,
