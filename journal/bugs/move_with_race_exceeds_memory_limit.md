@@ -7,7 +7,7 @@
 **Cause.** No open tally left memory until every position of its keyspace's race was decided. The destination of a move, a checkpoint and a state delta all get the
 claims after the keys, and have no watermark meanwhile.
 
-**Fix.** A race keeps tallies in memory only while fewer than `first` keys have a claim, and not while the keyspace has no watermark or a repair is short of memory. A
+**Fix.** A race keeps an unclaimed tally in memory only while fewer than `first` keys have a claim, and not while the keyspace has no watermark or a repair is short of memory. A
 race can therefore be open with cold keys. An update to such a key is acknowledged only after its load and its claim.
 
 **Cost.** Of two finishers in one pipeline, a cold one can rank behind a later one in memory. That needs an open race after such an eviction, or a race that was added to cold keys.

@@ -9,7 +9,7 @@ restore and a move entered the finishers without a claim in table order.
 
 **Fix.** An update to a key that meets a race's condition is acknowledged only once that key has an applied claim, or every position has one. Whatever holds an
 acknowledged finisher, such as two logs or a complete backup, thus holds its position. The source of a move keeps logging claims, and the copy takes its proposals only once
-all are decided.
+all are decided, or [during a hold](restored_move_waits_for_race.md) once all are logged.
 
 **Cost.** Until `first` keys have a claim, a request with a finishing update takes one more commit. If the claim cannot be committed, that update gets `UNKNOWN`. No format changes.
 

@@ -10,6 +10,9 @@ pub type Micros = u64;
 pub const MILLISECOND: Micros = 1000;
 pub const SECOND: Micros = 1000 * MILLISECOND;
 
+/// The number of consecutive round trips from which a delay is estimated.
+const MIN_EXCHANGE_COUNT: u32 = 5;
+
 /// Advances with the monotonic clock, and jumps forward to every timestamp that it observes.
 ///
 /// Races are ordered by these clocks, so one wrong wall clock must not move them. A starting replica takes the time of
@@ -18,7 +21,7 @@ pub const SECOND: Micros = 1000 * MILLISECOND;
 pub(crate) struct HybridClock {
     timestamp: Timestamp,
     updated_at: Micros,
-    min_round_trips: BTreeMap<RegionId, Micros>,
+    delay_estimators: BTreeMap<RegionId, DelayEstimator>,
     /// `None` once the clock is set.
     wall_clocks: Option<WallClocks>,
 }
@@ -29,10 +32,33 @@ struct WallClocks {
     peer_offsets: BTreeMap<ReplicaId, Timestamp>,
 }
 
+/// Estimates the delay of the replies from one region. An excess would advance every clock of the cluster for good.
+#[derive(Default)]
+struct DelayEstimator {
+    min_round_trip: Option<Micros>,
+    /// The number of round trips that did not overlap. Overlapping ones may all have waited for the same connection.
+    exchange_count: u32,
+    last_exchange_end: Micros,
+}
+
+impl DelayEstimator {
+    /// Records a `round_trip` that ends at `now`, and returns a lower estimate of the delay of its reply.
+    fn estimate_delay(&mut self, now: Micros, round_trip: Micros) -> Micros {
+        if now.saturating_sub(round_trip) >= self.last_exchange_end {
+            (self.exchange_count, self.last_exchange_end) = (self.exchange_count.saturating_add(1), now);
+        }
+        // While round trips keep falling, they may include a handshake or a queue.
+        let minimum = self.min_round_trip.filter(|&minimum| minimum <= round_trip);
+        self.min_round_trip = minimum.or(Some(round_trip));
+        // Slightly less than half of the shortest keeps asymmetric routes from advancing the clocks in a cycle.
+        minimum.filter(|_| self.exchange_count >= MIN_EXCHANGE_COUNT).map_or(0, |minimum| minimum * 7 / 16)
+    }
+}
+
 impl HybridClock {
     pub fn new(wall_clock: Timestamp, now: Micros) -> HybridClock {
         let wall_clocks = WallClocks { own_offset: wall_clock.wrapping_sub(now), peer_offsets: BTreeMap::new() };
-        HybridClock { timestamp: 0, updated_at: now, min_round_trips: BTreeMap::new(), wall_clocks: Some(wall_clocks) }
+        HybridClock { timestamp: 0, updated_at: now, delay_estimators: BTreeMap::new(), wall_clocks: Some(wall_clocks) }
     }
 
     pub fn is_set(&self) -> bool {
@@ -85,11 +111,27 @@ impl HybridClock {
     /// timestamp of a key only on receiving it, and its seal would take three trips between regions instead of two.
     pub fn synchronize_with_peer(&mut self, now: Micros, region: RegionId, reading: Timestamp, round_trip: Micros) {
         self.wall_clocks = None;
-        let minimum = self.min_round_trips.entry(region).or_insert(Micros::MAX);
-        // While round trips keep falling, they may include a handshake or a queue. Slightly less than half of the
-        // shortest keeps asymmetric routes from advancing the clocks in a cycle.
-        let delay = if round_trip >= *minimum { *minimum * 7 / 16 } else { 0 };
-        *minimum = round_trip.min(*minimum);
+        let delay = self.delay_estimators.entry(region).or_default().estimate_delay(now, round_trip);
         self.observe_timestamp(now, self.read(now).max(reading + delay));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn probes_that_waited_for_one_connection_do_not_advance_the_clock() {
+        let (mut clock, one_way_delay) = (HybridClock::new(0, SECOND), 20 * MILLISECOND);
+        // The peers' clocks equal `now`.
+        let mut receive_reply = |now, round_trip| {
+            clock.synchronize_with_peer(now, RegionId(1), now - one_way_delay, round_trip);
+            clock.read(now) as i64 - now as i64
+        };
+        for index in 0..10 {
+            assert_eq!(receive_reply(SECOND + index, 400 * MILLISECOND + index), -20_000);
+        }
+        let offsets = [2, 3, 4, 5].map(|seconds| receive_reply(seconds * SECOND, 2 * one_way_delay));
+        assert_eq!(offsets, [-20_000, -20_000, -20_000, -2_500]);
     }
 }

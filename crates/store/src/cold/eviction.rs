@@ -170,7 +170,7 @@ impl Store {
             // An increment is not a join, so it needs the whole value.
             lattice_type if is_closed => cell.is_final(keyspace.watermark) || !lattice_type.has_counter(),
             // A key that had to be loaded first would enter the race later than the others.
-            _ if self.has_undecided_race(keyspace) => false,
+            _ if self.has_undecided_race(keyspace, entry.name) => false,
             // As a stub, a key costs no read in a digest or at a start.
             LatticeType::Tally { .. } => {
                 residency == Residency::Stored
@@ -218,10 +218,11 @@ impl Store {
             && self.observers.scans.is_walking(&self.keyspaces[self.cold.eviction.keyspace_index])
     }
 
-    fn has_undecided_race(&self, keyspace: &Keyspace) -> bool {
+    fn has_undecided_race(&self, keyspace: &Keyspace, name: &[u8]) -> bool {
         // A checkpoint, a state delta and a move bring the claims after the keys, which may not fit in memory.
         let may_lack_claims = keyspace.watermark == 0 || self.cold.pacing.is_repair_short_of_memory();
-        !may_lack_claims && self.has_open_race(keyspace)
+        !may_lack_claims
+            && keyspace.triggers.iter().any(|trigger| self.observers.decisions.can_enter_race(trigger, name))
     }
 
     /// A checkpoint has the marks of only those keys that have an entry.

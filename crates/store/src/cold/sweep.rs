@@ -81,8 +81,14 @@ impl Store {
         self.list_unswept_groups(keyspace).contains(&group_index)
     }
 
-    /// Returns the number of pending events of the group that can be acknowledged now.
+    /// Returns the number of pending events that pace the group's sweep: those that can be acknowledged now.
+    ///
+    /// An open race has none. No key can finish it until its sweep ends, and `first` bounds its events.
     fn count_swept_events(&self, group_index: u32) -> u64 {
+        let trigger_index = self.schema.get_groups()[group_index as usize].trigger_index;
+        if self.observers.decisions.is_race_open(&self.schema.get_triggers()[trigger_index as usize]) {
+            return 0;
+        }
         let inactive = self.inactive_groups.iter().find(|group| group.group_index == group_index);
         let marked_count = inactive.map_or(0, |group| group.marked_keys.len() as u64);
         self.observers.feeds.get_feed(group_index).get_pending_count().saturating_sub(marked_count)

@@ -67,7 +67,7 @@ impl Decisions {
     }
 
     /// Whether `trigger` has `first`, and fewer keys than that have a claim.
-    fn is_race_open(&self, trigger: &Trigger) -> bool {
+    pub(crate) fn is_race_open(&self, trigger: &Trigger) -> bool {
         trigger.winner_count.is_some_and(|winner_count| {
             let contest = self.contests.get(&get_subject(trigger));
             contest.is_none_or(|contest| contest.proposals.get_key_count() < winner_count as usize)
@@ -75,7 +75,7 @@ impl Decisions {
     }
 
     /// Whether the race of `trigger` is open, and the key `name` has no claim in it.
-    fn can_enter_race(&self, trigger: &Trigger, name: &[u8]) -> bool {
+    pub(crate) fn can_enter_race(&self, trigger: &Trigger, name: &[u8]) -> bool {
         self.is_race_open(trigger)
             && self
                 .contests
@@ -183,7 +183,7 @@ impl Store {
     }
 
     /// Whether a key that finishes now could still win a race of `keyspace`.
-    pub(crate) fn has_open_race(&self, keyspace: &Keyspace) -> bool {
+    fn has_open_race(&self, keyspace: &Keyspace) -> bool {
         keyspace.triggers.iter().any(|trigger| self.observers.decisions.is_race_open(trigger))
     }
 

@@ -126,9 +126,14 @@ impl Store {
         self.iter_due_claims(is_counted).next().is_some()
     }
 
-    /// Whether an applied update or proposal of `keyspace` has yet to get a claim or a decision, and can get one.
+    /// Whether an applied update or proposal of `keyspace` has yet to get a claim or a decision, and can get one. The
+    /// hold after a restore permits no decision.
     pub(crate) fn is_deciding_proposals(&self, keyspace: &Keyspace) -> bool {
-        keyspace.accepts_claims() && self.observers.decisions.iter_undecided_names(keyspace.index).next().is_some()
+        keyspace.accepts_claims()
+            && self.observers.decisions.iter_keyspace_contests(keyspace.index).any(|(_, contest)| {
+                contest.candidates.get_key_count() > 0
+                    || self.hold.is_none() && contest.proposals.get_undecided_count() > 0
+            })
     }
 
     /// Adds claims to `builder`. It adds the same ones again until their batch is applied.

@@ -249,3 +249,49 @@ fn cold_key_that_may_have_finished_awaits_its_load_and_then_its_claim() {
     replica.apply_batches([&claims]);
     assert!(!replica.is_awaiting_claim(b"laps:ada"));
 }
+
+#[test]
+fn sweep_of_an_open_race_ends_without_a_consumer() {
+    const KEY_COUNT: u64 = 5000;
+    let mut replica = Replica::new(0);
+    replica.extend_schema("keyspaces.laps = { type = 'tally', sealable = true }", None);
+    replica.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 0);
+    for operation in [create_tally("1"), Operation::Seal] {
+        replica.commit_updates(
+            &Vec::from_iter((0..KEY_COUNT).map(|key| create_update(format!("laps:{key}"), operation))),
+            1,
+        );
+    }
+    replica.finalize_keys(1);
+    replica.finish_eviction();
+    assert_eq!(replica.get_key_count(), 0);
+    let race = "triggers.race = { at_least = 1, first = 9000, groups = ['payer'] }";
+    replica.extend_schema(&format!("keyspaces.laps = {{ type = 'tally', sealable = true, {race} }}"), Some(true));
+    for timestamp in 2..100 {
+        replica.advance_cold_clock();
+        replica.execute_cold_jobs();
+        if replica.has_due_claims(|_| true) {
+            let claims = prepare_claims(&replica, timestamp);
+            replica.apply_batches([&claims]);
+            replica.finalize_keys(timestamp);
+        }
+    }
+    assert_eq!(replica.validate_update(create_update("laps:new", create_tally("1"))), Outcome::Added);
+}
+
+#[test]
+fn copy_during_a_hold_waits_for_the_claims_but_not_for_their_decision() {
+    let mut replica = create_replica(&["ada"]);
+    for change in replica.get_schema().plan_move("laps", "moved", "keyspaces.moved.type = 'tally'", &[]).unwrap() {
+        replica.apply_schema_change(&change).unwrap();
+    }
+    replica.hold_finality(1, Vec::new());
+    let can_copy_end = |replica: &Replica| {
+        let ((source, destination), mut cursor) = (replica.find_unfinished_move().unwrap(), MoveCursor::default());
+        (0..3).any(|_| replica.read_moved_keys(source, destination, &mut cursor).unwrap().is_none())
+    };
+    assert!(!can_copy_end(&replica));
+    let claims = prepare_claims(&replica, 5);
+    replica.apply_batches([&claims]);
+    assert!(can_copy_end(&replica));
+}
