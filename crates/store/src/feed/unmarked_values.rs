@@ -1,7 +1,7 @@
 //! Recognizes an old event whose last update is applied after a mark of its key.
 //!
 //! A restarted holder applies the last batches of its log only with their stream's `Close`. If it was cut off, no other
-//! replica has seen their keys fire, and marks can arrive first. So for each key of a logged, undecided batch, it keeps
+//! replica has seen their keys fire, and marks can arrive first. So for each unmarked key of an undecided batch, it keeps
 //! a second value that receives only the updates without a mark. If that value meets the threshold, the event is old.
 //!
 //! A key that is marked while a trigger waits for its cold record gets such a value too. Eviction writes no later record of
@@ -42,7 +42,7 @@ impl UnmarkedValues {
     }
 }
 
-/// What some sections have for one key.
+/// What a section has for one key.
 #[derive(Default)]
 struct KeyRecords<'a> {
     updates: Vec<(Path<'a>, Update<'a>)>,
@@ -50,23 +50,33 @@ struct KeyRecords<'a> {
 }
 
 /// Returns the records by keyspace index and name. A batch has marks for each group, so one pass for each would be quadratic.
-fn collect_records<'a>(
-    sections: impl IntoIterator<Item = UpdateBatch<'a>>,
-) -> BTreeMap<u32, BTreeMap<Vec<u8>, KeyRecords<'a>>> {
-    let mut keyspaces = BTreeMap::<u32, BTreeMap<Vec<u8>, KeyRecords<'a>>>::new();
-    for section in sections {
-        section.visit_records(|record| {
-            let keys = keyspaces.entry(record.keyspace_index).or_default();
-            let key = match keys.get_mut(record.name) {
-                Some(key) => key,
-                None => keys.entry(record.name.to_vec()).or_default(),
-            };
-            match record.change {
-                Change::Mark { group_index } => _ = key.marked_groups.insert(group_index),
-                Change::Update(update) if !record.may_be_duplicate => key.updates.push((record.path, update)),
-                _ => {}
-            }
-        });
+fn collect_records(section: UpdateBatch<'_>) -> BTreeMap<u32, BTreeMap<Vec<u8>, KeyRecords<'_>>> {
+    let mut keyspaces = BTreeMap::<u32, BTreeMap<Vec<u8>, KeyRecords<'_>>>::new();
+    section.visit_records(|record| {
+        let keys = keyspaces.entry(record.keyspace_index).or_default();
+        let key = match keys.get_mut(record.name) {
+            Some(key) => key,
+            None => keys.entry(record.name.to_vec()).or_default(),
+        };
+        match record.change {
+            Change::Mark { group_index } => _ = key.marked_groups.insert(group_index),
+            Change::Update(update) if !record.may_be_duplicate => key.updates.push((record.path, update)),
+            _ => {}
+        }
+    });
+    keyspaces
+}
+
+/// Returns by keyspace index and name the groups that have a mark wherever `batches` name the key. For those groups, the
+/// batches cannot make its event old.
+fn collect_common_marks(batches: &[UpdateBatch<'_>]) -> BTreeMap<u32, BTreeMap<Vec<u8>, BTreeSet<u32>>> {
+    let mut keyspaces = BTreeMap::<u32, BTreeMap<Vec<u8>, BTreeSet<u32>>>::new();
+    for (keyspace_index, keys) in iter_sections(batches).flat_map(collect_records) {
+        for (name, KeyRecords { marked_groups, .. }) in keys {
+            (keyspaces.entry(keyspace_index).or_default().entry(name))
+                .and_modify(|groups| groups.retain(|group| marked_groups.contains(group)))
+                .or_insert(marked_groups);
+        }
     }
     keyspaces
 }
@@ -94,13 +104,13 @@ impl Store {
     /// ones that are not applied, and end at `positions`.
     pub fn track_unmarked_values(&mut self, batches: &[UpdateBatch<'_>], positions: &Frontier) {
         let mut old_values = std::mem::take(&mut self.observers.feeds.unmarked_values);
-        let mut records = None;
+        let mut common_marks = None;
         for group in &self.inactive_groups {
             let values = old_values.remove(&group.group_index).unwrap_or_else(|| {
                 let keyspace = &self.keyspaces[group.keyspace_index as usize];
                 let mut values = UnmarkedValues { positions: positions.clone(), ..UnmarkedValues::default() };
-                let records = records.get_or_insert_with(|| collect_records(iter_sections(batches)));
-                for name in records.get(&keyspace.index).into_iter().flat_map(BTreeMap::keys) {
+                let keys = common_marks.get_or_insert_with(|| collect_common_marks(batches)).get(&keyspace.index);
+                for (name, _) in keys.into_iter().flatten().filter(|(_, groups)| !groups.contains(&group.group_index)) {
                     match group.marked_keys.contains(name) {
                         true => _ = values.cells.insert(name.clone(), Cell::default()),
                         false => values.track_key(&self.keyspaces, keyspace, name),
@@ -136,10 +146,10 @@ impl Store {
                 (self.inactive_groups[index].group_index, self.inactive_groups[index].keyspace_index);
             let values = self.observers.feeds.unmarked_values.get_mut(&group_index);
             let Some(UnmarkedValues { cells, .. }) = values.filter(|values| !values.cells.is_empty()) else { continue };
-            let records = records.get_or_insert_with(|| collect_records([*batch]));
+            let records = records.get_or_insert_with(|| collect_records(*batch));
             let keys = records.get(&keyspace_index).into_iter().flatten();
             let unmarked_keys = Vec::from_iter(
-                keys.filter(|(name, key)| cells.contains_key(*name) && !key.marked_groups.contains(&group_index)),
+                keys.filter(|(name, key)| !key.marked_groups.contains(&group_index) && cells.contains_key(*name)),
             );
             let lattice_type = self.keyspaces[keyspace_index as usize].get_type();
             for &(name, key) in &unmarked_keys {
