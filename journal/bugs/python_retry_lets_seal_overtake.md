@@ -11,7 +11,7 @@ and the key became final without it.
 are not by the timeout, it is refused without having been sent. A later update of the key is sent only behind the `Seal` in one
 request, which repeats it if necessary, because another replica may not have applied it.
 
-The fills of one key share each request and its outcome, so they need no round trip each. The Python client also holds a `Fill`
+The fills of one key share each request, so they need no round trip each. The Python client also holds a `Fill`
 for those in an earlier request of a large call.
 
 **Cost.** One more round trip for a call that has a `Seal` after another update of its key.

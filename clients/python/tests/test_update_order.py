@@ -78,6 +78,14 @@ def test_retry_of_an_update_after_a_seal_repeats_the_seal() -> None:
     assert transport.requests == [build_request(updates[0]), *[build_request(*updates[1:])] * 2]
 
 
+def test_retry_of_a_fill_repeats_the_earlier_fills_of_its_key() -> None:
+    transport = ScriptedTransport(lambda request_index: {2: UNKNOWN} if request_index == 0 else {0: UNKNOWN})
+    slots = [("rounds:a", 0), ("rounds:b", 0), ("rounds:a", 1), ("rounds:a", 2)]
+    fills = [latchdb.Fill(key, index, "x") for key, index in slots]
+    run_coroutine(transport.create_client().submit_updates(fills))
+    assert transport.requests[1:] == [build_request(fills[0], fills[2])]
+
+
 def test_later_request_of_a_call_closes_no_key_with_an_unknown_update() -> None:
     transport = ScriptedTransport(lambda request_index: {0: UNKNOWN, 1: UNKNOWN} if request_index < 2 else {})
     first = [latchdb.Fill("rounds:a", 0, "x"), latchdb.Max("best:a", 1)]

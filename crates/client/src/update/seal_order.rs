@@ -1,9 +1,10 @@
 //! Keeps the order of a `SEAL` and the other updates of its key, although each update of a batch is retried by itself.
 //!
 //! A `SEAL` is held until the earlier updates of its key need no further attempt. A later update is sent only behind the
-//! `SEAL`, in one request, since another replica may not have applied that yet.
+//! `SEAL`, in one request, since another replica may not have applied that yet. Any `FILL` may have closed its round, so
+//! the retry of a later one repeats it too.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use latchdb_command::{Operation, PackedUpdates};
 
@@ -58,4 +59,29 @@ impl SealOrder {
             ascending_indexes.sort_unstable();
         }
     }
+}
+
+/// Adds to `ascending_indexes` each acknowledged `FILL` that precedes a `FILL` of its key among those updates.
+pub(super) fn add_fills(
+    updates: &PackedUpdates,
+    ascending_indexes: &mut Vec<usize>,
+    is_acknowledged: impl Fn(usize) -> bool,
+) {
+    if ascending_indexes.len() == updates.get_count() as usize {
+        return;
+    }
+    let fills = updates
+        .iter()
+        .enumerate()
+        .filter(|item| matches!(item.1.operation, Operation::Fill { .. } | Operation::ConcurrentFill { .. }));
+    let (mut sent_keys, mut repeated_indexes) = (HashSet::new(), Vec::new());
+    for (index, update) in Vec::from_iter(fills).into_iter().rev() {
+        if ascending_indexes.binary_search(&index).is_ok() {
+            sent_keys.insert(update.key);
+        } else if is_acknowledged(index) && sent_keys.contains(update.key) {
+            repeated_indexes.push(index);
+        }
+    }
+    ascending_indexes.extend(repeated_indexes);
+    ascending_indexes.sort_unstable();
 }

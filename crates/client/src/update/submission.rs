@@ -15,7 +15,7 @@ use latchdb_protocol::{BatchReply, BatchRequest};
 use tokio::time::Instant;
 
 use super::batch::{DotSource, ItemHistory, pack_selection, repack_update};
-use super::seal_order::SealOrder;
+use super::seal_order::{SealOrder, add_fills};
 use super::writers::Writer;
 use crate::client::Shared;
 use crate::session::join_optional_token;
@@ -123,7 +123,9 @@ impl Submission {
     }
 
     async fn exchange_items(&mut self, shared: &Shared, route: Route, mut indexes: Vec<usize>, deadline: Instant) {
-        self.order.add_seals(&mut indexes, |index| matches!(self.statuses[index], ItemStatus::Acknowledged));
+        let is_acknowledged = |index: usize| matches!(self.statuses[index], ItemStatus::Acknowledged);
+        self.order.add_seals(&mut indexes, is_acknowledged);
+        add_fills(&self.updates, &mut indexes, is_acknowledged);
         let updates = self.select_updates(&indexes);
         let (request, class) = (BatchRequest::Updates(updates.clone()), Some(LatencyClass::Update));
         let select_part = || select_independent_part(&updates);

@@ -277,6 +277,23 @@ async fn retry_of_an_update_after_a_seal_repeats_the_seal() {
 }
 
 #[tokio::test]
+async fn retry_of_a_fill_repeats_the_earlier_fills_of_its_key() {
+    let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
+    replicas[0].set_reaction(fail_items(&[(2, ErrorCode::Unknown)]));
+    let build_fill = |key, index| Update { key, path: Path::ROOT, operation: Operation::Fill { index, value: b"x" } };
+    let fills = [
+        build_fill(b"rounds:a", 0),
+        build_fill(b"rounds:b", 0),
+        build_fill(b"rounds:a", 1),
+        build_fill(b"rounds:a", 2),
+    ];
+    let mut batch = UpdateBatch::default();
+    fills.iter().for_each(|fill| batch.push(fill).unwrap());
+    connect_client(&replicas, |_| {}).await.submit_updates(batch).await.into_result().unwrap();
+    assert_eq!(Vec::from_iter(replicas[1].list_updates()[0].iter()), [fills[0], fills[2]]);
+}
+
+#[tokio::test]
 async fn later_requests_avoid_a_stalled_replica() {
     let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
     replicas[0].set_reaction(Reaction::Hold);

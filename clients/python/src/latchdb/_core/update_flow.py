@@ -5,6 +5,7 @@ is sent only to the region of its writer.
 
 Each update is retried by itself, yet a key's updates keep their order. A `Seal` is held until the earlier ones are
 finished. A later one is sent only behind the `Seal`, in one request, since a replica may not have applied that yet.
+Any `Fill` may have closed its round, so the retry of a later one repeats it too.
 """
 
 from __future__ import annotations
@@ -128,7 +129,7 @@ class UpdateItem:
 
 
 def _assign_order(items: Sequence[UpdateItem], chunks: Sequence[slice]) -> None:
-    """Sets `predecessors` and `seal`. The `Fill` items of one key and one chunk share every request and its outcome."""
+    """Sets `predecessors` and `seal`. The `Fill` items of one key and one chunk share their requests."""
     if not any(isinstance(item.update, Seal | Fill) for item in items):
         return
     earlier_items: dict[bytes, list[UpdateItem]] = {}
@@ -160,11 +161,22 @@ def _find_held_items(items: Sequence[UpdateItem]) -> set[UpdateItem]:
     return held_items | {item for item in items if item.seal in held_seals and not item.is_finished}
 
 
-def _list_repeated_seals(items: Sequence[UpdateItem]) -> list[UpdateItem]:
-    """Returns the `Seal` items that have to precede `items` in their request, and are not among them."""
-    seals = dict.fromkeys(item.seal for item in items if item.seal is not None)
-    sent_items = set(items) if seals else set()
-    return [seal for seal in seals if seal not in sent_items and seal.error is None]
+def _add_repetitions(chunk_items: Sequence[UpdateItem], items: list[UpdateItem]) -> list[UpdateItem]:
+    """Returns `items`, which are among `chunk_items`, behind the acknowledged updates that may have closed their keys."""
+    if len(items) == len(chunk_items) and not any(item.seal for item in items):
+        return items
+    sent_items = set(items)
+    seals = dict.fromkeys(item.seal for item in items if item.seal is not None and item.seal.error is None)
+    fill_keys = set()
+    reversed_items = []
+    for item in reversed(chunk_items):
+        is_fill = isinstance(item.update, Fill)
+        if is_fill and item in sent_items:
+            fill_keys.add(item.get_key())
+        if item in sent_items or item in seals or (is_fill and item.error is None and item.get_key() in fill_keys):
+            seals.pop(item, None)
+            reversed_items.append(item)
+    return [*seals, *reversed(reversed_items)]
 
 
 class _UpdateOperation:
@@ -200,11 +212,12 @@ class _UpdateOperation:
         items = await self._prepare_items(route, candidates)
         grown_sessions = []
         if items:
-            sent_items = _list_repeated_seals(items) + items
+            sent_items = _add_repetitions(self._items, items)
             request = UpdateRequest(pack_updates((item.packed, item.dot) for item in sent_items), len(sent_items))
             reply = await route.exchange_request(request)
-            for item, result in zip(items, reply.results[-len(items) :], strict=True):
-                item.record_result(result if isinstance(result, CommandError) else None)
+            for item, result in zip(sent_items, reply.results, strict=True):
+                if not item.is_finished:
+                    item.record_result(result if isinstance(result, CommandError) else None)
             # The token of a replica that only refused would tie a session to that replica's state needlessly.
             if reply.token is not None:
                 for session in {item.session for item in items if item.is_finished}:
