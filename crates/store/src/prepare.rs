@@ -220,7 +220,7 @@ impl<'a> Preparation<'a> {
                 result.map_err(|exception| self.acknowledgement_order.order_exception(index, update.key, exception));
         }
         if is_sealable {
-            self.order.record_result(keyspace, target, &update.operation, &result);
+            self.order.record_result(keyspace, target, &update.operation, &mut result);
         }
         result
     }

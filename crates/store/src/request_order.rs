@@ -21,6 +21,8 @@ fn get_key_id<'a>(target: &Target<'a>) -> KeyId<'a> {
 pub struct RequestOrder<'a> {
     /// The keys that an earlier update closes, or may close once it is validated.
     closing_keys: HashSet<KeyId<'a>>,
+    /// The keys with an earlier `SEAL` that goes to their home region.
+    forwarded_seal_keys: HashSet<KeyId<'a>>,
     /// The keys with an earlier update that is validated later or elsewhere.
     postponed_keys: HashSet<KeyId<'a>>,
     /// The slots that are empty in the store and that the request fills, and their number for each key.
@@ -80,20 +82,25 @@ impl<'a> RequestOrder<'a> {
             || *operation == Operation::Seal && self.postponed_keys.contains(&key)
     }
 
+    /// Blocks an increment that would reach the home region on another route than an earlier `SEAL`.
     #[inline]
     pub fn record_result(
         &mut self,
         keyspace: &Keyspace,
         target: &Target<'a>,
         operation: &Operation<'_>,
-        result: &Result<(), Exception>,
+        result: &mut Result<(), Exception>,
     ) {
         let key = get_key_id(target);
-        match (*operation, result) {
+        if matches!(result, Err(Exception::Undecided(_))) && self.forwarded_seal_keys.contains(&key) {
+            *result = Err(Exception::Blocked);
+        }
+        match (*operation, &*result) {
             (_, Err(Exception::Rejected(_))) => {}
-            (Operation::Seal | Operation::Rule(_), _) => _ = self.closing_keys.insert(key),
             // These updates go to the home region in one request, and keep their order there.
+            (Operation::Seal, Err(Exception::Forward(_))) => _ = self.forwarded_seal_keys.insert(key),
             (_, Err(Exception::Forward(_))) if keyspace.home_region.is_some() => {}
+            (Operation::Seal | Operation::Rule(_), _) => _ = self.closing_keys.insert(key),
             // The fills of one key are all postponed for the same reason, so they stay together.
             (_, Err(_)) => _ = self.postponed_keys.insert(key),
             (Operation::Fill { index, .. } | Operation::ConcurrentFill { index, .. }, Ok(())) => {

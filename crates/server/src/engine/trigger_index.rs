@@ -1,4 +1,4 @@
-//! The part of the schema that client threads need to authorize a `FEED`, and to order the updates of a race.
+//! The part of the schema that client threads need to authorize a `FEED`, and to order the updates of a pipeline.
 
 use std::collections::{HashMap, HashSet};
 
@@ -9,6 +9,7 @@ pub(crate) struct TriggerIndex {
     pub catalog_version: u32,
     pub is_schema_current: bool,
     pub keyspace_by_trigger: HashMap<String, String>,
+    pub keyspace_names: HashSet<Vec<u8>>,
     /// The names of the keyspaces that have a trigger with `first`.
     pub race_keyspaces: HashSet<Vec<u8>>,
     /// The triggers of the schema below this index need no further update.
@@ -19,6 +20,8 @@ impl TriggerIndex {
     /// Visits only the triggers that are new in `schema`, or that a running move will give a name.
     pub fn update_triggers(&mut self, schema: &Schema) {
         let (triggers, keyspaces) = (&schema.get_triggers()[self.settled_trigger_count..], schema.get_keyspaces());
+        let new_keyspaces = keyspaces[self.keyspace_names.len()..].iter();
+        self.keyspace_names.extend(new_keyspaces.map(|keyspace| keyspace.name.clone().into_bytes()));
         for named in triggers.iter().filter_map(|trigger| schema.find_trigger(&trigger.name)) {
             self.keyspace_by_trigger.insert(named.name.clone(), keyspaces[named.keyspace_index as usize].name.clone());
         }

@@ -252,10 +252,10 @@ impl<'a> Handler<'a> {
         }
         let is_blocked = match &command {
             Command::Update { update, .. } => {
-                self.pipeline.is_update_blocked(update)
+                self.pipeline.is_update_blocked(&self.context, update)
                     || self.pipeline.is_race_increment_blocked(&self.context, update)
             }
-            Command::FeedAck { updates, .. } => self.pipeline.are_combined_updates_blocked(updates),
+            Command::FeedAck { updates, .. } => self.pipeline.are_combined_updates_blocked(&self.context, updates),
             // These commands read or change state that the replies to earlier commands depend on.
             Command::Session(_)
             | Command::Writer

@@ -6,7 +6,8 @@
 //!   unless it conflicts with a group in flight. It is then held, and collects later updates, until none is in flight.
 //! - A group of queries is submitted when every group with an earlier command is answered. Reads therefore include
 //!   earlier writes and never move backward.
-//! - An update may overtake earlier queries that are not answered yet, but only if they do not read its key.
+//! - An update may overtake earlier queries that are not answered yet, but only if they do not read its key, and its
+//!   keyspace exists.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -116,8 +117,9 @@ impl Pipeline {
 
     /// Whether `push_update` has to wait for a response.
     #[inline]
-    pub fn is_update_blocked(&mut self, update: &Update<'_>) -> bool {
-        self.open_updates.is_some_and(|open| open.is_held && self.updates.is_full()) || self.is_read_pending(update.key)
+    pub fn is_update_blocked(&mut self, context: &Context<'_>, update: &Update<'_>) -> bool {
+        self.open_updates.is_some_and(|open| open.is_held && self.updates.is_full())
+            || self.is_read_pending(context, update.key)
     }
 
     /// Whether `update` is an increment in a race, and has to wait for earlier ones that may take another route.
@@ -133,9 +135,9 @@ impl Pipeline {
     }
 
     /// Whether `push_combined_updates` has to wait for a response.
-    pub fn are_combined_updates_blocked(&mut self, updates: &[Update<'_>]) -> bool {
+    pub fn are_combined_updates_blocked(&mut self, context: &Context<'_>, updates: &[Update<'_>]) -> bool {
         self.open_updates.is_some_and(|open| open.is_held)
-            || updates.iter().any(|update| self.is_read_pending(update.key))
+            || updates.iter().any(|update| self.is_read_pending(context, update.key))
     }
 
     #[inline]
@@ -150,12 +152,12 @@ impl Pipeline {
     /// Whether an update to `key` has to wait, because an earlier query could see it. The replica evaluates a submitted
     /// query later if it waits for its session, for a cold key or with `WAIT`.
     #[inline]
-    fn is_read_pending(&mut self, key: &[u8]) -> bool {
+    fn is_read_pending(&mut self, context: &Context<'_>, key: &[u8]) -> bool {
         let Some(first_unanswered) = self.find_first_unanswered_queries() else {
             return false;
         };
         let reads = self.unanswered_reads.get_or_insert_with(|| {
-            let mut reads = ReadSet::default();
+            let mut reads = ReadSet::new(context.gateway.engine.triggers.read().unwrap().clone());
             for (group, queries) in self.submitted_queries.iter().chain(&self.deferred_queries) {
                 queries.iter().for_each(|query| reads.insert_query(&query, group.index));
             }
@@ -164,7 +166,7 @@ impl Pipeline {
             }
             reads
         });
-        reads.is_read_from(key, first_unanswered)
+        reads.is_read_from(key, first_unanswered) || reads.is_keyspace_unknown(key)
     }
 
     /// `is_update_blocked` must be `false`. `byte_count` is the size of the command.

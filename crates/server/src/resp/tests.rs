@@ -327,6 +327,17 @@ fn update_waits_for_the_answer_to_an_earlier_query_of_its_key() {
 }
 
 #[test]
+fn update_of_an_unknown_keyspace_waits_for_the_answer_to_any_earlier_query() {
+    let gateway = create_gateway();
+    let schema = latchdb_schema::Schema::parse("keyspaces.old.type = 'max'", &[]).unwrap();
+    Arc::make_mut(&mut gateway.engine.triggers.write().unwrap()).update_triggers(&schema);
+    let mut harness = Harness::new(&gateway);
+    assert_eq!(harness.send_input("PROGRESS new:a AFTER new\r\nMAX old:b 1\r\n"), Stop::NeedsInput);
+    assert_eq!(harness.send_input("MAX new:b 1\r\n"), Stop::Blocked);
+    assert!(harness.take_replies().ends_with("+OK\r\n+OK\r\n"));
+}
+
+#[test]
 fn keeps_an_imported_token_while_responses_have_no_issuer() {
     let gateway = create_gateway();
     let mut harness = Harness::new(&gateway);

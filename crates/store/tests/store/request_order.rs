@@ -70,6 +70,14 @@ fn increment_of_an_unknown_writer_goes_to_its_issuer_before_the_home_region() {
 }
 
 #[test]
+fn updates_after_a_forwarded_seal_go_to_the_home_region_with_it() {
+    let operations = [Operation::Seal, create_increment(1, 1, 1), Operation::Seal];
+    let (_, exceptions) =
+        Replica::new(1).prepare_batch(&operations.map(|operation| create_update("spend_eu:a", operation)), 2);
+    assert_eq!(exceptions, [0, 1, 2].map(|index| (index, Exception::Forward(RegionId(0)))));
+}
+
+#[test]
 fn marks_are_added_once_for_each_key() {
     let groups = Vec::from_iter((0..100).map(|index| format!("group-{index}")));
     let trigger = format!("triggers.finished = {{ outcome = 'sealed', groups = {groups:?} }}");
