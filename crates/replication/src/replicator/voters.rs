@@ -42,24 +42,21 @@ impl Replicator {
         self.truncator.update_handover(&self.view, is_changing && self.is_voter_coordinator());
     }
 
-    /// Whether the votes of removed members keep this region from losing a failure group, and can be changed now.
+    /// Whether the votes of removed members keep this region from losing a failure group.
     pub fn is_awaiting_voter_change(&self) -> bool {
         let (membership, region) = (&self.view.membership, self.view.region);
         let mut voters = membership.get_voters(region).into_iter().flat_map(|voters| &voters.current);
         let is_needed = |group: &Vec<ReplicaId>| !membership.is_majority(region, |member| !group.contains(&member));
         voters.any(|&voter| !membership.is_member(voter))
             && membership.list_failure_groups(region).iter().any(is_needed)
-            && !self.view.has_unreachable_region()
     }
 
     /// Returns the change that this replica should propose for its region, if any.
     pub fn plan_voter_change(&self) -> Option<VoterChange> {
         let (membership, region) = (&self.view.membership, self.view.region);
         let voters = membership.get_voters(region)?;
-        // The catalog decides nothing without every region.
         if voters.next.is_none() && voters.current == membership.get_region_members(region)
             || !self.is_voter_coordinator()
-            || self.view.has_unreachable_region()
         {
             return None;
         }

@@ -265,3 +265,25 @@ fn region_can_lose_a_failure_group_after_each_removal() {
         }
     });
 }
+
+#[test]
+fn voters_change_while_an_added_region_has_not_started() {
+    run_scripts(&[3], &build_settings(), |script| {
+        add_definitions(script, 0, (0..3).map(|index| define_member(3 + index, "r1", index)).collect());
+        add_members(script, 0, &[0]);
+        start_nodes(script, &[6]);
+        wait_for_voters(script);
+    });
+}
+
+#[test]
+fn removal_succeeds_while_seals_are_stuck() {
+    run_scripts(&[4, 3], &build_settings(), |script| {
+        script.cut(&[0, 1, 2, 3], &[4, 5, 6]);
+        stop_nodes(script, &[0]);
+        script.run_for(5 * SECOND);
+        script.run_admin_request(1, AdminRequest::RemoveReplica { name: "n0".to_owned() }).unwrap();
+        script.heal(&[0, 1, 2, 3], &[4, 5, 6]);
+        wait_for_voters(script);
+    });
+}
