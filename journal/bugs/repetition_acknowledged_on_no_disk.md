@@ -22,8 +22,7 @@ request would wait for a round trip to every region, and time out in a partition
 **Cost.** A redundant update now costs what a new one does: a commit, log space and broadcast. A repetition for a sealable key
 needs an admitted stream.
 
-A repeated increment waits for an audit, normally under 100 ms. If a holder is unreachable, that audit copies its batches and
-raises `single_copy` meanwhile, and the reply can be `UNKNOWN`.
+A repeated increment waits for an audit, normally under 100 ms. If a holder is unreachable, that audit copies its batches first, and the reply can be `UNKNOWN`.
 
 Repetitions to closed keys are logged more often, which widens the window of K6 after the loss of a region.
 

@@ -26,10 +26,8 @@ const REQUESTED_AUDIT_DIVISOR: u64 = 10;
 
 struct Audit {
     id: u64,
-    /// Counts the audits of this process, from 1.
-    number: u64,
     regions: RegionSet,
-    /// Those of `regions` for which no event has outdated this audit.
+    /// The regions for which no event has outdated this audit.
     current_regions: RegionSet,
     /// What was applied before the reports were requested.
     frontier: Frontier,
@@ -52,11 +50,14 @@ pub(crate) struct RedundancyMonitor {
     last_removal: (usize, Micros),
     audit: Option<Audit>,
     next_audit_at: Micros,
-    /// The number and the start time of the last audit.
+    /// The number, from 1, and the start time of the last audit.
     last_audit: (u64, Micros),
-    /// Audits of this region continue until `confirmed_number` has reached it.
+    /// Audits continue until `confirmed_number` has reached it.
     requested_number: u64,
-    /// The number of the last audit that found two copies of every batch of this region.
+    /// The number and the frontier of a requested audit that is not confirmed yet. Later audits check the same frontier,
+    /// because the newest batches of an unreachable origin would always seem to lack a copy.
+    unconfirmed: Option<(u64, Frontier)>,
+    /// The number of the last audit whose frontier was found to have two copies of every batch of this region.
     confirmed_number: u64,
 }
 
@@ -160,23 +161,23 @@ impl RedundancyMonitor {
             self.finish_audit(view, outbox, audit);
         }
         let delegated = list_delegated_regions(view, self.last_removal.1).difference(self.list_owned_regions(view));
-        let mut regions =
-            RegionSet::from_iter(view.membership.list_regions()).difference(self.verified.union(delegated));
+        let regions = RegionSet::from_iter(view.membership.list_regions()).difference(self.verified.union(delegated));
         let is_requested = self.confirmed_number < self.requested_number;
-        if is_requested {
-            regions.insert(view.region);
-        }
         // The region whose copy was missing may have taken over meanwhile.
         self.has_single_copy &= !regions.is_empty();
         let is_early_start = is_requested
             && self.audit.is_none()
+            && self.unconfirmed.is_none()
             && self.verified.contains(view.region)
             && view.now >= self.last_audit.1 + view.get_round_interval() / REQUESTED_AUDIT_DIVISOR;
-        if (is_due || is_early_start) && is_caught_up && !regions.is_empty() {
+        if (is_due || is_early_start) && is_caught_up && (is_requested || !regions.is_empty()) {
             let (id, number, frontier) = (random.random(), self.last_audit.0 + 1, view.table.get_frontier());
             self.last_audit = (number, view.now);
-            self.audit =
-                Some(Audit { id, number, regions, current_regions: regions, frontier, reports: BTreeMap::new() });
+            if is_requested {
+                self.unconfirmed.get_or_insert_with(|| (number, frontier.clone()));
+            }
+            let current_regions = RegionSet::ALL;
+            self.audit = Some(Audit { id, regions, current_regions, frontier, reports: BTreeMap::new() });
             self.next_audit_at = view.now + view.overload.scale_timeout(view.get_round_interval());
             outbox.multicast_message(reporters, Message::QueryDisk { audit_id: id });
         }
@@ -190,19 +191,28 @@ impl RedundancyMonitor {
             if missing.is_empty() && audit.current_regions.contains(region) {
                 self.verified.insert(region);
             }
-            let lacks_copy =
-                missing.iter().any(|(_, copy)| matches!(copy, MissingCopy::Batches { .. } | MissingCopy::Checkpoint));
-            if lacks_copy {
-                self.verified = self.verified.difference(RegionSet::from_iter([region]));
-            } else if region == view.region && audit.current_regions.contains(region) {
-                self.confirmed_number = audit.number;
-            }
             // An unreachable region probably has its disks. The regular checkpoints cover its entries soon enough.
             if self.list_owned_regions(view).contains(region) {
-                has_single_copy |= lacks_copy;
+                has_single_copy |= missing.iter().any(|(_, copy)| is_second_copy(copy));
                 for (writer, copy) in missing {
                     outbox.multicast_message(Vec::from_iter(writer), Message::RequestCopy(copy));
                 }
+            }
+        }
+        // An unreachable member probably has its disk too, so what only a requested audit misses raises no alarm.
+        if let Some((number, frontier)) =
+            self.unconfirmed.take().filter(|_| audit.current_regions.contains(view.region))
+        {
+            let mut missing = disks.find_missing_copies(view.region, &frontier);
+            missing.retain(|(_, copy)| is_second_copy(copy));
+            if missing.is_empty() {
+                self.confirmed_number = number;
+            } else {
+                self.unconfirmed = Some((number, frontier));
+            }
+            // Otherwise the loop above has requested the copies.
+            for (writer, copy) in missing.into_iter().filter(|_| !audit.regions.contains(view.region)) {
+                outbox.multicast_message(Vec::from_iter(writer), Message::RequestCopy(copy));
             }
         }
         // An excluded member still has its disk, so what is missing without it raises no alarm.
@@ -234,6 +244,10 @@ impl RedundancyMonitor {
         };
         self.rebuilt_regions = view.membership.list_regions().filter(is_rebuilt).collect();
     }
+}
+
+fn is_second_copy(copy: &MissingCopy) -> bool {
+    matches!(copy, MissingCopy::Batches { .. } | MissingCopy::Checkpoint)
 }
 
 /// Whether the holders of the genesis stream of `region` are all removed, as in every region that was ever without members.

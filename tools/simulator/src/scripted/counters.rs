@@ -1,6 +1,6 @@
 //! Counter writers across restarts.
 
-use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::admin::{AdminRequest, AdminResponse, Redundancy};
 use latchdb_command::{Dot, Operation, Path, Request, Update, UpdatePacker, WriterId};
 use latchdb_replica::{RequestId, Settings};
 
@@ -44,6 +44,25 @@ fn retry_is_recognized_after_every_replica_restarts_from_a_checkpoint() {
         for node in 0..3 {
             commit_increment(script, node, dot);
             assert_eq!(script.cluster.get_replica_mut(node).unwrap().compute_digest(), digest);
+        }
+    });
+}
+
+#[test]
+fn retry_is_acknowledged_without_an_alarm_while_an_unreachable_origin_commits() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        let dot = create_counter_dot(script);
+        commit_increment(script, 0, dot);
+        script.cut(&[0], &[1]);
+        script.run_for(4 * SECOND);
+        for _ in 0..5 {
+            let id = submit_increment(script, 0, dot);
+            for _ in 0..400 {
+                script.submit_scores(1, 1);
+                script.run_for(SECOND / 100);
+                assert_eq!(script.get_status(0).redundancy, Redundancy::TwoCopies);
+            }
+            script.wait_for_acknowledgement(id);
         }
     });
 }
