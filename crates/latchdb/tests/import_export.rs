@@ -378,6 +378,25 @@ async fn acknowledges_exactly_the_events_that_the_rows_of_a_key_fire_together() 
 }
 
 #[tokio::test]
+async fn acknowledges_the_event_of_a_closed_key_only_if_it_contains_all_of_its_rows() {
+    let schema =
+        "keyspaces.rounds = { type = 'slots(2)', triggers.sealed = { outcome = 'sealed', groups = ['payer'] } }";
+    let cluster = TestCluster::start(BINARY, &ClusterOptions::new(&["eu"], schema)).await;
+    let connection = RespConnection::open(&cluster, "eu-1").await;
+    for update in ["rounds:same 0 a", "rounds:same 1 b", "rounds:other 0 a", "rounds:other 1 b"] {
+        connection.retry_update(&format!("FILL {update}")).await;
+    }
+    wait_until_final(&cluster).await;
+    let open_rows: String = (0..5_000).map(|index| format!("rounds:open{index},0,a\n")).collect();
+    let content =
+        format!("key,index,value\nrounds:same,0,a\nrounds:other,0,a\n{open_rows}rounds:same,1,b\nrounds:other,1,c\n");
+    let error = import_file(&cluster, "rows.csv --acknowledge-events", content).unwrap_err();
+    assert_contains(&error, "1 of 5004 rows were rejected");
+    let events = connection.read_feed("sealed", "payer", 0).await;
+    assert_eq!(Vec::from_iter(events.into_iter().map(|event| event.0)), ["rounds:other"]);
+}
+
+#[tokio::test]
 async fn writes_nothing_from_file_with_one_bad_row() {
     let cluster = start_cluster().await;
     let baseline = "bad.csv --event-id redis --acknowledge-events";

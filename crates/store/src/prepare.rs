@@ -249,7 +249,11 @@ impl<'a> Preparation<'a> {
     ) -> Result<(), Exception> {
         let requirement = match update.operation {
             Operation::Tally { .. } if !self.store.is_marking_keys(keyspace) => Requirement::OpenTally,
-            Operation::FeedAck { trigger, group } if self.has_event(trigger, group, target) => Requirement::Events,
+            Operation::FeedAck { trigger, group }
+                if !self.context.is_baseline && self.has_event(trigger, group, target) =>
+            {
+                Requirement::Events
+            }
             _ => Requirement::Value,
         };
         if keyspace.request_if_cold(target, requirement) {
@@ -612,6 +616,27 @@ impl<'a> Preparation<'a> {
         Ok(())
     }
 
+    /// Fails if the key of `update` rejects the changes of a baseline, so that its event is not one that those fire.
+    #[cold]
+    fn check_baseline_key(
+        &self,
+        update: &Update<'_>,
+        keyspace: &Keyspace,
+        target: &Target<'_>,
+    ) -> Result<(), Exception> {
+        self.check_home_region(keyspace)?;
+        let cell = keyspace.read_key(target);
+        let is_closed = cell.get_close_timestamp().is_some() || keyspace.definition.seal_state != SealState::Open;
+        if keyspace.is_final(&cell) || (is_closed && !self.store.accepts_replayed_updates(keyspace, &cell)) {
+            return Err(reject_update(
+                ErrorCode::Sealed,
+                update.key,
+                "is closed, so no imported row can fire its event",
+            ));
+        }
+        check_keyspace_writable(update, keyspace)
+    }
+
     /// An acknowledgement changes no value, so every region accepts it, whatever the keyspace's home and sealing.
     #[inline(never)]
     fn prepare_acknowledgement(
@@ -630,7 +655,8 @@ impl<'a> Preparation<'a> {
         }
         match self.store.observers.feeds.get_feed(group.index).get_event_state(target.key) {
             // The updates that fire the event follow, and their batch must have the acknowledgement.
-            _ if self.context.is_baseline => {}
+            EventState::Acknowledged if self.context.is_baseline => {}
+            _ if self.context.is_baseline => self.check_baseline_key(update, keyspace, target)?,
             EventState::Acknowledged if self.context.is_state_durable => return Ok(()),
             EventState::Acknowledged | EventState::Pending => {}
             EventState::Absent => {

@@ -1,12 +1,12 @@
 //! Sends the updates of an import in batches.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::Context;
 use indicatif::ProgressBar;
 use latchdb_client::{CommandError, PackedUpdates, UpdateBatch};
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
-use latchdb_command::{Path, Update, UpdatePacker};
+use latchdb_command::{ErrorCode, Operation, Path, Update, UpdatePacker};
 
 use super::joint_events::JointEvents;
 use crate::connection::{Connection, build_response_error, retry_until_timeout};
@@ -29,6 +29,10 @@ impl RowBatch {
     }
 }
 
+fn is_batch_full(packer: &UpdatePacker) -> bool {
+    packer.get_count() as usize >= BATCH_ROW_COUNT || packer.get_byte_count() >= BATCH_BYTES
+}
+
 pub enum UploadMode {
     /// Ordinary updates, which need only the write right.
     Client,
@@ -45,6 +49,10 @@ pub struct Upload<'a> {
     batch: RowBatch,
     /// The keys whose `joint_events` are acknowledged in `batch`.
     acknowledged_keys: HashSet<Vec<u8>>,
+    /// The keys that were closed before their `joint_events` were acknowledged, each with one of its line numbers.
+    closed_keys: BTreeMap<Vec<u8>, u64>,
+    /// The keys with `joint_events` and a rejected row.
+    rejected_keys: HashSet<Vec<u8>>,
     rejected_count: u64,
     progress: ProgressBar,
 }
@@ -56,8 +64,18 @@ impl<'a> Upload<'a> {
         joint_events: &'a JointEvents<'a>,
         progress: ProgressBar,
     ) -> Upload<'a> {
-        let (batch, acknowledged_keys) = Default::default();
-        Upload { connection, mode, joint_events, batch, acknowledged_keys, rejected_count: 0, progress }
+        let (batch, acknowledged_keys, closed_keys, rejected_keys) = Default::default();
+        Upload {
+            connection,
+            mode,
+            joint_events,
+            batch,
+            acknowledged_keys,
+            closed_keys,
+            rejected_keys,
+            rejected_count: 0,
+            progress,
+        }
     }
 
     pub fn push_row(&mut self, line_number: u64, update: &Update<'_>) -> anyhow::Result<()> {
@@ -85,7 +103,7 @@ impl<'a> Upload<'a> {
     }
 
     fn flush_full_batch(&mut self) -> anyhow::Result<()> {
-        if self.batch.line_numbers.len() >= BATCH_ROW_COUNT || self.batch.packer.get_byte_count() >= BATCH_BYTES {
+        if is_batch_full(&self.batch.packer) {
             self.flush_batch()?;
         }
         Ok(())
@@ -96,22 +114,60 @@ impl<'a> Upload<'a> {
         if !self.batch.line_numbers.is_empty() {
             self.flush_batch()?;
         }
+        self.acknowledge_closed_keys()?;
         self.progress.finish_and_clear();
         Ok(self.rejected_count)
     }
 
-    fn flush_batch(&mut self) -> anyhow::Result<()> {
-        let RowBatch { mut packer, line_numbers } = std::mem::take(&mut self.batch);
-        self.acknowledged_keys.clear();
-        let updates = packer.finish();
-        let rejections = retry_until_timeout(self.connection.get_timeout(), || {
-            let failures = self.send_updates(&updates)?;
+    /// A closed key has the events of the file only if it contains all of its rows. They have fired without the import,
+    /// so an ordinary acknowledgement suffices. That is rejected for an event that can never fire.
+    fn acknowledge_closed_keys(&self) -> anyhow::Result<()> {
+        let keys = Vec::from_iter(self.closed_keys.iter().filter(|(key, _)| !self.rejected_keys.contains(*key)));
+        let mut packer = UpdatePacker::default();
+        for (index, &(key, line_number)) in keys.iter().enumerate() {
+            for operation in self.joint_events.list_acknowledgements(key) {
+                packer.push(&Update { key, path: Path::ROOT, operation })?;
+            }
+            if index + 1 == keys.len() || is_batch_full(&packer) {
+                self.retry_updates(&UploadMode::Admin, &packer.finish()).with_context(|| {
+                    format!("cannot acknowledge the event of line {line_number}, or an earlier one")
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the updates that are rejected for good.
+    fn retry_updates(
+        &self,
+        mode: &UploadMode,
+        updates: &PackedUpdates,
+    ) -> Result<Vec<(u32, CommandError)>, CommandError> {
+        retry_until_timeout(self.connection.get_timeout(), || {
+            let failures = self.send_updates(mode, updates)?;
             match failures.iter().find(|failure| failure.1.code.is_transient()) {
                 Some((_, error)) => Err(error.clone()),
                 None => Ok(failures),
             }
+        })
+    }
+
+    fn flush_batch(&mut self) -> anyhow::Result<()> {
+        let RowBatch { mut packer, line_numbers } = std::mem::take(&mut self.batch);
+        let acknowledged_keys = std::mem::take(&mut self.acknowledged_keys);
+        let packed = packer.finish();
+        let mut rejections = (self.retry_updates(&self.mode, &packed))
+            .with_context(|| format!("cannot write from line {} on", line_numbers[0]))?;
+        let updates = if rejections.is_empty() { Vec::new() } else { packed.iter().collect() };
+        rejections.retain(|(index, error)| {
+            let Update { key, operation, .. } = updates[*index as usize];
+            if matches!(operation, Operation::FeedAck { .. }) && error.code == ErrorCode::Sealed {
+                self.closed_keys.insert(key.to_vec(), line_numbers[*index as usize]);
+                return false;
+            }
+            self.rejected_keys.extend(acknowledged_keys.get(key).cloned());
+            true
         });
-        let mut rejections = rejections.with_context(|| format!("cannot write from line {} on", line_numbers[0]))?;
         // A row shares its line number with its acknowledgements, and a ruling with its `SEAL`.
         rejections.dedup_by_key(|(index, _)| line_numbers[*index as usize]);
         for (index, error) in rejections {
@@ -125,8 +181,12 @@ impl<'a> Upload<'a> {
     }
 
     /// Returns the updates that are not acknowledged.
-    fn send_updates(&self, updates: &PackedUpdates) -> Result<Vec<(u32, CommandError)>, CommandError> {
-        let request = match self.mode {
+    fn send_updates(
+        &self,
+        mode: &UploadMode,
+        updates: &PackedUpdates,
+    ) -> Result<Vec<(u32, CommandError)>, CommandError> {
+        let request = match mode {
             UploadMode::Client => return self.submit_client_updates(updates),
             UploadMode::Admin => AdminRequest::ImportUpdates { updates: Binary(updates.as_bytes().clone()) },
             UploadMode::Baseline => AdminRequest::ImportBaseline { updates: Binary(updates.as_bytes().clone()) },

@@ -101,6 +101,30 @@ fn restored_cluster_finishes_a_move_and_accepts_the_replay() {
 }
 
 #[test]
+fn restored_cluster_finishes_a_move_whose_race_has_undecided_positions() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        apply_schema(
+            script,
+            "keyspaces.best = { type = 'max', triggers.race = { at_least = 1, first = 900, groups = ['payer'] } }",
+        );
+        script.cluster.submit_admin_request(0, build_move("best", "max"));
+        script.wait_until(|script| {
+            script.submit_scores(0, 1);
+            script.cluster.get_replica(0).unwrap().get_schema().find_keyspace(b"moved").is_some()
+        });
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        let backup = download_backup(script, 0, true).unwrap();
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        restore_backup(script, &backup, ClusterId(2));
+        assert!(script.get_status(0).closed_key_count > 0);
+        script.run_admin_request(0, build_move("best", "max")).unwrap();
+        assert_eq!(script.run_update(0, "moved:last", Operation::Max(1)), None);
+        script.run_admin_request(0, AdminRequest::AcceptLoss).unwrap();
+        script.wait_until(|script| list_event_keys(script, "race", "payer").is_some_and(|keys| !keys.is_empty()));
+    });
+}
+
+#[test]
 fn backup_of_a_restored_cluster_keeps_its_final_keys_before_every_region_has_started() {
     run_scripts(&[3], &Settings::default(), |script| {
         let final_value = seal_round(script);
