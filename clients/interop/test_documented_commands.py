@@ -51,6 +51,7 @@ OTHER_BLOCKS = [
     ("examples/tournament/README.md", "", "scripts/test-install"),
     ("experiments/floor-probe/README.md", "", "not run: an experiment, outside the product"),
     ("experiments/path-probe/README.md", "", "not run: an experiment, outside the product"),
+    ("tests/faults/README.md", "", "its first line, in scripts/test; the others select and vary the same scripts"),
 ]
 
 

@@ -78,6 +78,23 @@ fn group_receives_exactly_the_new_events_after_a_minority_was_cut_off() {
     });
 }
 
+/// The first member completes the activation, and has never seen the old event without its mark.
+#[test]
+fn group_receives_exactly_the_new_events_if_the_first_member_was_in_the_majority() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        let (pair, majority) = ([1, 5], [0, 2, 3, 4]);
+        script.isolate_pair(pair, &majority);
+        assert_eq!(script.run_update(5, "best:both", FIRING_UPDATE), None);
+        script.run_admin_request(0, build_request("late")).unwrap_err();
+        for key in ["best:new", "best:both"] {
+            assert_eq!(script.run_update(2, key, Operation::Max(2)), None);
+        }
+        script.heal(&majority, &pair);
+        script.wait_until(|script| find_activity(script, 0, "late") == Some(true));
+        assert_eq!(list_events(script, "late"), BTreeSet::from(["best:new".to_owned()]));
+    });
+}
+
 #[test]
 fn event_is_new_exactly_if_its_origin_knew_of_the_group_under_random_faults() {
     run_scripts(&[6, 3], &Settings::default(), |script| {
