@@ -78,9 +78,9 @@ fn group_receives_exactly_the_new_events_after_a_minority_was_cut_off() {
     });
 }
 
-/// The first member completes the activation, and has never seen the old event without its mark.
+/// The first member completes the activation. It does not restart, so it tracks no unmarked value of the old key.
 #[test]
-fn group_receives_exactly_the_new_events_if_the_first_member_was_in_the_majority() {
+fn group_receives_exactly_the_new_events_if_only_the_minority_knows_the_old_one() {
     run_scripts(&[6], &Settings::default(), |script| {
         let (pair, majority) = ([1, 5], [0, 2, 3, 4]);
         script.isolate_pair(pair, &majority);
