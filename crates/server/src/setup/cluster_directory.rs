@@ -273,10 +273,8 @@ impl ClusterDirectory {
     fn create_permit(&self, replica: &TopologyReplica) -> Result<(), ServerError> {
         let TopologyReplica { name, region, resp_address, .. } = replica.clone();
         let (path, cluster_id) = (self.path.join(get_permit_path(&name)), self.genesis.cluster_id.to_string());
-        let (permit, directory) = (
-            Permit { path, cluster_id, name, region, resp_address, file_id: String::new() },
-            self.path.join(PERMITS_DIRECTORY),
-        );
+        let (permit, directory) =
+            (Permit { path, cluster_id, name, region, resp_address }, self.path.join(PERMITS_DIRECTORY));
         std::fs::create_dir_all(&directory).map_err(|error| ServerError::from_file(&directory, error))?;
         // A repeated `replica add` writes the directory of a moved replica again.
         permit.remove_file()?;

@@ -23,18 +23,16 @@ pub struct Permit {
     pub name: String,
     pub region: String,
     pub resp_address: String,
-    /// The result of `identify_file` when this file was created.
-    #[serde(default)]
-    pub(super) file_id: String,
 }
 
-/// Returns a value that differs for a copy of the file `path`, and after a reboot, which a copy of a whole disk needs.
+/// Returns a line that differs for a copy of the file `path`, and after a reboot, which a copy of a whole disk needs. It is
+/// a TOML comment, because release 0.2.0 rejects unknown keys.
 fn identify_file(path: &Path) -> Result<String, ServerError> {
     let metadata = fs::metadata(path).map_err(|error| ServerError::from_file(path, error))?;
     let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
     let created_at = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
     let created_ns = created_at.unwrap_or_default().as_nanos();
-    Ok(format!("{}:{}:{}:{created_ns}", boot_id.trim(), metadata.dev(), metadata.ino()))
+    Ok(format!("# file_id {}:{}:{}:{created_ns}\n", boot_id.trim(), metadata.dev(), metadata.ino()))
 }
 
 impl Permit {
@@ -46,17 +44,18 @@ impl Permit {
         }
     }
 
-    pub(super) fn create_file(mut self) -> Result<(), ServerError> {
+    pub(super) fn create_file(&self) -> Result<(), ServerError> {
         files::create_file(&self.path, "", files::PUBLIC_MODE)?;
-        self.file_id = identify_file(&self.path)?;
-        let text = toml::to_string(&self).map_err(|error| ServerError::from_file(&self.path, error))?;
-        let result = fs::write(&self.path, text).and_then(|()| fs::File::open(&self.path)?.sync_all());
+        let text = toml::to_string(self).map_err(|error| ServerError::from_file(&self.path, error))?;
+        let result = fs::write(&self.path, identify_file(&self.path)? + &text)
+            .and_then(|()| fs::File::open(&self.path)?.sync_all());
         result.map_err(|error| ServerError::from_file(&self.path, error))
     }
 
     /// Whether the file is no copy, and the machine has not restarted since its creation.
     pub(crate) fn is_original(&self) -> bool {
-        identify_file(&self.path).is_ok_and(|file_id| file_id == self.file_id)
+        let text = fs::read_to_string(&self.path).unwrap_or_default();
+        identify_file(&self.path).is_ok_and(|first_line| text.starts_with(&first_line))
     }
 
     /// Durably removes the file.
