@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use latchdb_command::admin::{AdminRequest, AdminResponse, MemberDefinition};
 use latchdb_command::{CommandError, ReplicaId, Request, Response};
-use latchdb_replication::{Lane, Message};
+use latchdb_replication::{Lane, Message, Micros};
 
 use crate::disk::{CheckpointCommand, DiskEvent, LogCommand};
 
@@ -26,6 +26,11 @@ pub enum Input {
     /// The client of a waiting query would be better served by another replica. The request gets its response soon.
     ShortenWait {
         id: RequestId,
+    },
+    /// The queries of a request were received `delay` before it was submitted, which counts toward the wait for their token.
+    BackdateQueries {
+        id: RequestId,
+        delay: Micros,
     },
     /// A message from an authenticated peer. Messages may be lost, duplicated and reordered.
     Message {

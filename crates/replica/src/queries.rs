@@ -58,6 +58,8 @@ struct OpenQuery {
     wait_until: Micros,
     /// Until this time, `LAGGING` is not returned.
     lag_until: Micros,
+    /// For how long the token had been waiting at the submission. It shortens no wait for this replica's own sections.
+    token_age: Micros,
     /// The entry of this request in `deadlines`.
     deadline: Option<Micros>,
     watches: Vec<WatchId>,
@@ -178,6 +180,7 @@ impl QueryPipeline {
             awaited_position: None,
             wait_until,
             lag_until,
+            token_age: 0,
             deadline: None,
             watches: Vec::new(),
             wait_number: 0,
@@ -203,6 +206,12 @@ impl QueryPipeline {
             self.deadlines.remove(&(*deadline, id));
             *deadline = request.wait_until.min(*deadline);
             self.deadlines.insert((*deadline, id));
+        }
+    }
+
+    pub fn backdate_request(&mut self, id: RequestId, delay: Micros) {
+        if let Some(request) = self.open.get_mut(&id) {
+            request.token_age = delay;
         }
     }
 
@@ -245,7 +254,9 @@ impl QueryPipeline {
             if request.is_covered(state) {
                 open.unjoined_tokens.extend(state.list_unjoined_tokens(request.token.take()));
                 self.queues.push_request(id, open);
-            } else if let Some(reason) = request.find_refusal(state, open.lag_until) {
+            } else if let Some(reason) =
+                request.find_refusal(state, open.lag_until.saturating_sub(open.token_age).max(open.wait_until))
+            {
                 self.open.remove(&id);
                 outbox.send_response(state, id, ResponseBody::Failed(CommandError::new(ErrorCode::Lagging, reason)));
             } else {

@@ -271,6 +271,7 @@ impl Replica {
                 self.queries.submit_request(state, outbox, id, queries, after, wait_ms)
             }
             Input::ShortenWait { id } => self.queries.shorten_wait(now, id),
+            Input::BackdateQueries { id, delay } => self.queries.backdate_request(id, delay),
             Input::CancelRequest { id } => self.queries.cancel_request(state, id),
             Input::Admin { id, request } => self.handle_admin_request(id, request),
             Input::Message { source, message } if state.get_membership().is_member(source) => {

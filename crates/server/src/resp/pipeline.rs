@@ -18,16 +18,18 @@ use latchdb_command::{
     CommandError, Operation, PackedQueries, Query, QueryPacker, Request, Response, ResponseBody, Update, UpdatePacker,
 };
 use latchdb_protocol::{ReplyWriter, RespVersion, SessionStart};
-use latchdb_replica::RequestId;
+use latchdb_replica::{Input, RequestId};
 
 use super::context::Context;
 use super::group::{Group, GroupIndex, GroupState};
 use super::read_set::ReadSet;
 use super::update_order::{UpdatesInFlight, WriterIssuers};
-use crate::engine::RequestKind;
+use crate::engine::{Event, RequestKind};
 
 /// Bounds the memory of a response whose answers may each be a page.
 const MAX_LARGE_ANSWERS_PER_GROUP: u32 = 64;
+/// Queries that were deferred for longer tell the engine, so that the lag timeouts of a pipeline do not add up.
+const MAX_UNREPORTED_DELAY: Duration = Duration::from_millis(100);
 /// An estimate of the memory that a pending command uses besides its arguments.
 const COMMAND_OVERHEAD_BYTES: usize = 64;
 
@@ -38,6 +40,8 @@ struct QueryGroup {
     dependency_end: GroupIndex,
     /// The end of `WAIT`, which includes the time behind earlier commands.
     wait_deadline: Option<Instant>,
+    /// When its last query was read.
+    received_at: Instant,
     large_answer_count: u32,
 }
 
@@ -232,6 +236,7 @@ impl Pipeline {
         if after.is_none() {
             context.session.require_started()?;
         }
+        let received_at = context.arrivals.get_arrival_time(byte_count);
         let mut open = match self.open_queries {
             // A request waits for all of its queries, so a query with `WAIT` is alone in its group.
             Some(open)
@@ -248,17 +253,18 @@ impl Pipeline {
                 self.defer_queries();
                 check_session(context, &after)?;
                 let index = self.create_group(after.clone());
-                let wait_deadline = (wait_ms > 0)
-                    .then(|| context.arrivals.get_arrival_time(byte_count) + Duration::from_millis(wait_ms.into()));
+                let wait_deadline = (wait_ms > 0).then(|| received_at + Duration::from_millis(wait_ms.into()));
                 *self.open_queries.insert(QueryGroup {
                     index,
                     dependency_end: index,
                     wait_deadline,
+                    received_at,
                     large_answer_count: 0,
                 })
             }
         };
         self.queries.push(query)?;
+        open.received_at = received_at;
         open.dependency_end = self.first_group + self.groups.len();
         open.large_answer_count += u32::from(!matches!(query, Query::Condition(_) | Query::Progress { .. }));
         self.open_queries = Some(open);
@@ -290,6 +296,13 @@ impl Pipeline {
             });
             self.submitted_queries = Some((next, queries.clone()));
             self.submit_group(context, next.index, Request::Queries { queries, after, wait_ms });
+            let delay = next.received_at.elapsed();
+            if delay > MAX_UNREPORTED_DELAY
+                && let GroupState::Submitted(submission) = &self.get_group(next.index).state
+            {
+                let input = Input::BackdateQueries { id: submission.ticket.id, delay: delay.as_micros() as u64 };
+                context.gateway.engine.push_event(Event::Input(input));
+            }
         }
         match (self.find_first_unanswered_queries(), &mut self.unanswered_reads) {
             (None, reads) => *reads = None,

@@ -61,6 +61,7 @@ impl Harness<'_> {
                     self.request_count += 1;
                     self.unanswered.push((id, request));
                 }
+                Event::Input(Input::BackdateQueries { .. }) => {}
                 Event::Cancel(ids) => self.cancelled.extend(ids),
                 _ => panic!("expected a request"),
             }
