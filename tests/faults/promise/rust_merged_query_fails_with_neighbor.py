@@ -1,4 +1,4 @@
-"""A query of the Rust client fails after 10 s because the library has merged it with one that gets `LAGGING`.
+"""A query of the Rust client gets its answer although the library has merged it with one that gets `LAGGING`.
 
 Steps: regions eu and us are partitioned, so a `schema apply` of the keyspace `quests` stays undecided, and queries of
 `quests` get `LAGGING`. A program on the unchanged `latchdb-client`, with default options, makes two concurrent calls of
@@ -7,8 +7,6 @@ builds in CARGO_TARGET_DIR, or else in a temporary directory.
 Control: the second call uses another session, so the library does not merge the two.
 Promise: G14 (thresholds continue while a region is cut off), C7 ("Retries the affected items").
 Expected: every call on `wins:ada` returns `Yes` within 5 s.
-Cause: `run_queries` in crates/client/src/query/submission.rs repeats the whole merged request while any item is
-`LAGGING`, and returns only the last attempt's result. At the deadline, that is an error for every item.
 """
 
 import os

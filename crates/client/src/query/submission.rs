@@ -20,6 +20,9 @@ use crate::transport::{
 /// One result per query, or an error that applies to all of them.
 pub(crate) type QueryResults = Result<Vec<Result<Answer, CommandError>>, CommandError>;
 
+/// Whether the results of an attempt need no further one.
+type ResultTest = fn(&QueryResults) -> bool;
+
 /// The weight of one batched query for backpressure. Its exact size is not known before it is packed.
 const ESTIMATED_QUERY_BYTES: usize = 64;
 
@@ -43,27 +46,40 @@ impl Client {
         validate_wait_ms(u64::try_from(wait.as_millis()).unwrap_or(u64::MAX))?;
         let limit = if wait.is_zero() { &self.shared.request_limit } else { &self.shared.waiting_query_limit };
         let _permit = limit.acquire_permit(queries.get_count(), queries.as_bytes().len()).await;
-        self.run_queries(queries, wait).await
+        self.run_queries(queries, wait, is_finished).await
     }
 
     /// Sends `query`, and returns its untyped answer. Without `wait`, it shares a request with concurrent calls.
     pub async fn submit_query(&self, query: &Query<'_>, wait: Duration) -> Result<Answer, CommandError> {
         // A large answer would delay the other answers of a batch, and so would a wait.
         if !wait.is_zero() || matches!(query, Query::Final { .. } | Query::Feed { .. }) {
-            let mut packer = QueryPacker::default();
-            packer.push(query)?;
-            return self.submit_queries(packer.finish(), wait).await?.swap_remove(0);
+            return self.submit_single_query(query, wait).await;
         }
         let permit = self.shared.request_limit.acquire_permit(1, ESTIMATED_QUERY_BYTES).await;
         let build_executor = || {
             let client = self.clone();
-            |mut packer: QueryPacker| async move { client.run_queries(packer.finish(), Duration::ZERO).await }
+            |mut packer: QueryPacker| async move {
+                let is_final = if packer.get_count() > 1 { is_answered } else { is_finished };
+                client.run_queries(packer.finish(), Duration::ZERO, is_final).await
+            }
         };
         let ticket = self.session.query_batcher.add_item(&[], permit, |packer| packer.push(query), build_executor)?;
-        ticket.wait_for_result().await.as_ref().map_err(Clone::clone)?[ticket.item_index as usize].clone()
+        let results = ticket.wait_for_result().await.as_ref().map_err(Clone::clone)?;
+        match &results[ticket.item_index as usize] {
+            // Repeating a shared request would delay its other calls, and its reply may have been too large.
+            Err(error) if error.code.is_transient() && results.len() > 1 => self.submit_single_query(query, wait).await,
+            result => result.clone(),
+        }
     }
 
-    async fn run_queries(&self, queries: PackedQueries, wait: Duration) -> QueryResults {
+    async fn submit_single_query(&self, query: &Query<'_>, wait: Duration) -> Result<Answer, CommandError> {
+        let mut packer = QueryPacker::default();
+        packer.push(query)?;
+        self.submit_queries(packer.finish(), wait).await?.swap_remove(0)
+    }
+
+    /// Makes attempts until `is_final` holds for the results of one.
+    async fn run_queries(&self, queries: PackedQueries, wait: Duration, is_final: ResultTest) -> QueryResults {
         let pool = &self.shared.pool;
         let wait_end = Instant::now() + wait;
         let mut schedule = RetrySchedule::new(pool, wait);
@@ -74,7 +90,7 @@ impl Client {
             let results = match pool.select_route(&mut schedule, |_| true).await {
                 Ok(route) if probes_left > 0 && !route.is_known_to_cover(self.session.get_token().as_deref()) => {
                     probes_left -= 1;
-                    match self.exchange_queries(route, &queries, Duration::ZERO, schedule.deadline).await {
+                    match self.exchange_queries(route, &queries, Duration::ZERO, schedule.deadline, is_final).await {
                         Ok(results) if has_undecided_answer(&results) => {
                             probes_left = 0;
                             schedule.forget_attempts();
@@ -85,8 +101,11 @@ impl Client {
                 }
                 Ok(route) => {
                     let remaining_wait = wait_end.saturating_duration_since(Instant::now());
-                    match self.exchange_queries(route.clone(), &queries, remaining_wait, schedule.deadline).await {
-                        results if is_retryable(&results) => results,
+                    match self
+                        .exchange_queries(route.clone(), &queries, remaining_wait, schedule.deadline, is_final)
+                        .await
+                    {
+                        results if !is_final(&results) => results,
                         // Only an isolated or lagging replica ends a wait early. The margin allows for its clock rate.
                         Ok(results)
                             if has_undecided_answer(&results) && Instant::now() + remaining_wait / 100 < wait_end =>
@@ -99,7 +118,7 @@ impl Client {
                 }
                 Err(error) => Err(error),
             };
-            if !is_retryable(&results) || !schedule.wait_for_retry().await {
+            if is_final(&results) || !schedule.wait_for_retry().await {
                 return results;
             }
         }
@@ -111,6 +130,7 @@ impl Client {
         queries: &PackedQueries,
         wait: Duration,
         deadline: Instant,
+        is_final: ResultTest,
     ) -> QueryResults {
         let sent_token = self.session.get_token();
         let session = Some(sent_token.clone().map_or(SessionStart::New, SessionStart::After));
@@ -134,7 +154,7 @@ impl Client {
                     Err(extract_error(result))
                 }
             };
-            if is_retryable(&last_results) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            if is_final(&last_results) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
         self.shared.pool.run_exchange(route, &request, class, deadline, handle_result).await;
         last_results
@@ -149,7 +169,7 @@ impl Client {
             let client = self.clone();
             tokio::spawn(async move {
                 // After a failure the token is still correct, and the next join starts another compaction.
-                let _ = client.run_queries(PackedQueries::default(), Duration::ZERO).await;
+                let _ = client.run_queries(PackedQueries::default(), Duration::ZERO, is_finished).await;
                 client.session.end_compaction();
             });
         }
@@ -160,11 +180,14 @@ fn has_undecided_answer(results: &[Result<Answer, CommandError>]) -> bool {
     results.iter().flatten().any(Answer::is_undecided)
 }
 
-fn is_retryable(results: &QueryResults) -> bool {
-    match results {
-        Ok(results) => {
-            results.iter().any(|result| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging))
-        }
-        Err(error) => error.code.is_transient(),
-    }
+/// Whether the request has a result for each query, or a permanent error.
+fn is_answered(results: &QueryResults) -> bool {
+    !results.as_ref().is_err_and(|error| error.code.is_transient())
+}
+
+/// Like `is_answered`, but no query may have got `LAGGING`.
+fn is_finished(results: &QueryResults) -> bool {
+    let is_lagging =
+        |result: &Result<_, CommandError>| result.as_ref().is_err_and(|error| error.code == ErrorCode::Lagging);
+    is_answered(results) && !results.iter().flatten().any(is_lagging)
 }

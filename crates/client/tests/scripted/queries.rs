@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use latchdb_client::*;
-use latchdb_command::{ClusterId, Frontier, SessionToken};
+use latchdb_command::{ClusterId, Frontier, ResponseBody, SessionToken};
 use latchdb_protocol::{BatchRequest, SessionStart};
 
 use crate::mock::*;
@@ -156,6 +156,25 @@ async fn query_fails_over_if_only_its_own_result_is_lagging() {
     let replicas = start_replicas(["eu-a-1", "eu-b-1"]).await;
     replicas[0].set_reaction(answer_with(Err(ErrorCode::Lagging)));
     assert_eq!(connect_client(&replicas, |_| {}).await.check_at_least("wins:a", 1, NO_WAIT).await, Ok(Verdict::Yes));
+}
+
+#[tokio::test]
+async fn only_the_failed_query_of_a_shared_request_is_repeated() {
+    for code in [ErrorCode::Lagging, ErrorCode::Overloaded] {
+        let replicas = start_replicas(["eu-a-1"]).await;
+        let results = vec![Ok(Answer::Pending), Err(CommandError::new(code, "scripted"))];
+        replicas[0].set_script(move |request| match request {
+            BatchRequest::Queries { queries, .. } if queries.get_count() == 2 => {
+                Reaction::Respond(ResponseBody::Queries(results.clone()))
+            }
+            _ => Reaction::Succeed,
+        });
+        let client = connect_client(&replicas, |_| {}).await;
+        let verdicts =
+            tokio::join!(client.check_at_least("wins:a", 1, NO_WAIT), client.check_at_least("wins:b", 1, NO_WAIT));
+        assert_eq!(verdicts, (Ok(Verdict::NotYetKnown), Ok(Verdict::Yes)));
+        assert_eq!(replicas[0].list_requests().len(), 2);
+    }
 }
 
 #[tokio::test]
