@@ -150,5 +150,5 @@ Seed 224552 failed only `missing_alarm`, through an error of the simulator, but 
 since wiped, log as its own copy. A stream of 41 batches then closed at length 0 without a recorded loss, and a key read as final with too
 low a value. A copy now counts only for the log that made it, and the round queries every closable key before `accept-loss`.
 
-Seed 305161 is open. A replica numbers a race's claims in the order in which it decides them, and neither snapshots nor digests hold those
+Seed 305161 was open at that time, and has its [own entry](bugs/race_positions_differ_between_replicas.md). A replica numbers a race's claims in the order in which it decides them, and neither snapshots nor digests hold those
 numbers. The likely cause is a surviving claim that arrives below a watermark that has already passed it. That is from reading, and not confirmed.

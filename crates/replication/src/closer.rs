@@ -440,7 +440,7 @@ impl Candidate {
             [COMPETITOR_TIMEOUT, RESPONSE_TIMEOUT].map(|timeout| view.overload.scale_timeout(slowdown * timeout));
         if self.proposal.as_ref().is_none_or(|proposal| {
             proposal.get_quorum() != quorum
-                || proposal.get_unapplied_close() != unapplied_close
+                || proposal.get_unapplied_close() != unapplied_close.as_ref()
                 || proposal.get_ballot().proposer != view.get_identity()
         }) {
             let is_contested = promised.round > 0 && promised.proposer.replica != view.replica;

@@ -246,7 +246,16 @@ mod tests {
         let descriptor = router.membership.get_genesis_descriptor(RegionId(0));
         let shared = SharedRouter(Arc::new(router.into()));
         shared.publish_header(b"old");
-        (shared, vec![Entry::Close(Box::new(Close { descriptor, length: 0, successor: None, loss: None }))])
+        (
+            shared,
+            vec![Entry::Close(Box::new(Close {
+                descriptor,
+                length: 0,
+                successor: None,
+                loss: None,
+                admitted: Vec::new(),
+            }))],
+        )
     }
 
     #[test]

@@ -145,7 +145,7 @@ impl<'a> RegionDisks<'a> {
                 );
             }
         }
-        let closes = states.filter_map(|(state, sequence)| state.close.filter(|close| close.length < sequence));
+        let closes = states.filter_map(|(state, sequence)| state.close.clone().filter(|close| close.length < sequence));
         missing.extend(closes.flat_map(|close| self.list_close_copies(close)));
         missing
     }
@@ -215,7 +215,7 @@ impl<'a> RegionDisks<'a> {
         };
         let owners = self.reports.iter().filter(|(_, report)| has_close(report)).map(|(&owner, _)| owner).collect();
         let writers = self.select_writers(owners, Some(close.descriptor));
-        writers.into_iter().map(move |writer| (writer, MissingCopy::Close(Box::new(close))))
+        writers.into_iter().map(move |writer| (writer, MissingCopy::Close(Box::new(close.clone()))))
     }
 
     fn spans_two_groups(&self, owners: &[ReplicaId]) -> bool {
@@ -270,7 +270,7 @@ mod tests {
         let StreamState { descriptor, sequence: length, .. } = *table.list_open_streams(RegionId(0)).next().unwrap();
         let generation = descriptor.generation + 1;
         let next = Descriptor { stream: StreamId::new(ReplicaId(0), generation), generation, ..descriptor };
-        let close = Close { descriptor, length, successor: Some(next), loss: None };
+        let close = Close { descriptor, length, successor: Some(next), loss: None, admitted: Vec::new() };
         table.apply_entry(&Entry::Close(close.into()), membership);
         let control = Control { descriptor: Some(next), admitted: Vec::new(), retired: vec![descriptor.stream] };
         let batch = Batch {

@@ -108,7 +108,7 @@ pub struct Control {
 }
 
 /// The last entry of a stream, at sequence `length + 1`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "EncodedClose", into = "EncodedClose")]
 pub struct Close {
     pub descriptor: Descriptor,
@@ -117,9 +117,20 @@ pub struct Close {
     pub successor: Option<Descriptor>,
     /// Why committed batches may have followed `length`, if they may.
     pub loss: Option<Loss>,
+    /// The streams of the same region that lost entries may have named. Like the successor, they inherit this stream's
+    /// bounds, so that finality waits for their updates.
+    pub admitted: Vec<Descriptor>,
 }
 
 impl Close {
+    /// The approximate size in memory, without `admitted`. Replicas of all releases add it to a stream's byte count.
+    const OVERHEAD_BYTES: usize = 152;
+
+    /// Returns the admitted streams and the successor.
+    pub fn list_named_streams(&self) -> impl Iterator<Item = &Descriptor> {
+        self.admitted.iter().chain(&self.successor)
+    }
+
     /// Whether this `Close` replaces `earlier`, which no replica can apply because some of its batches are lost.
     pub fn supersedes(&self, earlier: &Close) -> bool {
         self.loss.is_some() && self.length < earlier.length
@@ -144,11 +155,16 @@ enum EncodedEnding {
     NoSuccessor,
     Successor(Descriptor),
     Lossy(Loss, Option<Descriptor>),
+    /// Since wire version 5.
+    Admitting(Option<Loss>, Option<Descriptor>, Vec<Descriptor>),
 }
 
 impl From<Close> for EncodedClose {
     fn from(close: Close) -> EncodedClose {
         let ending = match (close.loss, close.successor) {
+            (loss, successor) if !close.admitted.is_empty() => {
+                EncodedEnding::Admitting(loss, successor, close.admitted)
+            }
             (None, None) => EncodedEnding::NoSuccessor,
             (None, Some(successor)) => EncodedEnding::Successor(successor),
             (Some(loss), successor) => EncodedEnding::Lossy(loss, successor),
@@ -159,12 +175,13 @@ impl From<Close> for EncodedClose {
 
 impl From<EncodedClose> for Close {
     fn from(EncodedClose(descriptor, length, ending): EncodedClose) -> Close {
-        let (loss, successor) = match ending {
-            EncodedEnding::NoSuccessor => (None, None),
-            EncodedEnding::Successor(successor) => (None, Some(successor)),
-            EncodedEnding::Lossy(loss, successor) => (Some(loss), successor),
+        let (loss, successor, admitted) = match ending {
+            EncodedEnding::NoSuccessor => (None, None, Vec::new()),
+            EncodedEnding::Successor(successor) => (None, Some(successor), Vec::new()),
+            EncodedEnding::Lossy(loss, successor) => (Some(loss), successor, Vec::new()),
+            EncodedEnding::Admitting(loss, successor, admitted) => (loss, successor, admitted),
         };
-        Close { descriptor, length, successor, loss }
+        Close { descriptor, length, successor, loss, admitted }
     }
 }
 
@@ -192,7 +209,7 @@ impl Entry {
     pub fn get_size(&self) -> usize {
         match self {
             Entry::Batch(batch) => batch.get_size(),
-            Entry::Close(_) => size_of::<Close>(),
+            Entry::Close(close) => Close::OVERHEAD_BYTES + size_of_val(&close.admitted[..]),
         }
     }
 }

@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 
 use crate::entry::{Batch, Close, Descriptor, Entry, Holder};
 use crate::loss::list_uncopied_holders;
+use crate::membership::Membership;
 use crate::message::{DiskReport, LoggedEntries, Promise, Reply, Request};
 use crate::record::{Ballot, CloseValue, Record};
 use crate::table::StreamTable;
@@ -112,6 +113,27 @@ impl HeldStreams {
         self.streams.values().filter_map(|held| held.descriptor)
     }
 
+    /// Returns the other streams of the region of `stream` that this replica holds or has in `table`. A lost entry of
+    /// `stream` may have made any of them counted. That includes closed ones, which another replica may not have applied,
+    /// and counted ones, whose remaining admission may have higher bounds than the lost one.
+    pub fn list_surviving_streams(
+        &self,
+        table: &StreamTable,
+        membership: &Membership,
+        stream: StreamId,
+    ) -> Vec<Descriptor> {
+        let region = membership.get_stream_region(stream);
+        let unapplied = self
+            .list_descriptors()
+            .filter(|held| table.get_stream(held.stream).is_none() && !table.is_forgotten(held.stream));
+        let known = table.get_streams().iter().map(|state| state.descriptor).chain(unapplied);
+        known
+            .filter(|other| {
+                other.stream != stream && !other.is_genesis() && membership.get_stream_region(other.stream) == region
+            })
+            .collect()
+    }
+
     /// Returns the size of the stored batches whose origin satisfies `is_included`.
     pub fn get_byte_count(&self, is_included: impl Fn(ReplicaId) -> bool) -> usize {
         self.streams
@@ -158,8 +180,8 @@ impl HeldStreams {
     /// Returns the entry at `sequence` if it is stored and known to be committed.
     pub fn get_committed_entry(&self, stream: StreamId, sequence: u64) -> Option<Entry> {
         let held = self.streams.get(&stream)?;
-        match held.close {
-            Some(close) if sequence == close.length + 1 => Some(Entry::Close(Box::new(close))),
+        match &held.close {
+            Some(close) if sequence == close.length + 1 => Some(Entry::Close(Box::new(close.clone()))),
             _ if sequence <= held.committed => held.batches.get(&sequence).cloned().map(Entry::Batch),
             _ => None,
         }
@@ -204,7 +226,7 @@ impl HeldStreams {
                 value.tail.iter().for_each(|batch| held.insert_batch(batch.clone()));
                 held.accepted = Some((ballot, *value));
             }
-            Record::Close(close) if held.close.is_some_and(|own| own.supersedes(&close)) => {}
+            Record::Close(close) if held.close.as_ref().is_some_and(|own| own.supersedes(&close)) => {}
             Record::Close(close) => {
                 held.descriptor = Some(close.descriptor);
                 held.committed = close.length;
@@ -216,7 +238,7 @@ impl HeldStreams {
     }
 
     pub fn find_close(&self, table: &StreamTable, stream: StreamId) -> Option<Close> {
-        table.get_close(stream).or_else(|| self.streams.get(&stream)?.close)
+        table.get_close(stream).or_else(|| self.streams.get(&stream)?.close.as_ref()).cloned()
     }
 
     /// Stores a decided `close`. Returns the record to log, if this replica holds the stream and lacked its `Close`.
@@ -224,8 +246,8 @@ impl HeldStreams {
     pub fn store_close(&mut self, close: &Close) -> Option<Record> {
         self.streams
             .get(&close.descriptor.stream)
-            .filter(|held| held.close.is_none_or(|own| close.supersedes(&own)))?;
-        Some(self.store_record(Record::Close(Box::new(*close))))
+            .filter(|held| held.close.as_ref().is_none_or(|own| close.supersedes(own)))?;
+        Some(self.store_record(Record::Close(Box::new(close.clone()))))
     }
 
     /// Stores a decided `close` as a second copy. Returns the record to log, unless the log has it.
@@ -293,7 +315,7 @@ impl HeldStreams {
             _ if state.table.is_forgotten(request.get_descriptor().stream) => Effect::None,
             Request::Prepare { descriptor, ballot, forced, is_last_vote } => {
                 let (is_forced, unapplied_close) = (forced.is_some(), forced.and_then(|forced| forced.unapplied_close));
-                self.find_decision(state, descriptor.stream, |own| unapplied_close == Some(*own))
+                self.find_decision(state, descriptor.stream, |own| unapplied_close.as_ref() == Some(own))
                     .or_else(|| self.find_ballot_refusal(state, &descriptor, ballot, is_forced, is_last_vote))
                     .unwrap_or_else(|| self.promise_ballot(state, descriptor, ballot, is_forced))
             }
@@ -328,7 +350,8 @@ impl HeldStreams {
         // A committed batch is still stored, since this replica applies it from here.
         let is_storable = batch.sequence <= held.get_length() + 1 && !held.batches.contains_key(&batch.sequence);
         let committed = held.committed;
-        let descriptor = (committed == 0).then(|| Box::new(descriptor));
+        // The other mirror may have committed the earlier batches, and only a descriptor lets this log close the stream.
+        let descriptor = (committed == 0 || held.batches.is_empty()).then(|| Box::new(descriptor));
         let record = is_storable.then(|| self.store_record(Record::Batch { batch, committed, descriptor }));
         Effect::ReplyAfterSync { record, reply: Reply::Appended { stream, sequence: self.get_length(stream) } }
     }

@@ -76,7 +76,8 @@ mod tests {
         };
         let mut table = StreamTable::new(&membership, 1);
         let descriptor = membership.get_genesis_descriptor(RegionId(0));
-        let close = Close { descriptor, length: 0, successor: Some(build_descriptor(2)), loss: None };
+        let close =
+            Close { descriptor, length: 0, successor: Some(build_descriptor(2)), loss: None, admitted: Vec::new() };
         table.apply_entry(&Entry::Close(close.into()), &membership);
         assert_eq!(list_uncopied_holders(build_holder(0, 2), &build_descriptor(1), &table), []);
         assert_eq!(list_uncopied_holders(build_holder(0, 3), &build_descriptor(1), &table), members[1..]);

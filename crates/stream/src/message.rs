@@ -77,6 +77,11 @@ pub enum Reply {
     },
     /// Answers a ballot for a stream whose `Close` is decided.
     Closed(Box<Close>),
+    /// Replaces `Promise` in a forced close, since wire version 5. See `HeldStreams::list_surviving_streams`.
+    ForcedPromise {
+        promise: Box<Promise>,
+        surviving_streams: Vec<Descriptor>,
+    },
 }
 
 impl Reply {
@@ -86,7 +91,7 @@ impl Reply {
             | Reply::Fenced { stream, .. }
             | Reply::Accepted { stream, .. }
             | Reply::Rejected { stream, .. } => *stream,
-            Reply::Promise(promise) => promise.stream,
+            Reply::Promise(promise) | Reply::ForcedPromise { promise, .. } => promise.stream,
             Reply::Closed(close) => close.descriptor.stream,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use latchdb_command::ReplicaId;
+use latchdb_command::{ReplicaId, StreamId};
 
 use crate::entry::{Batch, Close, Descriptor, Loss};
 use crate::loss::classify_loss;
@@ -71,6 +71,7 @@ pub struct Proposal {
     reported_batches: BTreeMap<u64, Batch>,
     accepted_values: BTreeMap<Ballot, CloseValue>,
     uncopied_holders: BTreeMap<ReplicaId, Vec<ReplicaId>>,
+    surviving_streams: BTreeMap<StreamId, Descriptor>,
     unapplied_close: Option<Close>,
     is_in_accept_phase: bool,
     votes: BTreeMap<ReplicaId, bool>,
@@ -79,8 +80,10 @@ pub struct Proposal {
 impl Proposal {
     /// No other proposal for `descriptor` has used `ballot`.
     pub fn new(ballot: Ballot, quorum: Quorum, descriptor: Descriptor) -> Proposal {
-        let value =
-            CloseValue { close: Close { descriptor, length: 0, successor: None, loss: None }, tail: Vec::new() };
+        let value = CloseValue {
+            close: Close { descriptor, length: 0, successor: None, loss: None, admitted: Vec::new() },
+            tail: Vec::new(),
+        };
         Proposal {
             ballot,
             quorum,
@@ -88,6 +91,7 @@ impl Proposal {
             reported_batches: BTreeMap::new(),
             accepted_values: BTreeMap::new(),
             uncopied_holders: BTreeMap::new(),
+            surviving_streams: BTreeMap::new(),
             unapplied_close: None,
             is_in_accept_phase: false,
             votes: BTreeMap::new(),
@@ -96,11 +100,12 @@ impl Proposal {
 
     /// Proposes to supersede the decided `close`, if two holders have lost their logs and no member has its batches.
     pub fn new_superseding(ballot: Ballot, close: Close) -> Proposal {
-        Proposal { unapplied_close: Some(close), ..Proposal::new(ballot, Quorum::AllMembers, close.descriptor) }
+        let proposal = Proposal::new(ballot, Quorum::AllMembers, close.descriptor);
+        Proposal { unapplied_close: Some(close), ..proposal }
     }
 
-    pub fn get_unapplied_close(&self) -> Option<Close> {
-        self.unapplied_close
+    pub fn get_unapplied_close(&self) -> Option<&Close> {
+        self.unapplied_close.as_ref()
     }
 
     pub fn get_ballot(&self) -> Ballot {
@@ -121,7 +126,10 @@ impl Proposal {
             Request::Accept { ballot, value: Box::new(self.value.clone()), is_last_vote }
         } else {
             let forced = (self.quorum == Quorum::AllMembers).then(|| {
-                Box::new(ForcedClose { removed: membership.list_removed(), unapplied_close: self.unapplied_close })
+                Box::new(ForcedClose {
+                    removed: membership.list_removed(),
+                    unapplied_close: self.unapplied_close.clone(),
+                })
             });
             Request::Prepare { descriptor, ballot, forced, is_last_vote }
         };
@@ -135,6 +143,13 @@ impl Proposal {
     /// Ignores every reply but a vote for the current phase of this ballot.
     pub fn handle_reply(&mut self, membership: &Membership, source: ReplicaId, reply: Reply) -> ProposalStep {
         let is_original_incarnation = match reply {
+            Reply::ForcedPromise { promise, surviving_streams } => {
+                if promise.ballot == self.ballot {
+                    self.surviving_streams
+                        .extend(surviving_streams.into_iter().map(|descriptor| (descriptor.stream, descriptor)));
+                }
+                return self.handle_reply(membership, source, Reply::Promise(promise));
+            }
             Reply::Promise(promise) if promise.ballot == self.ballot && !self.is_in_accept_phase => {
                 let is_original_incarnation = promise.is_original_incarnation;
                 self.merge_promise(source, *promise);
@@ -165,10 +180,15 @@ impl Proposal {
         }
         self.merge_reported_batches();
         // Decided batches that no member has prove a loss, even if a holder had repaired an earlier one.
-        let lacks_decided_batches = self.unapplied_close.is_some_and(|close| self.value.close.length < close.length);
+        let lacks_decided_batches =
+            self.unapplied_close.as_ref().is_some_and(|close| self.value.close.length < close.length);
         self.value.close.loss = loss.or(lacks_decided_batches.then_some(Loss::Detected));
-        let merged = self.value.close;
-        if self.unapplied_close.is_some_and(|close| !merged.supersedes(&close)) {
+        // A forced close of a genesis stream may repeat a lost one. It has no known holders, so no loss is classified.
+        if self.value.close.loss.is_some() || self.value.close.descriptor.is_genesis() {
+            self.value.close.admitted = std::mem::take(&mut self.surviving_streams).into_values().collect();
+        }
+        let merged = &self.value.close;
+        if self.unapplied_close.as_ref().is_some_and(|close| !merged.supersedes(close)) {
             return ProposalStep::Withdraw;
         }
         let mut accepted_values = std::mem::take(&mut self.accepted_values).into_values();
@@ -233,8 +253,10 @@ mod tests {
         let descriptor = membership.get_genesis_descriptor(RegionId(0));
         let (stream, ballot) = (descriptor.stream, Ballot { round: 2, ..Ballot::default() });
         for (length, expected) in [(5, ProposalStep::Withdraw), (4, ProposalStep::SelectSuccessor)] {
-            let mut proposal =
-                Proposal::new_superseding(ballot, Close { descriptor, length: 5, successor: None, loss: None });
+            let mut proposal = Proposal::new_superseding(
+                ballot,
+                Close { descriptor, length: 5, successor: None, loss: None, admitted: Vec::new() },
+            );
             let promise = Promise {
                 stream,
                 ballot,

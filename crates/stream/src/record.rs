@@ -25,7 +25,8 @@ pub enum Record {
     Batch {
         batch: Batch,
         committed: u64,
-        /// Present while no batch is committed. If the first record is corrupt, no peer may know of the stream.
+        /// Present in a holder's first record, and while no batch is committed. If the first record is corrupt, no peer may
+        /// know of the stream.
         descriptor: Option<Box<Descriptor>>,
     },
     Promise {

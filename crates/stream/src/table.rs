@@ -107,8 +107,8 @@ impl StreamTable {
         self.lossy_indexes.iter().filter_map(|&index| self.streams[index].close.as_ref())
     }
 
-    pub fn get_close(&self, stream: StreamId) -> Option<Close> {
-        self.get_stream(stream)?.close
+    pub fn get_close(&self, stream: StreamId) -> Option<&Close> {
+        self.get_stream(stream)?.close.as_ref()
     }
 
     /// Whether the `Close` of `stream` is applied. Unlike `get_close`, this includes forgotten streams.
@@ -149,11 +149,11 @@ impl StreamTable {
             Entry::Batch(batch) => self.apply_batch(batch, region, membership),
             Entry::Close(close) => {
                 let index = self.insert_stream(close.descriptor, region);
-                self.streams[index].close = Some(**close);
+                self.streams[index].close = Some(Close::clone(close));
                 self.lossy_indexes.extend(close.loss.map(|_| index));
                 self.counted.close_stream(index);
-                if let Some(successor) = close.successor {
-                    self.add_edge(index, successor, region, self.streams[index].bounds);
+                for &target in close.list_named_streams() {
+                    self.add_edge(index, target, region, self.streams[index].bounds);
                 }
                 if close.descriptor.is_genesis() {
                     self.update_history_ids();

@@ -8,7 +8,7 @@ use latchdb_command::{Frontier, StreamId};
 use crate::copies::MissingCopy;
 use crate::entry::{Batch, Close, Descriptor, Entry};
 use crate::membership::Membership;
-use crate::message::{Reply, Request};
+use crate::message::{Promise, Reply, Request};
 use crate::record::{Ballot, CloseValue, Record};
 
 /// Leaves room to add to any sequence, timestamp, round or generation.
@@ -47,6 +47,22 @@ impl Membership {
     pub fn is_valid_close(&self, close: &Close) -> bool {
         close.length < MAX_NUMBER
             && close.successor.iter().chain([&close.descriptor]).all(|descriptor| self.is_valid_descriptor(descriptor))
+            && self.are_in_stream_region(close.descriptor.stream, &close.admitted)
+    }
+
+    /// Whether `descriptors` are valid, and belong to the region of `stream`.
+    fn are_in_stream_region(&self, stream: StreamId, descriptors: &[Descriptor]) -> bool {
+        descriptors.iter().all(|descriptor| {
+            self.is_valid_stream(stream)
+                && self.is_valid_descriptor(descriptor)
+                && self.get_stream_region(descriptor.stream) == self.get_stream_region(stream)
+        })
+    }
+
+    fn is_valid_promise(&self, promise: &Promise) -> bool {
+        promise.length < MAX_NUMBER
+            && self.are_valid_batches(promise.stream, &promise.tail)
+            && promise.accepted.as_ref().is_none_or(|(ballot, value)| self.is_valid_vote(ballot, Some(value)))
     }
 
     fn is_valid_vote(&self, ballot: &Ballot, value: Option<&CloseValue>) -> bool {
@@ -76,11 +92,10 @@ impl Membership {
                     && self.are_valid_batches(descriptor.stream, std::slice::from_ref(batch))
             }
             Request::Prepare { descriptor, ballot, forced, .. } => {
-                let unapplied_close = forced.as_ref().and_then(|forced| forced.unapplied_close);
+                let unapplied_close = forced.as_ref().and_then(|forced| forced.unapplied_close.as_ref());
                 self.is_valid_descriptor(descriptor)
                     && self.is_valid_vote(ballot, None)
-                    && unapplied_close
-                        .is_none_or(|close| close.descriptor == *descriptor && self.is_valid_close(&close))
+                    && unapplied_close.is_none_or(|close| close.descriptor == *descriptor && self.is_valid_close(close))
             }
             Request::Accept { ballot, value, .. } => self.is_valid_vote(ballot, Some(value)),
         }
@@ -90,10 +105,9 @@ impl Membership {
         match reply {
             Reply::Fenced { .. } | Reply::Accepted { .. } => true,
             Reply::Appended { sequence, .. } => *sequence < MAX_NUMBER,
-            Reply::Promise(promise) => {
-                promise.length < MAX_NUMBER
-                    && self.are_valid_batches(promise.stream, &promise.tail)
-                    && promise.accepted.as_ref().is_none_or(|(ballot, value)| self.is_valid_vote(ballot, Some(value)))
+            Reply::Promise(promise) => self.is_valid_promise(promise),
+            Reply::ForcedPromise { promise, surviving_streams } => {
+                self.is_valid_promise(promise) && self.are_in_stream_region(promise.stream, surviving_streams)
             }
             Reply::Rejected { promised, .. } => self.is_valid_vote(promised, None),
             Reply::Closed(close) => self.is_valid_close(close),

@@ -68,8 +68,8 @@ impl StreamHistory {
     }
 
     fn check_close(&mut self, node: NodeIndex, close: &Close) -> Result<(), Violation> {
-        let first = *self.close.get_or_insert(*close);
-        ensure!(first == *close, "two_closes", "n{node} has {close:?}, but another replica has {first:?}");
+        let first = self.close.get_or_insert_with(|| close.clone());
+        ensure!(first == close, "two_closes", "n{node} has {close:?}, but another replica has {first:?}");
         let applied_count = self.applied_count;
         ensure!(applied_count <= close.length, "applied_beyond_close", "batch {applied_count} follows {close:?}");
         Ok(())
@@ -176,7 +176,7 @@ impl Invariants {
             }
             let state = tables.iter().filter_map(|table| table.get_stream(stream)).max_by_key(|state| state.sequence);
             history.applied_count = state.map_or(0, StreamState::get_batch_count);
-            history.close = state.and_then(|state| state.close);
+            history.close = state.and_then(|state| state.close.clone());
         }
     }
 
@@ -230,7 +230,7 @@ impl Invariants {
         history.update_sequences.extend(is_restored.then_some(1));
         let has_new_update = history.find_last_update(batch_count) > history.applied_count;
         history.applied_count = history.applied_count.max(batch_count);
-        history.closed_length = state.close.map(|close| close.length).or(history.closed_length);
+        history.closed_length = state.close.as_ref().map(|close| close.length).or(history.closed_length);
         let logged_timestamp = history.batches.get(&batch_count).map_or(0, |batch| batch.timestamp);
         ensure!(
             is_restored || logged_timestamp == state.get_timestamp(),
@@ -240,7 +240,7 @@ impl Invariants {
         if self.lossy_region == Some(history.region) {
             return Ok(());
         }
-        state.close.or(history.close).map_or(Ok(()), |close| history.check_close(node, &close))?;
+        state.close.clone().or(history.close.clone()).map_or(Ok(()), |close| history.check_close(node, &close))?;
         if has_new_update { check_copies(nodes, &self.get_applied_updates(), None, "single_copy") } else { Ok(()) }
     }
 

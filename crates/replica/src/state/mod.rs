@@ -83,7 +83,7 @@ impl ReplicatedState {
             options.membership.set_voters(region, voters);
         }
         store.set_index_seed(xxh3_64(&options.seed));
-        ReplicatedState {
+        let mut state = ReplicatedState {
             now,
             wall_clock_offset: options.wall_clock.wrapping_sub(now),
             id: options.replica,
@@ -108,7 +108,9 @@ impl ReplicatedState {
             payload: PayloadBuilder::default(),
             last_claim_batch: None,
             token: None,
-        }
+        };
+        state.replicator.set_wire_version(state.get_wire_version());
+        state
     }
 
     pub fn get_time(&self) -> Micros {

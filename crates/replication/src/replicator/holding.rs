@@ -12,8 +12,15 @@ const MAX_PRIORITIZED_PAYLOAD_BYTES: usize = 8 << 10;
 /// These cover the batches that an origin has committed, and that may still be on their way out of its region.
 const MAX_LAST_BATCH_COUNT: u64 = 16;
 const MAX_LAST_BATCH_BYTES: usize = 64 << 10;
+/// The wire version that introduces `Reply::ForcedPromise`, and with it `Close::admitted`.
+const FORCED_PROMISE_WIRE_VERSION: u16 = 5;
 
 impl Replicator {
+    /// Call with the active wire version, at the start and whenever it changes.
+    pub fn set_wire_version(&mut self, wire_version: u16) {
+        self.can_report_surviving_streams = wire_version >= FORCED_PROMISE_WIRE_VERSION;
+    }
+
     pub(super) fn handle_request(&mut self, source: ReplicaId, request: Request) {
         let descriptor = request.get_descriptor();
         match &request {
@@ -23,13 +30,13 @@ impl Replicator {
             }
             Request::Prepare { forced, .. } => {
                 self.remove_members(forced.as_ref().map_or(&[], |forced| &forced.removed));
-                let unapplied_close = forced.as_ref().and_then(|forced| forced.unapplied_close);
+                let unapplied_close = forced.as_ref().and_then(|forced| forced.unapplied_close.clone());
                 if forced.is_some() {
-                    self.log_queued_entries(descriptor.stream, unapplied_close);
+                    self.log_queued_entries(descriptor.stream, unapplied_close.clone());
                 }
                 self.execute_request(source, request);
                 // A promise may freeze the stream until its `Close` is logged, and a queued one will not arrive again.
-                if let Some(close) = self.inbox.find_close(descriptor.stream).copied().or(unapplied_close) {
+                if let Some(close) = self.inbox.find_close(descriptor.stream).cloned().or(unapplied_close) {
                     self.log_close(&close);
                     self.inbox.schedule_stream(descriptor.stream);
                 }
@@ -45,11 +52,12 @@ impl Replicator {
     /// them first makes the promise report them, and no shorter `Close` can then be decided.
     fn log_queued_entries(&mut self, stream: StreamId, unapplied_close: Option<Close>) {
         let table = &self.view.table;
-        let close = self.held.find_close(table, stream).or(self.inbox.find_close(stream).copied()).or(unapplied_close);
+        let close = self.held.find_close(table, stream).or(self.inbox.find_close(stream).cloned()).or(unapplied_close);
         let Some(close) = close.filter(|_| !table.is_closed(stream) && !table.is_forgotten(stream)) else { return };
+        let descriptor = close.descriptor;
         let close_record = self.held.store_close_copy(Box::new(close));
         let batch_records = (self.inbox.list_batches(stream))
-            .filter_map(|batch| self.held.store_batch_copy(table, close.descriptor, batch.clone()));
+            .filter_map(|batch| self.held.store_batch_copy(table, descriptor, batch.clone()));
         for record in close_record.into_iter().chain(batch_records) {
             self.outbox.write_record(record);
         }
@@ -64,6 +72,7 @@ impl Replicator {
             table: &self.view.table,
             checkpoint: self.disk.get_checkpoint(),
         };
+        let is_forced = matches!(request, Request::Prepare { forced: Some(_), .. });
         let effect = self.held.handle_request(state, request);
         if is_ballot_granted(&effect) {
             self.closer.record_vote(self.view.now, stream);
@@ -75,6 +84,14 @@ impl Replicator {
                 if let Some(record) = record {
                     self.outbox.write_record(record);
                 }
+                let reply = match reply {
+                    Reply::Promise(promise) if is_forced && self.can_report_surviving_streams => {
+                        let surviving_streams =
+                            self.held.list_surviving_streams(&self.view.table, &self.view.membership, stream);
+                        Reply::ForcedPromise { promise, surviving_streams }
+                    }
+                    reply => reply,
+                };
                 self.outbox.send_after_sync(source, Message::Reply(reply));
             }
             Effect::Checkpoint { record } => {
@@ -94,7 +111,7 @@ impl Replicator {
             Reply::Fenced { stream, incarnation } => {
                 self.handle_fenced(stream, Holder { replica: source, incarnation })
             }
-            Reply::Promise(_) | Reply::Accepted { .. } => {
+            Reply::Promise(_) | Reply::ForcedPromise { .. } | Reply::Accepted { .. } => {
                 if let Some(value) = self.closer.handle_vote(
                     &self.view,
                     &mut self.outbox,

@@ -220,8 +220,8 @@ impl Replicator {
         let is_paused = self.inbox.get_paused_regions().contains(self.view.membership.get_stream_region(stream));
         let may_defer = may_defer && self.is_serving() && !is_paused;
         let find_entry = |sequence: u64| {
-            let close = state.and_then(|state| state.close).filter(|close| close.length + 1 == sequence);
-            (close.map(|close| Entry::Close(Box::new(close))))
+            let close = state.and_then(|state| state.close.as_ref()).filter(|close| close.length + 1 == sequence);
+            (close.map(|close| Entry::Close(Box::new(close.clone()))))
                 .or_else(|| self.cache.get_batch(stream, sequence).cloned().map(Entry::Batch))
                 .or_else(|| self.held.get_committed_entry(stream, sequence))
                 .or_else(|| self.inbox.get_entry(stream, sequence).cloned())
@@ -321,7 +321,13 @@ mod tests {
         (1..=2).for_each(|sequence| replicator.receive_entry(PEER, Entry::Batch(build_batch(descriptor, sequence))));
         let mut prepare = build_prepare(descriptor, vec![ReplicaId(0)], false);
         if let Message::Request(Request::Prepare { forced: Some(forced), .. }) = &mut prepare {
-            forced.unapplied_close = Some(latchdb_stream::Close { descriptor, length: 3, successor: None, loss: None });
+            forced.unapplied_close = Some(latchdb_stream::Close {
+                descriptor,
+                length: 3,
+                successor: None,
+                loss: None,
+                admitted: Vec::new(),
+            });
         }
         replicator.handle_message(PEER, prepare);
         assert!(!replicator.held.is_frozen(descriptor.stream));

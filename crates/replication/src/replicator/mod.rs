@@ -102,6 +102,8 @@ pub struct Replicator {
     /// Heartbeats may exceed the log limit, so that seals continue, but only by half. The mirrors then close the stream.
     is_log_overfull: bool,
     is_draining: bool,
+    /// Whether the active wire version has `Reply::ForcedPromise`.
+    can_report_surviving_streams: bool,
     /// The applied bytes of this region when a majority of it was last reachable.
     majority_bytes: Option<u64>,
     /// Since when `apply_entries` has always left work.
@@ -174,6 +176,7 @@ impl Replicator {
             refiller: LogRefiller::default(),
             is_log_overfull: false,
             is_draining: false,
+            can_report_surviving_streams: false,
             majority_bytes: None,
             backlogged_since: None,
             bulk_backlog_bytes: 0,

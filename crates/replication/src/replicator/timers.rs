@@ -157,7 +157,7 @@ impl Replicator {
             && view
                 .table
                 .list_active_streams()
-                .any(|state| state.close.is_some_and(|close| close.successor == Some(own)))
+                .any(|state| state.close.as_ref().is_some_and(|close| close.successor == Some(own)))
         {
             // A successor does not wait for its turn, since every session token names a closed stream until then.
             self.origin.retire_closed_streams(view);

@@ -109,7 +109,7 @@ impl StreamTable {
             }
         }
         self.counted = counted;
-        let is_lossy = |&index: &usize| self.streams[index].close.is_some_and(|close| close.loss.is_some());
+        let is_lossy = |&index: &usize| self.streams[index].close.as_ref().is_some_and(|close| close.loss.is_some());
         self.lossy_indexes = (0..self.streams.len()).filter(is_lossy).collect();
         self.update_history_ids();
         self.version += 1;

@@ -70,7 +70,7 @@ impl StreamTable {
             state.region == region
                 && self.retirement_counts[index] > 0
                 && !state.descriptor.is_genesis()
-                && state.close.is_some_and(|close| close.loss.is_none())
+                && state.close.as_ref().is_some_and(|close| close.loss.is_none())
                 && state.admissions.iter().all(|&(admitted, _)| is_in_region(admitted))
         })
     }
@@ -108,7 +108,7 @@ impl StreamTable {
         let (mut sources, mut worklist) = (vec![Vec::new(); self.streams.len()], Vec::new());
         for (index, state) in self.streams.iter().enumerate() {
             // A detected loss limits finality as if its stream were open.
-            let is_counted = state.close.is_none_or(|close| close.loss == Some(Loss::Detected));
+            let is_counted = state.close.as_ref().is_none_or(|close| close.loss == Some(Loss::Detected));
             if is_counted && depends_on_paths(index, state.bounds) {
                 worklist.push(index);
             }
@@ -187,7 +187,7 @@ impl StreamTable {
             exits.insert(stream, find_exit(&exits, stream));
         }
         let remaining = self.streams.iter().filter(|state| !forgotten.ids.contains(state.descriptor.stream));
-        let named = remaining.filter_map(|state| Some(state.close?.successor?.stream));
+        let named = remaining.filter_map(|state| Some(state.close.as_ref()?.successor?.stream));
         let named = named.filter(|&successor| forgotten.ids.contains(successor));
         forgotten.successors = named.filter_map(|successor| Some((successor, find_exit(&exits, successor)?))).collect();
     }

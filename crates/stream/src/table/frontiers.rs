@@ -54,7 +54,7 @@ impl StreamTable {
         !self.lossy_indexes.is_empty()
             && self
                 .resolve_stream(stream)
-                .and_then(|state| state.close)
+                .and_then(|state| state.close.as_ref())
                 .is_some_and(|close| close.loss.is_some() && sequence > close.length)
     }
 

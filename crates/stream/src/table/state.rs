@@ -114,8 +114,8 @@ impl StreamState {
 
     /// Returns the admitted streams and the successor, each with this stream's bounds at the entry that names it.
     pub(super) fn list_edges(&self) -> impl Iterator<Item = (StreamId, [StreamBounds; 2])> {
-        let successor = self.close.and_then(|close| close.successor).map(|next| (next.stream, self.bounds));
-        self.admissions.iter().copied().chain(successor)
+        let named = self.close.iter().flat_map(Close::list_named_streams).map(|target| (target.stream, self.bounds));
+        self.admissions.iter().copied().chain(named)
     }
 
     /// A genesis stream has the forgotten streams of its region.
@@ -128,7 +128,7 @@ impl StreamState {
     }
 
     pub fn get_batch_count(&self) -> u64 {
-        self.close.map_or(self.sequence, |close| close.length)
+        self.close.as_ref().map_or(self.sequence, |close| close.length)
     }
 
     /// Returns the size of the applied entries.
@@ -169,7 +169,7 @@ pub fn are_valid_streams(streams: &[StreamState], membership: &Membership) -> bo
                     state.update_timestamp,
                     state.sealable_timestamp,
                 ])
-                && state.close.is_none_or(|close| membership.is_valid_close(&close))
+                && state.close.as_ref().is_none_or(|close| membership.is_valid_close(close))
                 && state.list_edges().all(|(target, _)| is_known(target))
                 && state.forgotten.iter().flat_map(|forgotten| forgotten.roots.keys()).all(|root| ids.contains(root))
         })

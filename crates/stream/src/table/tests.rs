@@ -35,6 +35,7 @@ fn draw_entry(table: &StreamTable, random: &mut ChaCha8Rng, timestamp: Timestamp
                 length: state.sequence,
                 successor: Some(new),
                 loss: None,
+                admitted: Vec::new(),
             }));
         }
         2 => vec![new],
@@ -238,7 +239,7 @@ fn build_aged_table(membership: &Membership, stream_count: u64) -> StreamTable {
     for number in 1..=stream_count {
         let next = Descriptor { stream: StreamId(number), generation: number, ..previous };
         let length = table.get_sequence(previous.stream);
-        let close = Close { descriptor: previous, length, successor: Some(next), loss: None };
+        let close = Close { descriptor: previous, length, successor: Some(next), loss: None, admitted: Vec::new() };
         let control = Control { descriptor: Some(next), retired: vec![previous.stream], ..Control::default() };
         let batch = Batch {
             stream: next.stream,
@@ -295,7 +296,8 @@ fn every_position_of_a_session_frontier_is_decided_after_a_lossy_close() {
     let membership = build_membership();
     let [lagging, mut table] = [(); 2].map(|()| StreamTable::new(&membership, 1));
     let descriptor = membership.get_genesis_descriptor(RegionId(0));
-    let close = Close { descriptor, length: 0, successor: None, loss: Some(crate::Loss::Detected) };
+    let close =
+        Close { descriptor, length: 0, successor: None, loss: Some(crate::Loss::Detected), admitted: Vec::new() };
     table.apply_entry(&Entry::Close(Box::new(close)), &membership);
     let [(alias, sequence)] = table.get_session_frontier().get_positions()[..] else { panic!("expected one position") };
     let outcomes = [lagging, table].map(|table| table.get_batch_outcome(alias, sequence));
@@ -308,9 +310,9 @@ fn table_without_a_history_is_bound_to_the_first_that_it_meets() {
     let genesis = membership.get_genesis_descriptor(RegionId(0));
     let closes = [1, 2].map(|number| {
         let successor = Descriptor { stream: StreamId::new(ReplicaId(0), number), generation: 1, ..genesis };
-        Close { descriptor: genesis, length: 0, successor: Some(successor), loss: None }
+        Close { descriptor: genesis, length: 0, successor: Some(successor), loss: None, admitted: Vec::new() }
     });
-    let [first, second] = closes.map(|close| {
+    let [first, second] = closes.clone().map(|close| {
         let mut table = StreamTable::new(&membership, 1);
         table.apply_entry(&Entry::Close(close.into()), &membership);
         table.get_history_ids().to_vec()

@@ -3,13 +3,18 @@
 //! Entries commit in one step, which `closing` justifies. A state is the committed entries of every stream. At each
 //! append the origin may have applied any frontier of them, have any clock, and announce any watermark. The invariants
 //! are checked at every frontier, which stands for every replica and every order of delivery.
+//!
+//! Once the key is sealed, a forced close may discard the last batches of a stream, if they have no payload.
 
 use std::rc::Rc;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
 use latchdb_command::{RegionId, RegionSet, Timestamp};
-use latchdb_stream::{Batch, BatchContent, Close, Descriptor, Entry, Membership, OwnStream, Scope, StreamTable};
+use latchdb_stream::{
+    Ballot, Batch, BatchContent, Close, Descriptor, Entry, HeldStreams, Membership, OwnStream, Promise, Proposal,
+    ProposalStep, Quorum, Reply, Request, Scope, StreamTable,
+};
 
 use crate::explorer::{Id, Interner, Model, assert_safe, assert_violation};
 use crate::{build_descriptor, build_membership};
@@ -29,6 +34,8 @@ struct Bounds {
     starts_with_admission: bool,
     batch_count: u8,
     close_count: u8,
+    /// Whether a `Close` may discard committed batches.
+    has_losses: bool,
     admission_count: u8,
     max_timestamp: Timestamp,
 }
@@ -39,6 +46,7 @@ enum Mutant {
     SkipAdmission,
     IgnoreInheritedWatermark,
     IgnoreAnnouncedWatermark,
+    IgnoreSurvivingStreams,
 }
 
 /// A prefix of a stream, with its origin's state after the last entry.
@@ -215,7 +223,54 @@ impl SealingModel {
             length,
             successor: Some(self.descriptors[successor]),
             loss: None,
+            admitted: Vec::new(),
         };
+        self.commit_close(committed, index, close)
+    }
+
+    /// Runs a forced ballot for the stream `index`, whose origin and first mirror are removed. The voters have applied
+    /// `committed`, which lacks the lost batches.
+    fn force_close(&mut self, committed: &mut Frontier, index: usize, successor: usize) -> Entry {
+        let (descriptor, mut membership) = (self.descriptors[index], self.membership.clone());
+        for holder in &descriptor.holders[..2] {
+            membership.remove_member(holder.replica);
+        }
+        let (stream, ballot) = (descriptor.stream, Ballot { round: 1, ..Ballot::default() });
+        let replica = self.get_replica(*committed);
+        let promise = Box::new(Promise {
+            stream,
+            ballot,
+            is_original_incarnation: false,
+            uncopied_holders: Vec::new(),
+            length: replica.table.get_sequence(stream),
+            tail: Vec::new(),
+            accepted: None,
+        });
+        let surviving_streams = HeldStreams::new(true).list_surviving_streams(&replica.table, &membership, stream);
+        let reply = match self.mutant {
+            Some(Mutant::IgnoreSurvivingStreams) => Reply::Promise(promise),
+            _ => Reply::ForcedPromise { promise, surviving_streams },
+        };
+        let mut proposal = Proposal::new(ballot, Quorum::AllMembers, descriptor);
+        let steps = Vec::from_iter(
+            membership.list_members().map(|voter| proposal.handle_reply(&membership, voter, reply.clone())),
+        );
+        assert_eq!(steps.last(), Some(&ProposalStep::SelectSuccessor));
+        proposal.propose_successor(&membership, Some(self.descriptors[successor]));
+        let (_, Request::Accept { value, .. }) = proposal.build_request(&membership) else { panic!("expected Accept") };
+        self.commit_close(committed, index, value.close)
+    }
+
+    /// Returns the prefixes that remain of `prefix` after the loss of batches without a payload.
+    fn list_surviving_prefixes(&self, prefix: Id) -> Vec<Id> {
+        let discard_last_batch = |prefix: Id| match &self.prefixes[prefix].last {
+            Some((previous, Entry::Batch(batch))) if batch.payload.is_empty() => Some(*previous),
+            _ => None,
+        };
+        self.list_prefixes(prefix).map_while(discard_last_batch).collect()
+    }
+
+    fn commit_close(&mut self, committed: &mut Frontier, index: usize, close: Close) -> Entry {
         let entry = Entry::Close(Box::new(close));
         committed[index] =
             self.prefixes.intern_value(Prefix { own: None, last: Some((committed[index], entry.clone())) });
@@ -260,6 +315,12 @@ impl Model for SealingModel {
             {
                 let mut next = State { close_count: state.close_count + 1, ..*state };
                 successors.push((self.close_stream(&mut next.committed, index, successor), next));
+                if self.bounds.has_losses && latest.close_timestamp.is_some() {
+                    for surviving_prefix in self.list_surviving_prefixes(prefix) {
+                        next.committed[index] = surviving_prefix;
+                        successors.push((self.force_close(&mut next.committed, index, successor), next));
+                    }
+                }
             }
             if state.batch_count == self.bounds.batch_count {
                 continue;
@@ -314,6 +375,7 @@ const ONE_REGION: Bounds = Bounds {
     starts_with_admission: true,
     batch_count: 3,
     close_count: 1,
+    has_losses: false,
     admission_count: 1,
     max_timestamp: 3,
 };
@@ -328,6 +390,13 @@ fn seal_is_safe_with_admissions_and_successors() {
 #[test]
 fn seal_is_safe_while_a_region_is_added() {
     assert_safe(SealingModel::new(ADDED_REGION, None));
+}
+
+#[test]
+fn seal_waits_for_a_surviving_stream_whose_admission_is_lost() {
+    let bounds = Bounds { has_losses: true, ..ONE_REGION };
+    assert_safe(SealingModel::new(bounds, None));
+    assert_violation(SealingModel::new(bounds, Some(Mutant::IgnoreSurvivingStreams)), "final_value_is_complete");
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Two holders of a stream lose their logs, which is outside the fault model.
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{ErrorCode, ResponseBody};
+use latchdb_command::{ErrorCode, RegionId, ResponseBody, StreamId};
 use latchdb_replica::Settings;
+use latchdb_stream::{Entry, Scope, StreamTable};
 
 use super::script::{Script, run_scripts};
 use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
@@ -103,5 +104,118 @@ fn session_that_saw_only_the_first_lost_batch_is_refused() {
         script.wait_until(|script| script.get_status(0).is_serving);
         let query = script.submit_query(0, response.token);
         assert!(matches!(script.wait_for_response(query).body, ResponseBody::Queries(_)));
+    });
+}
+
+fn get_table(script: &Script, node: NodeIndex) -> &StreamTable {
+    script.cluster.get_replica(node).unwrap().get_replicator().get_table()
+}
+
+/// Returns the table of a replica that replays the entries of `survivor`, and has received none of `delayed_stream`.
+fn replay_other_streams(script: &Script, survivor: NodeIndex, delayed_stream: StreamId) -> StreamTable {
+    let membership = script.cluster.get_replica(survivor).unwrap().get_replicator().get_membership();
+    let mut table = StreamTable::new(membership, 1);
+    let find_next_entry = |table: &StreamTable| {
+        let states =
+            get_table(script, survivor).get_streams().iter().filter(|state| state.descriptor.stream != delayed_stream);
+        let mut entries = states.filter_map(|state| {
+            let (stream, last_sequence) = state.get_position();
+            match table.get_sequence(stream) + 1 {
+                sequence if sequence > last_sequence => None,
+                sequence if sequence > state.get_batch_count() => state.close.clone().map(Box::new).map(Entry::Close),
+                sequence => script.cluster.get_invariants().get_batch((stream, sequence)).cloned().map(Entry::Batch),
+            }
+        });
+        entries.find(|entry| table.find_missing_dependency(entry).is_none())
+    };
+    while let Some(entry) = find_next_entry(&table) {
+        table.apply_entry(&entry, membership);
+    }
+    table.refresh_watermarks();
+    table
+}
+
+/// Closes a round at `survivor`, and destroys the other nodes. No replay may then pass that round without its stream.
+fn check_surviving_round(script: &mut Script, survivor: NodeIndex) {
+    let update = script.submit_round(survivor);
+    script.wait_for_acknowledgement(update);
+    let state =
+        get_table(script, survivor).get_streams().iter().max_by_key(|state| state.get_update_timestamp()).unwrap();
+    let (stream, close_timestamp) = (state.descriptor.stream, state.get_update_timestamp());
+    destroy_other_nodes(script, survivor);
+    assert!(get_table(script, survivor).get_finality_watermark(Scope::Global, RegionId(0)) >= close_timestamp);
+    assert!(
+        get_table(script, survivor).get_last_counted_bounds(stream, Scope::Global).is_some(),
+        "{stream:?} is unreachable"
+    );
+    let replayed = replay_other_streams(script, survivor, stream);
+    for scope in Scope::BOTH {
+        let watermark = replayed.get_finality_watermark(scope, RegionId(0));
+        assert!(watermark < close_timestamp, "{scope:?}: {watermark} has passed {close_timestamp} without {stream:?}");
+    }
+}
+
+/// Destroys the nodes before `survivor`, restarts that, and waits until it has closed every earlier stream.
+fn destroy_other_nodes(script: &mut Script, survivor: NodeIndex) {
+    stop_nodes(script, &[survivor]);
+    script.cluster.suspend_region_checks(0, true);
+    (0..survivor).for_each(|node| script.destroy_node(node));
+    start_nodes(script, &[survivor]);
+    let declaration = AdminRequest::DeclareDestroyed { names: (0..survivor).map(|node| format!("n{node}")).collect() };
+    script.wait_until(|script| script.run_admin_request(survivor, declaration.clone()).is_ok());
+    // A survivor that lacks the `Close` of the genesis stream needs the operator's permit to repeat it.
+    script.wait_until(|script| script.run_admin_request(survivor, AdminRequest::StartRegion).is_ok());
+    script.run_for(5 * SECOND);
+    assert_eq!(get_table(script, survivor).list_open_streams(RegionId(0)).count(), 1);
+}
+
+/// The sequence of seed 305161 of release 0.2.0: no checkpoint has the `Close` of the genesis stream, or an admission.
+#[test]
+fn second_genesis_close_admits_the_surviving_streams() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        // Node 5 does not hold the genesis stream, and writes its next checkpoint shortly after it has caught up.
+        stop_nodes(script, &[5]);
+        wipe_disk(script, 5);
+        start_nodes(script, &[5]);
+        script.wait_until(|script| script.cluster.get_replica(5).unwrap().get_replicator().is_admitted(Scope::Global));
+        check_surviving_round(script, 5);
+    });
+}
+
+#[test]
+fn lossy_close_admits_the_surviving_streams() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.wait_until(|script| script.get_status(2).counters.checkpoints > 0);
+        // The other nodes close the stream of node 2, and one of them admits the next.
+        script.cut(&[0, 1], &[2]);
+        write_scores(script, 0, 1);
+        write_scores(script, 1, 1);
+        script.run_for(3 * SECOND);
+        script.heal(&[0, 1], &[2]);
+        script.run_for(3 * SECOND);
+        check_surviving_round(script, 2);
+    });
+}
+
+/// The sequence of seeds 266466 and 301591 of release 0.2.0.
+#[test]
+fn second_mirror_closes_a_stream_whose_first_batch_it_has_not_logged() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        script.wait_until(|script| script.get_status(2).counters.checkpoints > 0);
+        // Without these batches, node 2 cannot apply the `Close` that names the next stream of node 0.
+        (0..5).for_each(|_| write_scores(script, 0, 1));
+        script.restart_node(1);
+        script.run_for(3 * SECOND);
+        write_scores(script, 0, 1);
+        script.run_for(SECOND);
+        stop_nodes(script, &[1]);
+        write_scores(script, 0, 1);
+        let state = get_table(script, 0).get_streams().iter().max_by_key(|state| state.get_update_timestamp()).unwrap();
+        let stream = state.descriptor.stream;
+        stop_nodes(script, &[0, 2]);
+        script.cluster.suspend_region_checks(0, true);
+        [0, 1].into_iter().for_each(|node| wipe_disk(script, node));
+        start_nodes(script, &[0, 1, 2]);
+        script.wait_until(|script| get_table(script, 2).is_closed(stream));
     });
 }
