@@ -335,7 +335,7 @@ def test_backup_restore_and_export_examples_keep_an_update(cluster: LocalCluster
         find_code_block("docs/operations.md", "latchdb export"),
     ]
     output = run_script(f"export LATCHDB_ADDRESS={address}\n{''.join(blocks)}", working_directory)
-    assert ["rounds:7", "", "", "0", "ada", "open", ""] in csv.reader(output.splitlines())
+    assert ["rounds:7", "", "", "0", "ada", "open", "", ""] in csv.reader(output.splitlines())
     row = json.loads((working_directory / "all.jsonl").read_text())
     assert row == {"key": "rounds:7", "index": 0, "value": "ada", "state": "open"}
     assert (working_directory / "restored/replicas/eu-1/data/checkpoint").exists()
