@@ -8,8 +8,8 @@ of hundreds of megabytes.
 **Cause.** A holder preempted another's ballot 400 to 800 ms after its vote, and the loser started again as soon. A ballot needs
 two syncs of every holder once one has restarted.
 
-**Fix.** After round 2, the timeouts of a ballot double with each round, up to 32 times.
+**Fix.** After round 2, the wait for a running competitor doubles with each round, up to 32 times.
 
-**Cost.** If the proposer of a late round fails, the next one waits longer, at most 26 s.
+**Cost.** If the proposer of a late round runs but makes no progress, the next one waits longer.
 
 **Tests.** `hang/slow_disk_close_livelock` and `competing_ballots_back_off_until_a_slow_disk_can_vote`.

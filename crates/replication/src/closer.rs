@@ -19,9 +19,10 @@ use crate::view::{ClusterView, Random};
 const PROPOSER_STAGGER: Micros = 4 * SLOW_COMMIT;
 /// How long another holder has to finish both phases of its ballot, or a live origin to close its own stream.
 const COMPETITOR_TIMEOUT: Micros = 2 * RESPONSE_TIMEOUT;
-/// The timeouts of a ballot double with each round after this one, since a slow disk or a large batch can outlast them.
+/// The wait for a running competitor doubles with each round after this one, since a slow disk or a large batch can outlast it.
 const LAST_UNDELAYED_ROUND: u64 = 2;
 const MAX_BACKOFF_EXPONENT: u64 = 5;
+const MAX_RETRANSMISSION_BACKOFF_FACTOR: u64 = 4;
 /// How long a stream may trail this replica, in addition to a few ticks: the longest interval between two heartbeats, and
 /// one retransmission. Every seal waits for the slowest origin, so this is what one failing machine can add to all of them.
 const LAG_TIMEOUT: Micros = RESPONSE_TIMEOUT + RESPONSE_TIMEOUT / 2;
@@ -49,6 +50,8 @@ struct Candidate {
     suspected_at: Option<Micros>,
     proposal: Option<Proposal>,
     next_attempt_at: Micros,
+    /// The proposer of a higher ballot, and until when no attempt follows while that process runs.
+    backoff: Option<(Holder, Micros)>,
     highest_round: u64,
     /// Whether the promises of its holders have shown that two of them lost their logs.
     is_loss_detected: bool,
@@ -170,6 +173,7 @@ impl Closer {
                     suspected_at: None,
                     proposal: None,
                     next_attempt_at: 0,
+                    backoff: None,
                     highest_round: 0,
                     is_loss_detected: false,
                 });
@@ -205,7 +209,9 @@ impl Closer {
             };
             let delay = view.overload.scale_timeout(delay + if is_current { 0 } else { COMPETITOR_TIMEOUT });
             let suspected_at = *candidate.suspected_at.get_or_insert(view.now);
-            if view.now >= (suspected_at + delay).max(candidate.next_attempt_at) {
+            let is_backing_off =
+                candidate.backoff.is_some_and(|(proposer, end)| view.now < end && view.is_running(proposer));
+            if view.now >= (suspected_at + delay).max(candidate.next_attempt_at) && !is_backing_off {
                 let voted_at = self.voted_at.get(&candidate.descriptor.stream).copied().unwrap_or(0);
                 if let Some(proposal) = candidate.attempt_close(view, random, held, voted_at, reason) {
                     send_request(view, outbox, proposal);
@@ -256,8 +262,7 @@ impl Closer {
         let Some(candidate) = self.candidates.get_mut(&stream) else { return };
         candidate.highest_round = candidate.highest_round.max(promised.round);
         if candidate.proposal.take_if(|proposal| proposal.get_ballot() < promised).is_some() {
-            let timeout = compute_backoff_factor(promised.round) * COMPETITOR_TIMEOUT;
-            candidate.next_attempt_at = view.draw_deadline(random, view.overload.scale_timeout(timeout));
+            candidate.yield_to_ballot(view, random, promised, view.overload.scale_timeout(COMPETITOR_TIMEOUT));
         }
     }
 }
@@ -413,6 +418,13 @@ impl Candidate {
         are_survivors_live.then_some(Quorum::AllMembers)
     }
 
+    /// Gives the proposer of `ballot` at least `timeout` to finish, and longer in a late round for as long as it runs.
+    fn yield_to_ballot(&mut self, view: &ClusterView, random: &mut Random, ballot: Ballot, timeout: Micros) {
+        self.next_attempt_at = view.draw_deadline(random, timeout);
+        let backoff = (self.next_attempt_at - view.now) * compute_backoff_factor(ballot.round);
+        self.backoff = Some((ballot.proposer, view.now + backoff));
+    }
+
     /// Returns the proposal whose request is due.
     fn attempt_close(
         &mut self,
@@ -434,8 +446,8 @@ impl Candidate {
             return None;
         }
         let promised = held.get_promised_ballot(self.descriptor.stream);
-        let backoff_factor = compute_backoff_factor(self.highest_round.max(promised.round));
-        let slowdown = backoff_factor.max(if quorum == Quorum::AllMembers { 5 } else { 1 });
+        let backoff_factor = compute_backoff_factor(promised.round);
+        let slowdown = if quorum == Quorum::AllMembers { 5 } else { 1 };
         let [competitor_timeout, retransmit_timeout] =
             [COMPETITOR_TIMEOUT, RESPONSE_TIMEOUT].map(|timeout| view.overload.scale_timeout(slowdown * timeout));
         if self.proposal.as_ref().is_none_or(|proposal| {
@@ -444,8 +456,12 @@ impl Candidate {
                 || proposal.get_ballot().proposer != view.get_identity()
         }) {
             let is_contested = promised.round > 0 && promised.proposer.replica != view.replica;
-            if is_contested && view.now < voted_at + 2 * competitor_timeout && self.next_attempt_at < voted_at {
-                self.next_attempt_at = view.draw_deadline(random, competitor_timeout);
+            let wait_factor = if view.is_running(promised.proposer) { backoff_factor } else { 1 };
+            if is_contested
+                && view.now < voted_at + 2 * wait_factor * competitor_timeout
+                && self.next_attempt_at < voted_at
+            {
+                self.yield_to_ballot(view, random, promised, competitor_timeout);
                 return None;
             }
             self.highest_round = self.highest_round.max(promised.round) + 1;
@@ -456,7 +472,7 @@ impl Candidate {
                 Some(close) => Proposal::new_superseding(ballot, close),
             });
         }
-        self.next_attempt_at = view.now + retransmit_timeout;
+        self.next_attempt_at = view.now + retransmit_timeout * backoff_factor.min(MAX_RETRANSMISSION_BACKOFF_FACTOR);
         self.proposal.as_ref()
     }
 }

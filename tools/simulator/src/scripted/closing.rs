@@ -142,3 +142,19 @@ fn competing_ballots_back_off_until_a_slow_disk_can_vote() {
         assert!(script.cluster.get_replica(1).unwrap().get_replicator().get_table().is_closed(stream));
     });
 }
+
+#[test]
+fn backoff_ends_with_the_failure_of_the_competing_proposer() {
+    for episode_seconds in [15, 20, 25, 30] {
+        run_scripts(&[3], &Settings::default(), |script| {
+            (0..3).for_each(|node| script.cluster.get_node_mut(node).max_disk_latency = 6 * SECOND);
+            (0..3).for_each(|node| _ = script.submit_round(node));
+            script.run_for(episode_seconds * SECOND);
+            (0..3).for_each(|node| script.cluster.get_node_mut(node).max_disk_latency = MILLISECOND);
+            script.destroy_node(2);
+            // The syncs that have begun end within this time.
+            script.run_for(6 * SECOND);
+            assert!(script.time_seal(1) < SECOND);
+        });
+    }
+}
