@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, ReplicaId, StreamId};
-use latchdb_replication::Micros;
+use latchdb_replication::{MILLISECOND, Micros};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -18,6 +18,9 @@ use crate::outbox::Outbox;
 use crate::peer_reports::REQUEST_INTERVAL;
 use crate::state::ReplicatedState;
 use crate::wire::{OldEventCheck, PeerMessage, StreamReport};
+
+/// How long a barrier that has every report waits for a reported stream to enter the stream table.
+const UNKNOWN_STREAM_TIMEOUT: Micros = 3_000 * MILLISECOND;
 
 /// Covers the catalog version of this replica at its creation, and every update that was acknowledged before then.
 pub(super) struct Barrier {
@@ -30,6 +33,8 @@ pub(super) struct Barrier {
     /// The last batch to wait for in each reported stream. It is `u64::MAX` until the origin reports.
     last_sequences: BTreeMap<StreamId, u64>,
     next_request_at: Micros,
+    /// When a poll first found the report of every member.
+    all_reported_at: Option<Micros>,
 }
 
 impl Barrier {
@@ -43,12 +48,23 @@ impl Barrier {
             frontier: Frontier::default(),
             last_sequences: BTreeMap::new(),
             next_request_at: 0,
+            all_reported_at: None,
         }
     }
 
     /// Whether the catalog has changed since the barrier was created.
     pub fn is_outdated(&self, state: &ReplicatedState) -> bool {
         self.catalog_version != state.get_catalog().get_version()
+    }
+
+    /// Whether a reported stream is still unknown `UNKNOWN_STREAM_TIMEOUT` after the last report. If only one disk had its
+    /// first batch, and is lost, no replica ever closes it. A new barrier gets no report of such a stream.
+    pub fn has_unknown_stream_timed_out(&self, state: &ReplicatedState) -> bool {
+        let is_unknown = |(&stream, &sequence): (&StreamId, &u64)| {
+            state.get_table().get_stream(stream).is_none() && !state.is_decided((stream, sequence))
+        };
+        self.all_reported_at.is_some_and(|time| state.get_time() >= time + UNKNOWN_STREAM_TIMEOUT)
+            && self.last_sequences.iter().any(is_unknown)
     }
 
     /// Whether the reports of this barrier have passed a check of the same groups as `check`.
@@ -79,6 +95,9 @@ impl Barrier {
         let (own_id, membership) = (state.get_id(), state.get_membership());
         if let Some(report) = build_report(state, outbox) {
             self.handle_report(own_id, self.id, &report);
+        }
+        if membership.list_members().all(|member| self.reporters.contains(&member)) {
+            self.all_reported_at.get_or_insert(state.get_time());
         }
         let last_positions = self.last_sequences.iter().map(|(&stream, &sequence)| (stream, sequence));
         let origins = (last_positions.chain(self.frontier.get_positions().iter().copied()))

@@ -115,7 +115,7 @@ impl Task {
     }
 
     /// Runs a barrier for the current catalog. Returns the names of the replicas that it waits for, or `None` once it is
-    /// complete. It starts again if `old_event_check` names other groups than before.
+    /// complete. It starts again if `old_event_check` names other groups than before, or if a reported stream stays unknown.
     pub fn poll_barrier(
         &mut self,
         state: &ReplicatedState,
@@ -123,6 +123,7 @@ impl Task {
         old_event_check: Option<OldEventCheck>,
     ) -> Option<String> {
         self.barrier.take_if(|barrier| !barrier.has_same_groups(old_event_check.as_ref()));
+        self.barrier.take_if(|barrier| barrier.has_unknown_stream_timed_out(state));
         let barrier = self.barrier.get_or_insert_with(|| Barrier::new(state, &mut self.random, old_event_check));
         let awaited = barrier.poll_awaited_replicas(state, outbox);
         let names: Vec<_> = awaited.into_iter().map(|replica| state.get_member_name(replica)).collect();

@@ -8,8 +8,8 @@ use latchdb_replication::Lane;
 use latchdb_schema::{Keyspace, SealState};
 
 use super::backups::{apply_schema, download_backup, list_event_keys, restore_backup};
-use super::script::{Script, run_scripts};
-use super::two_copies::{start_nodes, stop_nodes};
+use super::script::{Script, TIMEOUT, run_scripts};
+use super::two_copies::{start_nodes, stop_nodes, wipe_disk};
 use crate::cluster::{NodeIndex, Reply, list_links};
 use crate::scenario::define_members;
 use crate::time::{MILLISECOND, SECOND};
@@ -212,5 +212,34 @@ fn move_is_cancelled_if_an_update_of_its_copy_exceeds_a_limit() {
         script.run_admin_request(0, AdminRequest::ImportBaseline { updates }).unwrap();
         script.run_admin_request(0, build_move("best", "max")).unwrap_err();
         assert_eq!(list_event_keys(script, "scored", "payer").unwrap(), ["best:ada"]);
+    });
+}
+
+#[test]
+fn seal_finishes_after_the_only_disk_with_a_reported_stream_is_lost() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let (origin, mirrors) = (5, [3, 4]);
+        stop_nodes(script, &[origin]);
+        script.cluster.submit_admin_request(0, AdminRequest::SealKeyspace { keyspace: "best".to_owned() });
+        wait_for_keyspace(script, 0, "best", Keyspace::is_sealing);
+        script.run_for(2 * SECOND);
+
+        // The barrier gets the report of `origin` only after that has opened a stream, which reaches neither mirror.
+        script.cut(&FIRST_REGION, &[origin]);
+        start_nodes(script, &[origin]);
+        let deadline = script.cluster.get_time() + TIMEOUT;
+        while script.cluster.get_replica(origin).unwrap().get_replicator().get_last_appended().is_none() {
+            assert!(script.cluster.get_time() < deadline, "n{origin} opened no stream within {TIMEOUT} us");
+            // Shorter than the delay of any link.
+            script.run_for(40);
+        }
+        stop_nodes(script, &mirrors);
+        script.heal(&FIRST_REGION, &[origin]);
+        script.run_for(2 * SECOND);
+
+        stop_nodes(script, &[origin]);
+        wipe_disk(script, origin);
+        start_nodes(script, &SECOND_REGION);
+        wait_for_keyspace(script, 0, "best", |keyspace| !keyspace.is_sealing());
     });
 }
