@@ -10,6 +10,8 @@ use latchdb_replica::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const HEADER_BYTES: usize = 8;
+/// A message has at most the four uncommitted batches of a stream, each of which fits a log record of 1 GiB.
+const MAX_FRAGMENT_COUNT: usize = 65;
 /// Set in the length of every fragment but the last.
 const CONTINUATION_FLAG: u32 = 1 << 31;
 /// A peer whose newest wire version is lower closes the connection when it reads `CONTINUATION_FLAG`.
@@ -104,6 +106,9 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
                     messages.push(payload);
                     continue;
                 }
+                if self.fragments.len() == MAX_FRAGMENT_COUNT {
+                    return Err(build_error(format!("a message has more than {MAX_FRAGMENT_COUNT} fragments")));
+                }
                 self.fragments.push(payload);
                 if !is_continued {
                     messages.push(std::mem::take(&mut self.fragments).concat().into());
@@ -191,6 +196,12 @@ mod tests {
             let (messages, _) = decode_frames(&bytes, chunk_size);
             prop_assert!(messages.len() < expected.len() && expected.starts_with(&messages));
         }
+    }
+
+    #[test]
+    fn rejects_a_message_with_too_many_fragments() {
+        let bytes = compute_header(&[], true).repeat(MAX_FRAGMENT_COUNT + 1);
+        assert!(decode_frames(&bytes, 8).1.to_string().contains("fragments"));
     }
 
     #[test]
