@@ -14,7 +14,7 @@ use crate::codec::payload::{Change, PayloadBuilder};
 use crate::decision::Proposal;
 use crate::feed::EventState;
 use crate::keyspace::{Access, Keyspace, Layout, Requirement, Target, get_inline_number};
-use crate::request_order::{AcknowledgementOrder, RequestOrder};
+use crate::request_order::{AcknowledgementOrder, FinisherOrder, RequestOrder};
 use crate::store::{build_key_error, convert_type_error};
 use crate::writers::{DotValidator, StreamSuccession, WriterOwner, compute_fingerprint};
 use crate::{GROUP_LENGTH, Store};
@@ -140,6 +140,7 @@ struct Preparation<'a> {
     dots: DotValidator<'a>,
     order: RequestOrder<'a>,
     acknowledgement_order: AcknowledgementOrder<'a>,
+    finisher_order: FinisherOrder<'a>,
     /// The keyspace index and the name of each key whose marks are in the batch. No division of a request separates the
     /// fills of a round that has a `ConcurrentFill`, so a record for each of them and each group would have no bound.
     marked_keys: HashSet<(u32, Vec<u8>)>,
@@ -165,6 +166,7 @@ impl Store {
             dots: DotValidator::new(&self.writers, context),
             order: RequestOrder::default(),
             acknowledgement_order: AcknowledgementOrder::new(updates),
+            finisher_order: FinisherOrder::default(),
             marked_keys: HashSet::new(),
         };
         let mut remaining_updates = updates.iter();
@@ -245,7 +247,7 @@ impl<'a> Preparation<'a> {
         &mut self,
         update: &Update<'_>,
         keyspace: &Keyspace,
-        target: &Target<'_>,
+        target: &Target<'a>,
     ) -> Result<(), Exception> {
         let requirement = match update.operation {
             Operation::Tally { .. } if !self.store.is_marking_keys(keyspace) => Requirement::OpenTally,
@@ -276,7 +278,7 @@ impl<'a> Preparation<'a> {
 
     /// Returns `Ok` if the update is contained in the state or was added to the batch.
     #[inline(always)]
-    fn prepare_update(&mut self, update: &Update<'_>, target: &Target<'_>) -> Result<(), Exception> {
+    fn prepare_update(&mut self, update: &Update<'_>, target: &Target<'a>) -> Result<(), Exception> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         if keyspace.is_moving {
             return self.prepare_copy(update, keyspace, target);
@@ -339,6 +341,19 @@ impl<'a> Preparation<'a> {
             let declared_error =
                 keyspace.definition.get_declared_type().check_update(update.path.iter(), &lattice_update);
             return Err(convert_type_error(declared_error.err().unwrap_or(error)).into());
+        }
+        if let Operation::Increment { amount, dot } = update.operation
+            && !keyspace.triggers.is_empty()
+            && self.store.has_open_race(keyspace)
+        {
+            let (route, column) =
+                (self.dots.find_route(dot, self.is_forwarded(update, keyspace)), self.context.region.0);
+            let would_finish = |amount| {
+                self.store.would_finish_race(target, update.path, &lattice::Update::Increment { column, amount })
+            };
+            if self.finisher_order.record_increment(target, amount, route, would_finish) {
+                return Err(Exception::Blocked);
+            }
         }
         if let Err(exception) = self.check_home_region(keyspace) {
             if let (Exception::Forward(_), Some(dot)) = (&exception, dot) {

@@ -4,11 +4,12 @@
 //! shows no effect of the request until its batch is applied, and some updates leave that batch for another origin.
 
 use hashbrown::{HashMap, HashSet};
+use latchdb_command::limits::MAX_AMOUNT;
 use latchdb_command::{ErrorCode, Operation, PackedUpdates};
 use latchdb_lattice::{LatticeType, Value};
 
-use crate::Exception;
 use crate::keyspace::{Keyspace, Target};
+use crate::{Exception, WriterOwner};
 
 /// The index of a keyspace, and a name.
 type KeyId<'a> = (u32, &'a [u8]);
@@ -28,6 +29,51 @@ pub struct RequestOrder<'a> {
     /// The slots that are empty in the store and that the request fills, and their number for each key.
     added_slots: HashSet<(KeyId<'a>, u32)>,
     added_slot_counts: HashMap<KeyId<'a>, u32>,
+}
+
+/// The routes of some increments. See `DotValidator::find_route`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Routes {
+    Single(Option<WriterOwner>),
+    Multiple,
+}
+
+impl Routes {
+    fn join_routes(&mut self, other: Routes) {
+        if *self != other {
+            *self = Routes::Multiple;
+        }
+    }
+}
+
+/// Orders the increments that finish keys of a race. Only those that take one route keep their order by themselves.
+#[derive(Default)]
+pub struct FinisherOrder<'a> {
+    /// The sum of the amounts, and the routes, of each key's increments so far.
+    keys: HashMap<KeyId<'a>, (u64, Routes)>,
+    /// By keyspace index, the routes of the keys that these increments finish.
+    finisher_routes: HashMap<u32, Routes>,
+}
+
+impl<'a> FinisherOrder<'a> {
+    /// Records an increment, and returns whether it has to wait for earlier ones. `would_finish` tests a sum of amounts.
+    pub fn record_increment(
+        &mut self,
+        target: &Target<'a>,
+        amount: u64,
+        route: Option<WriterOwner>,
+        would_finish: impl FnOnce(u64) -> bool,
+    ) -> bool {
+        let (total, routes) = self.keys.entry(get_key_id(target)).or_insert((0, Routes::Single(route)));
+        *total = total.saturating_add(amount).min(MAX_AMOUNT);
+        routes.join_routes(Routes::Single(route));
+        if !would_finish(*total) {
+            return false;
+        }
+        let finisher_routes = self.finisher_routes.entry(target.keyspace_index).or_insert(*routes);
+        finisher_routes.join_routes(*routes);
+        *finisher_routes == Routes::Multiple
+    }
 }
 
 /// Orders each `FEEDACK` whose event has not fired, or is not loaded, with the updates that could fire it.

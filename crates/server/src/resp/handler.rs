@@ -251,10 +251,7 @@ impl<'a> Handler<'a> {
             _ => _ = self.context.get_rights()?,
         }
         let is_blocked = match &command {
-            Command::Update { update, .. } => {
-                self.pipeline.is_update_blocked(&self.context, update)
-                    || self.pipeline.is_race_increment_blocked(&self.context, update)
-            }
+            Command::Update { update, .. } => self.pipeline.is_update_blocked(&self.context, update),
             Command::FeedAck { updates, .. } => self.pipeline.are_combined_updates_blocked(&self.context, updates),
             // These commands read or change state that the replies to earlier commands depend on.
             Command::Session(_)

@@ -16,6 +16,7 @@ use hashbrown::HashMap;
 use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_PAGE_COUNT, MAX_REQUEST_ITEMS};
 use latchdb_command::{
     CommandError, Operation, PackedQueries, Query, QueryPacker, Request, Response, ResponseBody, Update, UpdatePacker,
+    get_keyspace,
 };
 use latchdb_protocol::{ReplyWriter, RespVersion, SessionStart};
 use latchdb_replica::{Input, RequestId};
@@ -23,7 +24,7 @@ use latchdb_replica::{Input, RequestId};
 use super::context::Context;
 use super::group::{Group, GroupIndex, GroupState};
 use super::read_set::ReadSet;
-use super::update_order::{UpdatesInFlight, WriterIssuers};
+use super::update_order::{PendingWriters, UpdatesInFlight};
 use crate::engine::{Event, RequestKind};
 
 /// Bounds the memory of a response whose answers may each be a page.
@@ -81,7 +82,7 @@ pub(super) struct Pipeline {
     updates: UpdatePacker,
     open_updates: Option<UpdateGroup>,
     updates_in_flight: UpdatesInFlight,
-    writer_issuers: WriterIssuers,
+    writers: PendingWriters,
     /// When the first and the last of the latest consecutive groups of updates were refused.
     refusal_period: Option<(Instant, Instant)>,
     queries: QueryPacker,
@@ -124,18 +125,6 @@ impl Pipeline {
     pub fn is_update_blocked(&mut self, context: &Context<'_>, update: &Update<'_>) -> bool {
         self.open_updates.is_some_and(|open| open.is_held && self.updates.is_full())
             || self.is_read_pending(context, update.key)
-    }
-
-    /// Whether `update` is an increment in a race, and has to wait for earlier ones that may take another route.
-    #[inline]
-    pub fn is_race_increment_blocked(&mut self, context: &Context<'_>, update: &Update<'_>) -> bool {
-        if self.open_updates.is_none() && self.updates_in_flight.is_empty() {
-            self.writer_issuers = WriterIssuers::None;
-        }
-        self.writer_issuers.include_update(update) == Some(WriterIssuers::Multiple) && {
-            let keyspace = update.key.split(|&byte| byte == b':').next().unwrap_or_default();
-            context.gateway.engine.triggers.read().unwrap().race_keyspaces.contains(keyspace)
-        }
     }
 
     /// Whether `push_combined_updates` has to wait for a response.
@@ -184,19 +173,27 @@ impl Pipeline {
     ) -> Result<(), CommandError> {
         check_session(context, &after)?;
         let group = self.open_update_group(context);
-        self.pack_update(update)?;
+        self.pack_update(context, update)?;
         self.push_item_reply(group, matches!(update.operation, Operation::Add { .. }), after, byte_count);
         Ok(())
     }
 
     /// Adds `update` to the open group, which is held if `update` conflicts with a group in flight.
     #[inline]
-    fn pack_update(&mut self, update: &Update<'_>) -> Result<(), CommandError> {
+    fn pack_update(&mut self, context: &Context<'_>, update: &Update<'_>) -> Result<(), CommandError> {
         self.updates.push(update)?;
-        self.writer_issuers = self.writer_issuers.include_update(update).unwrap_or(self.writer_issuers);
+        let writers = self.writers.include_update(update);
+        self.writers = writers.unwrap_or(self.writers);
         let open = self.open_updates.as_mut().expect("open_update_group has opened a group");
         open.is_order_sensitive |= update.operation.is_order_sensitive();
-        open.is_held = open.is_held || self.updates_in_flight.conflicts_with(update);
+        // An increment of another writer may take another route, and overtake one that finishes a race.
+        let may_overtake_finisher = || {
+            writers == Some(PendingWriters::Multiple)
+                && context.gateway.engine.triggers.read().unwrap().race_keyspaces.contains(get_keyspace(update.key))
+        };
+        open.is_held = open.is_held
+            || !self.updates_in_flight.is_empty()
+                && (self.updates_in_flight.conflicts_with(update) || may_overtake_finisher());
         Ok(())
     }
 
@@ -217,7 +214,7 @@ impl Pipeline {
         check_session(context, &after)?;
         let group = self.open_update_group(context);
         for update in updates {
-            self.pack_update(update).expect("the updates fit an empty packer, and this one has room for them");
+            self.pack_update(context, update).expect("the updates fit an empty packer, and this one has room for them");
         }
         self.get_group(group).item_count += count;
         self.push_reply(PendingReply::Combined { group, count, after }, byte_count);
@@ -391,6 +388,9 @@ impl Pipeline {
             Some(open) if !self.updates.is_full() => open.index,
             _ => {
                 self.submit_updates(context);
+                if self.updates_in_flight.is_empty() {
+                    self.writers = PendingWriters::None;
+                }
                 let index = self.create_group(None);
                 self.open_updates = Some(UpdateGroup { index, is_order_sensitive: false, is_held: false });
                 index

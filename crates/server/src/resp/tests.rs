@@ -248,20 +248,20 @@ fn holds_only_updates_that_conflict_with_a_request_in_flight() {
 }
 
 #[test]
-fn increment_in_a_race_waits_only_for_the_writers_of_other_replicas() {
+fn increments_in_a_race_wait_together_for_those_of_other_writers() {
     let gateway = create_gateway();
     Arc::make_mut(&mut gateway.engine.triggers.write().unwrap()).race_keyspaces.insert(b"race".to_vec());
     let mut harness = Harness::new(&gateway);
     let mut send_increment = |key: &str, issuer, number| {
         harness.send_input(&format!("INCRBY {key} 1 DOT {} 1\r\n", WriterId::new(ReplicaId(issuer), number).0))
     };
-    for (key, issuer, number) in [("race:a", 1, 1), ("race:b", 1, 2), ("other:a", 2, 3)] {
+    for (key, issuer, number) in
+        [("race:a", 1, 1), ("race:b", 1, 1), ("other:a", 2, 3), ("race:c", 1, 2), ("race:d", 2, 3)]
+    {
         assert_eq!(send_increment(key, issuer, number), Stop::NeedsInput);
     }
-    assert_eq!(send_increment("race:c", 2, 4), Stop::Blocked);
     assert_eq!(harness.request_count, 3);
     harness.take_replies();
-    harness.send_input("");
     assert_eq!(harness.request_count, 4);
 }
 

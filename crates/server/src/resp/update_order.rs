@@ -2,35 +2,35 @@
 //!
 //! Requests take effect in any order, because a replica may defer, repeat or forward each of them. That matters only
 //! between two updates of one key of which at least one can close it or is a `FEEDACK`. All other updates commute,
-//! except that the order of a race's updates decides its winners. A replica keeps that order for updates that take one route.
+//! except that the order of a race's updates decides its winners. A replica keeps that order in a request, and on one route.
 
 use std::hash::BuildHasher;
 
 use hashbrown::hash_map::Entry;
 use hashbrown::{DefaultHashBuilder, HashMap, HashSet};
-use latchdb_command::{Operation, PackedUpdates, ReplicaId, Update};
+use latchdb_command::{Operation, PackedUpdates, Update, WriterId};
 
 use super::group::GroupIndex;
 
 /// The hash of an update's key, and whether the update is order-sensitive. A collision only delays an update.
 type KeyAccess = (u64, bool);
 
-/// The issuers of the writers of a pipeline's unanswered increments. Each increment goes to the owner of its writer.
+/// The writers of a pipeline's unanswered increments. Each increment goes to the owner of its writer.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum WriterIssuers {
+pub(super) enum PendingWriters {
     #[default]
     None,
-    Single(ReplicaId),
+    Single(WriterId),
     Multiple,
 }
 
-impl WriterIssuers {
-    /// Returns the issuers that include that of `update`, or `None` if it is no increment.
+impl PendingWriters {
+    /// Returns the writers that include that of `update`, or `None` if it is no increment.
     #[inline]
-    pub fn include_update(self, update: &Update<'_>) -> Option<WriterIssuers> {
+    pub fn include_update(self, update: &Update<'_>) -> Option<PendingWriters> {
         let Operation::Increment { dot, .. } = update.operation else { return None };
-        let single = WriterIssuers::Single(dot.writer_id.get_issuer());
-        Some(if self == WriterIssuers::None || self == single { single } else { WriterIssuers::Multiple })
+        let single = PendingWriters::Single(dot.writer_id);
+        Some(if self == PendingWriters::None || self == single { single } else { PendingWriters::Multiple })
     }
 }
 

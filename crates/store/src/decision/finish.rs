@@ -182,8 +182,20 @@ impl Store {
         Ok(())
     }
 
+    /// Whether `update`, which must be valid for the type, would make the key `target` finish an open race.
+    pub(crate) fn would_finish_race(&self, target: &Target<'_>, path: Path<'_>, update: &lattice::Update<'_>) -> bool {
+        let keyspace = &self.keyspaces[target.keyspace_index as usize];
+        let cell = keyspace.read_summary(target);
+        let updated = keyspace.preview_update(&cell, path, update);
+        keyspace.triggers.iter().any(|trigger| {
+            self.observers.decisions.can_enter_race(trigger, target.key.name)
+                && !is_firing_when_final(keyspace.get_type(), trigger, &cell)
+                && is_firing_when_final(keyspace.get_type(), trigger, &updated)
+        })
+    }
+
     /// Whether a key that finishes now could still win a race of `keyspace`.
-    fn has_open_race(&self, keyspace: &Keyspace) -> bool {
+    pub(crate) fn has_open_race(&self, keyspace: &Keyspace) -> bool {
         keyspace.triggers.iter().any(|trigger| self.observers.decisions.is_race_open(trigger))
     }
 

@@ -183,6 +183,23 @@ impl<'a> DotValidator<'a> {
         if is_unknown { Err(Exception::Undecided(WriterOwner::Unknown { issuer })) } else { Ok(()) }
     }
 
+    /// Returns a value that two dots share only if their increments take one route. It is `None` for those that go to a
+    /// home region, or that get an alias there.
+    pub fn find_route(&self, dot: Dot, is_forwarded: bool) -> Option<WriterOwner> {
+        let find_writer = |region: RegionId| self.writers.tables[usize::from(region.0)].find_writer(dot.writer_id);
+        match find_writer(self.context.region).and_then(|writer| writer.stream.get()) {
+            Some(_) if is_forwarded => None,
+            Some(stream) => Some(WriterOwner::Stream(self.context.streams.find_open_stream(stream).unwrap_or(stream))),
+            None if RegionSet::ALL
+                .iter()
+                .any(|region| region != self.context.region && find_writer(region).is_some()) =>
+            {
+                None
+            }
+            None => Some(WriterOwner::Unknown { issuer: dot.writer_id.get_issuer() }),
+        }
+    }
+
     /// Succeeds if the origin's stream is `stream` or has succeeded it. `cache` receives the stream that has.
     fn check_ownership(&self, dot: Dot, stream: StreamId, cache: &Cell<Option<StreamId>>) -> Result<(), Exception> {
         let owner = self.context.streams.find_open_stream(stream).ok_or_else(|| reject_forgotten_dot(dot))?;

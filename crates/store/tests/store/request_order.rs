@@ -89,3 +89,22 @@ fn marks_are_added_once_for_each_key() {
     assert!(one_fill_bytes > 2 * groups.len(), "{one_fill_bytes} bytes hold no mark for each group");
     assert!(many_fills_bytes < 10 * one_fill_bytes, "101 fills take {many_fills_bytes} bytes");
 }
+
+#[test]
+fn only_a_finisher_waits_for_increments_on_another_route() {
+    let mut replica = Replica::new(0);
+    let schema = "[keyspaces.kills]\ntype = 'counter'\ntriggers.race = { at_least = 2, first = 9, groups = ['payer'] }";
+    replica.extend_schema(schema, Some(true));
+    replica.finish_maintenance();
+    let issuer = ReplicaId(0);
+    let remote = Operation::Increment { amount: 2, dot: Dot { writer_id: WriterId::new(issuer, 2), sequence: 1 } };
+    let updates = [
+        create_update("kills:ada", remote),
+        create_update("kills:bob", create_increment(0, 1, 1)),
+        create_update("kills:bob", create_increment(0, 2, 1)),
+        create_update("kills:cy", create_increment(0, 3, 1)),
+    ];
+    let expected = [(0, Exception::Undecided(WriterOwner::Unknown { issuer })), (2, Exception::Blocked)];
+    assert_eq!(replica.prepare_batch(&updates, 2).1, expected);
+    assert_eq!(replica.prepare_batch(&updates[1..], 2).1, []);
+}
