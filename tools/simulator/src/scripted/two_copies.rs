@@ -243,11 +243,21 @@ fn resent_update_of_a_lost_region_survives_a_power_loss() {
 
 #[test]
 fn removal_succeeds_only_after_a_slow_disk_has_written_the_second_copy() {
-    run_scripts(&[4], &Settings::default(), |script| {
+    check_removal_with_slow_disks(4);
+}
+
+/// Eight of nine voters can lose a failure group, so the removal waits for no voter change and its checkpoints.
+#[test]
+fn removal_succeeds_only_after_the_second_copy_when_no_voter_change_delays_it() {
+    check_removal_with_slow_disks(9);
+}
+
+fn check_removal_with_slow_disks(node_count: usize) {
+    run_scripts(&[node_count], &Settings::default(), |script| {
         (0..10).for_each(|_| write_scores(script, 0, 8_000));
         stop_nodes(script, &[0]);
         script.run_for(3 * SECOND);
-        (1..4).for_each(|node| script.cluster.get_node_mut(node).max_disk_latency = SECOND / 5);
+        (1..node_count).for_each(|node| script.cluster.get_node_mut(node).max_disk_latency = SECOND / 5);
         let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
         script.wait_until(|script| script.run_admin_request(1, removal.clone()).is_ok());
         script.cluster.check_removal(0).unwrap();
