@@ -210,7 +210,15 @@ fn remove_replicas(
 ) -> anyhow::Result<()> {
     let directory = cluster_directory.map(|path| open_cluster_directory(connection, path)).transpose()?;
     requests.iter().try_for_each(|request| apply_change(connection, request))?;
-    directory.map_or(Ok(()), |directory| write_join_catalog(&directory, &fetch_join_catalog(connection)?.0))
+    let Some(directory) = directory else { return Ok(()) };
+    let (catalog, founders) = fetch_join_catalog(connection)?;
+    transfer_permits(connection, &directory, &founders)?;
+    write_join_catalog(&directory, &catalog)
+}
+
+fn transfer_permits(connection: &Connection, directory: &ClusterDirectory, founders: &[String]) -> anyhow::Result<()> {
+    let members = connection.get_status()?.members;
+    Ok(directory.transfer_permits(&Vec::from_iter(members.iter().map(|member| member.name.as_str())), founders)?)
 }
 
 /// Validates the topology together with the current members, and only then changes the cluster.
@@ -257,6 +265,7 @@ fn add_replicas(connection: &Connection, addition: &TopologyChange) -> anyhow::R
         };
         directory.create_replica_directory(replica, &options)?;
     }
+    transfer_permits(connection, &directory, &founders)?;
     print_start_steps(&addition.cluster_directory, topology.replicas.iter().map(|replica| &replica.name))?;
     write_join_catalog(&directory, &catalog)?;
     Ok(topology.replicas)

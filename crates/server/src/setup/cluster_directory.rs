@@ -35,6 +35,8 @@ const PERMITS_DIRECTORY: &str = "permits";
 const REPLICAS_DIRECTORY: &str = "replicas";
 const SECRETS_DIRECTORY: &str = "secrets";
 const CA_KEY_FILE: &str = "secrets/ca.key";
+/// The number of holders of a genesis stream.
+const FOUNDERS_PER_REGION: usize = 3;
 
 fn list_initial_tokens() -> [(&'static str, Vec<Right>); 4] {
     [
@@ -270,6 +272,22 @@ impl ClusterDirectory {
         paths.iter().filter_map(|path| Permit::find(path).transpose()).collect()
     }
 
+    /// Moves the permits of a region whose founders were all removed before its start to its members among `founder_names`.
+    /// A founder deletes its permit when its region starts, so a region with a used permit gets no new one.
+    pub fn transfer_permits(&self, member_names: &[&str], founder_names: &[String]) -> Result<(), ServerError> {
+        let (mut successors, mut permits) = (self.load_members()?.replicas, self.list_permits()?);
+        permits.retain(|permit| !member_names.contains(&permit.name.as_str()));
+        successors.retain(|replica| {
+            founder_names.contains(&replica.name)
+                && permits.iter().filter(|permit| permit.region == replica.region).count() >= FOUNDERS_PER_REGION
+        });
+        for replica in successors.iter().filter(|replica| !self.path.join(get_permit_path(&replica.name)).exists()) {
+            self.create_permit(replica)?;
+        }
+        permits.retain(|permit| successors.iter().any(|replica| replica.region == permit.region));
+        permits.iter().try_for_each(Permit::remove_file)
+    }
+
     fn create_permit(&self, replica: &TopologyReplica) -> Result<(), ServerError> {
         let TopologyReplica { name, region, resp_address, .. } = replica.clone();
         let (path, cluster_id) = (self.path.join(get_permit_path(&name)), self.genesis.cluster_id.to_string());
@@ -333,6 +351,31 @@ mod tests {
 
     use super::*;
     use crate::testing::TestDeployment;
+
+    #[test]
+    fn permits_are_transferred_once_and_only_if_no_founder_has_used_one() {
+        for is_permit_used in [false, true] {
+            let deployment = TestDeployment::create(false);
+            let directory = &deployment.directory;
+            let mut members = directory.load_members().unwrap();
+            members.replicas.iter_mut().for_each(|replica| replica.name.insert_str(0, "new-"));
+            directory.record_members(&members).unwrap();
+            let names = Vec::from_iter(members.replicas.iter().map(|replica| replica.name.clone()));
+            let transfer_permits = |founder_names: &[String]| {
+                directory.transfer_permits(&Vec::from_iter(names.iter().map(String::as_str)), founder_names).unwrap();
+                Vec::from_iter(directory.list_permits().unwrap().into_iter().map(|permit| permit.name))
+            };
+            assert_eq!(transfer_permits(&[]), ["eu-0", "eu-1", "eu-2"]);
+            if is_permit_used {
+                directory.list_permits().unwrap()[0].remove_file().unwrap();
+                assert_eq!(transfer_permits(&names), ["eu-1", "eu-2"]);
+            } else {
+                assert_eq!(transfer_permits(&names), names);
+                directory.list_permits().unwrap().iter().for_each(|permit| permit.remove_file().unwrap());
+                assert!(transfer_permits(&names).is_empty());
+            }
+        }
+    }
 
     #[test]
     fn certificates_of_initial_added_and_moved_replicas_name_the_load_balancers() {
