@@ -47,7 +47,7 @@ pub fn visit_csv_rows(
     let layout = mapping.resolve_layout(list_column_names(&cells).collect()).map_err(|error| {
         anyhow!("the header in line {line_number} {error}. If it is a title, remove every line above the header")
     })?;
-    let (mut repeated_header_count, is_export) = (0, layout.has_export_column());
+    let mut repeated_header_count = 0;
     while let Some(Record { line_number, cells }) = read_nonblank_record()? {
         // Concatenated files repeat their header.
         if list_column_names(&cells).eq(layout.columns.iter().map(String::as_str)) {
@@ -64,6 +64,7 @@ pub fn visit_csv_rows(
             !is_header(&cells, &layout),
             "line {line_number} is a second header with other columns: import each file by itself"
         );
+        let is_export = layout.is_export_row(&cells);
         let row =
             check_cell_count(&cells, &layout, mapping).and_then(|()| layout.build_row(&CsvCells { cells, is_export }));
         let row = row.with_context(|| format!("line {line_number}"))?;

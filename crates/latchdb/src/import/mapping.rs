@@ -162,10 +162,11 @@ impl Mapping {
 }
 
 impl Layout {
-    /// Whether the file has a column that marks an export.
-    pub fn has_export_column(&self) -> bool {
+    /// Whether the row with `cells` is from an export. Other systems have a column `state` too, so its value decides.
+    pub fn is_export_row(&self, cells: &[String]) -> bool {
+        let hidden_state = self.hidden_state_index.and_then(|index| cells.get(index));
         self.tally_total_index.is_some()
-            || self.hidden_state_index.is_some()
+            || hidden_state.is_some_and(|state| EXPORT_STATES.contains(&state.as_str()))
             || self.assignments.iter().any(|assignment| assignment.0 == "state")
     }
 
