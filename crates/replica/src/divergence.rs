@@ -122,11 +122,14 @@ impl DivergenceMonitor {
         alarms.raise_alarm(ALARM, description);
     }
 
-    /// A peer that has lost its log, or is removed, no longer has the other state.
+    /// A peer whose data directory was emptied, or that is removed, no longer has the other state.
     fn forget_replaced_peers(&mut self, state: &ReplicatedState) {
         self.disputing_peers.retain(|&peer, log_id| {
             let current_id = state.get_replicator().find_incarnation(peer).map(LogId::from_incarnation);
-            let is_replaced = current_id.is_some_and(|current_id| *log_id.get_or_insert(current_id) != current_id);
+            let is_replaced = current_id.is_some_and(|current_id| {
+                log_id.replace(current_id).is_some_and(|previous_id| previous_id != current_id)
+                    && current_id.has_empty_directory_flag()
+            });
             if is_replaced && let Some(comparison) = &mut self.comparison {
                 comparison.peer_digests.remove(&peer);
             }

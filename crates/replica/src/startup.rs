@@ -242,7 +242,9 @@ pub(crate) fn load_state(
             .raise_alarm("files_damaged", format!("found damaged files, to repair from peers: {}", damage.join("; ")));
     }
     let mut is_damaged = !damage.is_empty() || !corruptions.is_empty() || malformed_count > 0;
-    let new_log_id = LogId::from_random_bits(xxh3_64(&options.seed));
+    let is_empty =
+        !is_damaged && stored_log_id.is_none() && matches!(CheckpointReader::open(directory.clone()), Ok(None));
+    let new_log_id = LogId::from_random_bits(xxh3_64(&options.seed)).with_empty_directory_flag(is_empty);
     let create_loader = |is_damaged: bool| Loader {
         options,
         directory: Some(directory.clone()),

@@ -2,7 +2,8 @@
 
 Steps: seal a round while eu-3 runs, and pause eu-3. Kill eu-1, change the slot's value in its log with a matching
 checksum, and start it. Once eu-1 and eu-2 refuse to answer, resume eu-3, and then restart eu-1. In the second check, eu-3
-is down during the round, so it can decide nothing. Finally the operator empties the disk of eu-1.
+is down during the round, so it can decide nothing. Finally the operator empties the disk of eu-1. In the third check,
+eu-2 restarts during the tie with a corrupt `identity` file, which gives it a new log ID.
 Promises: G5, B11, G9.
 Expected: no replica gives the wrong value after the comparison. In the end all have the right one.
 """
@@ -63,4 +64,22 @@ def check_repair(has_third_copy: bool, cluster: Cluster) -> Verdict:
     return cluster.check_replies(EU_NAMES, QUERY, [RIGHT_VALUE])
 
 
-run_checks(partial(check_repair, True), partial(check_repair, False))
+def check_damaged_peer(cluster: Cluster) -> Verdict:
+    start_with_wrong_value(cluster, has_third_copy=False)
+    require_equal(wait_until(lambda: is_tie_refused(cluster), 60), True, "the tie")
+    directory = get_data_directory(cluster, "eu-2")
+    require_equal(wait_until((directory / "diverged.marker").exists, 20), True, "the marker of eu-2")
+    cluster.kill_replicas("eu-2")
+    contents = bytearray((directory / "identity").read_bytes())
+    contents[-1] ^= 1
+    (directory / "identity").write_bytes(contents)
+    cluster.start_replicas("eu-2")
+    if wait_until(lambda: cluster.execute_command("eu-1", *QUERY) == [WRONG_VALUE], 15):
+        return Verdict(False, f"after the damage at eu-2, eu-1 replied {WRONG_VALUE}, expected LAGGING")
+    cluster.kill_replicas("eu-1")
+    cluster.delete_data("eu-1")
+    cluster.start_replicas("eu-1", "eu-3")
+    return cluster.check_replies(EU_NAMES, QUERY, [RIGHT_VALUE])
+
+
+run_checks(partial(check_repair, True), partial(check_repair, False), check_damaged_peer)
