@@ -3,9 +3,11 @@
 Steps: count 100 wins, write until the logs are truncated, and kill all replicas. During the next start, reads of
 `checkpoint` beyond its first page fail with EIO, so each replica quarantines it. Try to count one more event. Then follow
 docs/runbook.md#several-damaged-disks: stop the replicas, give each a new `data/` with its checkpoint, and start them.
-Run `replica accept-loss` if a new round does not become final. With CONTROL=1, no read fails.
+Send the later event again, and run `replica accept-loss` if a new round does not become final.
+With CONTROL=1, no read fails.
 Promises: G1, G17, and the recovery in docs/runbook.md#several-damaged-disks.
 Expected: the 100 wins return, a new round becomes final, and the later event counts or an alarm reports its loss.
+After the replay, every replica counts that event once.
 """
 
 import os
@@ -80,16 +82,20 @@ def check_recovery(cluster: Cluster) -> Verdict:
     has_wins, wins_summary = cluster.check_replies(EU_NAMES, ("PROGRESS", "wins:ada"), 100)
     is_final, output = wait_until(lambda: is_new_round_final(cluster), 15), "not run"
     alarms = list_alarms(cluster, EU_NAMES)
+    total = cluster.execute_command("eu-1", "PROGRESS", "wins:bob")
+    is_replayed = wait_until(lambda: cluster.execute_command("eu-1", "TALLY", "wins:bob", "match-1") == "OK", 15)
     if not is_final:
         _, output = cluster.try_latchdb("replica", "accept-loss", "--yes", "--timeout-seconds", 5, at="eu-1")
         is_final = wait_until(lambda: is_new_round_final(cluster), 15)
-    total = cluster.execute_command("eu-1", "PROGRESS", "wins:bob")
+    has_event, event_summary = cluster.check_replies(EU_NAMES, ("PROGRESS", "wins:bob"), 1)
     summary = (
         f"{wins_summary}; a new round is final: {is_final}, expected True; FILL replies "
         f"{cluster.execute_command('eu-1', 'FILL', 'rounds:new', 0, 'ada')}; wins:bob is {total} with the alarms "
-        f"{alarms}, expected 1 or an alarm; accept-loss: {output.splitlines()[-1]}"
+        f"{alarms}, expected 1 or an alarm; accept-loss: {output.splitlines()[-1]}; "
+        f"the replay is acknowledged: {is_replayed}, expected True; {event_summary}"
     )
-    return Verdict(has_wins and is_final and (total == 1 or "accept-loss" in str(alarms)), summary)
+    is_recovered = has_wins and is_final and is_replayed and has_event
+    return Verdict(is_recovered and (total == 1 or "accept-loss" in str(alarms)), summary)
 
 
 run_checks(check_recovery)
