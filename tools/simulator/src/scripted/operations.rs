@@ -75,6 +75,10 @@ fn backup_waits_for_the_copy_of_a_move_that_finishes_after_its_peers_have_report
             Reply::Admin(Err(error)) => assert!(error.message.contains("the whole move"), "{error}"),
             reply => panic!("request {request} got {reply:?}"),
         }
+        script.run_for(stall_end.saturating_sub(script.cluster.get_time()));
+        let backup = download_backup(script, 3, false).unwrap();
+        assert!(backup.header.create_store().unwrap().get_schema().find_keyspace(b"best").unwrap().is_retired);
+        assert_eq!(backup.header.key_count, script.key_count as u64);
     });
 }
 
