@@ -283,6 +283,10 @@ impl<'a> Preparation<'a> {
         if keyspace.is_moving {
             return self.prepare_copy(update, keyspace, target);
         }
+        // The rows of a baseline and their acknowledgements are refused together, although only some of them allocate.
+        if self.context.is_baseline && !keyspace.triggers.is_empty() && self.is_growth_refused(keyspace) {
+            return Err(self.reject_growth(update));
+        }
         let mut dot = None;
         let lattice_update = match update.operation {
             Operation::Tally { event_id, amount } => {
@@ -505,6 +509,22 @@ impl<'a> Preparation<'a> {
         Ok(())
     }
 
+    fn is_growth_refused(&self, keyspace: &Keyspace) -> bool {
+        !self.context.is_privileged
+            && match self.context.memory_pressure {
+                MemoryPressure::Normal => false,
+                MemoryPressure::High => !keyspace.is_urgent(),
+                MemoryPressure::Exhausted => true,
+            }
+    }
+
+    #[cold]
+    fn reject_growth(&self, update: &Update<'_>) -> Exception {
+        let cause = self.store.get_eviction_error().map(|error| format!(", and nothing can move to disk: {error}"));
+        let problem = format!("cannot grow: the memory limit is reached{}", cause.unwrap_or_default());
+        reject_update(ErrorCode::Overloaded, update.key, &problem)
+    }
+
     /// Applies the rules of sealing and the memory limit to an update that would change `cell`.
     fn admit_update(&mut self, update: &Update<'_>, keyspace: &Keyspace, cell: &Cell) -> Result<(), Exception> {
         let context = self.context;
@@ -531,15 +551,8 @@ impl<'a> Preparation<'a> {
                 None => Exception::Deferred,
             });
         }
-        let is_growth_refused = match context.memory_pressure {
-            MemoryPressure::Normal => false,
-            MemoryPressure::High => !keyspace.is_urgent(),
-            MemoryPressure::Exhausted => true,
-        };
-        if is_growth_refused && !context.is_privileged && is_allocating(update, keyspace.get_type(), cell) {
-            let cause = self.store.get_eviction_error().map(|error| format!(", and nothing can move to disk: {error}"));
-            let problem = format!("cannot grow: the memory limit is reached{}", cause.unwrap_or_default());
-            return Err(reject_update(ErrorCode::Overloaded, update.key, &problem));
+        if self.is_growth_refused(keyspace) && is_allocating(update, keyspace.get_type(), cell) {
+            return Err(self.reject_growth(update));
         }
         if keyspace.definition.is_sealable {
             self.builder.mark_sealable();
@@ -649,7 +662,12 @@ impl<'a> Preparation<'a> {
                 "is closed, so no imported row can fire its event",
             ));
         }
-        check_keyspace_writable(update, keyspace)
+        check_keyspace_writable(update, keyspace)?;
+        // The rows can wait for the admission too, or be refused without it.
+        if (keyspace.definition.is_sealable || self.store.has_open_race(keyspace)) && !self.is_admitted(keyspace) {
+            return Err(Exception::Deferred);
+        }
+        Ok(())
     }
 
     /// An acknowledgement changes no value, so every region accepts it, whatever the keyspace's home and sealing.
