@@ -19,6 +19,7 @@ from latchdb._io.blocking import run_coroutine
 TOKEN = SessionToken(cluster_id=1, issuer=1, catalog_version=1, frontier={1: 1})
 FOREIGN_TOKEN = SessionToken(cluster_id=2, issuer=1, catalog_version=1, frontier={1: 1})
 UNKNOWN = latchdb.UnknownOutcomeError("scripted")
+OVERLOADED = latchdb.OverloadedError("scripted")
 
 
 class ScriptedTransport:
@@ -79,11 +80,18 @@ def test_retry_of_an_update_after_a_seal_repeats_the_seal() -> None:
 
 
 def test_retry_of_a_fill_repeats_the_earlier_fills_of_its_key() -> None:
-    transport = ScriptedTransport(lambda request_index: {2: UNKNOWN} if request_index == 0 else {0: UNKNOWN})
+    transport = ScriptedTransport(lambda request_index: {2: OVERLOADED} if request_index == 0 else {0: UNKNOWN})
     slots = [("rounds:a", 0), ("rounds:b", 0), ("rounds:a", 1), ("rounds:a", 2)]
     fills = [latchdb.Fill(key, index, "x") for key, index in slots]
     run_coroutine(transport.create_client().submit_updates(fills))
     assert transport.requests[1:] == [build_request(fills[0], fills[2])]
+
+
+def test_unknown_fill_after_an_acknowledged_one_of_its_key_is_not_retried() -> None:
+    transport = ScriptedTransport(lambda request_index: {1: UNKNOWN, 2: UNKNOWN} if request_index == 0 else {})
+    fills: list[latchdb.Update] = [latchdb.Fill(f"rounds:{name}", 0, name * count) for count, name in enumerate("aab")]
+    assert list_failures(transport.create_client(), fills) == {1: latchdb.UnknownOutcomeError}
+    assert transport.requests[1:] == [build_request(fills[2])]
 
 
 def test_later_request_of_a_call_closes_no_key_with_an_unknown_update() -> None:

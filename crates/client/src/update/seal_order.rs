@@ -85,3 +85,25 @@ pub(super) fn add_fills(
     ascending_indexes.extend(repeated_indexes);
     ascending_indexes.sort_unstable();
 }
+
+/// Returns the ascending indexes of the unknown `FILL`s after an acknowledged one of their key, which may have closed the
+/// round. Another replica may lack the fills of other batches. It would then accept such a `FILL`, and dispute the round.
+pub(super) fn list_late_fills(
+    updates: &PackedUpdates,
+    is_acknowledged: impl Fn(usize) -> bool,
+    is_unknown: impl Fn(usize) -> bool,
+) -> Vec<usize> {
+    let (mut filled_keys, mut indexes) = (HashSet::new(), Vec::new());
+    if !(0..updates.get_count() as usize).any(&is_unknown) {
+        return indexes;
+    }
+    for (index, update) in updates.iter().enumerate().filter(|item| matches!(item.1.operation, Operation::Fill { .. }))
+    {
+        if is_acknowledged(index) {
+            filled_keys.insert(update.key);
+        } else if is_unknown(index) && filled_keys.contains(update.key) {
+            indexes.push(index);
+        }
+    }
+    indexes
+}

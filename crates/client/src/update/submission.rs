@@ -15,7 +15,7 @@ use latchdb_protocol::{BatchReply, BatchRequest};
 use tokio::time::Instant;
 
 use super::batch::{DotSource, ItemHistory, pack_selection, repack_update};
-use super::seal_order::{SealOrder, add_fills};
+use super::seal_order::{SealOrder, add_fills, list_late_fills};
 use super::writers::Writer;
 use crate::client::Shared;
 use crate::session::join_optional_token;
@@ -50,6 +50,8 @@ struct Submission {
     order: SealOrder,
     /// The result of `SealOrder::list_held_indexes` for `statuses`.
     held_indexes: Vec<usize>,
+    /// The result of `list_late_fills` for `statuses`. They get no further attempt.
+    late_fills: Vec<usize>,
     token: Option<Arc<SessionToken>>,
 }
 
@@ -59,6 +61,7 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
     let mut submission = Submission {
         updates,
         held_indexes: order.list_held_indexes(|_| true),
+        late_fills: Vec::new(),
         order,
         statuses: vec![ItemStatus::Unsent; batch.histories.len()],
         histories: batch.histories,
@@ -72,7 +75,7 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
         }
         let is_within_budget = shared.pool.overload_budget.record_attempt(submission.is_refused_as_overloaded());
         if !is_within_budget
-            || !submission.statuses.iter().any(ItemStatus::is_retryable)
+            || !(0..submission.statuses.len()).any(|index| submission.needs_attempt(index))
             || !schedule.wait_for_retry().await
         {
             break;
@@ -91,10 +94,15 @@ impl Submission {
         self.statuses.iter().any(is_overloaded) && !self.statuses.iter().zip(&self.histories).any(is_unsettled)
     }
 
-    /// Whether the item at `index` needs another attempt, and may have it in `region`.
-    fn is_sendable(&self, index: usize, region: &str) -> bool {
+    fn needs_attempt(&self, index: usize) -> bool {
         self.statuses[index].is_retryable()
             && self.held_indexes.binary_search(&index).is_err()
+            && self.late_fills.binary_search(&index).is_err()
+    }
+
+    /// Whether the item at `index` needs another attempt, and may have it in `region`.
+    fn is_sendable(&self, index: usize, region: &str) -> bool {
+        self.needs_attempt(index)
             && match self.histories[index] {
                 ItemHistory { dot_source: DotSource::Writer(writer_index), may_have_effect: true } => {
                     self.writers[usize::from(writer_index)].region == region
@@ -138,6 +146,11 @@ impl Submission {
             ControlFlow::Continue(())
         };
         shared.pool.run_divisible_exchange(route, &request, class, deadline, select_part, handle_result).await;
+        self.late_fills = list_late_fills(
+            &self.updates,
+            |index| matches!(self.statuses[index], ItemStatus::Acknowledged),
+            |index| matches!(&self.statuses[index], ItemStatus::Failed(error) if error.code == ErrorCode::Unknown),
+        );
         self.held_indexes = self.order.list_held_indexes(|index| self.statuses[index].is_retryable());
     }
 

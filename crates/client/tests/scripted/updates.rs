@@ -279,7 +279,7 @@ async fn retry_of_an_update_after_a_seal_repeats_the_seal() {
 #[tokio::test]
 async fn retry_of_a_fill_repeats_the_earlier_fills_of_its_key() {
     let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
-    replicas[0].set_reaction(fail_items(&[(2, ErrorCode::Unknown)]));
+    replicas[0].set_reaction(fail_items(&[(2, ErrorCode::Overloaded)]));
     let build_fill = |key, index| Update { key, path: Path::ROOT, operation: Operation::Fill { index, value: b"x" } };
     let fills = [
         build_fill(b"rounds:a", 0),
@@ -291,6 +291,19 @@ async fn retry_of_a_fill_repeats_the_earlier_fills_of_its_key() {
     fills.iter().for_each(|fill| batch.push(fill).unwrap());
     connect_client(&replicas, |_| {}).await.submit_updates(batch).await.into_result().unwrap();
     assert_eq!(Vec::from_iter(replicas[1].list_updates()[0].iter()), [fills[0], fills[2]]);
+}
+
+#[tokio::test]
+async fn unknown_fill_after_an_acknowledged_one_of_its_key_is_not_retried() {
+    let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
+    replicas[0].set_reaction(fail_items(&[(1, ErrorCode::Unknown), (2, ErrorCode::Unknown)]));
+    let build_fill = |key, value| Update { key, path: Path::ROOT, operation: Operation::Fill { index: 0, value } };
+    let fills = [build_fill(b"rounds:a", b"x"), build_fill(b"rounds:a", b"y"), build_fill(b"rounds:b", b"x")];
+    let mut batch = UpdateBatch::default();
+    fills.iter().for_each(|fill| batch.push(fill).unwrap());
+    let outcome = connect_client(&replicas, |_| {}).await.submit_updates(batch).await;
+    assert!(outcome.get_failures().iter().map(|failure| (failure.index, failure.is_unknown)).eq([(1, true)]));
+    assert_eq!(Vec::from_iter(replicas[1].list_updates()[0].iter()), [fills[2]]);
 }
 
 #[tokio::test]

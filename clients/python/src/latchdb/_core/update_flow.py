@@ -161,6 +161,22 @@ def _find_held_items(items: Sequence[UpdateItem]) -> set[UpdateItem]:
     return held_items | {item for item in items if item.seal in held_seals and not item.is_finished}
 
 
+def _find_late_fills(items: Sequence[UpdateItem]) -> set[UpdateItem]:
+    """Returns the unknown `Fill` items after an acknowledged one of their key, which may have closed the round.
+
+    Another replica may lack the fills of other calls. It would then accept such an item, and dispute the round.
+    """
+    if not any(isinstance(item.error, UnknownOutcomeError) for item in items):
+        return set()
+    filled_keys, late_fills = set(), set()
+    for item in (item for item in items if isinstance(item.update, Fill)):
+        if item.error is None:
+            filled_keys.add(item.get_key())
+        elif isinstance(item.error, UnknownOutcomeError) and item.get_key() in filled_keys:
+            late_fills.add(item)
+    return late_fills
+
+
 def _add_repetitions(chunk_items: Sequence[UpdateItem], items: list[UpdateItem]) -> list[UpdateItem]:
     """Returns `items`, which are among `chunk_items`, behind the acknowledged updates that may have closed their keys."""
     if len(items) == len(chunk_items) and not any(item.seal for item in items):
@@ -188,12 +204,16 @@ class _UpdateOperation:
         self._writers = writers
         self._on_progress = on_progress
         self.held_items = _find_held_items(items)
+        self._late_fills: set[UpdateItem] = set()
 
     def is_finished(self) -> bool:
         return all(item.is_finished for item in self._items)
 
     def accepts_region(self, region: str) -> bool:
-        return any(item.is_sendable(region) and item not in self.held_items for item in self._items)
+        return any(self._is_sendable(item, region) for item in self._items)
+
+    def _is_sendable(self, item: UpdateItem, region: str) -> bool:
+        return item.is_sendable(region) and item not in self.held_items and item not in self._late_fills
 
     def record_connect_error(self, error: CommandError) -> None:
         for item in self._items:
@@ -226,6 +246,7 @@ class _UpdateOperation:
                         session.join_token(reply.token)
                         if session.begin_compaction(reply.token):
                             grown_sessions.append(session)
+        self._late_fills = _find_late_fills(self._items)
         if self.held_items:
             self.held_items = _find_held_items(self._items)
         self._on_progress()
@@ -237,7 +258,7 @@ class _UpdateOperation:
 
     async def _prepare_items(self, route: Route, candidates: Sequence[UpdateItem]) -> list[UpdateItem]:
         """Returns the items for this attempt, and assigns a dot of its replica to each increment that has none."""
-        candidates = [item for item in candidates if item.is_sendable(route.region) and item not in self.held_items]
+        candidates = [item for item in candidates if self._is_sendable(item, route.region)]
         keyspaces = {item.keyspace for item in candidates if item.keyspace is not None and item.dot is None}
         allocators = {keyspace: await self._get_allocator(route, keyspace) for keyspace in keyspaces}
         items = []

@@ -1,0 +1,42 @@
+"""A library's retry lets no `Fill` pass the `Fill` that closes its round, even if another call has filled the other slot.
+
+Steps: connect a Python client with default options to eu-1 and us-1, and cut the regions apart. Fill slot 0 of a round
+in one call. In a second call, fill slot 1, which closes the round, and then write another value to slot 1. Heal.
+CONTROL=1 submits all three updates in one call, for which the client keeps the order.
+Promise: C8, Q21 and docs/python-client.md#batches ("in order for each key").
+Expected: the last update is `SEALED` or unknown, and the final value has only the first two.
+"""
+
+import os
+
+from harness import Cluster, Verdict, import_client, require_equal, run_checks
+
+IS_CONTROL = os.environ.get("CONTROL") == "1"
+SCHEMA = '[keyspaces]\nrounds = { type = "slots(2)" }\n'
+KEY = "rounds:1"
+
+
+def check_batch_order(cluster: Cluster) -> Verdict:
+    latchdb = import_client()
+    cluster.start_regions("eu,us", schema=SCHEMA)
+    for name in ("eu-1", "us-1"):
+        cluster.require_replies([name], ("FILL", f"rounds:{name}", 0, "ada"), "OK")
+    batch = [latchdb.Fill(KEY, 0, "ada"), latchdb.Fill(KEY, 1, "bob"), latchdb.Fill(KEY, 1, "eve")]
+    failures = {}
+    with latchdb.Client([cluster.get_address("eu-1"), cluster.get_address("us-1")]) as client:
+        cluster.run_action("partition", "eu", "us")
+        if not IS_CONTROL:
+            client.submit_updates([batch.pop(0)])
+        try:
+            client.submit_updates(batch)
+        except latchdb.BatchError as error:
+            failures = {index: type(failure).__name__ for index, failure in error.failures.items()}
+    require_equal(failures.keys() - {len(batch) - 1}, set(), "failed items other than the last")
+    cluster.run_action("heal")
+    value = cluster.execute_command("eu-1", "FINAL", KEY, "WAIT", 30_000)
+    require_equal(value is None, False, f"a pending {KEY} 30 s after the heal")
+    expected = ["ada", "bob"]
+    return Verdict(value == expected, f"failed items {failures}; FINAL {KEY} is {value!r}, expected {expected!r}")
+
+
+run_checks(check_batch_order)
