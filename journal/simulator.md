@@ -152,3 +152,13 @@ low a value. A copy now counts only for the log that made it, and the round quer
 
 Seed 305161 was open at that time, and has its [own entry](bugs/race_positions_differ_between_replicas.md). A replica numbers a race's claims in the order in which it decides them, and neither snapshots nor digests hold those
 numbers. The likely cause is a surviving claim that arrives below a watermark that has already passed it. That is from reading, and not confirmed.
+
+## Concurrent states behind forgotten streams
+
+Seed 604041 at `22bd2ca` fails `accept_loss_failed`, and is open. Two disks of one region are wiped. One replica of the other region has
+four batches of a stream in its state only, and lacks batches of older streams that all others have applied and forgotten. Neither side
+can fetch its missing batches or adopt the other's state, so the lossy `Close` applies at that replica alone. The three replicas of the
+undamaged region have restarted meanwhile, and never finish catching up.
+
+This is the stall `concurrent_states`. `find_known_stall` joins only the streams that are not forgotten, which is the likely reason that
+it misses this one. The check is unchanged. Release 0.2.0 documents the stall; the sequence was not run on it.
