@@ -352,10 +352,12 @@ impl<'a> Preparation<'a> {
         {
             let (route, column) =
                 (self.dots.find_route(dot, self.is_forwarded(update, keyspace)), self.context.region.0);
-            let would_finish = |amount| {
+            let would_finish = |amount, has_earlier_increment| {
                 self.store.would_finish_race(target, update.path, &lattice::Update::Increment { column, amount })
+                    // The earlier increments may have added other members.
+                    || (has_earlier_increment && self.store.is_in_member_count_race(target))
             };
-            if self.finisher_order.record_increment(target, amount, route, would_finish) {
+            if self.finisher_order.record_increment(target, (dot.writer_id, amount), route, would_finish) {
                 return Err(Exception::Blocked);
             }
         }

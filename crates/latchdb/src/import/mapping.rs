@@ -164,10 +164,10 @@ impl Mapping {
 impl Layout {
     /// Whether the row with `cells` is from an export. Other systems have a column `state` too, so its value decides.
     pub fn is_export_row(&self, cells: &[String]) -> bool {
-        let hidden_state = self.hidden_state_index.and_then(|index| cells.get(index));
-        self.tally_total_index.is_some()
-            || hidden_state.is_some_and(|state| EXPORT_STATES.contains(&state.as_str()))
-            || self.assignments.iter().any(|assignment| assignment.0 == "state")
+        let assignments = self.assignments.iter().filter(|assignment| assignment.0 == "state");
+        let indexes = assignments.flat_map(|assignment| iter_columns(&assignment.1)).chain(&self.hidden_state_index);
+        let mut states = indexes.filter_map(|&index| cells.get(index));
+        self.tally_total_index.is_some() || states.any(|state| EXPORT_STATES.contains(&state.as_str()))
     }
 
     pub fn iter_used_columns(&self) -> impl Iterator<Item = &String> {

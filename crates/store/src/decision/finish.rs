@@ -194,6 +194,16 @@ impl Store {
         })
     }
 
+    /// Whether `target` has yet to finish an open race on the number of members of a map.
+    pub(crate) fn is_in_member_count_race(&self, target: &Target<'_>) -> bool {
+        let keyspace = &self.keyspaces[target.keyspace_index as usize];
+        keyspace.triggers.iter().any(|trigger| {
+            matches!(keyspace.get_type().resolve_path(trigger.iter_path()), Ok(lattice::LatticeType::Map(_)))
+                && self.observers.decisions.can_enter_race(trigger, target.key.name)
+                && !is_firing_when_final(keyspace.get_type(), trigger, &keyspace.read_summary(target))
+        })
+    }
+
     /// Whether a key that finishes now could still win a race of `keyspace`.
     pub(crate) fn has_open_race(&self, keyspace: &Keyspace) -> bool {
         keyspace.triggers.iter().any(|trigger| self.observers.decisions.is_race_open(trigger))
