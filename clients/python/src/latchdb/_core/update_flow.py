@@ -13,6 +13,7 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from itertools import chain
 
 from ..errors import (
     CommandError,
@@ -161,7 +162,7 @@ def _find_held_items(items: Sequence[UpdateItem]) -> set[UpdateItem]:
     return held_items | {item for item in items if item.seal in held_seals and not item.is_finished}
 
 
-def _find_late_fills(items: Sequence[UpdateItem]) -> set[UpdateItem]:
+def _find_late_fills(items: Sequence[UpdateItem], earlier_items: Sequence[UpdateItem]) -> set[UpdateItem]:
     """Returns the unknown `Fill` items after an acknowledged one of their key, which may have closed the round.
 
     Another replica may lack the fills of other calls. It would then accept such an item, and dispute the round.
@@ -169,7 +170,7 @@ def _find_late_fills(items: Sequence[UpdateItem]) -> set[UpdateItem]:
     if not any(isinstance(item.error, UnknownOutcomeError) for item in items):
         return set()
     filled_keys, late_fills = set(), set()
-    for item in (item for item in items if isinstance(item.update, Fill)):
+    for item in (item for item in chain(earlier_items, items) if isinstance(item.update, Fill)):
         if item.error is None:
             filled_keys.add(item.get_key())
         elif isinstance(item.error, UnknownOutcomeError) and item.get_key() in filled_keys:
@@ -197,10 +198,17 @@ def _add_repetitions(chunk_items: Sequence[UpdateItem], items: list[UpdateItem])
 
 class _UpdateOperation:
     def __init__(
-        self, router: Router, items: Sequence[UpdateItem], writers: WriterRegistry, on_progress: Callable[[], None]
+        self,
+        router: Router,
+        items: Sequence[UpdateItem],
+        earlier_fills: Sequence[UpdateItem],
+        writers: WriterRegistry,
+        on_progress: Callable[[], None],
     ) -> None:
+        """`earlier_fills` are the `Fill` items of the call's earlier chunks."""
         self._router = router
         self._items = items
+        self._earlier_fills = earlier_fills
         self._writers = writers
         self._on_progress = on_progress
         self.held_items = _find_held_items(items)
@@ -246,7 +254,7 @@ class _UpdateOperation:
                         session.join_token(reply.token)
                         if session.begin_compaction(reply.token):
                             grown_sessions.append(session)
-        self._late_fills = _find_late_fills(self._items)
+        self._late_fills = _find_late_fills(self._items, self._earlier_fills)
         if self.held_items:
             self.held_items = _find_held_items(self._items)
         self._on_progress()
@@ -294,8 +302,9 @@ async def run_updates(
     """Sends `items`, in several requests if there are many. Calls `on_progress` after each attempt."""
     chunks = list(split_into_chunks([len(item.packed) for item in items]))
     _assign_order(items, chunks)
+    earlier_fills: list[UpdateItem] = []
     for chunk in chunks:
-        operation = _UpdateOperation(router, items[chunk], writers, on_progress)
+        operation = _UpdateOperation(router, items[chunk], earlier_fills, writers, on_progress)
         try:
             await router.run_operation(operation, is_update=True)
         except UnusableTransportError as error:
@@ -306,6 +315,7 @@ async def run_updates(
             return
         for item in operation.held_items:
             item.record_result(_HELD_ERROR)
+        earlier_fills.extend(item for item in items[chunk] if isinstance(item.update, Fill))
         if not any(item.is_finished for item in items[chunk]):
             # Each further chunk would add a request timeout.
             reason = f"not sent, because earlier updates of the batch failed: {items[chunk.start].error}"
