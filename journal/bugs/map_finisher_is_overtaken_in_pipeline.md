@@ -7,9 +7,12 @@
 **Cause.** `FinisherOrder` previewed a key's increments at one path only, so it missed the members that earlier increments of the
 request add.
 
-**Fix.** While a key has yet to finish a race on its member count, each of its increments after the first counts as a possible
-finisher.
+**Fix.** It counts each key's increments that add a member, and treats one as a finisher once that count covers what the stored
+map lacks.
 
-**Cost.** Such increments of writers with different owners commit one after another.
+**Cost.** Repeated increments of one new member count as several, so they can wait for a commit needlessly.
 
-**Tests.** `wrong/map_finisher_is_overtaken_in_pipeline`.
+**Tests.** `wrong/map_finisher_is_overtaken_in_pipeline`, `promise/member_race_refuses_non_finishers`.
+
+The first fix treated every increment after a key's first as a finisher. A second tester showed that 8,000 increments of one
+existing member then took 23 s.

@@ -352,12 +352,11 @@ impl<'a> Preparation<'a> {
         {
             let (route, column) =
                 (self.dots.find_route(dot, self.is_forwarded(update, keyspace)), self.context.region.0);
-            let would_finish = |amount, has_earlier_increment| {
+            let would_finish = |amount| {
                 self.store.would_finish_race(target, update.path, &lattice::Update::Increment { column, amount })
-                    // The earlier increments may have added other members.
-                    || (has_earlier_increment && self.store.is_in_member_count_race(target))
             };
-            if self.finisher_order.record_increment(target, (dot.writer_id, amount), route, would_finish) {
+            let missing_member_count = self.store.count_missing_members(target, update.path, &lattice_update);
+            if self.finisher_order.record_increment(target, amount, route, missing_member_count, would_finish) {
                 return Err(Exception::Blocked);
             }
         }

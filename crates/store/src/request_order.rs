@@ -5,7 +5,7 @@
 
 use hashbrown::{HashMap, HashSet};
 use latchdb_command::limits::MAX_AMOUNT;
-use latchdb_command::{ErrorCode, Operation, PackedUpdates, WriterId};
+use latchdb_command::{ErrorCode, Operation, PackedUpdates};
 use latchdb_lattice::{LatticeType, Value};
 
 use crate::keyspace::{Keyspace, Target};
@@ -51,32 +51,37 @@ impl Routes {
 pub struct FinisherOrder<'a> {
     /// The sum of the amounts, and the routes, of each key's increments so far.
     keys: HashMap<KeyId<'a>, (u64, Routes)>,
+    /// The number of each key's increments so far that add a member to the stored value.
+    added_member_counts: HashMap<KeyId<'a>, i64>,
     /// By keyspace index, the routes of the keys that these increments finish.
     finisher_routes: HashMap<u32, Routes>,
-    /// The writers with an increment that waits. Each would be a gap in its window if later ones were logged first.
-    blocked_writers: HashSet<WriterId>,
 }
 
 impl<'a> FinisherOrder<'a> {
-    /// Records an increment, and returns whether it has to wait for earlier ones. `would_finish` gets the sum of the key's
-    /// amounts, and whether the key has an earlier increment.
+    /// Records an increment, and returns whether it has to wait for earlier ones. `would_finish` tests a sum of amounts.
+    /// `missing_member_count` is the result of `Store::count_missing_members`.
     pub fn record_increment(
         &mut self,
         target: &Target<'a>,
-        (writer_id, amount): (WriterId, u64),
+        amount: u64,
         route: Option<WriterOwner>,
-        would_finish: impl FnOnce(u64, bool) -> bool,
+        missing_member_count: Option<i64>,
+        would_finish: impl FnOnce(u64) -> bool,
     ) -> bool {
-        let has_earlier_increment = self.keys.contains_key(&get_key_id(target));
         let (total, routes) = self.keys.entry(get_key_id(target)).or_insert((0, Routes::Single(route)));
         *total = total.saturating_add(amount).min(MAX_AMOUNT);
         routes.join_routes(Routes::Single(route));
-        if would_finish(*total, has_earlier_increment) {
-            let finisher_routes = self.finisher_routes.entry(target.keyspace_index).or_insert(*routes);
-            finisher_routes.join_routes(*routes);
-            self.blocked_writers.extend((*finisher_routes == Routes::Multiple).then_some(writer_id));
+        let has_all_members = missing_member_count.is_some_and(|missing_count| {
+            let added_count = self.added_member_counts.entry(get_key_id(target)).or_default();
+            *added_count += 1;
+            *added_count >= missing_count
+        });
+        if !has_all_members && !would_finish(*total) {
+            return false;
         }
-        self.blocked_writers.contains(&writer_id)
+        let finisher_routes = self.finisher_routes.entry(target.keyspace_index).or_insert(*routes);
+        finisher_routes.join_routes(*routes);
+        *finisher_routes == Routes::Multiple
     }
 }
 

@@ -1,4 +1,4 @@
-"""The first attempt of a race finisher that has waited for another writer does not get `EXPIRED`.
+"""The first attempt of an increment does not get `EXPIRED` if its writer sends its sequences in order and without gaps.
 
 Steps, without any fault: `kills` is a counter with an open race. One HTTP request to eu-1 finishes a key with a writer
 of eu-2. It continues with 10,000 increments of a writer of eu-1, of which every second one meets the threshold.

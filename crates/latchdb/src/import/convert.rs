@@ -55,7 +55,7 @@ impl Fields {
     }
 
     fn is_empty_export_row(&self) -> bool {
-        self.row.state.is_some() && self.find_unused_field().is_none()
+        self.row.has_export_state() && self.find_unused_field().is_none()
     }
 
     fn find_unused_field(&self) -> Option<&'static str> {

@@ -68,7 +68,7 @@ pub fn visit_csv_rows(
         let row =
             check_cell_count(&cells, &layout, mapping).and_then(|()| layout.build_row(&CsvCells { cells, is_export }));
         let row = row.with_context(|| format!("line {line_number}"))?;
-        visit(line_number, Row { may_have_padding: row.state.is_none(), ..row })?;
+        visit(line_number, Row { may_have_padding: !row.has_export_state(), ..row })?;
     }
     Ok(repeated_header_count)
 }

@@ -27,6 +27,13 @@ pub struct Row {
     pub may_have_padding: bool,
 }
 
+impl Row {
+    /// Other systems have a field `state` too, so its value decides.
+    pub fn has_export_state(&self) -> bool {
+        self.state.as_deref().is_some_and(|state| EXPORT_STATES.contains(&state))
+    }
+}
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Columns")]
 pub struct Mapping {

@@ -194,14 +194,26 @@ impl Store {
         })
     }
 
-    /// Whether `target` has yet to finish an open race on the number of members of a map.
-    pub(crate) fn is_in_member_count_race(&self, target: &Target<'_>) -> bool {
+    /// If `update` adds a member to a map of `target` that an open race counts, returns how many the stored map lacks.
+    pub(crate) fn count_missing_members(
+        &self,
+        target: &Target<'_>,
+        path: Path<'_>,
+        update: &lattice::Update<'_>,
+    ) -> Option<i64> {
         let keyspace = &self.keyspaces[target.keyspace_index as usize];
-        keyspace.triggers.iter().any(|trigger| {
+        let races = keyspace.triggers.iter().filter(|trigger| {
             matches!(keyspace.get_type().resolve_path(trigger.iter_path()), Ok(lattice::LatticeType::Map(_)))
                 && self.observers.decisions.can_enter_race(trigger, target.key.name)
-                && !is_firing_when_final(keyspace.get_type(), trigger, &keyspace.read_summary(target))
-        })
+        });
+        let counts = races.filter_map(|trigger| {
+            let cell = keyspace.read_summary(target);
+            let (member_count, bound) = keyspace.find_additive_quantity(trigger, &cell)?;
+            let (new_count, _) =
+                keyspace.find_additive_quantity(trigger, &keyspace.preview_update(&cell, path, update))?;
+            (member_count < new_count && member_count < bound).then(|| bound - member_count)
+        });
+        counts.min()
     }
 
     /// Whether a key that finishes now could still win a race of `keyspace`.
