@@ -13,3 +13,5 @@ the keys.
 
 **Tests.** `double/partial_delta_outlives_loss`, which is expected to fail. It reported the missing readiness as a failed setup,
 and now reports it as a fault, with the alarms.
+
+While the script is expected to fail, a replica that never starts after this loss therefore does not fail the suite here.
