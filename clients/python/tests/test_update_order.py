@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import pickle
 import time
 from collections.abc import Callable
 from typing import cast
@@ -9,7 +10,7 @@ from typing import cast
 import pytest
 
 import latchdb
-from latchdb._core.batch import Reply, Request, UpdateRequest, pack_updates
+from latchdb._core.batch import QueryRequest, Reply, Request, UpdateRequest, pack_updates
 from latchdb._core.commands import Commands
 from latchdb._core.connection import ReplicaIdentity
 from latchdb._core.session import SessionToken
@@ -27,6 +28,8 @@ class ScriptedTransport:
 
     def __init__(self, list_errors: Callable[[int], dict[int, latchdb.CommandError]]) -> None:
         self.requests: list[UpdateRequest] = []
+        self.query_tokens: list[SessionToken | None] = []
+        self.is_lagging = False
         self._list_errors = list_errors
 
     def create_client(self) -> Commands:
@@ -48,6 +51,9 @@ class ScriptedTransport:
         return ReplicaIdentity(cluster_id=1, name="eu-1", region="eu")
 
     async def exchange_request(self, request: Request, deadline: float) -> Reply:
+        if isinstance(request, QueryRequest):
+            self.query_tokens.append(request.token)
+            return Reply([], None if self.is_lagging else TOKEN)
         assert isinstance(request, UpdateRequest)
         errors = self._list_errors(len(self.requests))
         self.requests.append(request)
@@ -125,3 +131,28 @@ def test_acknowledged_update_raises_nothing_if_its_session_has_become_foreign() 
     client = transport.create_client()
     run_coroutine(client.raise_max("best:a", 1))
     assert transport.requests == [build_request(latchdb.Max("best:a", 1))]
+
+
+def test_listed_retry_of_a_late_fill_is_sent_only_to_a_replica_that_has_the_earlier_fills() -> None:
+    transport = ScriptedTransport(lambda request_index: {1: UNKNOWN} if request_index == 0 else {})
+    client = transport.create_client()
+    fills = [latchdb.Fill("rounds:a", 0, "x"), latchdb.Fill("rounds:a", 0, "y")]
+    with pytest.raises(latchdb.BatchError) as raised:
+        run_coroutine(client.submit_updates(fills))
+    retries = pickle.loads(pickle.dumps(raised.value.list_retries()))
+    transport.is_lagging = True
+    assert list_failures(transport.create_client(), retries) == {0: latchdb.UnknownOutcomeError}
+    assert (len(transport.requests), transport.query_tokens) == (1, [TOKEN] * 2)
+    transport.is_lagging = False
+    run_coroutine(client.submit_updates(retries))
+    assert transport.requests[1:] == [build_request(fills[1])]
+
+
+def test_fill_of_a_later_request_is_refused_by_a_replica_that_lacks_the_earlier_fills() -> None:
+    transport = ScriptedTransport(lambda _: {})
+    transport.is_lagging = True
+    padding = [latchdb.Max("best:b", value) for value in range(8191)]
+    last = [latchdb.Fill("rounds:a", 0, "y"), latchdb.Fill("rounds:b", 0, "y")]
+    failures = list_failures(transport.create_client(), [latchdb.Fill("rounds:a", 0, "x"), *padding, *last])
+    assert failures == {8192: latchdb.RefusedError}
+    assert transport.requests[1:] == [build_request(last[1])]

@@ -5,7 +5,7 @@ use latchdb_encoding::{Reader, put_bytes};
 use crate::{Dot, Ruling};
 
 /// The `AT` segments that descend into a map or record, in packed form.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Path<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Path<'a> {

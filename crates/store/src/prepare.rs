@@ -245,7 +245,7 @@ impl<'a> Preparation<'a> {
     #[inline(never)]
     fn prepare_unless_cold(
         &mut self,
-        update: &Update<'_>,
+        update: &Update<'a>,
         keyspace: &Keyspace,
         target: &Target<'a>,
     ) -> Result<(), Exception> {
@@ -278,7 +278,7 @@ impl<'a> Preparation<'a> {
 
     /// Returns `Ok` if the update is contained in the state or was added to the batch.
     #[inline(always)]
-    fn prepare_update(&mut self, update: &Update<'_>, target: &Target<'a>) -> Result<(), Exception> {
+    fn prepare_update(&mut self, update: &Update<'a>, target: &Target<'a>) -> Result<(), Exception> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         if keyspace.is_moving {
             return self.prepare_copy(update, keyspace, target);
@@ -346,19 +346,12 @@ impl<'a> Preparation<'a> {
                 keyspace.definition.get_declared_type().check_update(update.path.iter(), &lattice_update);
             return Err(convert_type_error(declared_error.err().unwrap_or(error)).into());
         }
-        if let Operation::Increment { amount, dot } = update.operation
-            && !keyspace.triggers.is_empty()
+        if !keyspace.triggers.is_empty()
+            && (dot.is_some() || !update.path.is_root() && keyspace.get_type().has_counter())
             && self.store.has_open_race(keyspace)
+            && self.is_finisher_blocked(update, &lattice_update, keyspace, target)
         {
-            let (route, column) =
-                (self.dots.find_route(dot, self.is_forwarded(update, keyspace)), self.context.region.0);
-            let would_finish = |amount| {
-                self.store.would_finish_race(target, update.path, &lattice::Update::Increment { column, amount })
-            };
-            let missing_member_count = self.store.count_missing_members(target, update.path, &lattice_update);
-            if self.finisher_order.record_increment(target, amount, route, missing_member_count, would_finish) {
-                return Err(Exception::Blocked);
-            }
+            return Err(Exception::Blocked);
         }
         if let Err(exception) = self.check_home_region(keyspace) {
             if let (Exception::Forward(_), Some(dot)) = (&exception, dot) {
@@ -422,6 +415,29 @@ impl<'a> Preparation<'a> {
             self.dots.consume_dot();
         }
         Ok(())
+    }
+
+    /// Records `update` in `finisher_order`. An update other than an increment competes with one only by adding a member.
+    fn is_finisher_blocked(
+        &mut self,
+        update: &Update<'a>,
+        lattice_update: &lattice::Update<'_>,
+        keyspace: &Keyspace,
+        target: &Target<'a>,
+    ) -> bool {
+        let missing_member_count = self.store.count_missing_members(target, update.path, lattice_update);
+        let is_forwarded = self.is_forwarded(update, keyspace);
+        let (amount, route) = match update.operation {
+            Operation::Increment { amount, dot } => (Some(amount), self.dots.find_route(dot, is_forwarded)),
+            _ if missing_member_count.is_none() => return false,
+            _ => (None, (!is_forwarded).then_some(WriterOwner::Stream(self.context.stream))),
+        };
+        let would_finish = |total| {
+            let increment = lattice::Update::Increment { column: self.context.region.0, amount: total };
+            amount.is_some() && self.store.would_finish_race(target, update.path, &increment)
+        };
+        let key_path = (target, update.path);
+        self.finisher_order.record_update(key_path, amount.unwrap_or(0), route, missing_member_count, would_finish)
     }
 
     /// Acknowledges, for every group, the thresholds that `lattice_update` meets on an empty key. An outcome would hold

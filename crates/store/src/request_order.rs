@@ -5,7 +5,7 @@
 
 use hashbrown::{HashMap, HashSet};
 use latchdb_command::limits::MAX_AMOUNT;
-use latchdb_command::{ErrorCode, Operation, PackedUpdates};
+use latchdb_command::{ErrorCode, Operation, PackedUpdates, Path};
 use latchdb_lattice::{LatticeType, Value};
 
 use crate::keyspace::{Keyspace, Target};
@@ -31,7 +31,7 @@ pub struct RequestOrder<'a> {
     added_slot_counts: HashMap<KeyId<'a>, u32>,
 }
 
-/// The routes of some increments. See `DotValidator::find_route`.
+/// The routes of some updates. See `DotValidator::find_route`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Routes {
     Single(Option<WriterOwner>),
@@ -46,23 +46,23 @@ impl Routes {
     }
 }
 
-/// Orders the increments that finish keys of a race. Only those that take one route keep their order by themselves.
+/// Orders the updates that finish keys of a race. Only those that take one route keep their order by themselves.
 #[derive(Default)]
 pub struct FinisherOrder<'a> {
-    /// The sum of the amounts, and the routes, of each key's increments so far.
+    /// The sum of the amounts, and the routes, of each key's updates so far.
     keys: HashMap<KeyId<'a>, (u64, Routes)>,
-    /// The number of each key's increments so far that add a member to the stored value.
-    added_member_counts: HashMap<KeyId<'a>, i64>,
-    /// By keyspace index, the routes of the keys that these increments finish.
+    /// The paths of each key's updates so far that add a member to the stored value.
+    added_member_paths: HashMap<KeyId<'a>, HashSet<Path<'a>>>,
+    /// By keyspace index, the routes of the keys that these updates finish.
     finisher_routes: HashMap<u32, Routes>,
 }
 
 impl<'a> FinisherOrder<'a> {
-    /// Records an increment, and returns whether it has to wait for earlier ones. `would_finish` tests a sum of amounts.
+    /// Records an update, and returns whether it has to wait for earlier ones. `would_finish` tests a sum of increments.
     /// `missing_member_count` is the result of `Store::count_missing_members`.
-    pub fn record_increment(
+    pub fn record_update(
         &mut self,
-        target: &Target<'a>,
+        (target, path): (&Target<'a>, Path<'a>),
         amount: u64,
         route: Option<WriterOwner>,
         missing_member_count: Option<i64>,
@@ -72,9 +72,9 @@ impl<'a> FinisherOrder<'a> {
         *total = total.saturating_add(amount).min(MAX_AMOUNT);
         routes.join_routes(Routes::Single(route));
         let has_all_members = missing_member_count.is_some_and(|missing_count| {
-            let added_count = self.added_member_counts.entry(get_key_id(target)).or_default();
-            *added_count += 1;
-            *added_count >= missing_count
+            let paths = self.added_member_paths.entry(get_key_id(target)).or_default();
+            paths.insert(path);
+            paths.len() as i64 >= missing_count
         });
         if !has_all_members && !would_finish(*total) {
             return false;

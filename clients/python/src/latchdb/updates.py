@@ -203,3 +203,11 @@ class Retry(Update):
 
     def pack_item(self) -> bytes:
         return self.update.pack_item()
+
+
+@dataclass(frozen=True, slots=True)
+class FillRetry(Retry):
+    """The `Retry` of a `Fill` that followed acknowledged ones of its key, which may have closed the round."""
+
+    required_token: str = "new"
+    """It is sent only to a replica whose state covers this session token, and so has those."""

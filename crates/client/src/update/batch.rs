@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_REQUEST_BYTES};
-use latchdb_command::{CommandError, Dot, Operation, PackedUpdates, Path, Update, UpdatePacker, WriterId};
+use latchdb_command::{
+    CommandError, Dot, Operation, PackedUpdates, Path, SessionToken, Update, UpdatePacker, WriterId,
+};
 
 use super::writers::Writer;
 use crate::batcher::Batch;
@@ -25,6 +27,14 @@ pub(super) struct ItemHistory {
     pub(super) dot_source: DotSource,
     /// Whether some attempt was not refused. From then on the dot is fixed, and the outcome cannot be refused.
     pub(super) may_have_effect: bool,
+    /// Whether it is the caller's retry of an item of `list_late_fills`, and so subject to `UpdateBatch::required_token`.
+    pub(super) is_late_fill: bool,
+}
+
+impl ItemHistory {
+    fn new(dot_source: DotSource) -> ItemHistory {
+        ItemHistory { dot_source, may_have_effect: false, is_late_fill: false }
+    }
 }
 
 /// Updates that are sent in one request, and succeed or fail one by one. Adding one allocates only to grow a buffer.
@@ -35,13 +45,15 @@ pub struct UpdateBatch {
     pub(super) writers: Vec<Arc<Writer>>,
     /// Numbers the placeholder dots consecutively, which packs them as one run.
     pub(super) increment_count: u64,
+    /// What a replica's state must cover before a late fill is sent to it.
+    pub(super) required_token: Option<Arc<SessionToken>>,
 }
 
 impl UpdateBatch {
     /// Appends `update`, or leaves the batch unchanged if it exceeds a limit. An increment keeps the caller's dot.
     #[inline]
     pub fn push(&mut self, update: &Update<'_>) -> Result<(), CommandError> {
-        self.push_with_history(update, ItemHistory { dot_source: DotSource::Caller, may_have_effect: false })
+        self.push_with_history(update, ItemHistory::new(DotSource::Caller))
     }
 
     /// Appends a counter increment, to which the client assigns a dot when the batch is submitted.
@@ -49,7 +61,7 @@ impl UpdateBatch {
     pub fn push_increment(&mut self, key: &[u8], path: Path<'_>, amount: u64) -> Result<(), CommandError> {
         let placeholder = Dot { writer_id: WriterId(0), sequence: self.increment_count + 1 };
         let update = Update { key, path, operation: Operation::Increment { amount, dot: placeholder } };
-        self.push_with_history(&update, ItemHistory { dot_source: DotSource::Unassigned, may_have_effect: false })?;
+        self.push_with_history(&update, ItemHistory::new(DotSource::Unassigned))?;
         self.increment_count += 1;
         Ok(())
     }

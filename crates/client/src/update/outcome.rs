@@ -73,6 +73,8 @@ pub struct BatchOutcome {
     pub(super) failures: Vec<UpdateFailure>,
     /// Covers everything that the outcome reveals.
     pub(super) token: Option<Arc<SessionToken>>,
+    /// The `UpdateBatch::required_token` of a retry.
+    pub(super) required_token: Option<Arc<SessionToken>>,
 }
 
 impl BatchOutcome {
@@ -127,6 +129,7 @@ impl BatchOutcome {
             histories: ascending_indexes.map(|index| self.histories[index]).collect(),
             writers: self.writers.clone(),
             increment_count: 0,
+            required_token: self.required_token.clone(),
         }
     }
 }

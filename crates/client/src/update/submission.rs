@@ -11,7 +11,7 @@ use latchdb_command::{
     CommandError, Dot, ErrorCode, Operation, PackedUpdates, Response, ResponseBody, SessionToken, UpdatePacker,
     get_keyspace,
 };
-use latchdb_protocol::{BatchReply, BatchRequest};
+use latchdb_protocol::{BatchReply, BatchRequest, SessionStart};
 use tokio::time::Instant;
 
 use super::batch::{DotSource, ItemHistory, pack_selection, repack_update};
@@ -53,6 +53,7 @@ struct Submission {
     /// The result of `list_late_fills` for `statuses`. They get no further attempt.
     late_fills: Vec<usize>,
     token: Option<Arc<SessionToken>>,
+    required_token: Option<Arc<SessionToken>>,
 }
 
 pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> BatchOutcome {
@@ -67,6 +68,7 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
         histories: batch.histories,
         writers: batch.writers,
         token: None,
+        required_token: batch.required_token,
     };
     let mut schedule = RetrySchedule::new(&shared.pool, Duration::ZERO);
     while !submission.statuses.is_empty() {
@@ -104,7 +106,7 @@ impl Submission {
     fn is_sendable(&self, index: usize, region: &str) -> bool {
         self.needs_attempt(index)
             && match self.histories[index] {
-                ItemHistory { dot_source: DotSource::Writer(writer_index), may_have_effect: true } => {
+                ItemHistory { dot_source: DotSource::Writer(writer_index), may_have_effect: true, .. } => {
                     self.writers[usize::from(writer_index)].region == region
                 }
                 _ => true,
@@ -119,10 +121,13 @@ impl Submission {
             .select_update_route(schedule, |region| all_indexes.clone().any(|index| self.is_sendable(index, region)))
             .await?;
         let region = &route.get_identity().region;
-        let indexes: Vec<usize> = all_indexes.filter(|&index| self.is_sendable(index, region)).collect();
+        let mut indexes: Vec<usize> = all_indexes.filter(|&index| self.is_sendable(index, region)).collect();
         self.assign_dots(shared, &route, schedule.deadline).await?;
         let mut released = self.held_indexes.clone();
-        self.exchange_items(shared, route.clone(), indexes, schedule.deadline).await;
+        self.omit_uncovered_fills(shared, &route, &mut indexes, schedule.deadline).await;
+        if !indexes.is_empty() {
+            self.exchange_items(shared, route.clone(), indexes, schedule.deadline).await;
+        }
         released.retain(|&index| self.is_sendable(index, region));
         if !released.is_empty() && Instant::now() < schedule.deadline {
             self.exchange_items(shared, route.clone(), released, schedule.deadline).await;
@@ -130,12 +135,42 @@ impl Submission {
         Ok(())
     }
 
+    /// Refuses the late fills among `indexes`, and removes them, unless the replica of `route` covers `required_token`.
+    async fn omit_uncovered_fills(
+        &mut self,
+        shared: &Shared,
+        route: &Route,
+        indexes: &mut Vec<usize>,
+        deadline: Instant,
+    ) {
+        let has_late_fill = |_: &_| indexes.iter().any(|&index| self.histories[index].is_late_fill);
+        let Some(token) = self.required_token.clone().filter(has_late_fill) else { return };
+        let session = Some(SessionStart::After(token));
+        let request = BatchRequest::Queries { queries: Default::default(), wait_ms: 0, session };
+        let mut is_covered = false;
+        let handle_result = |result| {
+            is_covered = matches!(result, Ok(BatchReply::Response(Response { body: ResponseBody::Queries(_), .. })));
+            ControlFlow::Break(())
+        };
+        shared.pool.run_exchange(route.clone(), &request, None, deadline, handle_result).await;
+        if !is_covered {
+            let message = "not sent, because the replica lacks the earlier fills of its key";
+            let error = Arc::new(CommandError::new(ErrorCode::Refused, message));
+            for index in Vec::from_iter(indexes.extract_if(.., |&mut index| self.histories[index].is_late_fill)) {
+                self.record_failure(index, &error);
+            }
+        }
+    }
+
     async fn exchange_items(&mut self, shared: &Shared, route: Route, mut indexes: Vec<usize>, deadline: Instant) {
         let is_acknowledged = |index: usize| matches!(self.statuses[index], ItemStatus::Acknowledged);
         self.order.add_seals(&mut indexes, is_acknowledged);
         add_fills(&self.updates, &mut indexes, is_acknowledged);
         let updates = self.select_updates(&indexes);
-        let (request, class) = (BatchRequest::Updates(updates.clone()), Some(LatencyClass::Update));
+        // A hedge would take a late fill to a replica that may not cover `required_token`.
+        let may_hedge =
+            self.required_token.is_none() || !indexes.iter().any(|&index| self.histories[index].is_late_fill);
+        let (request, class) = (BatchRequest::Updates(updates.clone()), may_hedge.then_some(LatencyClass::Update));
         let select_part = || select_independent_part(&updates);
         let handle_result = |result, is_partial: bool| {
             if !is_partial {
@@ -290,7 +325,11 @@ impl Submission {
                 self.statuses[index] = ItemStatus::Failed(Arc::new(CommandError::new(ErrorCode::Refused, message)));
             }
         }
-        let Submission { updates, histories, writers, statuses, token, .. } = self;
+        let Submission { updates, mut histories, writers, statuses, token, mut required_token, late_fills, .. } = self;
+        if let Some(token) = token.as_ref().filter(|_| !late_fills.is_empty()) {
+            join_optional_token(&mut required_token, token);
+            late_fills.into_iter().for_each(|index| histories[index].is_late_fill = true);
+        }
         let mut failures = Vec::new();
         if statuses.iter().any(|status| !matches!(status, ItemStatus::Acknowledged)) {
             for ((index, update), (status, history)) in
@@ -310,7 +349,7 @@ impl Submission {
                 failures.push(UpdateFailure { index, is_unknown: history.may_have_effect && !is_losing_ruling, error });
             }
         }
-        BatchOutcome { updates, histories, writers, failures, token }
+        BatchOutcome { updates, histories, writers, failures, token, required_token }
     }
 }
 

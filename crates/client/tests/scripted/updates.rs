@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use latchdb_client::*;
 use latchdb_command::ResponseBody;
-use latchdb_protocol::BatchRequest;
+use latchdb_protocol::{BatchRequest, SessionStart};
 use tokio::task::JoinSet;
 
 use crate::mock::*;
@@ -304,6 +304,30 @@ async fn unknown_fill_after_an_acknowledged_one_of_its_key_is_not_retried() {
     let outcome = connect_client(&replicas, |_| {}).await.submit_updates(batch).await;
     assert!(outcome.get_failures().iter().map(|failure| (failure.index, failure.is_unknown)).eq([(1, true)]));
     assert_eq!(Vec::from_iter(replicas[1].list_updates()[0].iter()), [fills[2]]);
+}
+
+#[tokio::test]
+async fn retry_of_a_late_fill_is_sent_only_to_a_replica_that_has_the_earlier_fills() {
+    let replicas = start_replicas(["eu-a-1", "us-a-1"]).await;
+    replicas[0].set_reaction(fail_items(&[(1, ErrorCode::Unknown)]));
+    let build_fill =
+        |value| Update { key: b"rounds:a", path: Path::ROOT, operation: Operation::Fill { index: 0, value } };
+    let mut batch = UpdateBatch::default();
+    [b"x", b"y"].iter().for_each(|value| batch.push(&build_fill(*value)).unwrap());
+    let client = connect_client(&replicas, |_| {}).await;
+    let retry = client.submit_updates(batch).await.build_retry().unwrap();
+
+    replicas[0].set_reaction(fail_with(ErrorCode::Refused));
+    replicas[1].set_script(|request| match request {
+        BatchRequest::Queries { session: Some(SessionStart::After(_)), .. } => fail_with(ErrorCode::Lagging),
+        _ => Reaction::Succeed,
+    });
+    let retry = client.submit_updates(retry).await.build_retry().unwrap();
+    assert!(replicas[1].list_updates().is_empty());
+
+    replicas[1].set_reaction(Reaction::Succeed);
+    client.submit_updates(retry).await.into_result().unwrap();
+    assert_eq!(Vec::from_iter(replicas[1].list_updates()[0].iter()), [build_fill(b"y")]);
 }
 
 #[tokio::test]

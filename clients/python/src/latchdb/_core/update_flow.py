@@ -5,15 +5,16 @@ is sent only to the region of its writer.
 
 Each update is retried by itself, yet a key's updates keep their order. A `Seal` is held until the earlier ones are
 finished. A later one is sent only behind the `Seal`, in one request, since a replica may not have applied that yet.
-Any `Fill` may have closed its round, so the retry of a later one repeats it too.
+Any `Fill` may have closed its round, so the retry of a later one repeats it too. A `Fill` of a later chunk, or the
+caller's retry of an unknown one, goes only to a replica whose state covers the acknowledgement of the earlier ones.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from itertools import chain
+from functools import reduce
 
 from ..errors import (
     CommandError,
@@ -26,16 +27,17 @@ from ..errors import (
     UnknownOutcomeError,
     WrongRegionError,
 )
-from ..updates import Dot, FeedAck, Fill, Increment, Retry, Rule, Seal, Update
+from ..updates import Dot, FeedAck, Fill, FillRetry, Increment, Retry, Rule, Seal, Update
 from .batch import QueryRequest, UpdateRequest, pack_updates, split_into_chunks
 from .encoding import Reader
 from .routing import Route, Router
-from .session import Session
+from .session import Session, SessionToken, parse_token
 from .transport import UnusableTransportError
 from .writers import CREATE_WRITER_REQUEST, DotAllocator, WriterRegistry, parse_writer
 
 _UNSENT_ERROR = WrongRegionError("no address is in the region of the increment's writer")
 _HELD_ERROR = RefusedError("not sent, because an earlier update of its key is refused or unknown")
+_LAGGING_REPLICA_ERROR = RefusedError("not sent, because the replica lacks the earlier fills of its key")
 
 
 class UpdateItem:
@@ -45,12 +47,14 @@ class UpdateItem:
         "allocator",
         "dot",
         "error",
+        "has_unknown_attempt",
         "is_dot_unique",
         "is_finished",
         "keyspace",
         "may_have_effect",
         "packed",
         "predecessors",
+        "required_token",
         "seal",
         "session",
         "update",
@@ -61,7 +65,13 @@ class UpdateItem:
             raise TypeError(f"update must be an Update, not {type(update).__name__}")
         self.may_have_effect = isinstance(update, Retry)
         self.is_dot_unique = isinstance(update, Retry) and update.is_dot_unique
+        self.has_unknown_attempt = False
+        """Like `may_have_effect`, but only for the attempts of this call."""
+        self.required_token: SessionToken | None = None
+        """What a replica's state must cover before this `Fill` is sent to it."""
         while isinstance(update, Retry):
+            if isinstance(update, FillRetry):
+                self.required_token = parse_token(update.required_token)
             update = update.update
         self.update = update
         self.packed = update.pack_item()
@@ -103,7 +113,7 @@ class UpdateItem:
         if isinstance(error, DuplicateError) and self.is_dot_unique:
             error = None
         elif isinstance(error, UnknownOutcomeError):
-            self.may_have_effect = True
+            self.may_have_effect = self.has_unknown_attempt = True
         elif error is not None and not self.may_have_effect and self.allocator is not None:
             # The next attempt has a new dot.
             self.allocator = self.dot = None
@@ -123,10 +133,16 @@ class UpdateItem:
             error = UnknownOutcomeError(self.error.message)
         else:
             error = UnknownOutcomeError(f"an earlier attempt may have taken effect; then: {self.error}")
-        if not self.is_finished:
+        if not self.is_finished and self.required_token is not None:
+            error.retry = FillRetry(self.update, required_token=self.required_token.format_text())
+        elif not self.is_finished:
             update = replace(self.update, dot=self.dot) if isinstance(self.update, Increment) else self.update
             error.retry = Retry(update, self.is_dot_unique)
         return error
+
+
+def _join_tokens(token: SessionToken | None, other: SessionToken | None) -> SessionToken | None:
+    return token or other if token is None or other is None or token is other else token.join_token(other)
 
 
 def _assign_order(items: Sequence[UpdateItem], chunks: Sequence[slice]) -> None:
@@ -162,7 +178,7 @@ def _find_held_items(items: Sequence[UpdateItem]) -> set[UpdateItem]:
     return held_items | {item for item in items if item.seal in held_seals and not item.is_finished}
 
 
-def _find_late_fills(items: Sequence[UpdateItem], earlier_items: Sequence[UpdateItem]) -> set[UpdateItem]:
+def _find_late_fills(items: Sequence[UpdateItem]) -> set[UpdateItem]:
     """Returns the unknown `Fill` items after an acknowledged one of their key, which may have closed the round.
 
     Another replica may lack the fills of other calls. It would then accept such an item, and dispute the round.
@@ -170,7 +186,7 @@ def _find_late_fills(items: Sequence[UpdateItem], earlier_items: Sequence[Update
     if not any(isinstance(item.error, UnknownOutcomeError) for item in items):
         return set()
     filled_keys, late_fills = set(), set()
-    for item in (item for item in chain(earlier_items, items) if isinstance(item.update, Fill)):
+    for item in (item for item in items if isinstance(item.update, Fill)):
         if item.error is None:
             filled_keys.add(item.get_key())
         elif isinstance(item.error, UnknownOutcomeError) and item.get_key() in filled_keys:
@@ -196,23 +212,41 @@ def _add_repetitions(chunk_items: Sequence[UpdateItem], items: list[UpdateItem])
     return [*seals, *reversed(reversed_items)]
 
 
+async def _omit_uncovered_fills(route: Route, items: list[UpdateItem]) -> list[UpdateItem]:
+    """Refuses the items with a `required_token`, unless the replica of `route` covers all of those. Returns the others."""
+    tokens = {id(item.required_token): item.required_token for item in items}
+    token = reduce(_join_tokens, tokens.values(), None)
+    if token is None or (await route.exchange_request(QueryRequest(b"", 0, 0, token))).token is not None:
+        return items
+    for item in items:
+        if item.required_token is not None:
+            item.record_result(_LAGGING_REPLICA_ERROR)
+    return [item for item in items if item.required_token is None]
+
+
 class _UpdateOperation:
     def __init__(
         self,
         router: Router,
         items: Sequence[UpdateItem],
-        earlier_fills: Sequence[UpdateItem],
+        fill_tokens: dict[bytes, SessionToken | None],
         writers: WriterRegistry,
         on_progress: Callable[[], None],
     ) -> None:
-        """`earlier_fills` are the `Fill` items of the call's earlier chunks."""
+        """`fill_tokens` has, by key, a token that covers the call's acknowledged `Fill` items. It gets those of `items`."""
         self._router = router
         self._items = items
-        self._earlier_fills = earlier_fills
+        self._fill_tokens = fill_tokens
+        self._require_fills(items)
         self._writers = writers
         self._on_progress = on_progress
         self.held_items = _find_held_items(items)
         self._late_fills: set[UpdateItem] = set()
+
+    def _require_fills(self, items: Iterable[UpdateItem]) -> None:
+        for item in items if self._fill_tokens else ():
+            if isinstance(item.update, Fill):
+                item.required_token = _join_tokens(item.required_token, self._fill_tokens.get(item.get_key()))
 
     def is_finished(self) -> bool:
         return all(item.is_finished for item in self._items)
@@ -248,13 +282,16 @@ class _UpdateOperation:
                     item.record_result(result if isinstance(result, CommandError) else None)
             # The token of a replica that only refused would tie a session to that replica's state needlessly.
             if reply.token is not None:
+                for key in {item.get_key() for item in items if isinstance(item.update, Fill) and item.error is None}:
+                    self._fill_tokens[key] = _join_tokens(self._fill_tokens.get(key), reply.token)
                 for session in {item.session for item in items if item.is_finished}:
                     # A session that has joined a token of another cluster meanwhile fails in its next call.
                     with suppress(InvalidRequestError):
                         session.join_token(reply.token)
                         if session.begin_compaction(reply.token):
                             grown_sessions.append(session)
-        self._late_fills = _find_late_fills(self._items, self._earlier_fills)
+        self._late_fills = _find_late_fills(self._items)
+        self._require_fills(self._late_fills)
         if self.held_items:
             self.held_items = _find_held_items(self._items)
         self._on_progress()
@@ -267,6 +304,7 @@ class _UpdateOperation:
     async def _prepare_items(self, route: Route, candidates: Sequence[UpdateItem]) -> list[UpdateItem]:
         """Returns the items for this attempt, and assigns a dot of its replica to each increment that has none."""
         candidates = [item for item in candidates if self._is_sendable(item, route.region)]
+        candidates = await _omit_uncovered_fills(route, candidates)
         keyspaces = {item.keyspace for item in candidates if item.keyspace is not None and item.dot is None}
         allocators = {keyspace: await self._get_allocator(route, keyspace) for keyspace in keyspaces}
         items = []
@@ -284,7 +322,7 @@ class _UpdateOperation:
         return items
 
     async def _get_allocator(self, route: Route, keyspace: bytes) -> DotAllocator | CommandError:
-        if (allocator := self._writers.find_allocator(route.address, keyspace)) is not None:
+        if (allocator := self._writers.find_allocator(route.address, route.region, keyspace)) is not None:
             return allocator
         reply = await route.exchange_request(CREATE_WRITER_REQUEST)
         try:
@@ -302,20 +340,19 @@ async def run_updates(
     """Sends `items`, in several requests if there are many. Calls `on_progress` after each attempt."""
     chunks = list(split_into_chunks([len(item.packed) for item in items]))
     _assign_order(items, chunks)
-    earlier_fills: list[UpdateItem] = []
+    fill_tokens: dict[bytes, SessionToken | None] = {}
     for chunk in chunks:
-        operation = _UpdateOperation(router, items[chunk], earlier_fills, writers, on_progress)
+        operation = _UpdateOperation(router, items[chunk], fill_tokens, writers, on_progress)
         try:
             await router.run_operation(operation, is_update=True)
         except UnusableTransportError as error:
             # A caller takes this exception to mean that nothing was sent.
-            if not any(item.is_finished or item.may_have_effect for item in items):
+            if not any(item.is_finished or item.has_unknown_attempt for item in items):
                 raise
             _abandon_items(items, str(error))
             return
         for item in operation.held_items:
             item.record_result(_HELD_ERROR)
-        earlier_fills.extend(item for item in items[chunk] if isinstance(item.update, Fill))
         if not any(item.is_finished for item in items[chunk]):
             # Each further chunk would add a request timeout.
             reason = f"not sent, because earlier updates of the batch failed: {items[chunk.start].error}"

@@ -46,12 +46,13 @@ class DotAllocator:
 class WriterRegistry:
     def __init__(self) -> None:
         # After a fork, two processes that shared a writer would give one dot to different increments.
-        self._allocators: ProcessLocal[dict[tuple[Address, bytes], DotAllocator]] = ProcessLocal(dict)
+        self._allocators: ProcessLocal[dict[tuple[Address, str, bytes], DotAllocator]] = ProcessLocal(dict)
 
-    def find_allocator(self, address: Address, keyspace: bytes) -> DotAllocator | None:
-        allocator = self._allocators.get_value().get((address, keyspace))
+    def find_allocator(self, address: Address, region: str, keyspace: bytes) -> DotAllocator | None:
+        """`region` is the one to which `address` leads now."""
+        allocator = self._allocators.get_value().get((address, region, keyspace))
         return None if allocator is None or allocator.is_retired else allocator
 
     def add_writer(self, address: Address, keyspace: bytes, writer: Writer) -> DotAllocator:
-        allocator = self._allocators.get_value()[address, keyspace] = DotAllocator(writer)
+        allocator = self._allocators.get_value()[address, writer.region, keyspace] = DotAllocator(writer)
         return allocator
