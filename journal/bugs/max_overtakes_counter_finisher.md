@@ -1,12 +1,15 @@
-# A `MAX` overtakes a forwarded `INCRBY` in a race on a member count (open)
+# A `MAX` overtakes a forwarded `INCRBY` in a race on a member count
 
 **Found by** an independent tester (a model).
 
 **Symptom.** In a map of records, one pipeline finishes a key with an increment of another replica's writer, and then another key
 with a `MAX`. The later key wins 9 of 12 races.
 
-**Cause.** `FinisherOrder` sees only increments. The increment is forwarded, and the `MAX` is logged at once.
+**Cause.** `FinisherOrder` saw only increments. The increment is forwarded, and the `MAX` is logged at once.
 
-**Fix.** None has been tried. The other updates of such a keyspace could be recorded with the local stream as their route.
+**Fix.** In a keyspace that has a counter and an open race, every update that adds a counted member is recorded. The route of one
+that is no increment is the local stream, or the home region.
 
-**Tests.** `wrong/max_overtakes_counter_finisher`, which is expected to fail.
+**Cost.** Such a finisher waits for one more commit if it follows a finisher of another route.
+
+**Tests.** `wrong/max_overtakes_counter_finisher`.

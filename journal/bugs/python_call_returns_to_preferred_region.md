@@ -1,4 +1,4 @@
-# One Python call changes its region between requests, and disputes its own round (open)
+# One Python call changes its region between requests, and disputes its own round
 
 **Found by** an independent tester (a model).
 
@@ -7,6 +7,11 @@ ends, and the second request sends another value there. The round ends in confli
 
 **Cause.** Each request of a call selects its replica anew.
 
-**Fix.** None has been tried. A request with a later `Fill` of a key could stay at the replica that acknowledged the earlier ones.
+**Fix.** A `Fill` whose key has acknowledged fills in an earlier request goes only to a replica that has answered an empty query
+with the token of those acknowledgements. That token covers the whole store of the acknowledging replica, so also the fills of
+other clients.
 
-**Tests.** `wrong/python_call_returns_to_preferred_region`, which is expected to fail.
+**Cost.** One more round trip for such a request. While no reachable replica covers the token, the `Fill` is refused.
+
+**Tests.** `wrong/python_call_returns_to_preferred_region`, and
+`test_fill_of_a_later_request_is_refused_by_a_replica_that_lacks_the_earlier_fills`.

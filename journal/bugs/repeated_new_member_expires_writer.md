@@ -1,13 +1,12 @@
-# Repeated increments of one new member get `EXPIRED` in a race on a member count (open)
+# Increments of one new member count as several members of a race
 
 **Found by** an independent tester (a model).
 
-**Symptom.** 805 of 10,001 first attempts of one HTTP request get `EXPIRED`, although no key finishes.
+**Symptom.** In a race on a member count, thousands of increments of one new member in one request get `EXPIRED`.
 
-**Cause.** The fix of [map_finisher_is_overtaken_in_pipeline](map_finisher_is_overtaken_in_pipeline.md) counts them as several
-members, so they are blocked as in [blocked_race_finishers_expire](blocked_race_finishers_expire.md). That fix stays, because
-without it the wrong keys win.
+**Cause.** `FinisherOrder` counted each increment of a member that the store lacks as a new member. It took the key for a
+finisher, and blocked the increment, while later sequences of its writer went on.
 
-**Fix.** None has been tried. It could count distinct members.
+**Fix.** It counts distinct paths.
 
-**Tests.** `promise/repeated_new_member_expires_writer`, which is expected to fail.
+**Tests.** `promise/repeated_new_member_expires_writer`.
