@@ -66,8 +66,10 @@ impl ClientOptions {
         token_file: Option<&Path>,
     ) -> Result<ClientOptions, ConnectError> {
         let read_text = |parameter: &str, path: &Path| {
-            std::fs::read_to_string(path)
-                .map_err(|error| ConnectError::InvalidOptions(format!("cannot read {parameter} {path:?}: {error}")))
+            std::fs::read_to_string(path).map_err(|error| {
+                let message = format!("cannot read {parameter} {path:?}: {error}");
+                ConnectError::InvalidOptions(latchdb_command::redact_access_tokens(&message))
+            })
         };
         if let Some(path) = ca_file {
             self.tls = Some(TlsOptions::from_ca_pem(read_text("ca_file", path)?.as_bytes())?);

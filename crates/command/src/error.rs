@@ -5,6 +5,9 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use strum::{EnumString, IntoStaticStr};
 
+/// An access token is this text and 64 hexadecimal digits.
+pub const ACCESS_TOKEN_PREFIX: &str = "latchdb_";
+
 /// The first word of an error reply. For an update, every code except `Unknown` means that this attempt has no effect.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, EnumString, IntoStaticStr, strum::VariantArray,
@@ -84,5 +87,24 @@ impl CommandError {
 pub fn quote_bytes(bytes: &[u8]) -> String {
     const MAX_QUOTED_BYTES: usize = 64;
     let suffix = if bytes.len() > MAX_QUOTED_BYTES { "..." } else { "" };
-    format!("\"{}{suffix}\"", bytes[..bytes.len().min(MAX_QUOTED_BYTES)].escape_ascii())
+    let text = bytes[..bytes.len().min(MAX_QUOTED_BYTES)].escape_ascii().to_string();
+    format!("\"{}{suffix}\"", redact_access_tokens(&text))
+}
+
+/// Removes from `text` the digits of each access token, or of its first part.
+pub fn redact_access_tokens(text: &str) -> String {
+    /// A name with the prefix, such as `latchdb_data`, has fewer.
+    const MIN_DIGIT_COUNT: usize = 16;
+    let mut parts = text.split(ACCESS_TOKEN_PREFIX);
+    let mut redacted = String::from_iter(parts.next());
+    for part in parts {
+        let rest = part.trim_start_matches(|character: char| character.is_ascii_hexdigit());
+        let is_token = part.len() - rest.len() >= MIN_DIGIT_COUNT;
+        redacted.extend(if is_token {
+            [ACCESS_TOKEN_PREFIX, "[redacted]", rest]
+        } else {
+            [ACCESS_TOKEN_PREFIX, "", part]
+        });
+    }
+    redacted
 }

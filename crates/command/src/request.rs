@@ -68,7 +68,26 @@ pub enum Answer {
     },
 }
 
+fn get_list_size(values: &[Vec<u8>]) -> usize {
+    size_of_val(values) + values.iter().map(Vec::len).sum::<usize>()
+}
+
 impl Answer {
+    pub fn get_heap_size(&self) -> usize {
+        match self {
+            Answer::Pending | Answer::Yes | Answer::Progress(_) | Answer::Rank { .. } => 0,
+            Answer::Scores(scores) => size_of_val(scores.as_slice()),
+            Answer::Reached { members, .. } => members.iter().map(|entry| size_of_val(entry) + entry.0.len()).sum(),
+            Answer::Filled(indexes) | Answer::Disputed(indexes) => size_of_val(indexes.as_slice()),
+            Answer::Final(value) | Answer::FinalPage { page: value, .. } => value.get_heap_size(),
+            Answer::Conflicts(slots) => slots.iter().map(|slot| size_of_val(slot) + get_list_size(&slot.1)).sum(),
+            Answer::Feed { cursor, events } => {
+                let get_size = |event: &FeedEvent| size_of_val(event) + event.key.len() + event.event_id.len();
+                cursor.len() + events.iter().map(get_size).sum::<usize>()
+            }
+        }
+    }
+
     /// Whether a query with `WAIT` keeps waiting after this answer.
     pub fn is_undecided(&self) -> bool {
         match self {
@@ -90,6 +109,18 @@ pub enum FinalValue {
     List(Vec<Vec<u8>>),
     /// A `top(k)` or a map of numbers in rank order, any other map in byte order, or a record in field order.
     Entries(Vec<(Vec<u8>, FinalValue)>),
+}
+
+impl FinalValue {
+    fn get_heap_size(&self) -> usize {
+        match self {
+            FinalValue::Empty | FinalValue::Integer(_) => 0,
+            FinalValue::List(values) => get_list_size(values),
+            FinalValue::Entries(entries) => {
+                entries.iter().map(|entry| size_of_val(entry) + entry.0.len() + entry.1.get_heap_size()).sum()
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

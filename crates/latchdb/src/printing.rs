@@ -13,6 +13,10 @@ macro_rules! println {
     ($($argument:tt)+) => { $crate::printing::write_output(format_args!("{}\n", format_args!($($argument)+))) };
 }
 
+macro_rules! eprint {
+    ($($argument:tt)+) => { $crate::printing::write_diagnostic(format_args!($($argument)+)) };
+}
+
 macro_rules! eprintln {
     ($($argument:tt)+) => { $crate::printing::write_diagnostic(format_args!("{}\n", format_args!($($argument)+))) };
 }

@@ -91,6 +91,11 @@ impl Part {
         self.kind == RequestKind::Operation
     }
 
+    /// Orders parts by the arrival of their requests.
+    pub fn get_arrival_order(&self) -> (Micros, u64) {
+        (self.received_at, self.request)
+    }
+
     /// Returns whether this part is the one that the request started as, and not a selection from it.
     pub fn is_original(&self) -> bool {
         self.indexes.is_none()

@@ -34,7 +34,32 @@ pub struct Settings {
     pub wire_versions: WireVersions,
 }
 
+/// 100 years, for an operator who leaves checkpoints to `checkpoint_log_bytes`. A deadline of thousands of these does not overflow.
+const MAX_CHECKPOINT_INTERVAL_MS: u64 = 100 * 365 * MAX_INTERVAL_MS;
+/// One day.
+const MAX_INTERVAL_MS: u64 = 86_400_000;
+
 impl Settings {
+    /// Fails with a message if an interval is out of range.
+    pub fn validate_intervals(&self) -> Result<(), String> {
+        let (replication, max_interval_us) = (&self.replication, 1000 * MAX_INTERVAL_MS);
+        let intervals = [
+            ("checkpoint_interval_ms", self.checkpoint_interval_ms, MAX_CHECKPOINT_INTERVAL_MS),
+            ("overload_queue_timeout_ms", self.overload_queue_timeout_ms, MAX_INTERVAL_MS),
+            ("replication.broadcast_tick_us", replication.broadcast_tick_us.unwrap_or(0), max_interval_us),
+            ("replication.wide_area_tick_us", replication.wide_area_tick_us.unwrap_or(0), max_interval_us),
+            ("replication.batch_interval_us", replication.batch_interval_us.unwrap_or(0), max_interval_us),
+            ("replication.timer_interval_ms", replication.timer_interval_ms, MAX_INTERVAL_MS),
+            ("replication.probe_interval_ms", replication.probe_interval_ms, MAX_INTERVAL_MS),
+            ("replication.failure_timeout_ms", replication.failure_timeout_ms, MAX_INTERVAL_MS),
+            ("replication.gossip_interval_ms", replication.gossip_interval_ms, MAX_INTERVAL_MS),
+        ];
+        match intervals.into_iter().find(|(_, value, limit)| value > limit) {
+            Some((name, value, limit)) => Err(format!("settings.{name} is {value}: expected at most {limit}")),
+            None => Ok(()),
+        }
+    }
+
     pub(crate) fn get_eviction_threshold(&self) -> u64 {
         let highest = self.memory_limit_bytes.map_or(u64::MAX, |limit| limit / 10 * 7);
         self.eviction_threshold_bytes.map_or(highest, |threshold| threshold.min(highest))

@@ -191,10 +191,11 @@ impl UpdatePipeline {
     fn enqueue_part(&mut self, part: Part) {
         self.queue_bytes += part.updates.as_bytes().len();
         // The queue expires from its front, so a part that is retried goes ahead of younger ones.
-        if self.queue.back().is_none_or(|last| last.received_at <= part.received_at) {
+        let is_earlier = |queued: &Part| queued.get_arrival_order() <= part.get_arrival_order();
+        if self.queue.back().is_none_or(is_earlier) {
             self.queue.push_back(part);
         } else {
-            self.queue.insert(self.queue.partition_point(|queued| queued.received_at <= part.received_at), part);
+            self.queue.insert(self.queue.partition_point(is_earlier), part);
         }
     }
 
@@ -246,6 +247,7 @@ impl UpdatePipeline {
             self.shed_queued_parts(state, outbox);
         }
         if self.get_append_time(state).is_some_and(|time| time <= state.get_time()) {
+            self.deferred.take_overtakable_parts(state).into_iter().for_each(|part| self.enqueue_part(part));
             self.append_batch(state, outbox);
             self.overload.record_queue(state.get_time(), self.queue.is_empty());
         }

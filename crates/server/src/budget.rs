@@ -59,6 +59,16 @@ impl Reservation {
         self.byte_count = byte_count;
         true
     }
+
+    /// Resizes it even if the budget has no room, for a reply that reports effects.
+    pub fn force_resize(&mut self, byte_count: usize) {
+        self.budget.used_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        self.budget.release_bytes(std::mem::replace(&mut self.byte_count, byte_count));
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
 }
 
 impl Drop for Reservation {

@@ -90,6 +90,7 @@ impl Config {
     pub fn load(path: &Path) -> Result<Config, ServerError> {
         let path = if path.is_dir() { path.join(CONFIG_FILE_NAME) } else { path.to_owned() };
         let mut config: Config = files::read_toml(&path)?;
+        config.settings.validate_intervals().map_err(|reason| ServerError::from_file(&path, reason))?;
         let base_directory = path.parent().unwrap_or(Path::new(""));
         if config.join_catalog_file.is_none() && base_directory.join(JOIN_CATALOG_FILE).exists() {
             config.join_catalog_file = Some(JOIN_CATALOG_FILE.into());

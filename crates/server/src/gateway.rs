@@ -1,26 +1,30 @@
 //! The command layer that RESP and HTTP share: authorization, token checks and submission to the engine.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::borrow::Cow;
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Status};
 use latchdb_command::{
-    CommandError, ErrorCode, QueryPacker, Request, Response, ResponseBody, SessionToken, UpdatePacker,
+    Answer, CommandError, ErrorCode, PackedQueries, QueryPacker, Request, Response, ResponseBody, SessionToken,
+    UpdatePacker,
 };
 use latchdb_protocol::{ReplicaIdentity, SessionStart};
 use latchdb_replica::RequestId;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::CancellationToken;
 
-use crate::budget::ByteBudget;
-use crate::engine::{Completion, EngineHandle, ReplySender};
+use crate::budget::{ByteBudget, Reservation};
+use crate::engine::{Completion, Delivery, EngineHandle, ReplySender};
 use crate::metrics::Metrics;
 use crate::security::{Identity, Rights, Security};
+use crate::status_requests::StatusRequests;
 
 /// Bounds the large input and output buffers of all client connections together.
 const CLIENT_BUFFER_BUDGET_BYTES: usize = 1 << 30;
 const MAX_CONCURRENT_LARGE_REPLIES: usize = 4;
+/// The results of an HTTP request up to this size need no share of `Gateway::client_buffers`.
+const SMALL_RESULT_BYTES: usize = 64 << 10;
 
 pub(crate) struct Gateway {
     pub identity: ReplicaIdentity,
@@ -33,17 +37,18 @@ pub(crate) struct Gateway {
     pub large_reply_permits: Semaphore,
     /// Cancelled when connections must stop reading, send their last replies, and close.
     pub draining: CancellationToken,
+    status_requests: StatusRequests,
 }
 
-/// A submitted request. Its response must pass through `restore_denied_items`.
+/// A submitted request. Its response must pass through `Gateway::complete_request`.
 pub(crate) struct Ticket {
     pub id: RequestId,
     /// The items that were removed for lack of a right, in order of index.
     denied_items: Vec<(u32, CommandError)>,
     allowed_count: u32,
     is_update: bool,
-    /// `Rights::is_revoked`, for a query that may wait.
-    is_revoked: Option<Arc<AtomicBool>>,
+    /// The allowed queries, which are authorized again if the tokens are reloaded before the response.
+    authorization: Option<Box<(Identity, PackedQueries)>>,
 }
 
 /// Cancels a request when its future is dropped.
@@ -76,6 +81,7 @@ impl Gateway {
             client_buffers: Arc::new(ByteBudget::new(CLIENT_BUFFER_BUDGET_BYTES)),
             large_reply_permits: Semaphore::new(MAX_CONCURRENT_LARGE_REPLIES),
             draining: CancellationToken::new(),
+            status_requests: StatusRequests::default(),
         }
     }
 
@@ -103,15 +109,30 @@ impl Gateway {
         )))
     }
 
-    /// Submits the items of `request` that `rights` allows. An error applies to every item, and none has any effect.
-    /// A client's token in `request` must come from `accept_session`. With `can_fail_over`, a wait may end early.
+    /// Returns `identity` with the rights that its token has now. Fails if that was revoked.
+    fn get_current_identity<'a>(&self, identity: &'a Identity) -> Result<Cow<'a, Identity>, CommandError> {
+        Ok(self.security.find_reloaded_identity(identity)?.map_or(Cow::Borrowed(identity), Cow::Owned))
+    }
+
+    fn list_denied_queries(&self, rights: &Rights, queries: &PackedQueries, version: u32) -> Vec<(u32, CommandError)> {
+        if rights.allows_all_queries() {
+            return Vec::new();
+        }
+        let triggers = self.engine.triggers.read().unwrap().clone();
+        list_errors(queries.iter().map(|query| rights.authorize_query(&query, &triggers, version)))
+    }
+
+    /// Submits the items of `request` that `identity` may send. An error applies to every item, and none has any effect.
+    /// A client's token in `request` must come from `accept_session`.
     pub fn submit_request(
         &self,
-        rights: &Rights,
+        identity: &Identity,
         mut request: Request,
         sender: &ReplySender,
-        can_fail_over: bool,
+        delivery: Delivery,
     ) -> Result<Ticket, CommandError> {
+        let identity = self.get_current_identity(identity)?;
+        let rights = &identity.rights;
         let mut denied_items = Vec::new();
         let (is_update, allowed_count) = match &mut request {
             Request::Updates(updates) => {
@@ -126,12 +147,8 @@ impl Gateway {
                 (true, updates.get_count())
             }
             Request::Queries { queries, after, .. } => {
-                if !rights.allows_all_queries() {
-                    let triggers = self.engine.triggers.read().unwrap().clone();
-                    let version = after.as_ref().map_or(0, |token| token.catalog_version);
-                    denied_items =
-                        list_errors(queries.iter().map(|query| rights.authorize_query(&query, &triggers, version)));
-                }
+                let version = after.as_ref().map_or(0, |token| token.catalog_version);
+                denied_items = self.list_denied_queries(rights, queries, version);
                 if !denied_items.is_empty() {
                     let mut packer = QueryPacker::default();
                     skip_denied_items(queries.iter(), &denied_items).try_for_each(|query| packer.push(&query))?;
@@ -146,35 +163,42 @@ impl Gateway {
                 return Err(denied_items.swap_remove(0).1);
             }
         }
-        let is_revoked = matches!(request, Request::Queries { wait_ms: 1.., .. }).then(|| rights.is_revoked.clone());
-        Ok(Ticket {
-            id: self.engine.submit_request(request, sender, can_fail_over)?,
-            denied_items,
-            allowed_count,
-            is_update,
-            is_revoked,
-        })
+        let authorization = match &request {
+            Request::Queries { queries, .. } if self.security.requires_token() => {
+                Some(Box::new((identity.into_owned(), queries.clone())))
+            }
+            _ => None,
+        };
+        let id = self.engine.submit_request(request, sender, delivery)?;
+        Ok(Ticket { id, denied_items, allowed_count, is_update, authorization })
     }
 
     /// `byte_count` is the size of `request` as the client sent it.
     pub fn submit_admin(
         &self,
-        rights: &Rights,
+        identity: &Identity,
         request: AdminRequest,
         byte_count: usize,
         sender: &ReplySender,
     ) -> Result<RequestId, CommandError> {
-        rights.authorize_admin(&request).inspect_err(|_| {
+        self.get_current_identity(identity)?.rights.authorize_admin(&request).inspect_err(|_| {
             self.metrics.denied_commands.inc();
         })?;
         self.engine.submit_admin(request, byte_count, sender)
     }
 
     /// Submits `request` and waits for its response. Dropping the future cancels a query.
-    pub async fn execute_request(&self, rights: &Rights, request: Request) -> Result<Response, CommandError> {
+    /// The reservation is the share of `client_buffers` that the results of queries take.
+    pub async fn execute_request(
+        &self,
+        identity: &Identity,
+        request: Request,
+    ) -> Result<(Response, Reservation), CommandError> {
+        let reservation = Arc::new(Mutex::new(Reservation::new(&self.client_buffers)));
+        let delivery = Delivery { can_fail_over: false, result_reservation: Some(reservation.clone()) };
         let (sender, mut receiver) = mpsc::unbounded_channel();
         let is_waiting = matches!(request, Request::Queries { wait_ms: 1.., .. });
-        let ticket = self.submit_request(rights, request, &sender, false)?;
+        let ticket = self.submit_request(identity, request, &sender, delivery)?;
         let mut guard = CancelGuard { engine: &self.engine, id: (!ticket.is_update).then_some(ticket.id) };
         let completion = tokio::select! {
             biased;
@@ -183,17 +207,35 @@ impl Gateway {
         };
         guard.id = None;
         let Some((_, Completion::Response(response))) = completion else { unreachable!("a request gets a response") };
-        Ok(ticket.restore_denied_items(response))
+        let reservation = std::mem::replace(&mut *reservation.lock().unwrap(), Reservation::new(&self.client_buffers));
+        Ok((self.complete_request(ticket, response), reservation))
+    }
+
+    /// Converts the response to the allowed items into one to all the items that the client sent, without the results
+    /// to which it has lost the right meanwhile.
+    pub fn complete_request(&self, ticket: Ticket, mut response: Response) -> Response {
+        if let Some((identity, queries)) = ticket.authorization.as_deref() {
+            match (self.security.find_reloaded_identity(identity), &mut response.body) {
+                (Err(error), body) => *body = ResponseBody::Failed(error),
+                (Ok(Some(identity)), ResponseBody::Queries(results)) => {
+                    for (index, error) in self.list_denied_queries(&identity.rights, queries, 0) {
+                        results[index as usize] = Err(error);
+                    }
+                }
+                _ => {}
+            }
+        }
+        ticket.restore_denied_items(response)
     }
 
     pub async fn execute_admin(
         &self,
-        rights: &Rights,
+        identity: &Identity,
         request: AdminRequest,
         byte_count: usize,
     ) -> Result<AdminResponse, CommandError> {
         let (sender, mut receiver) = mpsc::unbounded_channel();
-        self.submit_admin(rights, request, byte_count, &sender)?;
+        self.submit_admin(identity, request, byte_count, &sender)?;
         let Some((_, Completion::Admin(result))) = receiver.recv().await else {
             unreachable!("a request gets a response")
         };
@@ -201,13 +243,8 @@ impl Gateway {
     }
 
     /// Returns the status without a digest, which needs no right.
-    pub async fn get_status(&self) -> Status {
-        let (sender, mut receiver) = mpsc::unbounded_channel();
-        self.engine.request_status(sender);
-        let Some((_, Completion::Admin(Ok(AdminResponse::Status(status))))) = receiver.recv().await else {
-            unreachable!("GetStatus returns a status")
-        };
-        *status
+    pub async fn get_status(&self) -> Arc<Status> {
+        self.status_requests.get_status(&self.engine).await
     }
 }
 
@@ -235,12 +272,21 @@ pub(crate) fn build_buffer_budget_error() -> CommandError {
     CommandError::new(ErrorCode::Overloaded, message)
 }
 
+/// Resizes `reservation` to hold the results in `body` and their JSON, or replaces them with an error.
+pub(crate) fn reserve_results(reservation: &mut Reservation, body: &mut ResponseBody) {
+    let ResponseBody::Queries(results) = body else { return };
+    let get_heap_size = |result: &Result<Answer, CommandError>| match result {
+        Ok(answer) => answer.get_heap_size(),
+        Err(error) => error.message.len(),
+    };
+    let byte_count = size_of_val(results.as_slice()) + results.iter().map(get_heap_size).sum::<usize>();
+    if !reservation.try_resize(2 * byte_count.saturating_sub(SMALL_RESULT_BYTES)) {
+        *body = ResponseBody::Failed(build_buffer_budget_error());
+    }
+}
+
 impl Ticket {
-    /// Converts the response to the allowed items into a response to all the items that the client sent.
-    pub fn restore_denied_items(self, mut response: Response) -> Response {
-        if self.is_revoked.is_some_and(|is_revoked| is_revoked.load(Ordering::Relaxed)) {
-            response.body = ResponseBody::Failed(CommandError::new(ErrorCode::NoAuth, "the access token was revoked"));
-        }
+    fn restore_denied_items(self, mut response: Response) -> Response {
         if self.denied_items.is_empty() {
             return response;
         }

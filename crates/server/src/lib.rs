@@ -20,6 +20,7 @@ mod security;
 mod server;
 mod setup;
 mod socket;
+mod status_requests;
 mod system;
 #[cfg(test)]
 mod testing;

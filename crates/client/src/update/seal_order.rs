@@ -86,7 +86,7 @@ pub(super) fn add_fills(
     ascending_indexes.sort_unstable();
 }
 
-/// Returns the ascending indexes of the unknown `FILL`s after an acknowledged one of their key, which may have closed the
+/// Returns the ascending indexes of the unknown `FILL`s after an acknowledged `FILL` or `SEAL` of their key, which may have closed the
 /// round. Another replica may lack the fills of other batches. It would then accept such a `FILL`, and dispute the round.
 pub(super) fn list_late_fills(
     updates: &PackedUpdates,
@@ -97,12 +97,11 @@ pub(super) fn list_late_fills(
     if !(0..updates.get_count() as usize).any(&is_unknown) {
         return indexes;
     }
-    for (index, update) in updates.iter().enumerate().filter(|item| matches!(item.1.operation, Operation::Fill { .. }))
-    {
-        if is_acknowledged(index) {
-            filled_keys.insert(update.key);
-        } else if is_unknown(index) && filled_keys.contains(update.key) {
-            indexes.push(index);
+    for (index, update) in updates.iter().enumerate() {
+        match update.operation {
+            Operation::Fill { .. } | Operation::Seal if is_acknowledged(index) => _ = filled_keys.insert(update.key),
+            Operation::Fill { .. } if is_unknown(index) && filled_keys.contains(update.key) => indexes.push(index),
+            _ => {}
         }
     }
     indexes

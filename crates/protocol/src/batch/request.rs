@@ -74,6 +74,11 @@ pub struct BatchRequestDecoder {
 }
 
 impl BatchRequestDecoder {
+    /// Returns the size of the positions of the last token that it has decoded.
+    pub fn get_token_bytes(&self) -> usize {
+        self.tokens.get_heap_size()
+    }
+
     /// Returns the request ID, and the request or the error to reply with. The items share the memory of `payload`.
     pub fn decode_request(&mut self, payload: Bytes) -> Result<(u64, Result<BatchRequest, CommandError>), FrameError> {
         let build_error = |field| FrameError::InvalidBatch { field };

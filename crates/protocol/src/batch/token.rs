@@ -18,6 +18,10 @@ pub(super) struct TokenCodec {
 }
 
 impl TokenCodec {
+    pub(super) fn get_heap_size(&self) -> usize {
+        self.previous.as_ref().map_or(0, |token| size_of_val(token.frontier.get_positions()))
+    }
+
     pub(super) fn put_token(&mut self, output: &mut Vec<u8>, token: &Arc<SessionToken>) {
         match &self.previous {
             Some(previous) if Arc::ptr_eq(previous, token) => return output.push(UNCHANGED),

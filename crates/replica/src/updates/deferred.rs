@@ -19,11 +19,22 @@ fn get_admission(state: &ReplicatedState) -> Admission {
     Scope::BOTH.map(|scope| (state.get_replicator().is_admitted(scope), state.get_replicator().is_counted(scope)))
 }
 
+struct PolledPart {
+    part: Part,
+    /// The incomplete admission under which it would be deferred again, if that is known.
+    blocking_admission: Option<Admission>,
+    /// The admission at its validation, and whether this replica was behind its sender. `None` if it waits for a cold key.
+    validation: Option<(Admission, bool)>,
+}
+
+fn is_behind_sender(state: &ReplicatedState, part: &Part) -> bool {
+    part.after.as_ref().is_some_and(|after| !state.get_table().dominates(after))
+}
+
 #[derive(Default)]
 pub(super) struct DeferredParts {
     /// The parts that wait for admission, for their sender's frontier, for the backfill of a race or for a cold key.
-    /// Each has the incomplete admission under which it would be deferred again, if that is known.
-    polled: Vec<(Part, Option<Admission>)>,
+    polled: Vec<PolledPart>,
     /// By scope, the updates to closed keys with their latest close timestamp, oldest part first.
     late: [VecDeque<(Part, Timestamp)>; 2],
     /// By scope, a lower bound on the close timestamps in `late`.
@@ -36,16 +47,17 @@ impl DeferredParts {
     }
 
     pub fn insert_unadmitted_part(&mut self, state: &ReplicatedState, part: Part) {
-        let is_behind_sender = part.after.as_ref().is_some_and(|after| !state.get_table().dominates(after));
+        let is_behind_sender = is_behind_sender(state, &part);
         let is_incomplete = |admission: &Admission| admission.iter().any(|&(is_admitted, _)| !is_admitted);
         let may_await_other_change = is_behind_sender || state.get_store().has_race_backfills();
-        let admission =
-            Some(get_admission(state)).filter(|admission| is_incomplete(admission) && !may_await_other_change);
-        self.polled.push((part, admission));
+        let admission = get_admission(state);
+        let blocking_admission =
+            Some(admission).filter(|admission| is_incomplete(admission) && !may_await_other_change);
+        self.polled.push(PolledPart { part, blocking_admission, validation: Some((admission, is_behind_sender)) });
     }
 
     pub fn insert_loading_part(&mut self, part: Part) {
-        self.polled.push((part, None));
+        self.polled.push(PolledPart { part, blocking_admission: None, validation: None });
     }
 
     pub fn insert_late_part(&mut self, part: Part, scope: Scope, close_timestamp: Timestamp) {
@@ -60,8 +72,8 @@ impl DeferredParts {
         let replicator = state.get_replicator();
         let is_appending = replicator.get_own_stream().is_some() && replicator.find_refusal().is_none();
         let admission = Some(get_admission(state));
-        let polled = self.polled.extract_if(.., |(_, previous)| !is_appending || *previous != admission);
-        let mut parts = Vec::from_iter(polled.map(|(part, _)| part));
+        let polled = self.polled.extract_if(.., |polled| !is_appending || polled.blocking_admission != admission);
+        let mut parts = Vec::from_iter(polled.map(|polled| polled.part));
         for ((scope, late), minimum) in Scope::BOTH.into_iter().zip(&mut self.late).zip(&mut self.min_close_timestamps)
         {
             let watermark = match is_appending {
@@ -78,8 +90,23 @@ impl DeferredParts {
         parts
     }
 
+    /// While a race is open, removes the parts that a later part would overtake in the next batch: those whose admission
+    /// has changed, or whose sender's frontier has been applied, since their validation.
+    pub fn take_overtakable_parts(&mut self, state: &ReplicatedState) -> Vec<Part> {
+        if self.polled.is_empty() || !state.get_store().has_open_races() {
+            return Vec::new();
+        }
+        let admission = get_admission(state);
+        let is_overtakable = |polled: &mut PolledPart| match polled.validation {
+            Some((_, true)) => !is_behind_sender(state, &polled.part),
+            Some((previous, false)) => previous != admission,
+            None => false,
+        };
+        self.polled.extract_if(.., is_overtakable).map(|polled| polled.part).collect()
+    }
+
     pub fn take_expired_polled_parts(&mut self, now: Micros, timeout: Micros) -> impl Iterator<Item = Part> {
-        self.polled.extract_if(.., move |(part, _)| now >= part.received_at + timeout).map(|(part, _)| part)
+        self.polled.extract_if(.., move |polled| now >= polled.part.received_at + timeout).map(|polled| polled.part)
     }
 
     pub fn pop_expired_late_part(&mut self, now: Micros, timeout: Micros) -> Option<Part> {

@@ -13,7 +13,9 @@ use latchdb_replica::{
 
 use super::cold::ColdWorkers;
 use super::handle::Route;
+use super::report_queue::{ReportQueue, is_report};
 use super::{Completion, EngineHandle, Event, disk};
+use crate::gateway::reserve_results;
 use crate::metrics::Metrics;
 use crate::peer::PeerSender;
 use crate::security::Security;
@@ -39,6 +41,7 @@ pub(super) struct Driver {
     routes: BTreeMap<RequestId, Route>,
     cancellations: VecDeque<RequestId>,
     waits_to_shorten: VecDeque<RequestId>,
+    reports: ReportQueue,
     completions: Vec<(RequestId, Completion)>,
     /// The catalog version of the published triggers, and whether it was current.
     published_catalog: Option<(u32, bool)>,
@@ -74,6 +77,7 @@ pub(crate) fn start_engine(
         routes: BTreeMap::new(),
         cancellations: VecDeque::new(),
         waits_to_shorten: VecDeque::new(),
+        reports: ReportQueue::default(),
         completions: Vec::new(),
         published_catalog: None,
         is_stale: false,
@@ -126,6 +130,10 @@ impl Driver {
             self.replica.send_due_messages();
             self.dispatch_outputs();
         }
+        self.reports.run_requests(|id, request| match request {
+            Ok(request) => self.replica.handle_input(now, Input::Admin { id, request }),
+            Err(error) => self.completions.push((id, Completion::Admin(Err(error)))),
+        });
         self.replica.run_turn(now);
         self.dispatch_outputs();
         let turn_end = Instant::now();
@@ -138,6 +146,10 @@ impl Driver {
 
     fn handle_event(&mut self, now: Micros, event: Event) {
         match event {
+            Event::Request { id, input: Input::Admin { request, .. }, route } if is_report(&request) => {
+                self.reports.push_request(id, request, route.submitted_at, route.charged_bytes == 0);
+                self.routes.insert(id, route);
+            }
             Event::Request { id, input, route } => {
                 if self.is_stale && route.can_move_wait {
                     self.waits_to_shorten.push_back(id);
@@ -157,7 +169,8 @@ impl Driver {
 
     fn get_next_deadline(&self) -> Micros {
         if self.cancellations.is_empty() && self.waits_to_shorten.is_empty() {
-            self.replica.get_next_deadline()
+            let report_time = self.reports.get_next_deadline().map(|instant| self.handle.convert_instant(instant));
+            self.replica.get_next_deadline().min(report_time.unwrap_or(Micros::MAX))
         } else {
             0
         }
@@ -254,8 +267,12 @@ impl Driver {
         }
         let now = Instant::now();
         let mut completions = std::mem::take(&mut self.completions);
-        for (id, completion) in completions.drain(..) {
+        for (id, mut completion) in completions.drain(..) {
             if let Some(route) = self.remove_route(id) {
+                if let (Some(reservation), Completion::Response(response)) = (route.result_reservation, &mut completion)
+                {
+                    reserve_results(&mut reservation.lock().unwrap(), &mut response.body);
+                }
                 self.metrics.request_seconds[route.kind as usize].observe((now - route.submitted_at).as_secs_f64());
                 // The send fails if the client has disconnected.
                 let _ = route.sender.send((id, completion));

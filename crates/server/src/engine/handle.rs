@@ -15,7 +15,7 @@ use super::caller_budget::try_charge_queries;
 use super::driver::Driver;
 use super::mailbox::Mailbox;
 use super::trigger_index::TriggerIndex;
-use crate::budget::ByteBudget;
+use crate::budget::{ByteBudget, Reservation};
 
 /// The bytes of unanswered requests of each `RequestKind`. Waiting queries cannot starve updates or operators.
 const REQUEST_BUDGET_BYTES: [usize; RequestKind::COUNT] = [256 << 20, 256 << 20, 512 << 20, 64 << 20];
@@ -69,6 +69,18 @@ pub(crate) struct Route {
     pub submitted_at: Instant,
     /// Whether it is a waiting query whose client continues the wait at another replica after an early response.
     pub can_move_wait: bool,
+    /// Receives the size of the results of queries when they are delivered. Without room, the request fails instead.
+    pub result_reservation: Option<SharedReservation>,
+}
+
+pub(crate) type SharedReservation = Arc<Mutex<Reservation>>;
+
+/// How the response to a request is delivered.
+#[derive(Default)]
+pub(crate) struct Delivery {
+    /// Whether a wait may end early.
+    pub can_fail_over: bool,
+    pub result_reservation: Option<SharedReservation>,
 }
 
 pub(crate) enum Event {
@@ -143,11 +155,10 @@ impl EngineHandle {
         &self,
         request: Request,
         sender: &ReplySender,
-        can_fail_over: bool,
+        delivery: Delivery,
     ) -> Result<RequestId, CommandError> {
         let (kind, charged_bytes) = RequestKind::classify_request(&request);
-        let can_move_wait = can_fail_over && kind == RequestKind::WaitingQueries;
-        self.submit_input(kind, charged_bytes, sender, can_move_wait, |id| Input::Request { id, request })
+        self.submit_input(kind, charged_bytes, sender, delivery, |id| Input::Request { id, request })
     }
 
     /// `byte_count` is the size of `request` as the client sent it.
@@ -158,10 +169,13 @@ impl EngineHandle {
         sender: &ReplySender,
     ) -> Result<RequestId, CommandError> {
         let charged_bytes = byte_count + REQUEST_OVERHEAD_BYTES;
-        self.submit_input(RequestKind::Admin, charged_bytes, sender, false, |id| Input::Admin { id, request })
+        self.submit_input(RequestKind::Admin, charged_bytes, sender, Delivery::default(), |id| Input::Admin {
+            id,
+            request,
+        })
     }
 
-    /// Requests the status for a monitoring endpoint, which no budget may refuse. The connection limit bounds these.
+    /// Requests the status for a monitoring endpoint, which no budget may refuse. `StatusRequests` bounds these.
     pub fn request_status(&self, sender: ReplySender) {
         let id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
         let input = Input::Admin { id, request: AdminRequest::GetStatus { include_digest: false } };
@@ -171,6 +185,7 @@ impl EngineHandle {
             charged_bytes: 0,
             submitted_at: Instant::now(),
             can_move_wait: false,
+            result_reservation: None,
         };
         self.push_event(Event::Request { id, input, route });
     }
@@ -194,7 +209,7 @@ impl EngineHandle {
         kind: RequestKind,
         charged_bytes: usize,
         sender: &ReplySender,
-        can_move_wait: bool,
+        Delivery { can_fail_over, result_reservation }: Delivery,
         build_input: impl FnOnce(RequestId) -> Input,
     ) -> Result<RequestId, CommandError> {
         if !self.budgets[kind as usize].try_acquire(charged_bytes) {
@@ -203,7 +218,9 @@ impl EngineHandle {
             return Err(CommandError::new(ErrorCode::Overloaded, message));
         }
         let id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
-        let route = Route { sender: sender.clone(), kind, charged_bytes, submitted_at: Instant::now(), can_move_wait };
+        let (sender, can_move_wait) = (sender.clone(), can_fail_over && kind == RequestKind::WaitingQueries);
+        let route =
+            Route { sender, kind, charged_bytes, submitted_at: Instant::now(), can_move_wait, result_reservation };
         let input = build_input(id);
         let is_within_budget = matches!(
             &input,

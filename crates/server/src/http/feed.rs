@@ -18,6 +18,7 @@ use super::error::{ApiError, ErrorReply};
 use super::guard::get_header;
 use super::queries::{Event, QueryItem, execute_queries, pack_queries};
 use super::scalars::parse_session;
+use crate::budget::Reservation;
 use crate::gateway::Gateway;
 use crate::security::Identity;
 
@@ -54,6 +55,8 @@ struct Subscription {
     group: String,
     parameters: FeedParameters,
     token: Option<Arc<SessionToken>>,
+    /// That of the last message. The connection asks for the next one only once it has written most of that.
+    reservation: Option<Reservation>,
 }
 
 impl Subscription {
@@ -62,11 +65,10 @@ impl Subscription {
         let FeedParameters { shard_index, shard_count, count, .. } = self.parameters;
         let (trigger, group, cursor) = (self.trigger.clone(), self.group.clone(), self.parameters.cursor.take());
         let items = vec![QueryItem::Feed { trigger, group, shard_index, shard_count, cursor, count }];
-        let (mut results, token) =
-            execute_queries(&self.gateway, &self.identity.rights, pack_queries(items)?, self.token.take(), wait_ms)
-                .await?;
-        // The access token may have been revoked during the wait.
-        self.gateway.security.refresh_identity(&mut self.identity)?;
+        self.reservation = None;
+        let (mut results, token, reservation) =
+            execute_queries(&self.gateway, &self.identity, pack_queries(items)?, self.token.take(), wait_ms).await?;
+        self.reservation = Some(reservation);
         let Answer::Feed { cursor, events } = results.remove(0)? else { unreachable!("FEED answers with a page") };
         let cursor = self.parameters.cursor.insert(format_feed_cursor(&cursor)).clone();
         let token = self.token.insert(token);
@@ -117,7 +119,7 @@ pub(super) async fn stream_feed(
         (parameters.cursor, parameters.after) = (Some(cursor.to_owned()), Some(token.to_owned()));
     }
     let token = parse_session(&gateway, parameters.after.as_deref())?;
-    let mut subscription = Subscription { gateway, identity, trigger, group, parameters, token };
+    let mut subscription = Subscription { gateway, identity, trigger, group, parameters, token, reservation: None };
 
     // The first page does not wait, so that an error can still be the status of the response.
     let first_message = subscription.fetch_message(0).await?;

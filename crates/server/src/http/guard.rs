@@ -150,7 +150,7 @@ fn build_body_error(error: impl std::fmt::Display) -> ApiError {
 
 /// A response body that keeps its share of `Gateway::client_buffers` until it has been sent.
 struct ReservedBody {
-    json: Vec<u8>,
+    json: Box<[u8]>,
     _reservation: Reservation,
 }
 
@@ -160,13 +160,36 @@ impl AsRef<[u8]> for ReservedBody {
     }
 }
 
+/// Resizes `reservation` for a reply of `byte_count` bytes, or fails if the client buffers have no room.
+pub(super) fn reserve_reply(reservation: &mut Reservation, byte_count: usize) -> Result<(), CommandError> {
+    reservation
+        .try_resize(byte_count.saturating_sub(SMALL_BODY_BYTES))
+        .then_some(())
+        .ok_or_else(build_buffer_budget_error)
+}
+
 /// Serializes the reply to a request without effects, or refuses it if the client buffers have no room.
-pub(super) fn build_reserved_response(gateway: &Gateway, reply: &impl Serialize) -> Result<Response, ApiError> {
-    let json = serde_json::to_vec(reply).expect("a reply is serializable");
-    let mut reservation = Reservation::new(&gateway.client_buffers);
-    if !reservation.try_resize(json.capacity().saturating_sub(SMALL_BODY_BYTES)) {
-        return Err(build_buffer_budget_error().into());
-    }
+pub(super) fn build_reserved_response(
+    mut reservation: Reservation,
+    reply: &impl Serialize,
+) -> Result<Response, ApiError> {
+    let json = serialize_reply(reply);
+    reserve_reply(&mut reservation, json.len())?;
+    Ok(wrap_json(json, reservation))
+}
+
+/// Serializes a reply that reports effects, and so cannot be refused.
+pub(super) fn build_forced_response(mut reservation: Reservation, reply: &impl Serialize) -> Response {
+    let json = serialize_reply(reply);
+    reservation.force_resize(json.len().saturating_sub(SMALL_BODY_BYTES));
+    wrap_json(json, reservation)
+}
+
+fn serialize_reply(reply: &impl Serialize) -> Box<[u8]> {
+    serde_json::to_vec(reply).expect("a reply is serializable").into()
+}
+
+fn wrap_json(json: Box<[u8]>, reservation: Reservation) -> Response {
     let body = Bytes::from_owner(ReservedBody { json, _reservation: reservation });
-    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+    ([(header::CONTENT_TYPE, "application/json")], body).into_response()
 }

@@ -36,7 +36,8 @@ pub(super) async fn check_health(State(gateway): State<Arc<Gateway>>) -> &'stati
 )]
 pub(super) async fn check_readiness(State(gateway): State<Arc<Gateway>>) -> (StatusCode, String) {
     let status = gateway.get_status().await;
-    let cause = status.impairment.map(|impairment| format!("{}: {}", impairment.reason, impairment.description));
+    let cause =
+        status.impairment.as_ref().map(|impairment| format!("{}: {}", impairment.reason, impairment.description));
     if status.is_routable {
         (StatusCode::OK, cause.map_or("ready\n".to_owned(), |cause| format!("ready, despite {cause}\n")))
     } else {
@@ -54,7 +55,7 @@ pub(super) async fn check_readiness(State(gateway): State<Arc<Gateway>>) -> (Sta
         (status = "default", description = "The request failed.", body = ErrorReply),
     ),
 )]
-pub(super) async fn get_status(State(gateway): State<Arc<Gateway>>, _: Identity) -> Json<Status> {
+pub(super) async fn get_status(State(gateway): State<Arc<Gateway>>, _: Identity) -> Json<Arc<Status>> {
     Json(gateway.get_status().await)
 }
 
@@ -68,6 +69,6 @@ pub(super) async fn get_status(State(gateway): State<Arc<Gateway>>, _: Identity)
     ),
 )]
 pub(super) async fn get_metrics(State(gateway): State<Arc<Gateway>>, _: Identity) -> impl IntoResponse {
-    let text = gateway.metrics.format_text(&gateway.get_status().await, &gateway);
+    let text = gateway.metrics.format_text(&*gateway.get_status().await, &gateway);
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }

@@ -20,14 +20,11 @@ use super::error::{ApiError, ErrorDetail, ErrorReply, add_item_context};
 use super::guard::{JsonBody, build_reserved_response};
 use super::scalars::{ByteString, Integer, pack_path, parse_session};
 use crate::budget::Reservation;
-use crate::gateway::{Gateway, build_buffer_budget_error, build_shutdown_error};
-use crate::security::{Identity, Rights};
+use crate::gateway::{Gateway, build_shutdown_error};
+use crate::security::Identity;
 
-/// Converting more elements to JSON would delay the other connections of a network thread by milliseconds.
-const MAX_INLINE_ELEMENT_COUNT: u32 = 1 << 14;
-/// Estimates of the memory of results until they are converted to JSON: for each element, and for the largest reply.
-const RESULT_ELEMENT_BYTES: usize = 96;
-const MAX_RESULT_BYTES: usize = 48 << 20;
+/// Converting results with a larger reservation to JSON would delay the other connections of a network thread by milliseconds.
+const MAX_INLINE_RESULT_BYTES: usize = 1 << 20;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -390,17 +387,18 @@ pub(super) fn pack_queries(items: Vec<QueryItem>) -> Result<PackedQueries, Comma
     Ok(packer.finish())
 }
 
-/// Returns one result per query, and the session's next token.
+/// Returns one result per query, the session's next token, and the results' share of the client buffers.
 pub(super) async fn execute_queries(
     gateway: &Gateway,
-    rights: &Rights,
+    identity: &Identity,
     queries: PackedQueries,
     after: Option<Arc<SessionToken>>,
     wait_ms: u32,
-) -> Result<(Vec<Result<Answer, CommandError>>, Arc<SessionToken>), CommandError> {
-    let response = gateway.execute_request(rights, Request::Queries { queries, after, wait_ms }).await?;
+) -> Result<(Vec<Result<Answer, CommandError>>, Arc<SessionToken>, Reservation), CommandError> {
+    let (response, reservation) =
+        gateway.execute_request(identity, Request::Queries { queries, after, wait_ms }).await?;
     match response.body {
-        ResponseBody::Queries(results) => Ok((results, response.token)),
+        ResponseBody::Queries(results) => Ok((results, response.token, reservation)),
         ResponseBody::Failed(error) => Err(error),
         ResponseBody::Updates { .. } => unreachable!("queries got the response to updates"),
     }
@@ -424,24 +422,12 @@ pub(super) async fn answer_queries(
     let after = parse_session(&gateway, request.after.as_deref())?;
     let wait_ms = validate_wait_ms(request.wait_ms)?;
     let queries = pack_queries(request.queries)?;
-    let is_large = queries.get_page_element_count() > MAX_INLINE_ELEMENT_COUNT;
-    let result_bytes = MAX_RESULT_BYTES.min(queries.get_page_element_count() as usize * RESULT_ELEMENT_BYTES);
-    let acquire_permit =
-        async |is_needed| if is_needed { gateway.large_reply_permits.acquire().await.ok() } else { None };
-    let mut reservation = Reservation::new(&gateway.client_buffers);
-    let mut reserve_results = |is_needed: bool| {
-        (!is_needed || reservation.try_resize(result_bytes)).then_some(()).ok_or_else(build_buffer_budget_error)
-    };
-    // Neither a permit nor a reservation may be held during a wait.
-    let _early_permit = acquire_permit(is_large && wait_ms == 0).await;
-    reserve_results(is_large && wait_ms == 0)?;
-    let (results, token) = execute_queries(&gateway, &identity.rights, queries, after, wait_ms).await?;
-    reserve_results(is_large)?;
-    let _late_permit = acquire_permit(is_large && wait_ms > 0).await;
-    let gateway = gateway.clone();
+    let (results, token, reservation) = execute_queries(&gateway, &identity, queries, after, wait_ms).await?;
+    let is_large = reservation.get_byte_count() > MAX_INLINE_RESULT_BYTES;
+    let _permit = if is_large { gateway.large_reply_permits.acquire().await.ok() } else { None };
     let build_response = move || {
         let results = results.into_iter().map(QueryResult::from).collect();
-        build_reserved_response(&gateway, &QueriesReply { results, token: token.format_text() })
+        build_reserved_response(reservation, &QueriesReply { results, token: token.format_text() })
     };
     match is_large {
         true => tokio::task::spawn_blocking(build_response).await.map_err(|_| build_shutdown_error())?,

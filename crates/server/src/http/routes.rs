@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::{Method, StatusCode};
+use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 use latchdb_command::admin::{AdminRequest, AdminResponse};
@@ -15,8 +16,10 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::{ApiError, ErrorReply};
-use super::guard::{JsonBody, reject_cross_site};
+use super::guard::{JsonBody, build_forced_response, build_reserved_response, reject_cross_site};
 use super::{feed, monitoring, page, queries, updates};
+use crate::budget::Reservation;
+use crate::engine::is_report;
 use crate::gateway::Gateway;
 use crate::security::Identity;
 
@@ -76,7 +79,7 @@ struct WriterReply {
     ),
 )]
 async fn create_writer(State(gateway): State<Arc<Gateway>>, identity: Identity) -> Result<Json<WriterReply>, ApiError> {
-    match gateway.execute_admin(&identity.rights, AdminRequest::CreateWriter, 0).await? {
+    match gateway.execute_admin(&identity, AdminRequest::CreateWriter, 0).await? {
         AdminResponse::Writer { writer_id, region, .. } => Ok(Json(WriterReply { writer_id, region })),
         response => unreachable!("CreateWriter returned {response:?}"),
     }
@@ -96,6 +99,12 @@ async fn execute_admin(
     State(gateway): State<Arc<Gateway>>,
     identity: Identity,
     JsonBody(request, byte_count): JsonBody<AdminRequest>,
-) -> Result<Json<AdminResponse>, ApiError> {
-    Ok(Json(gateway.execute_admin(&identity.rights, request, byte_count).await?))
+) -> Result<Response, ApiError> {
+    let is_refusable = is_report(&request) || matches!(request, AdminRequest::ReadBackup { .. });
+    let response = gateway.execute_admin(&identity, request, byte_count).await?;
+    let reservation = Reservation::new(&gateway.client_buffers);
+    match is_refusable {
+        true => build_reserved_response(reservation, &response),
+        false => Ok(build_forced_response(reservation, &response)),
+    }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
@@ -11,10 +10,14 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::error::{ApiError, ErrorDetail, ErrorReply, add_item_context, get_status_code};
-use super::guard::JsonBody;
+use super::guard::{JsonBody, build_forced_response, reserve_reply};
 use super::scalars::{ByteString, Integer, pack_path, parse_session};
+use crate::budget::Reservation;
 use crate::gateway::{Gateway, combine_errors, join_tokens, list_update_results};
 use crate::security::Identity;
+
+/// An estimate of the JSON of an update's error.
+const FAILED_RESULT_BYTES: usize = 256;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -124,7 +127,10 @@ pub(super) async fn apply_updates(
         item.pack_into(&mut packer, &mut path_buffer).map_err(|error| add_item_context("updates", index, error))?;
     }
     let update_count = packer.get_count() as usize;
-    let response = gateway.execute_request(&identity.rights, Request::Updates(packer.finish())).await?;
+    // A 429 after the submission would deny acknowledged updates.
+    let mut reservation = Reservation::new(&gateway.client_buffers);
+    reserve_reply(&mut reservation, update_count * FAILED_RESULT_BYTES)?;
+    let (response, _) = gateway.execute_request(&identity, Request::Updates(packer.finish())).await?;
 
     let results = list_update_results(response.body, update_count);
     let error = combine_errors(results.iter().filter_map(|result| result.as_ref().err()), update_count);
@@ -141,5 +147,5 @@ pub(super) async fn apply_updates(
     let code = error.map(|error| error.code);
     // A TCP load balancer moves a client to another replica only when it reconnects.
     let headers = (code == Some(ErrorCode::Refused)).then_some([(header::CONNECTION, "close")]);
-    Ok((code.map_or(StatusCode::OK, get_status_code), headers, Json(reply)))
+    Ok((code.map_or(StatusCode::OK, get_status_code), headers, build_forced_response(reservation, &reply)))
 }

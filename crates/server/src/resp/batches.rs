@@ -8,8 +8,8 @@ use latchdb_protocol::{BatchRequest, FrameError, ServerBatchCodec};
 use latchdb_replica::RequestId;
 
 use super::context::{Context, Submission};
-use super::handler::MAX_OUTPUT_BYTES;
-use crate::engine::{Completion, REQUEST_OVERHEAD_BYTES, RequestKind};
+use super::handler::{MAX_OUTPUT_BYTES, MAX_UNANSWERED_BYTES};
+use crate::engine::{Completion, Delivery, REQUEST_OVERHEAD_BYTES, RequestKind, is_report};
 
 /// An empty query follows this many waiting ones. The engine answers it once it has evaluated them.
 pub(super) const WAITS_PER_FENCE: usize = 1024;
@@ -17,6 +17,8 @@ pub(super) const WAITS_PER_FENCE: usize = 1024;
 const CANCELLATIONS_PER_CALL: usize = 256;
 /// Freeing more batches would delay the other connections of a network thread by milliseconds.
 const MAX_INLINE_ABANDONED_COUNT: usize = 1 << 14;
+/// What a report is charged for its response, so that a connection has at most 16 in flight.
+const REPORT_BYTES: usize = MAX_UNANSWERED_BYTES / 16;
 
 #[derive(Default)]
 pub(super) struct Batches {
@@ -46,6 +48,10 @@ impl Batches {
         self.charged_bytes
     }
 
+    pub fn get_token_bytes(&self) -> usize {
+        self.codec.decoder.get_token_bytes()
+    }
+
     /// Whether further waiting queries would only lengthen the engine's queue, ahead of those of other connections.
     pub fn is_ahead_of_engine(&self) -> bool {
         self.unanswered_fences.len() > 1
@@ -55,12 +61,17 @@ impl Batches {
         self.submitted_wait_count += 1;
         if self.submitted_wait_count.is_multiple_of(WAITS_PER_FENCE) {
             let fence = Request::Queries { queries: Default::default(), after: None, wait_ms: 0 };
-            self.unanswered_fences.extend(context.gateway.engine.submit_request(fence, &context.sender, false));
+            self.unanswered_fences.extend(context.gateway.engine.submit_request(
+                fence,
+                &context.sender,
+                Delivery::default(),
+            ));
         }
     }
 
     pub fn submit_batch(&mut self, context: &mut Context<'_>, payload: &[u8]) -> Result<(), FrameError> {
         let (batch_id, request) = self.codec.decoder.decode_request(Bytes::copy_from_slice(payload))?;
+        let is_report = matches!(&request, Ok(BatchRequest::Admin(request)) if is_report(request));
         match request.and_then(|request| submit_request(context, request, payload.len())) {
             Ok((id, submission)) => {
                 let charged_bytes = match &submission {
@@ -69,7 +80,7 @@ impl Batches {
                         0
                     }
                     Some(submission) => submission.charged_bytes,
-                    None => payload.len() + REQUEST_OVERHEAD_BYTES,
+                    None => payload.len() + if is_report { REPORT_BYTES } else { REQUEST_OVERHEAD_BYTES },
                 };
                 self.charged_bytes += charged_bytes;
                 self.unanswered.insert(id, Batch { batch_id, charged_bytes, submission });
@@ -139,7 +150,7 @@ fn submit_request(
     request: BatchRequest,
     byte_count: usize,
 ) -> Result<(RequestId, Option<Submission>), CommandError> {
-    context.get_rights()?;
+    context.get_identity()?;
     let request = match request {
         BatchRequest::Admin(request) => return Ok((context.submit_admin(request, byte_count)?, None)),
         BatchRequest::Updates(updates) => Request::Updates(updates),

@@ -87,6 +87,10 @@ impl Connection<'_> {
         let mut draining = pin!(gateway.draining.cancelled());
         loop {
             let consumed_bytes = self.execute_commands(gateway);
+            if consumed_bytes > MAX_RETAINED_BYTES {
+                // A large command leaves large buffers in the parsers, and its own allocation behind the rest of the input.
+                (self.parsers, self.input) = (Parsers::default(), BytesMut::from(&self.input[..]));
+            }
             self.update_reservation()?;
             if self.handler.context.identity.is_ok() {
                 self.authentication_timer = None;

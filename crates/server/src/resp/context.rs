@@ -9,9 +9,9 @@ use latchdb_replica::RequestId;
 
 use super::arrivals::ArrivalTimes;
 use super::session::Session;
-use crate::engine::{ReplySender, RequestKind};
+use crate::engine::{Delivery, ReplySender, RequestKind};
 use crate::gateway::{Gateway, Ticket};
-use crate::security::{Identity, Rights};
+use crate::security::Identity;
 
 pub(super) struct Context<'a> {
     pub gateway: &'a Gateway,
@@ -40,8 +40,8 @@ impl Submission {
 }
 
 impl Context<'_> {
-    pub fn get_rights(&self) -> Result<&Rights, CommandError> {
-        self.identity.as_ref().map(|identity| &*identity.rights).map_err(CommandError::clone)
+    pub fn get_identity(&self) -> Result<&Identity, CommandError> {
+        self.identity.as_ref().map_err(CommandError::clone)
     }
 
     pub fn get_writer(&mut self) -> ReplyWriter<'_> {
@@ -54,17 +54,18 @@ impl Context<'_> {
             Request::Queries { after, .. } => after.clone(),
             Request::Updates(_) => None,
         };
-        let ticket = self.gateway.submit_request(self.get_rights()?, request, &self.sender, can_fail_over)?;
+        let delivery = Delivery { can_fail_over, result_reservation: None };
+        let ticket = self.gateway.submit_request(self.get_identity()?, request, &self.sender, delivery)?;
         Ok(Submission { ticket, kind, charged_bytes, after })
     }
 
     pub fn submit_admin(&self, request: AdminRequest, byte_count: usize) -> Result<RequestId, CommandError> {
-        self.gateway.submit_admin(self.get_rights()?, request, byte_count, &self.sender)
+        self.gateway.submit_admin(self.get_identity()?, request, byte_count, &self.sender)
     }
 
     /// Advances the session, and returns the response to the items that the client sent.
     pub fn complete_request(&mut self, submission: Submission, response: Response) -> Response {
         self.session.record_response(submission.after.as_ref(), &response);
-        submission.ticket.restore_denied_items(response)
+        self.gateway.complete_request(submission.ticket, response)
     }
 }

@@ -21,7 +21,7 @@ use crate::gateway::Gateway;
 
 /// Beyond either limit the connection reads no further command. The output limit is generous, because stock clients
 /// send a whole pipeline before they read any reply.
-const MAX_UNANSWERED_BYTES: usize = 8 << 20;
+pub(super) const MAX_UNANSWERED_BYTES: usize = 8 << 20;
 pub(super) const MAX_OUTPUT_BYTES: usize = 32 << 20;
 /// Beyond this much output, plain queries are deferred, unless that would keep the client from sending its pipeline.
 const MAX_READ_AHEAD_BYTES: usize = 1 << 20;
@@ -100,9 +100,10 @@ impl<'a> Handler<'a> {
         self.pipeline.is_empty() && self.batches.is_empty() && self.pending_admin.is_none()
     }
 
-    /// Returns the memory of plain commands that have no reply yet.
+    /// Returns the memory of plain commands that have no reply yet, and of the tokens that the client has sent.
     pub fn get_pipeline_bytes(&self) -> usize {
-        self.pipeline.get_charged_bytes() + self.context.arrivals.get_heap_size()
+        let token_bytes = self.context.session.get_imported_bytes() + self.batches.get_token_bytes();
+        self.pipeline.get_charged_bytes() + self.context.arrivals.get_heap_size() + token_bytes
     }
 
     /// Whether the replica has refused this connection's plain updates for so long that the client should reconnect.
@@ -248,7 +249,7 @@ impl<'a> Handler<'a> {
             Command::Connection(Multi | Exec | Discard | SuppressReplies | Quit | Reset) => {}
             _ if self.is_in_transaction => return Err(CommandError::new_malformed(NO_TRANSACTIONS)),
             Command::Batch(_) | Command::Connection(Hello { .. } | Auth(_)) => {}
-            _ => _ = self.context.get_rights()?,
+            _ => _ = self.context.get_identity()?,
         }
         let is_blocked = match &command {
             Command::Update { update, .. } => self.pipeline.is_update_blocked(&self.context, update),
@@ -310,7 +311,7 @@ impl<'a> Handler<'a> {
         match command {
             ConnectionCommand::Hello { version, token, name } => {
                 token.map_or(Ok(()), |token| self.authenticate_client(token))?;
-                self.context.get_rights()?;
+                self.context.get_identity()?;
                 self.context.version = version.unwrap_or(self.context.version);
                 self.name = name.map(<[u8]>::to_vec).or(self.name.take());
                 self.push_reply(|writer| writer.write_hello(connection_id, &gateway.identity));

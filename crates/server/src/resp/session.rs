@@ -61,6 +61,10 @@ impl Session {
         }
     }
 
+    pub fn get_imported_bytes(&self) -> usize {
+        self.imported.as_ref().map_or(0, |token| size_of_val(token.frontier.get_positions()))
+    }
+
     /// Call it in the order of arrival. `sent` is the `after` field of the request.
     pub fn record_response(&mut self, sent: Option<&Arc<SessionToken>>, response: &Response) {
         let token = &response.token;

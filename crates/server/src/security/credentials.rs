@@ -53,12 +53,7 @@ impl Credentials {
     fn load_tokens(&mut self, config: &Config) -> Result<(), ServerError> {
         let Some(path) = &config.tokens_file else { return Ok(()) };
         let entries = TokensFile::load(path)?.tokens;
-        let mut previous = std::mem::take(&mut self.rights_by_hash);
-        for entry in entries {
-            let is_revoked = previous.remove(&entry.sha256).map(|rights| rights.is_revoked.clone()).unwrap_or_default();
-            self.rights_by_hash.insert(entry.sha256, Arc::new(Rights::from_entry(&entry, is_revoked)));
-        }
-        previous.values().for_each(|rights| rights.is_revoked.store(true, Ordering::Relaxed));
+        self.rights_by_hash = entries.iter().map(|entry| (entry.sha256, Arc::new(Rights::from_entry(entry)))).collect();
         Ok(())
     }
 
@@ -137,10 +132,16 @@ impl Security {
 
     /// Applies any reload since `identity` was authenticated. Fails if its token was revoked.
     pub fn refresh_identity(&self, identity: &mut Identity) -> Result<(), CommandError> {
-        if self.requires_token() && identity.reload_count != self.reload_count.load(Ordering::Acquire) {
-            *identity = self.find_identity(identity.token_hash)?;
+        if let Some(reloaded) = self.find_reloaded_identity(identity)? {
+            *identity = reloaded;
         }
         Ok(())
+    }
+
+    /// Like `refresh_identity`, but returns the result, or `None` if there has been no reload.
+    pub fn find_reloaded_identity(&self, identity: &Identity) -> Result<Option<Identity>, CommandError> {
+        let is_reloaded = self.requires_token() && identity.reload_count != self.reload_count.load(Ordering::Acquire);
+        is_reloaded.then(|| self.find_identity(identity.token_hash)).transpose()
     }
 
     fn find_identity(&self, token_hash: [u8; 32]) -> Result<Identity, CommandError> {

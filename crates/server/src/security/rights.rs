@@ -1,8 +1,5 @@
 //! Which right each command needs.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-
 use hashbrown::HashMap;
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Query, Update, get_keyspace, quote_bytes};
@@ -12,8 +9,6 @@ use crate::engine::TriggerIndex;
 
 /// The rights of one access token.
 pub(crate) struct Rights {
-    /// Set by the reload that removes the token. Reloads that keep the token share it.
-    pub is_revoked: Arc<AtomicBool>,
     token_name: String,
     on_all_keyspaces: Vec<Right>,
     by_keyspace: HashMap<Vec<u8>, Vec<Right>>,
@@ -21,19 +16,14 @@ pub(crate) struct Rights {
 
 impl Rights {
     pub fn new_unrestricted() -> Rights {
-        Rights {
-            is_revoked: Arc::default(),
-            token_name: String::new(),
-            on_all_keyspaces: Right::list_all(),
-            by_keyspace: HashMap::new(),
-        }
+        Rights { token_name: String::new(), on_all_keyspaces: Right::list_all(), by_keyspace: HashMap::new() }
     }
 
-    pub fn from_entry(entry: &TokenEntry, is_revoked: Arc<AtomicBool>) -> Rights {
+    pub fn from_entry(entry: &TokenEntry) -> Rights {
         let mut by_keyspace: HashMap<_, _> =
             entry.rights.iter().map(|(keyspace, rights)| (keyspace.clone().into_bytes(), rights.clone())).collect();
         let on_all_keyspaces = by_keyspace.remove(ALL_KEYSPACES.as_bytes()).unwrap_or_default();
-        Rights { is_revoked, token_name: entry.name.clone(), on_all_keyspaces, by_keyspace }
+        Rights { token_name: entry.name.clone(), on_all_keyspaces, by_keyspace }
     }
 
     /// Whether `authorize_update` succeeds for all of `updates`, so that a caller need not decode the items.

@@ -121,7 +121,7 @@ pub fn add_token(path: &Path, name: &str, rights: BTreeMap<String, Vec<Right>>) 
 
 impl TokenEntry {
     pub fn generate(name: &str, rights: BTreeMap<String, Vec<Right>>) -> (TokenEntry, TokenSecret) {
-        let secret = format!("latchdb_{}", hex::encode(rand::random::<[u8; 32]>()));
+        let secret = format!("{}{}", latchdb_command::ACCESS_TOKEN_PREFIX, hex::encode(rand::random::<[u8; 32]>()));
         (TokenEntry { name: name.to_owned(), sha256: compute_sha256(secret.as_bytes()), rights }, TokenSecret(secret))
     }
 

@@ -221,6 +221,11 @@ impl Store {
         keyspace.triggers.iter().any(|trigger| self.observers.decisions.is_race_open(trigger))
     }
 
+    /// Whether any keyspace has a race that a key could still win.
+    pub fn has_open_races(&self) -> bool {
+        self.keyspaces.iter_resident().any(|keyspace| self.has_open_race(keyspace))
+    }
+
     /// Whether a keyspace with `home_region` has a race that a key could still win.
     pub fn has_open_race_in_region(&self, home_region: RegionId) -> bool {
         let mut keyspaces = self.keyspaces.iter_resident();

@@ -149,8 +149,10 @@ impl<'a> Evaluation<'a> {
             return Err(build_incomplete_round_error(key));
         }
         self.check_reply_size()?;
-        let mut slots =
-            get_slots(&cell).filter(|slots| slots.has_conflict()).map_or(Vec::new(), Slots::list_candidates);
+        let slots = get_slots(&cell).filter(|slots| slots.has_conflict());
+        // A reply that is too large costs this work too.
+        self.lookup_count += slots.map_or(0, Slots::get_candidate_count);
+        let mut slots = slots.map_or(Vec::new(), Slots::list_candidates);
         self.reply_bytes += slots.len() * ELEMENT_BYTES;
         slots.retain(|(_, candidates)| candidates.len() > 1);
         let size: usize = slots.iter().flat_map(|slot| &slot.1).map(|value| value.len() + ELEMENT_BYTES).sum();

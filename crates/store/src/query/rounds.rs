@@ -54,14 +54,14 @@ impl Evaluation<'_> {
             }
         };
         self.check_reply_size()?;
-        let mut slots = get_slots(&cell).map_or(Vec::new(), Slots::list_candidates);
+        let mut slots = Vec::from_iter(get_slots(&cell).into_iter().flat_map(Slots::iter_slot_values));
         slots.pop_if(|(index, _)| Some(*index) == keyspace.definition.get_slot_count());
         for (index, value) in ruling.into_iter().flat_map(Ruling::iter) {
-            slots.get_mut(index as usize).into_iter().for_each(|(_, candidates)| candidates[0] = value);
+            slots.get_mut(index as usize).into_iter().for_each(|slot| slot.1 = value);
         }
         self.reply_bytes += slots.len() * ELEMENT_BYTES;
         let start = usize::try_from(cursor.unwrap_or(0)).unwrap_or(usize::MAX);
-        let items = slots.iter().skip(start).map(|(_, candidates)| (candidates[0], None, None));
+        let items = slots.iter().skip(start).map(|&(_, value)| (value, None, None));
         let count = count.map_or(usize::MAX, |count| count as usize);
         self.build_page(key, keyspace.get_type(), items, start, count).map(|page| convert_page(page, cursor))
     }

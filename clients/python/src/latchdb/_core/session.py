@@ -88,7 +88,8 @@ def parse_token(text: str) -> SessionToken | None:
         if not reader.is_empty():
             raise ValueError("it has trailing bytes")
     except (ValueError, ProtocolError) as error:
-        raise InvalidRequestError(f"session token {text[:64]!r} is invalid: {error}") from None
+        subject = "in the form of an access token" if "latchdb_" in text else repr(text[:64])
+        raise InvalidRequestError(f"session token {subject} is invalid: {error}") from None
     return token
 
 

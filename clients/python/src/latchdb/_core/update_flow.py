@@ -179,19 +179,19 @@ def _find_held_items(items: Sequence[UpdateItem]) -> set[UpdateItem]:
 
 
 def _find_late_fills(items: Sequence[UpdateItem]) -> set[UpdateItem]:
-    """Returns the unknown `Fill` items after an acknowledged one of their key, which may have closed the round.
+    """Returns the unknown `Fill` items after an acknowledged `Fill` or `Seal` of their key, which may have closed it.
 
     Another replica may lack the fills of other calls. It would then accept such an item, and dispute the round.
     """
     if not any(isinstance(item.error, UnknownOutcomeError) for item in items):
         return set()
     filled_keys, late_fills = set(), set()
-    for item in (item for item in items if isinstance(item.update, Fill)):
+    for item in (item for item in items if isinstance(item.update, Fill | Seal)):
         if item.error is None:
             filled_keys.add(item.get_key())
         elif isinstance(item.error, UnknownOutcomeError) and item.get_key() in filled_keys:
             late_fills.add(item)
-    return late_fills
+    return {item for item in late_fills if isinstance(item.update, Fill)}
 
 
 def _add_repetitions(chunk_items: Sequence[UpdateItem], items: list[UpdateItem]) -> list[UpdateItem]:
@@ -233,7 +233,7 @@ class _UpdateOperation:
         writers: WriterRegistry,
         on_progress: Callable[[], None],
     ) -> None:
-        """`fill_tokens` has, by key, a token that covers the call's acknowledged `Fill` items. It gets those of `items`."""
+        """`fill_tokens` has, by key, a token that covers the call's acknowledged fills and seals, also those of `items`."""
         self._router = router
         self._items = items
         self._fill_tokens = fill_tokens
@@ -282,7 +282,8 @@ class _UpdateOperation:
                     item.record_result(result if isinstance(result, CommandError) else None)
             # The token of a replica that only refused would tie a session to that replica's state needlessly.
             if reply.token is not None:
-                for key in {item.get_key() for item in items if isinstance(item.update, Fill) and item.error is None}:
+                closing_items = (item for item in items if isinstance(item.update, Fill | Seal) and item.error is None)
+                for key in {item.get_key() for item in closing_items}:
                     self._fill_tokens[key] = _join_tokens(self._fill_tokens.get(key), reply.token)
                 for session in {item.session for item in items if item.is_finished}:
                     # A session that has joined a token of another cluster meanwhile fails in its next call.

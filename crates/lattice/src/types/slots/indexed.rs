@@ -14,7 +14,24 @@ pub const INDEX_BITS: u32 = 16;
 pub struct IndexedSlots {
     values: Trie<SlotValue>,
     filled_count: u32,
+    latest: LatestTimestamp,
     timestamps: Timestamps,
+}
+
+/// The greatest timestamp in `Timestamps::PerSlot`, and the number of slots that have it.
+#[derive(Clone, Copy, Debug, Default)]
+struct LatestTimestamp {
+    timestamp: u64,
+    slot_count: u32,
+}
+
+impl LatestTimestamp {
+    fn add_slot(&mut self, timestamp: u64) {
+        if timestamp > self.timestamp {
+            *self = LatestTimestamp { timestamp, slot_count: 0 };
+        }
+        self.slot_count += u32::from(timestamp == self.timestamp);
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -78,10 +95,18 @@ impl IndexedSlots {
         if let Timestamps::PerSlot(timestamps) = &mut self.timestamps {
             match timestamps.binary_search_by_key(&index, |entry| entry.0) {
                 Ok(offset) if timestamps[offset].1 > timestamp => {
-                    (timestamps[offset].1, is_changed) = (timestamp, true)
+                    self.latest.slot_count -= u32::from(timestamps[offset].1 == self.latest.timestamp);
+                    (timestamps[offset].1, is_changed) = (timestamp, true);
+                    if self.latest.slot_count == 0 {
+                        self.latest = LatestTimestamp::default();
+                        timestamps.iter().for_each(|entry| self.latest.add_slot(entry.1));
+                    }
                 }
                 Ok(_) => {}
-                Err(offset) => timestamps.insert(offset, (index, timestamp)),
+                Err(offset) => {
+                    timestamps.insert(offset, (index, timestamp));
+                    self.latest.add_slot(timestamp);
+                }
             }
         }
         is_changed
@@ -98,13 +123,31 @@ impl IndexedSlots {
     /// Returns the greatest timestamp of any candidate.
     pub fn find_latest_timestamp(&self) -> Option<u64> {
         match &self.timestamps {
-            Timestamps::PerSlot(timestamps) => timestamps.iter().map(|entry| entry.1).max(),
+            Timestamps::PerSlot(timestamps) => (!timestamps.is_empty()).then_some(self.latest.timestamp),
             Timestamps::Frozen(close_timestamp) => Some(*close_timestamp),
         }
     }
 
     pub fn get_filled_count(&self) -> u32 {
         self.filled_count
+    }
+
+    pub fn get_candidate_count(&self) -> usize {
+        self.values.len()
+    }
+
+    pub fn iter_slot_values(&self) -> impl Iterator<Item = (u32, &[u8])> {
+        let (mut entries, mut next_index) = (self.values.iter_from_hash(0), 0);
+        std::iter::from_fn(move || {
+            let mut entry = entries.next()?;
+            if entry.get_index() < next_index {
+                entries =
+                    self.values.iter_from_hash((next_index >> INDEX_BITS == 0).then(|| get_first_hash(next_index))?);
+                entry = entries.next()?;
+            }
+            next_index = entry.get_index() + 1;
+            Some((entry.get_index(), &*entry.value))
+        })
     }
 
     pub fn has_conflict(&self) -> bool {

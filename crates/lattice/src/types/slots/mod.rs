@@ -114,9 +114,25 @@ impl Slots {
 
     /// Yields the indexes of the filled slots in ascending order.
     pub fn iter_filled_indexes(&self) -> impl Iterator<Item = u32> {
-        let mut previous = None;
-        let indexes = self.iter_candidates().map(|candidate| candidate.index);
-        indexes.filter(move |&index| previous.replace(index) != Some(index))
+        self.iter_slot_values().map(|(index, _)| index)
+    }
+
+    /// Yields the index and one value of each filled slot, in index order. It does not visit a slot's other values.
+    pub fn iter_slot_values(&self) -> impl Iterator<Item = (u32, &[u8])> {
+        let (packed, indexed) = match &self.0 {
+            State::Packed(packed) => (Some(packed.iter_candidates()), None),
+            State::Indexed(indexed) => (None, Some(indexed.iter_slot_values())),
+        };
+        let packed = packed.into_iter().flatten().map(|candidate| (candidate.index, candidate.value));
+        packed.chain(indexed.into_iter().flatten())
+    }
+
+    /// Returns the number of values in all slots.
+    pub fn get_candidate_count(&self) -> usize {
+        match &self.0 {
+            State::Packed(packed) => packed.get_filled_count() as usize,
+            State::Indexed(indexed) => indexed.get_candidate_count(),
+        }
     }
 
     /// Returns whether any slot holds two values.
