@@ -9,11 +9,24 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 
+use crate::cold::is_cold_file_name;
 use crate::header::Header;
 use crate::label::{LABEL_BYTES, Label, Owner, read_prefix};
 use crate::manifest::{self, read_manifest, write_manifest};
-use crate::segment_pool::SPARE_PREFIX;
-use crate::{File, FileSystem, LOG_ID_FILE, invalidate_log_id, quarantine_files};
+use crate::segment_pool::{SPARE_PREFIX, parse_segment_name};
+use crate::{File, FileSystem, IDENTITY_FILE, LOG_ID_FILE, checkpoint, invalidate_log_id, migration, quarantine_files};
+
+/// The tracked files that are neither log segments nor cold files. `latchdb-replica` writes the last three.
+const FIXED_NAMES: &[&str] = &[
+    checkpoint::NAME,
+    manifest::NAME,
+    migration::MARKER_NAME,
+    IDENTITY_FILE,
+    LOG_ID_FILE,
+    "genesis_unconfirmed",
+    "peer_logs",
+    "removed",
+];
 
 /// Covers the tag, the checksum and the length of a log record.
 const WRITE_PREFIX_BYTES: usize = 12;
@@ -59,8 +72,7 @@ impl TrackedFile {
 
 /// Excludes spares, partial files and whatever else an operator keeps here, none of which is ever read.
 pub(crate) fn is_final_name(name: &str) -> bool {
-    let is_allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_');
-    name.bytes().all(is_allowed) && !name.starts_with(SPARE_PREFIX)
+    FIXED_NAMES.contains(&name) || parse_segment_name(name).is_some() || is_cold_file_name(name)
 }
 
 fn read_salt(file: &dyn File) -> io::Result<Option<u64>> {
@@ -109,6 +121,8 @@ impl DataDirectory {
         }
         file_system.sync_directory()?;
         let mut expected_sizes = read_manifest(&*file_system);
+        // Release 0.2.0 also listed the copies that an operator had made.
+        expected_sizes.retain(|name, _| is_final_name(name));
         let (mut files, mut damage) = (BTreeMap::new(), Vec::new());
         let mut unreadable_names = Vec::new();
         for (name, label) in labels.into_iter().filter(|(name, label)| name != manifest::NAME || label.is_none()) {
@@ -246,6 +260,10 @@ impl FileSystem for DataDirectory {
     }
 
     fn rename_file(&self, source: &str, destination: &str) -> io::Result<()> {
+        debug_assert!(
+            is_final_name(destination) || destination.contains('.') || destination.starts_with(SPARE_PREFIX),
+            "file {destination:?} would not be tracked: add it to FIXED_NAMES"
+        );
         let file = self.0.file_system.open_file(source)?.filter(|_| is_final_name(destination));
         let (salt, minimum_size) = match file {
             Some(file) => (read_salt(&*file)?, file.get_size()?),

@@ -15,7 +15,7 @@ use crate::{FileSystem, LogRecord, checkpoint};
 /// The small file that every data directory has. Its version is that of the directory.
 pub const IDENTITY_FILE: &str = "identity";
 
-const MARKER_NAME: &str = "migration";
+pub(crate) const MARKER_NAME: &str = "migration";
 const PARTIAL_NAME: &str = "migration.partial";
 
 /// The files that remain to be converted. An interrupted migration is found again, and continues.

@@ -294,3 +294,15 @@ fn migration_converts_no_file_before_the_identity() {
         assert!(!is_unchanged(IDENTITY_FILE) || old_files.keys().all(|name| is_unchanged(name)), "{operation_count}");
     }
 }
+
+#[test]
+fn ignores_the_deletion_of_a_copy_under_another_name() {
+    for name in ["checkpoint-old", "checkpoint2", "log-1", "log-000000000001-copy", "cold-1", "identity_backup"] {
+        let disk = create_disk(Some(&build_owner()), 1);
+        disk.create_file(name).unwrap().write_all_at(&read_files(&*disk)["checkpoint"], 0).unwrap();
+        let directory = open_directory(&disk, &build_owner()).unwrap();
+        disk.remove_file(name).unwrap();
+        directory.verify_files().unwrap();
+        assert_files(open_directory(&disk, &build_owner()).unwrap());
+    }
+}

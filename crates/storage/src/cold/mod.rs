@@ -49,6 +49,11 @@ fn format_file_name(number: u64) -> String {
     format!("{COLD_FILE_PREFIX}{number:016x}")
 }
 
+pub(crate) fn is_cold_file_name(name: &str) -> bool {
+    let number = name.strip_prefix(COLD_FILE_PREFIX).and_then(|digits| u64::from_str_radix(digits, 16).ok());
+    number.is_some_and(|number| format_file_name(number) == name)
+}
+
 /// Removes every complete or partial cold file whose number is not in `kept_numbers`.
 pub fn remove_other_cold_files(file_system: &dyn FileSystem, kept_numbers: &[u64]) -> io::Result<()> {
     let kept_names = std::collections::BTreeSet::from_iter(kept_numbers.iter().copied().map(format_file_name));
