@@ -478,7 +478,16 @@ impl Replica {
                 self.operations.handle_stream_request(state, outbox, &mut self.updates, source, id, old_event_check)
             }
             PeerMessage::ReportStreams { id, report } => {
-                self.operations.handle_stream_report(state, source, id, &report)
+                self.operations.handle_stream_report(state, source, id, &report);
+                self.operations.relay.relay_report(state, outbox, source, id, report)
+            }
+            PeerMessage::RelayStreamRequest { id, old_event_check, destinations } => {
+                self.operations.relay.relay_request(state, outbox, source, id, old_event_check, destinations)
+            }
+            PeerMessage::RelayedStreamReport { id, reporter, report } => {
+                if state.get_membership().is_member(reporter) {
+                    self.operations.handle_stream_report(state, reporter, id, &report)
+                }
             }
             PeerMessage::ReportDigest { position_hash, digest } => {
                 if !self.deltas.is_receiving() {

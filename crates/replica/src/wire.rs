@@ -136,6 +136,18 @@ pub(crate) enum PeerMessage {
         id: u64,
         report: StreamReport,
     },
+    /// From wire version 5 on, asks the receiver to send a `RequestStreams` to `destinations`.
+    RelayStreamRequest {
+        id: u64,
+        old_event_check: Option<OldEventCheck>,
+        destinations: Vec<ReplicaId>,
+    },
+    /// The `ReportStreams` of one of those destinations.
+    RelayedStreamReport {
+        id: u64,
+        reporter: ReplicaId,
+        report: StreamReport,
+    },
 }
 
 /// A replica passes once it has applied `frontier`, and knows of no unacknowledged old event of these groups.

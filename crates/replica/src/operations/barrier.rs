@@ -14,8 +14,8 @@ use latchdb_replication::{MILLISECOND, Micros};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use super::report_requests::RequestSender;
 use crate::outbox::Outbox;
-use crate::peer_reports::REQUEST_INTERVAL;
 use crate::state::ReplicatedState;
 use crate::wire::{OldEventCheck, PeerMessage, StreamReport};
 
@@ -32,7 +32,7 @@ pub(super) struct Barrier {
     frontier: Frontier,
     /// The last batch to wait for in each reported stream. It is `u64::MAX` until the origin reports.
     last_sequences: BTreeMap<StreamId, u64>,
-    next_request_at: Micros,
+    sender: RequestSender,
     /// When a poll first found the report of every member.
     all_reported_at: Option<Micros>,
 }
@@ -47,7 +47,7 @@ impl Barrier {
             reporters: BTreeSet::new(),
             frontier: Frontier::default(),
             last_sequences: BTreeMap::new(),
-            next_request_at: 0,
+            sender: RequestSender::default(),
             all_reported_at: None,
         }
     }
@@ -107,11 +107,7 @@ impl Barrier {
             membership.list_members().filter(|member| !self.reporters.contains(member)).chain(origins).collect();
         let peers =
             Vec::from_iter(awaited.iter().copied().filter(|&peer| peer != own_id && membership.is_member(peer)));
-        if state.get_time() >= self.next_request_at && !peers.is_empty() {
-            self.next_request_at = state.get_time() + REQUEST_INTERVAL;
-            let request = PeerMessage::RequestStreams { id: self.id, old_event_check: self.old_event_check.clone() };
-            outbox.multicast_message(state, peers, &request);
-        }
+        self.sender.send_requests(state, outbox, peers, &self.reporters, self.id, || self.old_event_check.clone());
         awaited
     }
 }

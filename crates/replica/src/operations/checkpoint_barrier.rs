@@ -5,24 +5,23 @@
 use std::collections::BTreeSet;
 
 use latchdb_command::{Frontier, ReplicaId};
-use latchdb_replication::Micros;
 
+use super::report_requests::RequestSender;
 use crate::outbox::Outbox;
-use crate::peer_reports::REQUEST_INTERVAL;
 use crate::state::ReplicatedState;
-use crate::wire::{OldEventCheck, PeerMessage};
+use crate::wire::OldEventCheck;
 
 pub(super) struct CheckpointBarrier {
     id: u64,
     frontier: Frontier,
     reporters: BTreeSet<ReplicaId>,
-    next_request_at: Micros,
+    sender: RequestSender,
 }
 
 impl CheckpointBarrier {
     pub fn new(state: &ReplicatedState, id: u64) -> CheckpointBarrier {
         let frontier = state.get_table().get_frontier();
-        CheckpointBarrier { id, frontier, reporters: BTreeSet::new(), next_request_at: 0 }
+        CheckpointBarrier { id, frontier, reporters: BTreeSet::new(), sender: RequestSender::default() }
     }
 
     pub fn handle_report(&mut self, source: ReplicaId, barrier_id: u64) {
@@ -49,13 +48,9 @@ impl CheckpointBarrier {
             }
         }
         let is_complete = awaited.is_empty();
-        if !is_complete && state.get_time() >= self.next_request_at {
-            self.next_request_at = state.get_time() + REQUEST_INTERVAL;
-            let check = OldEventCheck { group_indexes: Vec::new(), frontier: self.frontier.clone() };
-            let request = PeerMessage::RequestStreams { id: self.id, old_event_check: Some(check) };
-            awaited.retain(|&member| member != state.get_id());
-            outbox.multicast_message(state, awaited, &request);
-        }
+        awaited.retain(|&member| member != state.get_id());
+        let build_check = || Some(OldEventCheck { group_indexes: Vec::new(), frontier: self.frontier.clone() });
+        self.sender.send_requests(state, outbox, awaited, &self.reporters, self.id, build_check);
         is_complete
     }
 }

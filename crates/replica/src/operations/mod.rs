@@ -8,6 +8,7 @@ mod completion;
 mod key_move;
 mod keyspace_seal;
 mod members;
+mod report_requests;
 mod task;
 mod upgrade;
 
@@ -23,6 +24,7 @@ use self::key_move::{KeyMover, plan_move_cancellation};
 use self::keyspace_seal::is_finality_held;
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
 use self::members::{plan_additions, plan_address_changes};
+use self::report_requests::RequestRelay;
 use self::task::Task;
 use self::upgrade::VersionActivation;
 use crate::catalog::CatalogChange;
@@ -73,6 +75,7 @@ pub(crate) struct Operations {
     running: Vec<CatalogOperation>,
     completion_task: Task,
     key_mover: KeyMover,
+    pub relay: RequestRelay,
     memory_limit_bytes: Option<u64>,
     random: ChaCha8Rng,
 }
@@ -83,6 +86,7 @@ impl Operations {
             running: Vec::new(),
             completion_task: Task::new(&mut random),
             key_mover: KeyMover::new(&mut random),
+            relay: RequestRelay::default(),
             memory_limit_bytes,
             random,
         }

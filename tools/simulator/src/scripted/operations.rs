@@ -247,3 +247,20 @@ fn seal_finishes_after_the_only_disk_with_a_reported_stream_is_lost() {
         wait_for_keyspace(script, 0, "best", |keyspace| !keyspace.is_sealing());
     });
 }
+
+#[test]
+fn seal_and_move_finish_although_no_member_reaches_all_others() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let update = script.submit_scores(0, 10);
+        script.wait_for_acknowledgement(update);
+        for (left, right) in [(0, 3), (0, 4), (1, 4), (2, 5)] {
+            script.cut(&[left], &[right]);
+        }
+        script.run_for(3 * SECOND);
+        for request in [AdminRequest::SealKeyspace { keyspace: "rounds".to_owned() }, build_move("best", "max")] {
+            script.wait_until(|script| script.run_admin_request(1, request.clone()).is_ok());
+        }
+        wait_for_keyspace(script, 3, "rounds", |keyspace| keyspace.seal_state == SealState::Sealed);
+        wait_for_keyspace(script, 3, "best", |source| source.is_retired);
+    });
+}
