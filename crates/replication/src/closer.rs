@@ -140,9 +140,13 @@ impl Closer {
         let mut peer_watermarks = Scope::BOTH.map(|scope| view.get_watermark(scope));
         let bounds = peer_watermarks.map(|watermark| StreamBounds { timestamp, watermark: watermark.min(timestamp) });
         for (state, _) in view.table.list_counted_streams(view.region, Scope::Regional) {
-            if view.is_running(state.descriptor.holders[0]) {
-                peer_watermarks = Scope::BOTH
-                    .map(|scope| state.get_announced_watermark(scope).max(peer_watermarks[scope.get_index()]));
+            let origin = state.descriptor.holders[0];
+            // After a restart of the region, no member may be able to reach the global watermark that its streams announce.
+            let is_admitted = view.get_live_status(origin.replica).is_some_and(|status| status.role.is_admitted);
+            for (scope, highest) in Scope::BOTH.into_iter().zip(&mut peer_watermarks) {
+                if view.is_running(origin) && (is_admitted || scope == Scope::Regional) {
+                    *highest = state.get_announced_watermark(scope).max(*highest);
+                }
             }
         }
         let peer_watermarks = peer_watermarks.map(|watermark| watermark.min(timestamp));

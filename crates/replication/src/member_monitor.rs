@@ -1,4 +1,4 @@
-//! What probes reveal about other members, for operators. No part of the protocol depends on it.
+//! What probes reveal about other members, for operators and for routing. No safety rule depends on it.
 
 use std::collections::BTreeMap;
 
@@ -45,6 +45,22 @@ impl MemberMonitor {
     /// Whether the last reply of `reporter` named `member`, of its own region, as unreachable.
     pub fn is_reported_unreachable(&self, reporter: ReplicaId, member: ReplicaId) -> bool {
         self.unreachable_by_reporter.get(&reporter).is_some_and(|members| members.contains(&member))
+    }
+
+    /// Returns the members of this region that do not reach `origin`, and for which this replica is the first member that
+    /// reaches both.
+    pub fn list_relay_destinations(&self, view: &ClusterView, origin: ReplicaId) -> Vec<ReplicaId> {
+        let is_relay = |member: ReplicaId, destination: ReplicaId| {
+            view.is_live(member)
+                && !self.is_reported_unreachable(destination, member)
+                && !self.is_reported_unreachable(member, origin)
+        };
+        let members = view.membership.get_region_members(view.region);
+        let reporters = self.unreachable_by_reporter.keys().copied();
+        reporters
+            .filter(|&reporter| self.is_reported_unreachable(reporter, origin) && view.is_live(reporter))
+            .filter(|&reporter| members.iter().find(|&&member| is_relay(member, reporter)) == Some(&view.replica))
+            .collect()
     }
 
     /// Whether `member` of another region answers this replica, or a replica of that region that answers this one.

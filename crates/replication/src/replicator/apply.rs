@@ -5,6 +5,7 @@ use latchdb_stream::{Batch, Entry};
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
+use crate::message::{Hop, Message};
 
 /// How long a replica may apply without a break before it stops holding seals back.
 const FALLING_BEHIND_TIMEOUT: Micros = 100 * MILLISECOND;
@@ -94,7 +95,10 @@ impl Replicator {
             let region = self.view.membership.get_stream_region(entry.get_stream());
             self.redundancy.observe_entry(&self.view, region, entry.get_stream());
             match &entry {
-                Entry::Batch(batch) => self.cache_batch(region, batch),
+                Entry::Batch(batch) => {
+                    self.cache_batch(region, batch);
+                    self.relay_batch(batch);
+                }
                 Entry::Close(_) => self.counters.closed_streams += 1,
             }
             byte_count -= visit(region, entry);
@@ -116,6 +120,20 @@ impl Replicator {
             if let Some(state) = self.view.table.get_stream(batch.stream) {
                 self.cache_batch(state.region, batch);
             }
+        }
+    }
+
+    /// In a region of one column, an origin sends directly to every member. One with a broken link to it would get each
+    /// batch only by repair, and trail the watermark that it announces.
+    fn relay_batch(&mut self, batch: &Batch) {
+        let (view, origin) = (&self.view, batch.stream.get_origin());
+        if origin == view.replica || !view.is_local(origin) || view.get_grid().has_forwarders() {
+            return;
+        }
+        let destinations = self.members.list_relay_destinations(view, origin);
+        if !destinations.is_empty() && view.is_live(origin) {
+            let frame = Message::Frame { hop: Hop::Direct, entries: vec![Entry::Batch(batch.clone())], commit: None };
+            self.outbox.multicast_message(destinations, frame);
         }
     }
 

@@ -179,3 +179,41 @@ fn region_that_restarts_while_another_is_down_keeps_its_final_keys_and_accepts_r
         script.wait_for_acknowledgement(id);
     });
 }
+
+#[test]
+fn replica_that_restarts_after_its_region_during_a_cut_accepts_rounds_of_its_home_region() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        add_home_keyspace(script);
+        for node in 3..6 {
+            script.time_seal(node);
+        }
+        script.cut(&[0, 1, 2], &[3, 4, 5]);
+        script.run_for(SECOND);
+        kill_nodes(script, 0..3);
+        (0..3).for_each(|node| script.cluster.start_process(node, 0).unwrap());
+        script.run_for(5 * SECOND);
+        for node in 0..3 {
+            kill_nodes(script, node..node + 1);
+            script.run_for(3 * SECOND);
+            script.cluster.start_process(node, 0).unwrap();
+            script.run_for(5 * SECOND);
+            let id = submit_fill(script, node, &format!("home:{node}"), b"result");
+            script.wait_for_acknowledgement(id);
+        }
+        let id = script.submit_round(0);
+        assert_eq!(wait_for_error_code(script, id), ErrorCode::Refused);
+    });
+}
+
+#[test]
+fn broken_link_within_a_region_refuses_no_round() {
+    for (region_sizes, link) in [(&[3][..], [0, 1]), (&[3], [1, 2]), (&[6], [0, 4]), (&[3, 3], [0, 2])] {
+        run_scripts(region_sizes, &Settings::default(), |script| {
+            script.cut(&link[..1], &link[1..]);
+            script.run_for(5 * SECOND);
+            for node in (0..region_sizes[0]).cycle().take(30) {
+                script.time_seal(node);
+            }
+        });
+    }
+}
