@@ -27,6 +27,8 @@ const PAGE_BYTES: usize = 4 << 20;
 const KEYED_EVENT_HASH_WIRE_VERSION: u16 = 5;
 /// From this wire version on, the catalog names the voters of each region.
 const VOTERS_WIRE_VERSION: u16 = 5;
+/// From this wire version on, a drained region closes its streams itself.
+const DRAINED_CLOSE_WIRE_VERSION: u16 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum CatalogChange {
@@ -269,6 +271,11 @@ impl Catalog {
     /// Whether a `Departure` has a frontier that covers every update of `replica`.
     pub fn is_drained(&self, replica: ReplicaId) -> bool {
         self.find_member_departure(replica).is_some_and(|departure| departure.frontier.is_some())
+    }
+
+    /// Whether `replica` opens no further stream, and closes those of its region without a successor.
+    pub fn is_closing_streams(&self, replica: ReplicaId) -> bool {
+        self.activated_wire_version >= DRAINED_CLOSE_WIRE_VERSION && self.is_drained(replica)
     }
 
     pub fn has_deferred_activations(&self) -> bool {

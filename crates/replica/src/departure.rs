@@ -1,12 +1,14 @@
-//! A region leaves in three steps, none of which can lose an update.
+//! A region leaves in four steps, none of which can lose an update.
 //!
 //! 1. `BeginDrain` makes its members refuse updates. They still commit heartbeats, so seals continue.
 //! 2. After a barrier, `FinishDrain` names a frontier that covers every update that they accepted.
-//! 3. Once two failure groups of another region have checkpointed that frontier, the members are removed.
+//! 3. The members close their streams without a successor. After their removal, each `Close` would need every member of
+//!    the cluster, and discard the last heartbeats, which session tokens can name.
+//! 4. Once two failure groups of another region have checkpointed all of that, the members are removed.
 
 use latchdb_command::{CommandError, Frontier, RegionId, Timestamp};
 use latchdb_schema::SchemaChange;
-use latchdb_stream::Scope;
+use latchdb_stream::{Scope, StreamState};
 
 use crate::state::ReplicatedState;
 
@@ -67,10 +69,26 @@ pub(crate) fn check_home_regions(state: &ReplicatedState, changes: &[SchemaChang
     Ok(())
 }
 
-/// Returns whether this replica's checkpoint has the updates of every drained region that still has members. Otherwise
-/// it requests one that does.
+fn is_closing_streams(state: &ReplicatedState, region: RegionId) -> bool {
+    let members = state.get_membership().get_region_members(region);
+    members.first().is_some_and(|&member| state.get_catalog().is_closing_streams(member))
+}
+
+/// Returns an open stream that a drained region has yet to close. A region that has never started cannot close its
+/// genesis stream.
+pub(crate) fn find_unclosed_drained_stream(state: &ReplicatedState) -> Option<&StreamState> {
+    let regions = state.get_membership().list_regions().filter(|&region| is_closing_streams(state, region));
+    regions.flat_map(|region| state.get_table().list_open_streams(region)).find(|open| !open.descriptor.is_genesis())
+}
+
+/// Returns whether this replica's checkpoint has the updates and the closed streams of every drained region that still
+/// has members. Otherwise it requests one that does.
 pub(crate) fn checkpoint_drained_updates(state: &mut ReplicatedState) -> bool {
-    let (membership, mut frontier) = (state.get_membership(), Frontier::default());
+    if find_unclosed_drained_stream(state).is_some() {
+        return false;
+    }
+    let (membership, mut frontier) = (state.get_membership(), state.get_table().get_frontier());
+    frontier.retain(|stream, _| is_closing_streams(state, membership.get_stream_region(stream)));
     let regions = membership.list_regions().filter(|&region| !membership.get_region_members(region).is_empty());
     for drained in regions.filter_map(|region| state.get_catalog().get_departure(region)?.frontier.as_ref()) {
         frontier.join(drained);

@@ -15,7 +15,7 @@ use latchdb_command::{CommandError, ErrorCode, Frontier, ReplicaId};
 use latchdb_replication::Micros;
 use rand_chacha::ChaCha8Rng;
 
-use crate::departure::{checkpoint_drained_updates, find_other_region};
+use crate::departure::{checkpoint_drained_updates, find_other_region, find_unclosed_drained_stream};
 use crate::disk_losses::{DiskLossTracker, UnverifiedLoss};
 use crate::interface::RequestId;
 use crate::outbox::Outbox;
@@ -203,6 +203,11 @@ impl PendingRemoval {
             return self.check_votes(state);
         }
         if self.phase == Phase::Drained {
+            if let Some(open) = find_unclosed_drained_stream(state) {
+                let names =
+                    Vec::from_iter(open.descriptor.list_replicas().into_iter().map(|id| state.get_member_name(id)));
+                return Err(format!("the stream that {} hold is not closed yet", names.join(", ")));
+            }
             let has_second_copy =
                 state.get_membership().spans_failure_groups(state.get_id(), |peer| self.collector.has_report(peer));
             if !(checkpoint_drained_updates(state) && has_second_copy) {

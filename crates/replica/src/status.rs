@@ -64,6 +64,8 @@ fn describe_restart_blocker(state: &ReplicatedState) -> Option<String> {
         Some(format!("{name} is unreachable"))
     } else if let Some(name) = replicator.find_restart_blocker().map(|holder| state.get_member_name(holder)) {
         Some(format!("a stream shared with {name} could not be closed or replaced without this replica"))
+    } else if let Some(name) = replicator.find_forced_close().map(|open| state.get_member_name(open.get_origin())) {
+        Some(format!("a stream of {name} has lost its holders, and closing it needs every member"))
     } else if let Some(name) = replicator.find_unverified_member().map(|member| state.get_member_name(member)) {
         Some(format!("the updates that {name} has applied are not yet known to be on disk in two failure groups"))
     } else {

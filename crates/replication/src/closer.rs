@@ -91,6 +91,15 @@ impl Closer {
         self.candidates.values().filter(|candidate| candidate.is_loss_detected).map(|candidate| candidate.descriptor)
     }
 
+    /// Returns the open streams for whose `Close` this replica is asking every member.
+    pub fn list_forced_proposals(&self) -> impl Iterator<Item = Descriptor> {
+        let is_forced = |candidate: &&Candidate| {
+            candidate.is_loss_detected
+                || candidate.proposal.as_ref().is_some_and(|proposal| proposal.get_quorum() == Quorum::AllMembers)
+        };
+        self.candidates.values().filter(is_forced).map(|candidate| candidate.descriptor)
+    }
+
     pub fn is_loss_suspected(&self, view: &ClusterView) -> bool {
         self.list_open_streams().any(|descriptor| are_two_logs_missing(view, descriptor))
     }
@@ -247,9 +256,9 @@ impl Closer {
             ProposalStep::SendRequest => send_request(view, outbox, proposal),
             ProposalStep::RequireAllMembers => (candidate.proposal, candidate.is_loss_detected) = (None, true),
             ProposalStep::SelectSuccessor if view.status.can_vote && !view.status.is_leaving => {
-                let is_local = view.is_local(stream.get_origin());
+                let needs_successor = view.is_local(stream.get_origin()) && !origin.is_drained();
                 let successor =
-                    is_local.then(|| select_successor(view, random, origin, candidate.descriptor.generation));
+                    needs_successor.then(|| select_successor(view, random, origin, candidate.descriptor.generation));
                 proposal.propose_successor(&view.membership, successor);
                 send_request(view, outbox, proposal);
             }

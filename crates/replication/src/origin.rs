@@ -87,6 +87,8 @@ pub(crate) struct Origin {
     /// Since when better mirrors than those of the current stream have seemed to be available.
     improvable_since: Option<Micros>,
     has_lost_stream: bool,
+    /// Whether this region is leaving, and needs no further stream.
+    is_drained: bool,
 }
 
 impl Origin {
@@ -103,6 +105,7 @@ impl Origin {
             next_admission_request_at: 0,
             improvable_since: None,
             has_lost_stream: false,
+            is_drained: false,
         }
     }
 
@@ -133,6 +136,14 @@ impl Origin {
 
     pub fn set_behind(&mut self, is_behind: bool) {
         self.is_behind = is_behind;
+    }
+
+    pub fn set_drained(&mut self, is_drained: bool) {
+        self.is_drained = is_drained;
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.is_drained
     }
 
     pub fn await_finality(&mut self, timestamp: Timestamp) {
@@ -197,6 +208,10 @@ impl Origin {
         random: &mut Random,
         held: &HeldStreams,
     ) -> Option<ReplicaId> {
+        if self.is_drained {
+            self.abandon_stream();
+            return None;
+        }
         if self.get_descriptor().is_some_and(|own| held.is_fenced(own.stream) || view.table.is_closed(own.stream)) {
             self.abandon_fenced_stream();
         }

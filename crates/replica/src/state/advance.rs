@@ -97,6 +97,7 @@ impl ReplicatedState {
         }
         tracing::info!(version = self.catalog.get_version(), "applied a catalog change");
         self.replicator.set_draining(self.catalog.is_draining(self.id));
+        self.replicator.set_drained(self.catalog.is_closing_streams(self.id));
         self.replicator.set_wire_version(self.get_wire_version());
         self.replicator.set_restored(self.catalog.is_restored());
         if !added_members.is_empty() {

@@ -109,6 +109,7 @@ impl ReplicatedState {
             last_claim_batch: None,
             token: None,
         };
+        state.replicator.set_drained(state.catalog.is_closing_streams(state.id));
         state.replicator.set_wire_version(state.get_wire_version());
         state
     }

@@ -67,6 +67,11 @@ impl Replicator {
         self.is_draining = is_draining;
     }
 
+    /// Call with `true` once no member of this region can accept an update again. Its streams then get no successor.
+    pub fn set_drained(&mut self, is_drained: bool) {
+        self.origin.set_drained(is_drained);
+    }
+
     pub(super) fn find_temporary_refusal(&self) -> Option<Refusal> {
         if let Some(refusal) = self.find_local_refusal() {
             Some(refusal)

@@ -1,6 +1,6 @@
 //! Hands over this replica's stream before it stops.
 
-use latchdb_command::ReplicaId;
+use latchdb_command::{ReplicaId, StreamId};
 use latchdb_stream::{Descriptor, Holder};
 
 use super::Replicator;
@@ -43,6 +43,19 @@ impl Replicator {
             };
             others.clone().find(is_blocker).map(|holder| holder.replica)
         })
+    }
+
+    /// Returns an open stream of any region whose `Close` needs the vote of every member of the cluster.
+    pub fn find_forced_close(&self) -> Option<StreamId> {
+        let (table, membership) = (&self.view.table, &self.view.membership);
+        let streams = table.list_regions().flat_map(|region| table.list_open_streams(region));
+        let mut without_quorum = streams.filter(|open| {
+            membership.get_region_members(open.region).is_empty()
+                || open.descriptor.list_known_holders().filter(|holder| !membership.is_member(holder.replica)).count()
+                    >= 2
+        });
+        let descriptor = without_quorum.next().map(|open| open.descriptor);
+        descriptor.or_else(|| self.closer.list_forced_proposals().next()).map(|descriptor| descriptor.stream)
     }
 
     /// Returns a member of this region that does not answer. Its disk may be lost, which no audit would show yet.

@@ -1,7 +1,7 @@
 //! The removal of a region that works.
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{ErrorCode, Operation, ResponseBody};
+use latchdb_command::{ErrorCode, Operation, RegionId, ResponseBody};
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
@@ -70,5 +70,48 @@ fn drain_waits_for_a_cut_off_pair_and_refuses_no_update_meanwhile() {
         script.heal(&pair, &others);
         script.wait_until(|script| script.run_admin_request(0, drain.clone()).is_ok());
         assert!(script.get_status(0).key_count >= 11);
+    });
+}
+
+#[test]
+fn removed_region_has_closed_its_streams_without_a_loss() {
+    for region_size in [3, 8] {
+        run_scripts(&[3, region_size], &Settings::default(), |script| {
+            let [drain, removal] = build_requests(script);
+            script.wait_until(|script| script.run_admin_request(0, drain.clone()).is_ok());
+            script.time_seal(0);
+            let query = script.submit_query(3, Default::default());
+            let token = script.wait_for_response(query).token;
+            script.cluster.suspend_region_checks(1, true);
+            script.wait_until(|script| script.run_admin_request(0, removal.clone()).is_ok());
+            let table = script.cluster.get_replica(0).unwrap().get_replicator().get_table();
+            assert_eq!(table.list_open_streams(RegionId(1)).count(), 0);
+            assert_eq!(table.list_lossy_closes().count(), 0);
+
+            (3..3 + region_size).for_each(|node| script.destroy_node(node));
+            stop_nodes(script, &[2]);
+            script.time_seal(0);
+            let query = script.submit_query(1, token);
+            assert!(matches!(script.wait_for_response(query).body, ResponseBody::Queries(_)));
+        });
+    }
+}
+
+#[test]
+fn no_replica_is_safe_to_restart_while_a_close_needs_every_member() {
+    run_scripts(&[3, 3, 3], &Settings::default(), |script| {
+        script.cluster.suspend_region_checks(1, true);
+        (3..6).for_each(|node| script.destroy_node(node));
+        stop_nodes(script, &[8]);
+        script.run_for(3 * SECOND);
+        let names = Vec::from_iter((3..6).map(|node| script.cluster.get_definition(node).name.clone()));
+        script.wait_until(|script| {
+            script.run_admin_request(0, AdminRequest::DeclareDestroyed { names: names.clone() }).is_ok()
+        });
+        script.run_for(5 * SECOND);
+        let blocker = script.get_status(1).restart_blocker;
+        assert!(blocker.as_ref().is_some_and(|reason| reason.contains("needs every member")), "{blocker:?}");
+        start_nodes(script, &[8]);
+        script.wait_until(|script| script.get_status(1).restart_blocker.is_none());
     });
 }
