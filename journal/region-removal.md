@@ -13,4 +13,5 @@ command removed a region safely.
 A barrier also runs before the region refuses updates, so a missing member costs no availability. There is no cancellation: it
 would race with a removal at a replica that has an older catalog.
 
-The forced `Close` can still discard the last heartbeats. They carry no update, but a session token can name them.
+A forced `Close` would discard the last heartbeats, which a session token can name. From wire version 5 on, the region
+[closes its streams first](bugs/remove_region_returns_before_streams_close.md).
