@@ -63,6 +63,16 @@ pub struct CommandError {
     pub message: Cow<'static, str>,
 }
 
+// The client libraries recognize these two by their messages.
+pub const NOT_FINAL: CommandError = CommandError {
+    code: ErrorCode::Unknown,
+    message: Cow::Borrowed("the key is closed and not yet final, or not yet read from disk; retry the same update"),
+};
+pub const NO_RULING_HAS_WON: CommandError = CommandError {
+    code: ErrorCode::Unknown,
+    message: Cow::Borrowed("no ruling on the key has won yet, because seals are waiting; retry the same ruling"),
+};
+
 impl CommandError {
     pub fn new(code: ErrorCode, message: impl Into<Cow<'static, str>>) -> CommandError {
         CommandError { code, message: message.into() }
@@ -71,6 +81,11 @@ impl CommandError {
     #[cold]
     pub fn new_malformed(message: impl Into<Cow<'static, str>>) -> CommandError {
         CommandError::new(ErrorCode::Malformed, message)
+    }
+
+    /// Whether it is an `UNKNOWN` that says that seals wait. Every replica of the region would reply the same.
+    pub fn is_awaiting_finality(&self) -> bool {
+        *self == NOT_FINAL || *self == NO_RULING_HAS_WON
     }
 
     /// The inverse of `Display`. Text that starts with no known code is `Malformed`.

@@ -18,7 +18,9 @@ mod ruling;
 mod token;
 mod update_codec;
 
-pub use error::{ACCESS_TOKEN_PREFIX, CommandError, ErrorCode, quote_bytes, redact_access_tokens};
+pub use error::{
+    ACCESS_TOKEN_PREFIX, CommandError, ErrorCode, NO_RULING_HAS_WON, NOT_FINAL, quote_bytes, redact_access_tokens,
+};
 pub use frontier::Frontier;
 pub use ids::{ClusterId, Dot, RegionId, RegionSet, ReplicaId, StreamId, Timestamp, WriterId};
 pub use item::{Condition, Operation, Path, PathBuffer, Query, StandingsQuery, Threshold, Update, get_keyspace};

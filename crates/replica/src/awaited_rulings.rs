@@ -2,19 +2,12 @@
 //!
 //! The ruling may be in a batch, so it is not validated again: a refusal would then promise that it has no effect.
 
-use std::borrow::Cow;
-
-use latchdb_command::{CommandError, ErrorCode};
+use latchdb_command::NO_RULING_HAS_WON;
 
 use crate::open_requests::{OpenRequests, Part};
 use crate::outbox::Outbox;
 use crate::state::ReplicatedState;
 use crate::timing::RULING_TIMEOUT;
-
-const NOT_DECIDED: CommandError = CommandError {
-    code: ErrorCode::Unknown,
-    message: Cow::Borrowed("no ruling on the key has won yet, because seals are waiting; retry the same ruling"),
-};
 
 #[derive(Default)]
 pub(crate) struct AwaitedRulings {
@@ -56,7 +49,7 @@ impl AwaitedRulings {
     ) {
         for part in Vec::from_iter(self.parts.extract_if(.., |part| is_selected(state, part))) {
             let failures = Vec::from_iter((0..).zip(part.updates.iter()).filter_map(|(offset, update)| {
-                Some((offset, state.get_store().find_ruling_result(&update).unwrap_or(Err(NOT_DECIDED)).err()?))
+                Some((offset, state.get_store().find_ruling_result(&update).unwrap_or(Err(NO_RULING_HAS_WON)).err()?))
             }));
             open.resolve_part(state, outbox, &part, failures);
         }

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use latchdb_command::{
-    CommandError, ErrorCode, Frontier, PackedUpdates, RefusalKind, RegionId, ReplicaId, StreamId, Timestamp,
+    CommandError, ErrorCode, Frontier, NOT_FINAL, PackedUpdates, RefusalKind, RegionId, ReplicaId, StreamId, Timestamp,
 };
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
 use latchdb_store::{Exception, MemoryPressure, WriterOwner};
@@ -52,10 +52,6 @@ const QUEUE_TIMEOUT: Micros = SECOND;
 const NOT_ON_TWO_DISKS: CommandError = CommandError {
     code: ErrorCode::Unknown,
     message: Cow::Borrowed("the update has not reached two disks yet; retry the same update"),
-};
-const NOT_FINAL: CommandError = CommandError {
-    code: ErrorCode::Unknown,
-    message: Cow::Borrowed("the key is closed and not yet final, or not yet read from disk; retry the same update"),
 };
 
 /// The parts in a batch that is not yet applied.

@@ -35,13 +35,15 @@ pub(crate) fn build_unexpected_reply_error() -> CommandError {
     CommandError::new(ErrorCode::Unknown, "the replica's reply does not match the request")
 }
 
+/// Whether `reply` has a transient error that another replica may not have.
 pub(super) fn has_transient_failure(reply: &BatchReply) -> bool {
+    let is_replica_failure = |error: &CommandError| error.code.is_transient() && !error.is_awaiting_finality();
     match reply {
         BatchReply::Error(error) | BatchReply::Response(Response { body: ResponseBody::Failed(error), .. }) => {
-            error.code.is_transient()
+            is_replica_failure(error)
         }
         BatchReply::Response(Response { body: ResponseBody::Updates { failures }, .. }) => {
-            failures.iter().any(|(_, error)| error.code.is_transient())
+            failures.iter().any(|(_, error)| is_replica_failure(error))
         }
         _ => false,
     }

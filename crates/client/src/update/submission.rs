@@ -24,6 +24,9 @@ use crate::transport::{
 };
 use crate::{BatchOutcome, UpdateBatch, UpdateFailure};
 
+/// Every command replies within this time.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+
 #[derive(Clone)]
 enum ItemStatus {
     Unsent,
@@ -33,6 +36,10 @@ enum ItemStatus {
 }
 
 impl ItemStatus {
+    fn is_awaiting_finality(&self) -> bool {
+        matches!(self, ItemStatus::Failed(error) if error.is_awaiting_finality())
+    }
+
     fn is_retryable(&self) -> bool {
         match self {
             ItemStatus::Unsent => true,
@@ -52,6 +59,11 @@ struct Submission {
     held_indexes: Vec<usize>,
     /// The result of `list_late_fills` for `statuses`. They get no further attempt.
     late_fills: Vec<usize>,
+    /// The region that has replied that seals wait. Another one could accept such an update, and the session would then
+    /// cover both sides of a partition.
+    finality_region: Option<String>,
+    /// Whether another wait for seals would end within `request_timeout`. A replica that is cut short looks stalled.
+    can_await_finality: bool,
     token: Option<Arc<SessionToken>>,
     required_token: Option<Arc<SessionToken>>,
 }
@@ -63,6 +75,8 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
         updates,
         held_indexes: order.list_held_indexes(|_| true),
         late_fills: Vec::new(),
+        finality_region: None,
+        can_await_finality: true,
         order,
         statuses: vec![ItemStatus::Unsent; batch.histories.len()],
         histories: batch.histories,
@@ -75,6 +89,7 @@ pub(super) async fn run_submission(shared: &Shared, mut batch: UpdateBatch) -> B
         if let Err(error) = submission.run_round(shared, &mut schedule).await {
             submission.record_unsent_round(error);
         }
+        submission.can_await_finality = Instant::now() + REPLY_TIMEOUT <= schedule.deadline;
         let is_within_budget = shared.pool.overload_budget.record_attempt(submission.is_refused_as_overloaded());
         if !is_within_budget
             || !(0..submission.statuses.len()).any(|index| submission.needs_attempt(index))
@@ -100,11 +115,13 @@ impl Submission {
         self.statuses[index].is_retryable()
             && self.held_indexes.binary_search(&index).is_err()
             && self.late_fills.binary_search(&index).is_err()
+            && (self.can_await_finality || !self.statuses[index].is_awaiting_finality())
     }
 
     /// Whether the item at `index` needs another attempt, and may have it in `region`.
     fn is_sendable(&self, index: usize, region: &str) -> bool {
         self.needs_attempt(index)
+            && (!self.statuses[index].is_awaiting_finality() || self.finality_region.as_deref() == Some(region))
             && match self.histories[index] {
                 ItemHistory { dot_source: DotSource::Writer(writer_index), may_have_effect: true, .. } => {
                     self.writers[usize::from(writer_index)].region == region
@@ -166,7 +183,7 @@ impl Submission {
         let is_acknowledged = |index: usize| matches!(self.statuses[index], ItemStatus::Acknowledged);
         self.order.add_seals(&mut indexes, is_acknowledged);
         add_fills(&self.updates, &mut indexes, is_acknowledged);
-        let updates = self.select_updates(&indexes);
+        let (updates, region) = (self.select_updates(&indexes), route.get_identity().region.clone());
         // A hedge would take a late fill to a replica that may not cover `required_token`.
         let may_hedge =
             self.required_token.is_none() || !indexes.iter().any(|&index| self.histories[index].is_late_fill);
@@ -181,6 +198,9 @@ impl Submission {
             ControlFlow::Continue(())
         };
         shared.pool.run_divisible_exchange(route, &request, class, deadline, select_part, handle_result).await;
+        if indexes.iter().any(|&index| self.statuses[index].is_awaiting_finality()) {
+            self.finality_region = Some(region);
+        }
         self.late_fills = list_late_fills(
             &self.updates,
             |index| matches!(self.statuses[index], ItemStatus::Acknowledged),

@@ -27,6 +27,10 @@ impl RowBatch {
     pub fn push_row(&mut self, line_number: u64, update: &Update<'_>) -> Result<(), CommandError> {
         self.packer.push(update).map(|()| self.line_numbers.push(line_number))
     }
+
+    pub fn is_full(&self) -> bool {
+        is_batch_full(&self.packer)
+    }
 }
 
 fn is_batch_full(packer: &UpdatePacker) -> bool {

@@ -3,12 +3,14 @@
 //! Entries are ordered by hash and then by key, whatever the order of insertion. That order makes encodings canonical
 //! and lets a walk resume from a hash. A small trie is one leaf. See `journal/large-values.md` for the alternatives.
 
+mod collisions;
 mod leaf;
 
 use std::fmt;
 use std::ops::Range;
 use triomphe::Arc;
 
+use self::collisions::Collisions;
 use self::leaf::Leaf;
 use crate::lattice::{get_address_range, get_arc_size, preload_words};
 use crate::pieces::{PieceWriter, Position};
@@ -46,6 +48,8 @@ pub struct Trie<E> {
 enum Node<E> {
     Leaf(Leaf<E>),
     Branch(Arc<Children<E>>),
+    /// Replaces a full leaf below the last bits of the hash.
+    Collisions(Arc<Collisions<E>>),
 }
 
 type Children<E> = [Node<E>; BRANCH_WIDTH];
@@ -126,12 +130,13 @@ impl<E: Entry> Descent<'_, E> {
                 visit_range(get_leaf_search_range(entries, self.depth_bits, self.hash));
                 false
             }
+            Node::Collisions(_) => false,
         }
     }
 }
 
 impl<E: Entry> Node<E> {
-    /// Returns the leaf for `hash` and its `depth_bits`, copying the shared branches on the path to it.
+    /// Returns the leaf or the collisions for `hash`, and its `depth_bits`, copying the shared branches on the path to it.
     #[inline]
     fn find_leaf_mut(&mut self, hash: u64) -> (&mut Node<E>, u32) {
         let (mut node, mut depth_bits) = (self, 0);
@@ -143,10 +148,20 @@ impl<E: Entry> Node<E> {
     }
 
     #[inline]
-    fn get_leaf_mut(&mut self) -> &mut Leaf<E> {
+    fn get_leaf(&self, key: &[u8]) -> &Leaf<E> {
         match self {
             Node::Leaf(leaf) => leaf,
-            Node::Branch(_) => unreachable!("find_leaf_mut returns a leaf"),
+            Node::Collisions(collisions) => collisions.get_leaf(key),
+            Node::Branch(_) => unreachable!("the search has passed every branch"),
+        }
+    }
+
+    #[inline]
+    fn get_leaf_mut(&mut self, key: &[u8]) -> &mut Leaf<E> {
+        match self {
+            Node::Leaf(leaf) => leaf,
+            Node::Collisions(collisions) => Arc::make_mut(collisions).get_leaf_mut(key),
+            Node::Branch(_) => unreachable!("the search has passed every branch"),
         }
     }
 
@@ -159,20 +174,31 @@ impl<E: Entry> Node<E> {
         {
             return Some(leaf);
         }
+        if let Node::Collisions(collisions) = self
+            && let Some(leaf) = Arc::get_mut(collisions).and_then(Collisions::release_leaf)
+        {
+            return Some(leaf);
+        }
         match std::mem::replace(self, Node::Leaf(Leaf::default())) {
             Node::Leaf(leaf) => (!leaf.is_empty() && !leaf.is_shared()).then_some(leaf),
             Node::Branch(children) => children.is_unique().then(Leaf::default),
+            Node::Collisions(collisions) => collisions.is_unique().then(Leaf::default),
         }
     }
 
+    /// Splits the leaf of `key`, and returns the size of the memory that this adds.
     #[cold]
-    fn split_leaf(&mut self, depth_bits: u32) {
-        let mut entries = self.get_leaf_mut().get_entries_mut();
+    fn split_leaf(&mut self, depth_bits: u32, key: &[u8]) -> usize {
+        if depth_bits == u64::BITS {
+            return Collisions::split_leaf(self, key);
+        }
+        let mut entries = self.get_leaf_mut(key).get_entries_mut();
         *self = Node::Branch(Arc::new(std::array::from_fn(|child_index| {
             let entry_count =
                 entries.partition_point(|entry| get_child_index(entry.get_hash(), depth_bits) == child_index);
             Node::Leaf(Leaf::take_entries(entries.split_off_mut(..entry_count).expect("entry_count is in range"), 0))
         })));
+        get_arc_size::<Children<E>>()
     }
 }
 
@@ -190,14 +216,14 @@ impl<E: Entry> Trie<E> {
         self.heap_size
     }
 
-    /// Returns the entries of the leaf for `hash`, and its `depth_bits`.
+    /// Returns the entries of the leaf for `hash` and `key`, and its `depth_bits`.
     #[inline]
-    fn find_leaf(&self, hash: u64) -> (&[E], u32) {
+    fn find_leaf(&self, hash: u64, key: &[u8]) -> (&[E], u32) {
         let (mut node, mut depth_bits) = (&self.root, 0);
         loop {
             match node {
                 Node::Branch(children) => node = &children[get_child_index(hash, depth_bits)],
-                Node::Leaf(entries) => return (entries, depth_bits),
+                _ => return (node.get_leaf(key), depth_bits),
             }
             depth_bits += BRANCH_BITS;
         }
@@ -205,14 +231,14 @@ impl<E: Entry> Trie<E> {
 
     #[inline]
     pub fn get(&self, hash: u64, key: &[u8]) -> Option<&E> {
-        let (entries, depth_bits) = self.find_leaf(hash);
+        let (entries, depth_bits) = self.find_leaf(hash, key);
         search_leaf(entries, depth_bits, hash, key).ok().map(|index| &entries[index])
     }
 
     /// Returns the memory that a search for `hash` probably reads in its leaf, without reading it.
     #[inline]
     pub fn get_search_range(&self, hash: u64) -> Range<*const u8> {
-        let (entries, depth_bits) = self.find_leaf(hash);
+        let (entries, depth_bits) = self.find_leaf(hash, &[]);
         get_leaf_search_range(entries, depth_bits, hash)
     }
 
@@ -236,7 +262,7 @@ impl<E: Entry> Trie<E> {
     #[inline]
     pub fn upsert(&mut self, hash: u64, key: &[u8], update_entry: impl FnOnce(Option<&mut E>) -> Option<E>) -> bool {
         let (leaf, depth_bits) = self.root.find_leaf_mut(hash);
-        let entries = leaf.get_leaf_mut();
+        let entries = leaf.get_leaf_mut(key);
         let index = match search_leaf(entries, depth_bits, hash, key) {
             Ok(index) => {
                 let entry = &mut entries.get_entries_mut()[index];
@@ -251,9 +277,8 @@ impl<E: Entry> Trie<E> {
         self.entry_count += 1;
         self.heap_size += size_of::<E>() + entry.get_heap_size();
         entries.insert_entry(index, entry);
-        if entries.len() > E::LEAF_CAPACITY && depth_bits < u64::BITS {
-            leaf.split_leaf(depth_bits);
-            self.heap_size += get_arc_size::<Children<E>>();
+        if entries.len() > E::LEAF_CAPACITY {
+            self.heap_size += leaf.split_leaf(depth_bits, key);
         }
         true
     }
@@ -266,7 +291,7 @@ impl<E: Entry> Trie<E> {
 
     pub fn remove(&mut self, hash: u64, key: &[u8]) -> Option<E> {
         let (leaf, depth_bits) = self.root.find_leaf_mut(hash);
-        let entries = leaf.get_leaf_mut();
+        let entries = leaf.get_leaf_mut(key);
         let entry = entries.remove_entry(search_leaf(entries, depth_bits, hash, key).ok()?);
         self.entry_count -= 1;
         self.heap_size -= size_of::<E>() + entry.get_heap_size();
@@ -291,6 +316,10 @@ impl<E: Entry> Trie<E> {
                 Node::Leaf(entries) => {
                     let start = entries.partition_point(|entry| entry.get_hash() < hash);
                     return Iter { entries: entries[start..].iter(), siblings };
+                }
+                Node::Collisions(collisions) => {
+                    siblings.push(collisions.iter_leaves());
+                    return Iter { entries: [].iter(), siblings };
                 }
             }
         }
@@ -346,6 +375,7 @@ impl<'a, E> Iterator for Iter<'a, E> {
             match self.siblings.last_mut()?.next() {
                 Some(Node::Leaf(entries)) => self.entries = entries.iter(),
                 Some(Node::Branch(children)) => self.siblings.push(children.iter()),
+                Some(Node::Collisions(collisions)) => self.siblings.push(collisions.iter_leaves()),
                 None => _ = self.siblings.pop(),
             }
         }
@@ -393,10 +423,21 @@ mod tests {
         }
     }
 
+    #[test]
+    fn keeps_the_leaves_of_colliding_hashes_small() {
+        let mut trie = Trie::default();
+        let keys = (0..=255u8).map(|number| [number.wrapping_mul(77)]);
+        keys.clone().for_each(|key| assert!(trie.insert_with(7, &key, || (7, key))));
+        // An insertion splits one level, so a leaf can gain an entry for each level of branches.
+        let max_length = 3 + (u64::BITS / BRANCH_BITS) as usize;
+        assert!(keys.clone().all(|key| trie.find_leaf(7, &key).0.len() <= max_length && trie.get(7, &key).is_some()));
+        assert!(trie.iter().map(|entry| entry.1[0]).eq(0..=255));
+    }
+
     proptest! {
         #[test]
         fn matches_sorted_set_isolates_clones_and_resumes_among_colliding_hashes(
-            operations in prop::collection::vec((0..6u64, 0..64u32, 0..5u8, prop::bool::weighted(0.8)), 0..150),
+            operations in prop::collection::vec((0..6u64, 0..64u32, 0..20u8, prop::bool::weighted(0.8)), 0..400),
         ) {
             let (mut trie, mut model) = (Trie::default(), BTreeSet::new());
             let mut clones = Vec::new();

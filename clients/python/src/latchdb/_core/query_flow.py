@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from typing import TypeVar
 
 from ..answers import NOT_YET_KNOWN, FeedPage, Page, Sealed
-from ..errors import CommandError, InvalidRequestError, ProtocolError, RefusedError, UnknownOutcomeError
+from ..errors import CommandError, InvalidRequestError, LaggingError, ProtocolError, RefusedError, UnknownOutcomeError
 from ..queries import Final, Outcome, Query
 from .batch import AdminRequest, QueryRequest, split_into_chunks
 from .encoding import MAX_WAIT_SECONDS
@@ -43,7 +43,11 @@ class _ReadOperation:
         """Stores one result per open item. An item stays open while its result is a transient error."""
         indexes, self._open_indexes = self._open_indexes, []
         for index, result in zip(indexes, results, strict=True):
-            self.results[index] = RefusedError(result.message) if isinstance(result, UnknownOutcomeError) else result
+            if not isinstance(result, UnknownOutcomeError):
+                self.results[index] = result
+            elif not isinstance(self.results[index], LaggingError):
+                # An attempt without a reply says less than an earlier `LAGGING`.
+                self.results[index] = RefusedError(result.message)
             if isinstance(result, CommandError) and result.is_transient:
                 self._open_indexes.append(index)
 

@@ -34,6 +34,7 @@ _ORIGIN_REFRESH_SECONDS = 1.0
 _STALL_SECONDS = 0.05
 # A region of at most this size has no learners, and its addresses are tried in their order.
 _MAX_SMALL_REGION_SIZE = 6
+_FINALITY_MESSAGE_PREFIXES = ("the key is closed and not yet final", "no ruling on the key has won yet")
 _LIST_ORIGINS_REQUEST = AdminRequest({"request": "list_origins"})
 
 
@@ -105,6 +106,10 @@ class Router:
         self._origins_requested_at = -math.inf
         self.transport = transport
 
+    def compute_deadline(self) -> float:
+        """Returns when an operation that starts now, and does not wait, times out."""
+        return self.transport.get_time() + self._options.request_timeout_seconds
+
     def get_cluster_id(self) -> int | None:
         """Returns `None` until a connection has been made."""
         return self._cluster_id
@@ -166,7 +171,7 @@ class Router:
 
     async def run_operation(self, operation: Operation, wait_seconds: float = 0.0, *, is_update: bool = False) -> None:
         """Makes attempts until `operation` is finished, or the time, the retries or the usable replicas run out."""
-        deadline = self.transport.get_time() + self._options.request_timeout_seconds + wait_seconds
+        deadline = self.compute_deadline() + wait_seconds
         attempt_counts: Counter[_Endpoint] = Counter()
         endpoints = list(self._endpoints)
         retry_count = 0
@@ -248,8 +253,14 @@ def _compute_backoff(endpoint_attempt_count: int, retry_count: int) -> float:
     return min(_MIN_BACKOFF_SECONDS * 2.0 ** min(retry_count - 1, 16), _MAX_BACKOFF_SECONDS) * random.uniform(0.5, 1)
 
 
+def is_awaiting_finality(result: object) -> bool:
+    """Whether `result` says that seals wait. Every replica of the region would reply the same."""
+    return isinstance(result, UnknownOutcomeError) and result.message.startswith(_FINALITY_MESSAGE_PREFIXES)
+
+
 def _is_replica_failure(result: object) -> bool:
-    return isinstance(result, CommandError) and result.is_transient and not isinstance(result, WrongRegionError)
+    is_transient = isinstance(result, CommandError) and result.is_transient
+    return is_transient and not isinstance(result, WrongRegionError) and not is_awaiting_finality(result)
 
 
 def _convert_connect_error(address: Address, error: Exception) -> CommandError:

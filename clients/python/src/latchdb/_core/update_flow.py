@@ -30,11 +30,13 @@ from ..errors import (
 from ..updates import Dot, FeedAck, Fill, FillRetry, Increment, Retry, Rule, Seal, Update
 from .batch import QueryRequest, UpdateRequest, pack_updates, split_into_chunks
 from .encoding import Reader
-from .routing import Route, Router
+from .routing import Route, Router, is_awaiting_finality
 from .session import Session, SessionToken, parse_token
 from .transport import UnusableTransportError
 from .writers import CREATE_WRITER_REQUEST, DotAllocator, WriterRegistry, parse_writer
 
+# Every command replies within this time.
+_REPLY_TIMEOUT_SECONDS = 5.0
 _UNSENT_ERROR = WrongRegionError("no address is in the region of the increment's writer")
 _HELD_ERROR = RefusedError("not sent, because an earlier update of its key is refused or unknown")
 _LAGGING_REPLICA_ERROR = RefusedError("not sent, because the replica lacks the earlier fills of its key")
@@ -242,6 +244,11 @@ class _UpdateOperation:
         self._on_progress = on_progress
         self.held_items = _find_held_items(items)
         self._late_fills: set[UpdateItem] = set()
+        self._finality_region: str | None = None
+        """The region that has replied that seals wait. Another one could accept such an update, and the session would
+        then cover both sides of a partition."""
+        self._finality_retry_end = router.compute_deadline() - _REPLY_TIMEOUT_SECONDS
+        """A later wait for seals would be cut short, and its replica would look failed."""
 
     def _require_fills(self, items: Iterable[UpdateItem]) -> None:
         for item in items if self._fill_tokens else ():
@@ -255,6 +262,10 @@ class _UpdateOperation:
         return any(self._is_sendable(item, region) for item in self._items)
 
     def _is_sendable(self, item: UpdateItem, region: str) -> bool:
+        if is_awaiting_finality(item.error) and (
+            region != self._finality_region or self._router.transport.get_time() > self._finality_retry_end
+        ):
+            return False
         return item.is_sendable(region) and item not in self.held_items and item not in self._late_fills
 
     def record_connect_error(self, error: CommandError) -> None:
@@ -280,6 +291,8 @@ class _UpdateOperation:
             for item, result in zip(sent_items, reply.results, strict=True):
                 if not item.is_finished:
                     item.record_result(result if isinstance(result, CommandError) else None)
+            if any(map(is_awaiting_finality, reply.results)):
+                self._finality_region = route.region
             # The token of a replica that only refused would tie a session to that replica's state needlessly.
             if reply.token is not None:
                 closing_items = (item for item in items if isinstance(item.update, Fill | Seal) and item.error is None)
