@@ -15,6 +15,7 @@ use latchdb_replica::{Lane, WireVersions};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use super::acknowledgement::ACKNOWLEDGEMENT;
 use super::frame::build_error;
 use super::{LANES, ROTATION_LENGTH, Transport};
 use crate::socket::Stream;
@@ -32,6 +33,7 @@ pub(super) struct Preamble {
     pub destination: ReplicaId,
     pub lane: Lane,
     pub connection_index: u8,
+    pub requests_acknowledgements: bool,
     pub cluster_id: ClusterId,
 }
 
@@ -44,7 +46,8 @@ impl Preamble {
         bytes.put_u8(self.lane as u8);
         bytes.put_u8(self.connection_index);
         bytes.put_u16_le(self.wire_versions.newest - self.wire_versions.oldest);
-        bytes.put_bytes(0, 2);
+        bytes.put_u8(self.requests_acknowledgements.into());
+        bytes.put_u8(0);
         bytes.put_u64_le(self.cluster_id.0);
         bytes
     }
@@ -57,13 +60,15 @@ impl Preamble {
         let lane = *LANES.get(usize::from(bytes.get_u8()))?;
         let connection_index = Some(bytes.get_u8()).filter(|&index| usize::from(index) < ROTATION_LENGTH)?;
         let oldest = newest.checked_sub(bytes.get_u16_le())?;
-        bytes.advance(2);
+        let requests_acknowledgements = bytes.get_u8() != 0;
+        bytes.advance(1);
         Some(Preamble {
             wire_versions: WireVersions { oldest, newest },
             source,
             destination,
             lane,
             connection_index,
+            requests_acknowledgements,
             cluster_id: ClusterId(bytes.get_u64_le()),
         })
     }
@@ -146,7 +151,9 @@ pub(super) async fn accept_handshake(
     };
 
     let reason = verdict.as_ref().err().map_or(&[][..], |reason| &reason.as_bytes()[..reason.len().min(255)]);
-    stream.write_all(&[&[reason.len() as u8], reason].concat()).await?;
+    let mut reply = [&[reason.len() as u8], reason].concat();
+    reply.extend((verdict.is_ok() && preamble.requests_acknowledgements).then_some(ACKNOWLEDGEMENT));
+    stream.write_all(&reply).await?;
     stream.flush().await?;
     match verdict {
         Ok(()) => Ok((stream, preamble)),
@@ -176,6 +183,7 @@ mod tests {
             destination: ReplicaId(6),
             lane: Lane::Broadcast,
             connection_index: 2,
+            requests_acknowledgements: false,
             cluster_id: ClusterId(9),
         };
         assert_eq!(preamble.encode(), b"LTCH\x07\0\x05\0\x06\0\x01\x02\x03\0\0\0\x09\0\0\0\0\0\0\0");

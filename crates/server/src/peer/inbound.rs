@@ -11,11 +11,15 @@ use bytes::Bytes;
 use latchdb_command::ReplicaId;
 use latchdb_replica::Lane;
 use socket2::{SockRef, Socket};
+use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::{JoinHandle, yield_now};
+use tokio::time::timeout;
+use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
+use super::acknowledgement::{self, send_acknowledgements};
 use super::frame::FrameReader;
 use super::handshake::{Preamble, accept_handshake};
 use super::{LANES, PeerSender, Transport, get_handshake_limit, get_queue_limit};
@@ -93,9 +97,7 @@ impl Acceptor {
         accept_index: u64,
         names_member: Arc<AtomicBool>,
     ) {
-        match tokio::time::timeout(self.handshake_timeout, accept_handshake(socket, &self.transport, &names_member))
-            .await
-        {
+        match timeout(self.handshake_timeout, accept_handshake(socket, &self.transport, &names_member)).await {
             Ok(Ok((stream, preamble))) => {
                 drop(tokio::spawn(self.serve_connection(stream, preamble, address, accept_index)))
             }
@@ -116,11 +118,13 @@ impl Acceptor {
         self.transport.newest_peer_versions.lock().unwrap().insert(preamble.source, preamble.wire_versions.newest);
         let mut members = self.transport.members.subscribe();
         let source_index = usize::from(preamble.source.0);
+        let ((reader, writer), progress) = (tokio::io::split(stream), Notify::new());
         tokio::select! {
             biased;
             () = replaced.cancelled() => {}
             _ = members.wait_for(|members| !matches!(members.get(source_index), Some(Some(_)))) => {}
-            error = self.forward_messages(stream, &options, preamble) => {
+            _ = send_acknowledgements(writer, &progress), if preamble.requests_acknowledgements => {}
+            error = self.forward_messages(reader, &progress, &options, preamble) => {
                 if error.kind() == io::ErrorKind::InvalidData {
                     self.record_rejection(address, &error);
                 }
@@ -143,11 +147,13 @@ impl Acceptor {
 
     async fn forward_messages(
         &self,
-        stream: Stream,
+        reader: impl AsyncRead + Unpin,
+        progress: &Notify,
         options: &Socket,
         Preamble { source, lane, .. }: Preamble,
     ) -> io::Error {
-        let (mut reader, engine) = (FrameReader::new(stream), &self.transport.engine);
+        let mut reader = FrameReader::new(InspectReader::new(reader, |_| progress.notify_one()));
+        let engine = &self.transport.engine;
         let router = engine.get_frame_router();
         let mut sender = PeerSender::new(self.transport.clone(), tokio::runtime::Handle::current());
         loop {
@@ -158,8 +164,14 @@ impl Acceptor {
             delay_acknowledgements(options);
             let byte_count: usize = messages.iter().map(|message| size_of::<Bytes>() + message.len()).sum();
             let permit_count = byte_count.min(get_queue_limit(lane)) as u32;
-            let permit = self.budgets[lane as usize].clone().acquire_many_owned(permit_count).await;
-            let permit = permit.expect("the semaphore is never closed");
+            let mut acquire = std::pin::pin!(self.budgets[lane as usize].clone().acquire_many_owned(permit_count));
+            let permit = loop {
+                match timeout(acknowledgement::INTERVAL, &mut acquire).await {
+                    Ok(permit) => break permit.expect("the semaphore is never closed"),
+                    // A busy engine is not a stalled connection.
+                    Err(_) => progress.notify_one(),
+                }
+            };
             let (now, mut needs_turn) = (engine.convert_instant(Instant::now()), false);
             let inputs = Vec::from_iter(messages.into_iter().map(|message| {
                 let (input, is_urgent) = router.route_message(now, source, message);

@@ -3,6 +3,7 @@
 //!
 //! Delivery is best effort. A message is dropped when its queue is full or its connection fails.
 
+mod acknowledgement;
 mod buffers;
 mod frame;
 mod handshake;

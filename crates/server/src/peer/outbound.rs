@@ -1,6 +1,6 @@
 //! The queue and the connection of one lane to one peer.
 
-use std::convert::Infallible;
+use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -9,11 +9,12 @@ use std::time::Duration;
 use latchdb_command::ReplicaId;
 use latchdb_dialer::Dialer;
 use latchdb_replica::{Input, Lane};
-use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use super::acknowledgement::AcknowledgementMonitor;
 use super::buffers::enlarge_send_buffer;
 use super::frame::{Frame, MAX_FRAMES_PER_WRITE, write_frames};
 use super::handshake::{DialerRemoved, Preamble, initiate_handshake, read_verdict};
@@ -32,6 +33,10 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// A connection closes after one to two such intervals without a message. That is before the acceptor's keepalive can
 /// expire, so a connection that was idle during a partition is not reset after the heal.
 const IDLE_CHECK_INTERVAL: Duration = KEEPALIVE_IDLE_TIME.checked_div(2).unwrap();
+/// The budget counts a frame until its whole write has completed, so a write takes no further frame after this many bytes.
+const WRITE_BYTES: usize = 1 << 20;
+/// An empty queue releases the rest of the capacity that a backlog needed.
+const IDLE_QUEUE_CAPACITY: usize = 16;
 
 pub(super) struct Link {
     destination: ReplicaId,
@@ -41,7 +46,7 @@ pub(super) struct Link {
     connection_index: u8,
     /// Whether the peer has accepted the current connection.
     is_connected: AtomicBool,
-    queue: Mutex<Vec<Frame>>,
+    queue: Mutex<VecDeque<Frame>>,
     /// Covers the frames in `queue` and those that are being written.
     budget: ByteBudget,
     wakeup: Notify,
@@ -85,7 +90,7 @@ impl Link {
     pub fn push_frames(&self, frames: &[Frame]) -> Option<bool> {
         self.budget.try_acquire(frames.iter().map(Frame::get_queued_size).sum()).then(|| {
             let mut queue = self.queue.lock().unwrap();
-            queue.extend_from_slice(frames);
+            queue.extend(frames.iter().cloned());
             queue.len() == frames.len()
         })
     }
@@ -103,7 +108,22 @@ impl Link {
     }
 
     fn take_frames(&self) -> TakenFrames<'_> {
-        TakenFrames { link: self, frames: std::mem::take(&mut self.queue.lock().unwrap()) }
+        TakenFrames { link: self, frames: std::mem::take(&mut *self.queue.lock().unwrap()).into() }
+    }
+
+    fn take_frames_for_write(&self) -> TakenFrames<'_> {
+        let (mut queue, mut frames, mut byte_count) = (self.queue.lock().unwrap(), Vec::new(), 0);
+        while frames.len() < MAX_FRAMES_PER_WRITE
+            && byte_count < WRITE_BYTES
+            && let Some(frame) = queue.pop_front()
+        {
+            byte_count += frame.get_queued_size();
+            frames.push(frame);
+        }
+        if queue.is_empty() {
+            queue.shrink_to(IDLE_QUEUE_CAPACITY);
+        }
+        TakenFrames { link: self, frames }
     }
 
     async fn wait_for_frame(&self) {
@@ -169,28 +189,34 @@ async fn run_connection(link: &Link, transport: &Transport) -> io::Result<()> {
         destination: link.destination,
         lane: link.lane,
         connection_index: link.connection_index,
+        requests_acknowledgements: true,
         cluster_id: transport.cluster_id,
     };
     let stream = timeout(HANDSHAKE_TIMEOUT, initiate_handshake(socket, transport, preamble, &link.peer_name)).await??;
     let (mut reader, mut writer) = tokio::io::split(stream);
-    let wait_for_failure = async {
+    let monitor = AcknowledgementMonitor::default();
+    let mut wait_for_failure = std::pin::pin!(async {
         timeout(HANDSHAKE_TIMEOUT, read_verdict(&mut reader)).await??;
         link.is_connected.store(true, Ordering::Relaxed);
         tracing::debug!(peer = link.peer_name, lane = ?link.lane, "peer is connected");
-        // Nothing follows the verdict, so this read returns when the connection ends.
-        reader.read_u8().await?;
-        Err::<Infallible, _>(io::Error::from(io::ErrorKind::InvalidData))
-    };
+        monitor.read_acknowledgements(&mut reader, || link.has_frames()).await
+    });
     tokio::select! {
         biased;
-        Err(error) = wait_for_failure => Err(error),
-        result = write_until_idle(link, transport, &mut writer) => result,
+        Err(error) = &mut wait_for_failure => return Err(error),
+        result = write_until_idle(link, transport, &monitor, &mut writer) => result?,
     }
+    // An acknowledgement that reaches a closed socket resets it, which discards the frames that are still unsent.
+    if transport.shutdown.is_cancelled() && monitor.is_enabled() {
+        let _ = wait_for_failure.await;
+    }
+    Ok(())
 }
 
 async fn write_until_idle(
     link: &Link,
     transport: &Transport,
+    monitor: &AcknowledgementMonitor,
     writer: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
     let mut idle_check = std::pin::pin!(sleep(IDLE_CHECK_INTERVAL));
@@ -200,9 +226,8 @@ async fn write_until_idle(
         tokio::select! {
             biased;
             () = link.wait_for_frame() => {
-                for frames in link.take_frames().frames.chunks(MAX_FRAMES_PER_WRITE) {
-                    write_frames(writer, frames).await?;
-                }
+                monitor.record_write();
+                write_frames(writer, &link.take_frames_for_write().frames).await?;
                 has_written = true;
             }
             () = &mut idle_check => {

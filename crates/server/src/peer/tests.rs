@@ -115,6 +115,7 @@ impl Fixture {
             destination: ACCEPTOR,
             lane: Lane::Control,
             connection_index: 0,
+            requests_acknowledgements: false,
             cluster_id,
         }
     }
@@ -321,6 +322,64 @@ async fn redials_when_a_connection_accepts_no_more_bytes() {
     tokio::spawn(serve_peers(listener, fixture.acceptor.transport.clone()));
     fixture.wait_for_probe(Lane::Repair).await;
     assert!(fixture.dialer.transport.engine.take_events().is_empty(), "a timeout was reported as a disconnect");
+}
+
+#[tokio::test]
+async fn redials_when_a_proxy_reads_the_bytes_of_any_lane_and_delivers_none() {
+    let check_lane = async |lane| {
+        let mut fixture = Fixture::new(false);
+        let listener = fixture.start_listening();
+        fixture.dialer.send_message(lane, "lost");
+        let (mut stalled_connection, _) = listener.accept().await.unwrap();
+        stalled_connection.write_all(&[0, acknowledgement::ACKNOWLEDGEMENT]).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy(&mut stalled_connection, &mut tokio::io::sink()).await });
+        tokio::spawn(serve_peers(listener, fixture.acceptor.transport.clone()));
+        fixture.wait_for_probe(lane).await;
+        assert!(fixture.dialer.transport.engine.take_events().is_empty(), "a timeout was reported as a disconnect");
+    };
+    tokio::join!(check_lane(Lane::Control), check_lane(Lane::Broadcast), check_lane(Lane::Repair));
+}
+
+#[tokio::test]
+async fn keeps_a_connection_that_is_idle_or_waits_for_the_engine_or_leads_to_the_previous_release() {
+    let (mut fixture, mut previous) = (Fixture::new(true), Fixture::new(false));
+    fixture.start_acceptor();
+    fixture.dialer.send_message(Lane::Repair, "idle");
+    // The first message takes the acceptor's budget, which the second waits for.
+    fixture.dialer.send_message(Lane::Control, vec![0; get_queue_limit(Lane::Control) - 1000]);
+    while fixture.dialer.transport.links.lock().unwrap()[1].as_ref().unwrap().writers[0][0]
+        .as_ref()
+        .unwrap()
+        .link
+        .has_frames()
+    {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    fixture.dialer.send_message(Lane::Control, vec![0; 2000]);
+    let listener = previous.start_listening();
+    previous.dialer.send_message(Lane::Control, "unacknowledged");
+    let (mut connection, _) = listener.accept().await.unwrap();
+    connection.write_u8(0).await.unwrap();
+    for _ in 0..10 {
+        tokio::time::sleep(acknowledgement::INTERVAL).await;
+        fixture.dialer.send_message(Lane::Control, "waiting");
+    }
+    assert_eq!(fixture.acceptor.receive_messages(13).await.len(), 13);
+    for dialer in [fixture.dialer, previous.dialer] {
+        assert_eq!(dialer.transport.metrics.failed_peer_connections.get(), 0);
+    }
+}
+
+#[tokio::test]
+async fn queue_accepts_messages_in_place_of_those_that_are_written() {
+    let mut fixture = Fixture::new(false);
+    let (listener, message) = (fixture.start_listening(), Bytes::from(vec![0; 1 << 20]));
+    (0..60).for_each(|_| fixture.dialer.send_message(Lane::Repair, message.clone()));
+    let (mut connection, _) = listener.accept().await.unwrap();
+    connection.write_u8(0).await.unwrap();
+    connection.read_exact(&mut vec![0; 16 << 20]).await.unwrap();
+    (0..15).for_each(|_| fixture.dialer.send_message(Lane::Repair, message.clone()));
+    assert_eq!(fixture.dialer.transport.metrics.dropped_peer_messages[Lane::Repair as usize].get(), 0);
 }
 
 #[tokio::test]

@@ -1,0 +1,78 @@
+//! Detects a stalled peer connection end to end. `TCP_USER_TIMEOUT` covers only the next hop, which may be a proxy.
+//!
+//! If the preamble asks for it, the acceptor follows its verdict with one `ACKNOWLEDGEMENT`, and sends another within
+//! `INTERVAL` of reading any bytes. An acceptor of release 0.2.0 sends none, and its connections have no such timeout.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+pub(super) const ACKNOWLEDGEMENT: u8 = 6;
+pub(super) const INTERVAL: Duration = Duration::from_millis(500);
+/// Counting intervals instead of time excuses a pause of the dialer's own process.
+const MAX_UNACKNOWLEDGED_INTERVALS: u32 = 6;
+
+/// Acknowledges each notification of `progress`. A failed write ends only the acknowledgements, since the messages of a
+/// dialer that has exited are still readable.
+pub(super) async fn send_acknowledgements(mut writer: impl AsyncWrite + Unpin, progress: &Notify) -> Infallible {
+    loop {
+        progress.notified().await;
+        sleep(INTERVAL).await;
+        if writer.write_u8(ACKNOWLEDGEMENT).await.is_err() || writer.flush().await.is_err() {
+            return std::future::pending().await;
+        }
+    }
+}
+
+/// The dialer's side of one connection.
+#[derive(Default)]
+pub(super) struct AcknowledgementMonitor {
+    is_enabled: AtomicBool,
+    has_unacknowledged_write: AtomicBool,
+}
+
+impl AcknowledgementMonitor {
+    /// Call before each write.
+    pub fn record_write(&self) {
+        self.has_unacknowledged_write.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether the acceptor sends acknowledgements.
+    pub fn is_enabled(&self) -> bool {
+        self.is_enabled.load(Ordering::Relaxed)
+    }
+
+    /// Returns once the connection has ended or stalled. `is_writing` tells whether a write has yet to complete.
+    pub async fn read_acknowledgements(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        is_writing: impl Fn() -> bool,
+    ) -> io::Result<Infallible> {
+        check_byte(reader.read_u8().await?)?;
+        self.is_enabled.store(true, Ordering::Relaxed);
+        let mut interval_count = 0;
+        while interval_count < MAX_UNACKNOWLEDGED_INTERVALS {
+            if let Ok(byte) = timeout(INTERVAL, reader.read_u8()).await {
+                check_byte(byte?)?;
+                interval_count = 0;
+                self.has_unacknowledged_write.store(false, Ordering::Relaxed);
+            } else if self.has_unacknowledged_write.load(Ordering::Relaxed) || is_writing() {
+                interval_count += 1;
+            }
+        }
+        let duration = INTERVAL * MAX_UNACKNOWLEDGED_INTERVALS;
+        Err(io::Error::new(io::ErrorKind::TimedOut, format!("the peer has acknowledged no byte for {duration:?}")))
+    }
+}
+
+fn check_byte(byte: u8) -> io::Result<()> {
+    match byte {
+        ACKNOWLEDGEMENT => Ok(()),
+        _ => Err(super::frame::build_error(format!("the acceptor sent the byte {byte}, expected {ACKNOWLEDGEMENT}"))),
+    }
+}
