@@ -3,28 +3,47 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::ReplicaId;
-use latchdb_replication::Micros;
+use latchdb_replication::{Micros, SECOND};
 use latchdb_store::SnapshotSection;
 
 use crate::host::Host;
 use crate::installation::InstallQueue;
-use crate::message::{ChunkGroup, DeltaId, DeltaOffer};
-use crate::share::get_buffer_length;
-use crate::timing::{RESPONSE_TIMEOUT, ROUND_TRIP};
+use crate::message::{ChunkGroup, DeltaId, DeltaMessage, DeltaOffer, ShardAssignment};
+use crate::share::{GROUP_BYTES, get_buffer_length};
+use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
 /// A slow owner causes no stall, since it keeps delivering. Once only one owner in this many has chunks outstanding, they
 /// are requested twice, which adds at most that fraction to the download.
 const HEDGE_DIVISOR: usize = 8;
 /// Each stall tries another owner, so this many outlast the loss of a failure group.
 const MAX_STALL_COUNT: usize = 3;
-/// Keeps one connection's share below the transport's queue limit.
+/// An assistant that is unreachable is replaced after this many stalls. A shorter outage costs less than a second scan.
+const UNREACHABLE_STALL_COUNT: usize = 2;
+/// Each failed download doubles the timeout of the next and halves its range of indexes, this many times at most. A
+/// source with a very slow disk or a small buffer thus succeeds in the end.
+const MAX_BACKOFF_EXPONENT: u32 = 6;
 const WINDOW_PER_SUPPLIER: usize = 128;
+/// Keeps the groups that one supplier queues for this replica below the transport's limit of 64 MiB.
+const MAX_BYTES_PER_SUPPLIER: usize = 48 << 20;
+const MIN_INDEX_RANGE: usize = 4;
+/// A receiver that installs nothing for this long lets its shares expire, because a scan keeps its source from evicting.
+const MAX_KEEPALIVE_DURATION: Micros = 60 * SECOND;
 
 /// The indexes to request, by supplier and share.
 pub(crate) type ChunkRequests = BTreeMap<(ReplicaId, DeltaId), Vec<u32>>;
 
 #[derive(Default)]
 struct ShareProgress {
+    /// The index of its shard in `DeltaOffer::assistants`, or `None` for the share of the source.
+    shard_index: Option<u32>,
+    /// 0 for a share of the offer. Otherwise, one more than the index of its replica in `DeltaOffer::list_sources`.
+    replacement_number: usize,
+    progressed_at: Micros,
+    stall_count: usize,
+    /// The outstanding indexes that a supplier has discarded, with that supplier.
+    discarded: BTreeSet<(u32, ReplicaId)>,
+    /// The indexes to request again, with their new suppliers.
+    retries: Vec<(u32, ReplicaId)>,
     /// The requested indexes that have not arrived, each with the supplier that was asked first.
     outstanding: BTreeMap<u32, ReplicaId>,
     next_index: u32,
@@ -49,6 +68,7 @@ impl ShareProgress {
         if *self.scan_id.get_or_insert(scan_id) != scan_id || self.outstanding.remove(&index).is_none() {
             return false;
         }
+        self.discarded.retain(|pair| pair.0 != index);
         self.produced_count = self.produced_count.max(index + 1);
         self.received_count += 1;
         self.has_last_group |= group.is_last;
@@ -57,6 +77,10 @@ impl ShareProgress {
 
     fn is_complete(&self) -> bool {
         self.has_last_group && self.received_count == self.produced_count
+    }
+
+    fn is_stalled(&self, now: Micros) -> bool {
+        !self.is_complete() && now >= self.progressed_at + RESPONSE_TIMEOUT
     }
 
     fn record_end(&mut self, chunk_count: u32, owners: &[ReplicaId]) {
@@ -68,6 +92,14 @@ impl ShareProgress {
     fn is_fully_requested(&self) -> bool {
         self.chunk_count.is_some_and(|chunk_count| self.next_index >= chunk_count)
     }
+
+    /// Returns how many new indexes to request, so that `window` are outstanding at most, all within `index_range`.
+    fn count_new_requests(&self, window: usize, index_range: usize) -> u32 {
+        let used_range = self.outstanding.first_key_value().map_or(0, |(first, _)| self.next_index - first);
+        let count = window.saturating_sub(self.outstanding.len()).min(index_range.saturating_sub(used_range as usize));
+        // Refilling a quarter of the window at a time keeps the requests few.
+        if self.is_fully_requested() || count < window.min(index_range).div_ceil(4) { 0 } else { count as u32 }
+    }
 }
 
 pub(crate) struct Download {
@@ -78,48 +110,115 @@ pub(crate) struct Download {
     /// The owners of stripes in this region. There are none if the source is in it.
     owners: Vec<ReplicaId>,
     shares: BTreeMap<DeltaId, ShareProgress>,
-    progressed_at: Micros,
-    stall_count: usize,
+    /// The replicas whose shares have failed.
+    pub failed_sources: BTreeSet<ReplicaId>,
+    /// Why the download cannot be completed.
+    failure_reason: Option<&'static str>,
+    backoff_exponent: u32,
+    max_group_bytes: usize,
+    /// When the installation last had room for more chunks.
+    unblocked_at: Micros,
+    /// When the sources, and when the owners, were last asked for chunks or sent a keepalive.
+    source_keepalive_at: Micros,
+    owner_keepalive_at: Micros,
     /// When the last few chunks are also requested through other owners.
     hedge_at: Option<Micros>,
 }
 
 impl Download {
-    pub fn new(host: &impl Host, offer: DeltaOffer) -> Download {
+    /// `failure_count` is the number of consecutive downloads that have failed.
+    pub fn new(host: &impl Host, offer: DeltaOffer, failure_count: u32) -> Download {
         let (is_remote, members) = (!host.is_local(offer.id.source), host.get_local_members());
         let mut owners = Vec::from_iter(offer.owners.iter().copied().filter(|owner| members.contains(owner)));
         if owners.is_empty() && is_remote {
             owners.push(host.get_id());
         }
+        let shard_indexes = [None].into_iter().chain((0..).map(Some));
+        let shares = offer.list_sources().zip(shard_indexes).map(|(source, shard_index)| {
+            let progressed_at = get_start_time(host, source);
+            (DeltaId { source, ..offer.id }, ShareProgress { shard_index, progressed_at, ..Default::default() })
+        });
         Download {
             byte_count: 0,
             install_queue: InstallQueue::default(),
             owners,
-            shares: offer.list_sources().map(|source| (DeltaId { source, ..offer.id }, Default::default())).collect(),
+            shares: shares.collect(),
             offer,
-            // The first chunk from another region may need a new connection in each direction.
-            progressed_at: host.get_time() + if is_remote { RESPONSE_TIMEOUT } else { 0 },
-            stall_count: 0,
+            failed_sources: BTreeSet::new(),
+            failure_reason: None,
+            backoff_exponent: failure_count.min(MAX_BACKOFF_EXPONENT),
+            // The last chunk of a group can exceed `GROUP_BYTES` by about this much.
+            max_group_bytes: GROUP_BYTES * 3 / 2,
+            unblocked_at: host.get_time(),
+            source_keepalive_at: host.get_time(),
+            owner_keepalive_at: host.get_time(),
             hedge_at: None,
         }
     }
 
     /// Whether chunks of the share `id` have yet to arrive.
     pub fn is_waiting_for(&self, id: DeltaId) -> bool {
-        self.shares.get(&id).is_some_and(|share| !share.is_complete())
+        self.failure_reason.is_none() && self.shares.get(&id).is_some_and(|share| !share.is_complete())
     }
 
     /// Returns whether the download can wait, since it has not begun and this replica owns no stripe.
     pub fn postpone_start(&mut self, host: &impl Host) -> bool {
         let can_wait = self.shares.values().all(|share| share.next_index == 0) && !self.owners.contains(&host.get_id());
         if can_wait {
-            self.progressed_at = self.progressed_at.max(host.get_time());
+            self.restart_stall_timers(host.get_time());
         }
         can_wait
     }
 
-    pub fn is_failed(&self) -> bool {
-        self.stall_count > MAX_STALL_COUNT
+    fn restart_stall_timers(&mut self, now: Micros) {
+        self.shares.values_mut().for_each(|share| share.progressed_at = share.progressed_at.max(now));
+    }
+
+    pub fn get_failure_reason(&self) -> Option<&'static str> {
+        self.failure_reason
+    }
+
+    /// Returns the `replacement_number` and the ID of the share that can replace `id`. Every receiver computes the same.
+    fn find_replacement(&self, host: &impl Host, id: DeltaId) -> Option<(usize, DeltaId)> {
+        let (share, replicator) = (&self.shares[&id], host.get_replicator());
+        let shard_index = share.shard_index? as usize;
+        let (number, source) = (1..)
+            .zip(self.offer.list_sources())
+            .skip(share.replacement_number)
+            .find(|pair| replicator.is_reachable(pair.1) != Some(false) && replicator.may_copy_from(pair.1))?;
+        let offset = number * self.offer.assistants.len() + shard_index;
+        Some((number, DeltaId { source, number: self.offer.id.number.wrapping_add(offset as u64) }))
+    }
+
+    /// Downloads the shard of `id` from another replica, and keeps the other shares. The counters of the source belong to
+    /// its one point in time, so the failure of that share is the failure of the download.
+    pub fn fail_share(&mut self, host: &impl Host, id: DeltaId, reason: &'static str) {
+        self.failed_sources.insert(id.source);
+        let Some((replacement_number, new_id)) = self.find_replacement(host, id) else {
+            self.failure_reason = Some(reason);
+            return;
+        };
+        let (failed, replacement) = (host.get_member_name(id.source), host.get_member_name(new_id.source));
+        tracing::info!(failed, replacement, reason, "replacing a share of a state delta");
+        let shard_index = self.shares.remove(&id).and_then(|share| share.shard_index);
+        let progressed_at = get_start_time(host, new_id.source);
+        self.shares
+            .insert(new_id, ShareProgress { shard_index, replacement_number, progressed_at, ..Default::default() });
+    }
+
+    fn fail_stalled_shares(&mut self, host: &impl Host) {
+        let is_expired = |id: DeltaId, share: &ShareProgress| {
+            let max_count = match host.get_replicator().is_reachable(id.source) {
+                Some(false) if self.find_replacement(host, id).is_some() => UNREACHABLE_STALL_COUNT,
+                Some(false) => MAX_STALL_COUNT + 1,
+                _ => (MAX_STALL_COUNT + 1) << self.backoff_exponent,
+            };
+            share.stall_count + 1 >= max_count
+        };
+        let stalled = self.shares.iter().filter(|(_, share)| share.is_stalled(host.get_time()));
+        for id in Vec::from_iter(stalled.filter(|(id, share)| is_expired(**id, share)).map(|(id, _)| *id)) {
+            self.fail_share(host, id, "timeout");
+        }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -133,34 +232,74 @@ impl Download {
         })
     }
 
-    /// `transfer_count` transfers share the connections.
-    pub fn plan_requests(&mut self, host: &impl Host, transfer_count: usize, requests: &mut ChunkRequests) {
-        if self.install_queue.is_full(host) && self.install_queue.has_early_chunk() {
-            self.progressed_at = host.get_time();
+    /// Keeps the shares from expiring while the installation leaves no room for chunks.
+    fn plan_keepalives(&mut self, now: Micros, requests: &mut ChunkRequests) {
+        // A source that needs room for another snapshot releases one that has been idle for two round trips.
+        if now < self.source_keepalive_at + ROUND_TRIP || now >= self.unblocked_at + MAX_KEEPALIVE_DURATION {
             return;
         }
-        let is_stalled = host.get_time() >= self.progressed_at + RESPONSE_TIMEOUT;
-        if is_stalled {
-            self.progressed_at = host.get_time();
-            self.stall_count += 1;
+        self.source_keepalive_at = now;
+        let mut owners: &[ReplicaId] = &[];
+        if now >= self.owner_keepalive_at + REPAIR_PERIOD / 4 {
+            (self.owner_keepalive_at, owners) = (now, &self.owners);
         }
-        let is_hedging = self.poll_hedge(host.get_time()) && !is_stalled;
-        let supplier_count = if self.owners.is_empty() { self.shares.len() } else { self.owners.len() };
-        let window = (WINDOW_PER_SUPPLIER * supplier_count)
-            .min(get_buffer_length(host))
-            .div_ceil(transfer_count * self.shares.len());
+        for (&id, _) in self.shares.iter().filter(|(_, share)| !share.is_complete()) {
+            owners.iter().chain([&id.source]).for_each(|&supplier| _ = requests.entry((supplier, id)).or_default());
+        }
+    }
+
+    /// Returns how many indexes of one share may be outstanding, and within which range.
+    fn get_request_limits(&self, host: &impl Host, transfer_count: usize) -> (usize, usize) {
+        let is_reachable = |owner: &&ReplicaId| host.get_replicator().is_reachable(**owner) == Some(true);
+        let supplier_count = match self.owners.is_empty() {
+            true => self.shares.len(),
+            false => self.owners.iter().filter(is_reachable).count().max(1),
+        };
+        let (share_count, buffer_length) = (transfer_count * self.shares.len(), get_buffer_length(host));
+        let window = (WINDOW_PER_SUPPLIER * supplier_count).min(buffer_length).div_ceil(share_count);
+        // The indexes of a range are spread evenly over the suppliers, however slow one is. A late group must also still
+        // be in the buffer of the source, even if another receiver is some way ahead.
+        let index_range = (MAX_BYTES_PER_SUPPLIER * supplier_count / self.max_group_bytes / share_count)
+            .min((buffer_length / 2) >> self.backoff_exponent);
+        (window, index_range.max(MIN_INDEX_RANGE))
+    }
+
+    /// `transfer_count` transfers share the connections.
+    pub fn plan_requests(&mut self, host: &mut impl Host, transfer_count: usize, requests: &mut ChunkRequests) {
+        let now = host.get_time();
+        if self.install_queue.is_full(host) && self.install_queue.has_early_chunk() {
+            self.restart_stall_timers(now);
+            return self.plan_keepalives(now, requests);
+        }
+        self.unblocked_at = now;
+        self.fail_stalled_shares(host);
+        if self.failure_reason.is_some() {
+            return;
+        }
+        let is_hedge_due = self.poll_hedge(now);
+        let (window, index_range) = self.get_request_limits(host, transfer_count);
         for (&id, share) in &mut self.shares {
+            let is_stalled = share.is_stalled(now);
+            if is_stalled {
+                (share.progressed_at, share.stall_count) = (now, share.stall_count + 1);
+            }
+            let may_lack_assignment = share.next_index == 0 || (is_stalled && share.scan_id.is_none());
+            if let Some(shard_index) = share.shard_index.filter(|_| share.replacement_number > 0 && may_lack_assignment)
+            {
+                let assignment = build_assignment(host, &self.offer, &self.owners, id, shard_index);
+                host.send_message(id.source, DeltaMessage::Assign(assignment));
+            }
+            let is_hedging = is_hedge_due && !is_stalled;
             let mut request_chunk = |index, supplier| requests.entry((supplier, id)).or_default().push(index);
+            share.retries.drain(..).for_each(|(index, supplier)| request_chunk(index, supplier));
             for &index in share.outstanding.keys().take_while(|_| is_stalled || is_hedging) {
                 // A chunk goes through another owner, unless the source may just not have produced it yet.
                 let is_produced = index <= share.chunk_count.unwrap_or(share.produced_count);
-                let attempt = if is_produced { self.stall_count + usize::from(is_hedging) } else { 0 };
+                let attempt = if is_produced { share.stall_count + usize::from(is_hedging) } else { 0 };
                 request_chunk(index, select_supplier(host, &self.owners, id, index, attempt));
             }
-            // Refilling a quarter of the window at a time keeps the requests few.
-            if !share.is_fully_requested() && share.outstanding.len() <= window * 3 / 4 {
-                let first = share.next_index;
-                let end = first + (window - share.outstanding.len()) as u32;
+            if let count @ 1.. = share.count_new_requests(window, index_range) {
+                let (first, end) = (share.next_index, share.next_index + count);
                 share.next_index = end.min(share.chunk_count.unwrap_or(end));
                 for index in first..share.next_index {
                     let supplier = select_supplier(host, &self.owners, id, index, 0);
@@ -203,7 +342,8 @@ impl Download {
             return 0;
         }
         let byte_count = group.get_size() as u64;
-        (self.byte_count, self.progressed_at, self.stall_count) = (self.byte_count + byte_count, now, 0);
+        (self.byte_count, share.progressed_at, share.stall_count) = (self.byte_count + byte_count, now, 0);
+        self.max_group_bytes = self.max_group_bytes.max(byte_count as usize);
         if group.is_last {
             share.record_end(index + 1, &self.owners);
         }
@@ -218,11 +358,52 @@ impl Download {
         byte_count
     }
 
+    /// Asks another owner for the group `index`. One that stood in for `supplier` may have it.
+    pub fn handle_discard(&mut self, host: &impl Host, supplier: ReplicaId, id: DeltaId, index: u32) {
+        let Some(share) = self.shares.get_mut(&id).filter(|share| share.outstanding.contains_key(&index)) else {
+            return;
+        };
+        if !share.discarded.insert((index, supplier)) {
+            return;
+        }
+        let mut suppliers =
+            (0..=MAX_STALL_COUNT).map(|attempt| select_supplier(host, &self.owners, id, index, attempt));
+        match suppliers.find(|&next| !share.discarded.contains(&(index, next))) {
+            Some(next) => share.retries.push((index, next)),
+            None => self.fail_share(host, id, "chunk discarded"),
+        }
+    }
+
     /// `supplier` has no chunk from `chunk_count` on. If it is an owner, it holds the earlier ones that it was asked for.
     pub fn handle_end(&mut self, supplier: ReplicaId, id: DeltaId, chunk_count: u32) {
         let Some(share) = self.shares.get_mut(&id) else { return };
         share.record_end(chunk_count, &self.owners);
         share.complete_owners.extend(Some(supplier).filter(|&supplier| supplier != id.source));
+    }
+}
+
+/// Returns the time from which a new share of `source` is expected to deliver.
+fn get_start_time(host: &impl Host, source: ReplicaId) -> Micros {
+    // The first chunk from another region may need a new connection in each direction.
+    host.get_time() + if host.is_local(source) { 0 } else { RESPONSE_TIMEOUT }
+}
+
+/// Returns the assignment that starts the share `id`, which replaces the one of the assistant `shard_index`.
+fn build_assignment(
+    host: &impl Host,
+    offer: &DeltaOffer,
+    owners: &[ReplicaId],
+    id: DeltaId,
+    shard_index: u32,
+) -> ShardAssignment {
+    let streams = offer.position.streams.iter().filter(|state| offer.complete_regions.contains(state.region));
+    ShardAssignment {
+        number: id.number,
+        shard_index,
+        shard_count: offer.assistants.len() as u32,
+        required: streams.map(|state| (state.descriptor.stream, state.sequence)).collect(),
+        base: offer.get_shard_base(&host.get_table().get_full_frontier()),
+        owners: owners.to_vec(),
     }
 }
 

@@ -28,7 +28,7 @@ pub struct DeltaRequest {
     pub(crate) regions: RegionSet,
     /// The members of the requester's region that should own stripes.
     pub(crate) owners: Vec<ReplicaId>,
-    /// The replicas that may assist the source. There are none after a failed download.
+    /// The replicas that may assist the source or replace it as its delegate. None has failed in an earlier download.
     pub(crate) assistant_candidates: Vec<ReplicaId>,
 }
 
@@ -52,12 +52,24 @@ impl DeltaOffer {
     pub(crate) fn list_sources(&self) -> impl Iterator<Item = ReplicaId> {
         [self.id.source].into_iter().chain(self.assistants.iter().copied())
     }
+
+    /// Returns the `ShardAssignment::base` for a receiver at `full_frontier`.
+    pub(crate) fn get_shard_base(&self, full_frontier: &Frontier) -> Frontier {
+        if self.base.is_empty() {
+            return Frontier::default();
+        }
+        // The base of the offer omits retired streams, which an assistant's samples may still list.
+        let mut base = full_frontier.clone();
+        base.retain(|stream, _| self.base.get_sequence(stream) == 0);
+        base.join(&self.base);
+        base
+    }
 }
 
-/// Asks an assistant for one shard of the keys without counters.
+/// Asks for one shard of the keys without counters. The source sends it, and so does a receiver whose assistant has failed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardAssignment {
-    /// The number in the `DeltaId` of every share of the snapshot.
+    /// The number in the `DeltaId` of the share.
     pub(crate) number: u64,
     pub(crate) shard_index: u32,
     pub(crate) shard_count: u32,
@@ -105,7 +117,12 @@ pub enum ChunkContent {
     },
     /// The source no longer has the snapshot.
     Gone,
+    /// The supplier no longer has this one group. An owner that fetched it earlier may.
+    Discarded,
 }
+
+/// The wire version that introduces `ChunkContent::Discarded`.
+pub(crate) const DISCARDED_WIRE_VERSION: u16 = 5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DeltaMessage {
@@ -127,7 +144,7 @@ pub enum DeltaMessage {
         addressee: ReplicaId,
     },
     Assign(ShardAssignment),
-    /// Sent to the source, or to the owner of a stripe.
+    /// Sent to the source, or to the owner of a stripe. Without `indexes`, it only keeps the share from expiring.
     RequestChunks {
         id: DeltaId,
         indexes: Vec<u32>,

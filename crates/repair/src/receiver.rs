@@ -2,6 +2,8 @@
 //!
 //! Each transfer pauses its own regions, so several can download at once. They are installed one after another.
 
+use std::collections::BTreeSet;
+
 use latchdb_command::{RegionId, RegionSet, ReplicaId};
 use latchdb_replication::{Health, MILLISECOND, Micros, Pause, SECOND, StateDeltaCost};
 use rand::RngExt;
@@ -85,8 +87,9 @@ pub(crate) struct DeltaReceiver {
     attempts: [RegionAttempts; RegionId::LIMIT],
     /// When the last delta was installed, and its size.
     last_installation: Option<(Micros, u64)>,
-    /// The next request then excludes assistants, any of which may have been the cause.
-    has_download_failed: bool,
+    /// The downloads that have failed since this replica was last current, and the replicas whose shares did.
+    failed_download_count: u32,
+    failed_sources: BTreeSet<ReplicaId>,
     counters: DeltaCounters,
     random: ChaCha8Rng,
 }
@@ -99,7 +102,8 @@ impl DeltaReceiver {
             transfers: Vec::new(),
             attempts: [attempts; RegionId::LIMIT],
             last_installation: None,
-            has_download_failed: false,
+            failed_download_count: 0,
+            failed_sources: BTreeSet::new(),
             counters: DeltaCounters::default(),
             random,
         }
@@ -154,10 +158,10 @@ impl DeltaReceiver {
 
     pub fn run_timers(&mut self, host: &mut impl Host) {
         let now = host.get_time();
-        self.abort_transfers(host, "timeout", |phase| match phase {
-            Phase::Requested { deadline, .. } => now >= *deadline,
-            Phase::Downloading(download) => download.is_failed(),
-            Phase::Downloaded(_) => false,
+        self.abort_transfers(host, |phase| match phase {
+            Phase::Requested { deadline, .. } => (now >= *deadline).then_some("timeout"),
+            Phase::Downloading(download) => download.get_failure_reason(),
+            Phase::Downloaded(_) => None,
         });
         if !self.may_add_transfer(host) {
             return;
@@ -168,15 +172,23 @@ impl DeltaReceiver {
         let lagging = host.get_replicator().find_lagging_regions(self.estimate_cost(host), excluded);
         let Some(failure_count) = lagging.iter().map(|region| self.attempts[usize::from(region.0)].failure_count).max()
         else {
+            if excluded.is_empty() {
+                self.forget_failures();
+            }
             return self.update_attempts(RegionSet::ALL.difference(excluded), now, |_| 0);
         };
         // Every replica of a region picks the same region first, and another one if that keeps failing.
         let regions: Vec<RegionId> = lagging.iter().collect();
         let region = regions[failure_count / ATTEMPTS_PER_REGION % regions.len()];
-        match select_source(host, &mut self.random, region, failure_count) {
+        match select_source(host, &mut self.random, region, failure_count, &self.failed_sources) {
             Some(sources) => self.send_request(host, sources, lagging, region),
             None => self.update_attempts(lagging, now, |_| failure_count + 1),
         }
+    }
+
+    fn forget_failures(&mut self) {
+        self.failed_download_count = 0;
+        self.failed_sources.clear();
     }
 
     fn update_attempts(&mut self, regions: RegionSet, next_request_at: Micros, get_count: impl Fn(usize) -> usize) {
@@ -189,14 +201,13 @@ impl DeltaReceiver {
     fn send_request(
         &mut self,
         host: &mut impl Host,
-        (source, mut assistant_candidates): (ReplicaId, Vec<ReplicaId>),
+        (source, assistant_candidates): (ReplicaId, Vec<ReplicaId>),
         lagging: RegionSet,
         region: RegionId,
     ) {
         tracing::info!(source = host.get_member_name(source), regions = lagging.0, "requesting a state delta");
         let frontier = host.get_table().get_full_frontier();
         let owners = select_owners(host, lagging);
-        assistant_candidates.retain(|_| !self.has_download_failed);
         let request = DeltaRequest { frontier, region, regions: lagging, owners, assistant_candidates };
         host.send_message(source, DeltaMessage::Request(request));
         // Between regions, the request and the offer may each open a connection.
@@ -206,11 +217,16 @@ impl DeltaReceiver {
         self.update_pause(host);
     }
 
-    fn abort_transfers(&mut self, host: &mut impl Host, reason: &str, is_failed: impl Fn(&Phase) -> bool) {
-        while let Some(index) = self.transfers.iter().position(|transfer| is_failed(&transfer.phase)) {
+    /// Aborts each transfer for which `find_reason` returns one.
+    fn abort_transfers(&mut self, host: &mut impl Host, find_reason: impl Fn(&Phase) -> Option<&'static str>) {
+        let find_failure = |(index, transfer): (usize, &Transfer)| Some((index, find_reason(&transfer.phase)?));
+        while let Some((index, reason)) = self.transfers.iter().enumerate().find_map(find_failure) {
             let Transfer { regions, phase, .. } = self.transfers.remove(index);
             let had_offer = !matches!(phase, Phase::Requested { .. });
-            self.has_download_failed |= had_offer;
+            if let Phase::Downloading(download) = phase {
+                self.failed_download_count += 1;
+                self.failed_sources.extend(download.failed_sources);
+            }
             tracing::info!(
                 regions = regions.difference(host.get_absent_regions()).0,
                 reason,
@@ -225,11 +241,9 @@ impl DeltaReceiver {
     }
 
     pub fn handle_decline(&mut self, host: &mut impl Host, addressee: ReplicaId) {
-        self.abort_transfers(
-            host,
-            "declined",
-            |phase| matches!(phase, Phase::Requested { source, .. } if *source == addressee),
-        );
+        self.abort_transfers(host, |phase| {
+            matches!(phase, Phase::Requested { source, .. } if *source == addressee).then_some("declined")
+        });
     }
 
     /// The offer may answer a peer's request, an earlier request, or one of an earlier process.
@@ -266,13 +280,13 @@ impl DeltaReceiver {
         if !host.is_local(offer.id.source) {
             forward_offer(host, addressee, &offer);
         }
-        let phase = Phase::Downloading(Box::new(Download::new(host, offer)));
+        let phase = Phase::Downloading(Box::new(Download::new(host, offer, self.failed_download_count)));
         self.transfers.push(Transfer::new(host.get_time(), lagging.union(absent), phase));
         self.update_pause(host);
     }
 
     /// `is_scanning` says that another region waits for this replica.
-    pub fn plan_requests(&mut self, host: &impl Host, is_scanning: bool) -> ChunkRequests {
+    pub fn plan_requests(&mut self, host: &mut impl Host, is_scanning: bool) -> ChunkRequests {
         let (mut requests, transfer_count) = (ChunkRequests::new(), self.transfers.len());
         for transfer in &mut self.transfers {
             if let Phase::Downloading(download) = &mut transfer.phase
@@ -297,10 +311,11 @@ impl DeltaReceiver {
         let transfer = &mut self.transfers[position];
         let Phase::Downloading(download) = &mut transfer.phase else { return };
         match content {
-            ChunkContent::Gone => return self.abort_transfers(host, "snapshot released", is_addressed),
+            ChunkContent::Gone => return download.fail_share(host, id, "snapshot released"),
+            ChunkContent::Discarded => return download.handle_discard(host, supplier, id, index),
             ChunkContent::End { chunk_count } => download.handle_end(supplier, id, chunk_count),
             ChunkContent::Data(group) if !host.has_base(&group.bounds.base) => {
-                return self.abort_transfers(host, "a share omits keys that this replica lacks", is_addressed);
+                return download.fail_share(host, id, "a share omits keys that this replica lacks");
             }
             ChunkContent::Data(group) => {
                 self.counters.downloaded_bytes += download.handle_data(host.get_time(), id, index, group)
@@ -355,7 +370,7 @@ impl DeltaReceiver {
         let regions = self.transfers.remove(position).regions;
         // The replay of the queued batches shows whether another delta is needed.
         self.update_attempts(regions, host.get_time() + ROUND_TRIP, |_| 0);
-        self.has_download_failed = false;
+        self.forget_failures();
         self.update_pause(host);
         true
     }

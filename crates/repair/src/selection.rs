@@ -1,5 +1,7 @@
 //! Chooses the source of a state delta.
 
+use std::collections::BTreeSet;
+
 use latchdb_command::{RegionId, RegionSet, ReplicaId};
 use latchdb_replication::{Health, PeerProgress};
 use latchdb_stream::Membership;
@@ -18,22 +20,26 @@ pub(crate) const MAX_ASSISTANT_COUNT: usize = 4;
 pub(crate) const ATTEMPTS_PER_REGION: usize = SHARED_SOURCE_COUNT + 1;
 
 /// Prefers a peer in this region that is nearly current in `region`, then the sources that the whole region shares.
-/// Returns the source, and the candidates for its assistants.
+/// Returns the source, and the candidates for its assistants. One of `failed_sources` is the last choice.
 pub(crate) fn select_source(
     host: &impl Host,
     random: &mut ChaCha8Rng,
     region: RegionId,
     failure_count: usize,
+    failed_sources: &BTreeSet<ReplicaId>,
 ) -> Option<(ReplicaId, Vec<ReplicaId>)> {
     let membership = host.get_membership();
     let own_bytes = host.get_table().get_region_bytes()[usize::from(region.0)];
     let is_usable =
         |peer: ReplicaId| membership.is_member(peer) && host.get_replicator().is_reachable(peer) != Some(false);
-    let ahead: Vec<&PeerProgress> = host
+    let mut ahead: Vec<&PeerProgress> = host
         .get_replicator()
         .list_peer_progress()
         .filter(|progress| is_usable(progress.peer) && progress.get_bytes(region) > own_bytes)
         .collect();
+    if ahead.iter().any(|progress| !failed_sources.contains(&progress.peer)) {
+        ahead.retain(|progress| !failed_sources.contains(&progress.peer));
+    }
     let highest_bytes = ahead.iter().map(|progress| progress.get_bytes(region)).max().unwrap_or(own_bytes);
     let nearly_current =
         ahead.iter().filter(|progress| progress.get_bytes(region) >= own_bytes.midpoint(highest_bytes));
@@ -47,6 +53,7 @@ pub(crate) fn select_source(
     } else if region != host.get_region()
         && attempt < SHARED_SOURCE_COUNT
         && let Some(shared) = find_shared_source(membership, region, host.get_region(), attempt)
+        && !failed_sources.contains(&shared)
     {
         // Right after a heal, no probe has returned yet.
         Vec::from_iter(Some(shared).filter(|&source| failure_count == 0 || is_usable(source)))
@@ -54,7 +61,8 @@ pub(crate) fn select_source(
         ahead.iter().map(|progress| progress.peer).collect()
     };
     let source = *candidates.choose(random)?;
-    let servers = list_servers(membership, membership.get_region(source), host.get_region());
+    let mut servers = list_servers(membership, membership.get_region(source), host.get_region());
+    servers.retain(|server| !failed_sources.contains(server));
     Some((source, if host.is_local(source) { Vec::new() } else { servers }))
 }
 
@@ -103,11 +111,11 @@ fn select_fittest(host: &impl Host, mut replicas: Vec<ReplicaId>) -> Vec<Replica
     replicas
 }
 
-/// Returns the replica that should serve `region` in place of `addressee`, which the requesters there have chosen
-/// without knowing its speed. The peers can predict the result.
-pub(crate) fn select_delegate(host: &impl Host, addressee: ReplicaId, region: RegionId) -> ReplicaId {
-    let candidates = list_servers(host.get_membership(), host.get_region(), region);
-    select_fittest(host, [addressee].into_iter().chain(candidates).collect())[0]
+/// Returns the one of `candidates` that should serve another region in place of `addressee`, which the requesters there
+/// have chosen without knowing its speed. The peers can predict the result.
+pub(crate) fn select_delegate(host: &impl Host, addressee: ReplicaId, candidates: &[ReplicaId]) -> ReplicaId {
+    let members = host.get_local_members().iter().copied().filter(|member| candidates.contains(member));
+    select_fittest(host, [addressee].into_iter().chain(members).collect())[0]
 }
 
 /// Returns the first few of `candidates` that are healthy, and as fit as `source`. A region that serves `receiver_count`
@@ -130,9 +138,9 @@ pub(crate) fn select_assistants(
 pub(crate) fn predict_sources(host: &impl Host, region: RegionId, receiver_count: usize) -> Vec<ReplicaId> {
     let (membership, own_region) = (host.get_membership(), host.get_region());
     let Some(addressee) = find_shared_source(membership, own_region, region, 0) else { return Vec::new() };
-    let source = select_delegate(host, addressee, region);
-    [vec![source], select_assistants(host, source, &list_servers(membership, own_region, region), receiver_count)]
-        .concat()
+    let servers = list_servers(membership, own_region, region);
+    let source = select_delegate(host, addressee, &servers);
+    [vec![source], select_assistants(host, source, &servers, receiver_count)].concat()
 }
 
 /// Returns the owners for a delta of the regions `lagging`. An owner sends as much as it receives, so they omit slow

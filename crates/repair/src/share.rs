@@ -12,7 +12,9 @@ use latchdb_store::{
 
 use crate::history::EpochHistory;
 use crate::host::Host;
-use crate::message::{ChunkContent, ChunkGroup, DeltaId, DeltaMessage, ShardAssignment, ShareBounds};
+use crate::message::{
+    ChunkContent, ChunkGroup, DISCARDED_WIRE_VERSION, DeltaId, DeltaMessage, ShardAssignment, ShareBounds,
+};
 use crate::selection::MAX_ASSISTANT_COUNT;
 use crate::timing::{REPAIR_PERIOD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
@@ -25,8 +27,11 @@ pub(crate) const CHUNKS_PER_TURN: usize = 4;
 /// thread to clients, and about matches the rate at which the receiver installs.
 const PACED_STEP_INTERVAL: Micros = MILLISECOND;
 
-/// Returns how many groups a receiver requests or queues, and how many a source keeps on each side of the requests. With
-/// cold keys, a delta can be several times the memory.
+/// A scan that a receiver waits for ends a group after this long, even an empty one, so that it does not seem to have failed.
+const MAX_GROUP_DURATION: Micros = RESPONSE_TIMEOUT / 2;
+
+/// Returns how many groups a receiver requests or queues, and how many a source keeps on each side of the first one that
+/// it has not sent. With cold keys, a delta can be several times the memory.
 pub(crate) fn get_buffer_length(host: &impl Host) -> usize {
     // One window holds a group of each section of each share.
     (host.get_replicator().get_delta_buffer_bytes() / GROUP_BYTES).max(4 * (1 + MAX_ASSISTANT_COUNT))
@@ -40,12 +45,13 @@ struct RunningScan {
     acknowledgement_count: u32,
     byte_count: usize,
     started_at: Micros,
+    group_started_at: Micros,
 }
 
 enum Phase {
     /// This replica does not dominate the source yet, or a request for chunks has overtaken the assignment.
     Waiting(Option<ShardAssignment>),
-    Scanning(RunningScan),
+    Scanning(Box<RunningScan>),
     Scanned,
 }
 
@@ -53,8 +59,8 @@ struct Share {
     phase: Phase,
     groups: BTreeMap<u32, ChunkGroup>,
     produced_count: u32,
-    /// One more than the greatest requested index.
-    requested_count: u32,
+    /// The produced groups that no replica has been sent.
+    unsent_indexes: BTreeSet<u32>,
     /// Whether the scan waits for a read of a cold file, whose end causes a turn.
     is_reading_disk: bool,
     /// Requests for groups that are not produced yet.
@@ -69,7 +75,11 @@ impl Share {
     fn has_work(&self, buffer_length: u32) -> bool {
         matches!(self.phase, Phase::Scanning(_))
             && !self.is_reading_disk
-            && self.produced_count < self.requested_count.saturating_add(buffer_length)
+            && self.produced_count < self.get_first_unsent_index().saturating_add(buffer_length)
+    }
+
+    fn get_first_unsent_index(&self) -> u32 {
+        self.unsent_indexes.first().copied().unwrap_or(self.produced_count)
     }
 
     fn update_disk_wait(&mut self, host: &impl Host) {
@@ -85,7 +95,7 @@ impl Share {
         let wait_ms = (host.get_time() - self.created_at) / MILLISECOND;
         tracing::info!(?share, epoch, wait_ms, "taking a snapshot for a state delta");
         let sections = host.begin_snapshot(epoch, share);
-        self.phase = Phase::Scanning(RunningScan {
+        self.phase = Phase::Scanning(Box::new(RunningScan {
             bounds: Arc::new(ShareBounds {
                 base,
                 visible: host.get_snapshot_position().visible,
@@ -97,7 +107,8 @@ impl Share {
             acknowledgement_count: 0,
             byte_count: 0,
             started_at: host.get_time(),
-        });
+            group_started_at: host.get_time(),
+        }));
     }
 
     fn advance_scan(&mut self, host: &mut impl Host) {
@@ -119,7 +130,9 @@ impl Share {
                 !scan.open_chunks.is_empty() || scan.sections.is_empty()
             }
         };
-        if is_group_complete {
+        let is_overdue = !self.waiting.is_empty() && host.get_time() >= scan.group_started_at + MAX_GROUP_DURATION;
+        if is_group_complete || is_overdue {
+            scan.group_started_at = host.get_time();
             scan.acknowledgement_count += u32::from(section == SnapshotSection::Acknowledgements);
             let group = ChunkGroup {
                 bounds: scan.bounds.clone(),
@@ -130,6 +143,7 @@ impl Share {
             };
             scan.byte_count += group.get_size();
             self.groups.insert(self.produced_count, group);
+            self.unsent_indexes.insert(self.produced_count);
             self.produced_count += 1;
         }
         if scan.sections.is_empty() {
@@ -142,12 +156,16 @@ impl Share {
     fn send_available_groups(&mut self, host: &mut impl Host, id: DeltaId) {
         let chunk_count = self.produced_count;
         for (index, requester) in self.waiting.extract_if(..(chunk_count, ReplicaId(0)), |_| true) {
-            // An owner may still have a group that was dropped here.
-            if let Some(content) = self.groups.get(&index).cloned().map(ChunkContent::Data) {
-                host.send_message(requester, DeltaMessage::Chunk { id, index, content });
-            }
+            let content = match self.groups.get(&index) {
+                Some(group) => ChunkContent::Data(group.clone()),
+                None if host.get_wire_version() >= DISCARDED_WIRE_VERSION => ChunkContent::Discarded,
+                None => continue,
+            };
+            host.send_message(requester, DeltaMessage::Chunk { id, index, content });
+            self.unsent_indexes.remove(&index);
+            self.used_at = host.get_time();
         }
-        let first_index = chunk_count.min(self.requested_count).saturating_sub(get_buffer_length(host) as u32);
+        let first_index = self.get_first_unsent_index().saturating_sub(get_buffer_length(host) as u32);
         self.groups.extract_if(..first_index, |_, _| true).for_each(drop);
         if matches!(self.phase, Phase::Scanned) {
             self.answer_all_requests(host, id, ChunkContent::End { chunk_count });
@@ -190,7 +208,7 @@ impl ShareServer {
             phase: Phase::Waiting(None),
             groups: BTreeMap::new(),
             produced_count: 0,
-            requested_count: 0,
+            unsent_indexes: BTreeSet::new(),
             is_reading_disk: false,
             waiting: BTreeSet::new(),
             created_at: now,
@@ -234,8 +252,6 @@ impl ShareServer {
 
     pub fn handle_chunk_request(&mut self, host: &mut impl Host, requester: ReplicaId, id: DeltaId, indexes: Vec<u32>) {
         let share = self.use_share(host.get_time(), id);
-        share.requested_count =
-            indexes.iter().map(|index| index.saturating_add(1)).fold(share.requested_count, u32::max);
         share.waiting.extend(indexes.into_iter().map(|index| (index, requester)));
         share.send_available_groups(host, id);
     }
@@ -274,15 +290,15 @@ impl ShareServer {
         }
     }
 
-    /// Also releases the shares whose scan could not start in time.
+    /// Also releases the shares whose scan has failed, or could not start in time.
     pub fn release_idle_shares(&mut self, host: &mut impl Host, idle_timeout: Micros) {
         let now = host.get_time();
-        let expired = self.shares.extract_if(.., |_, share| match share.phase {
+        let expired = self.shares.extract_if(.., |_, share| match &share.phase {
+            Phase::Scanning(scan) if host.get_store().has_snapshot_failed(scan.sections[0].1) => true,
             Phase::Waiting(_) => now >= share.created_at + RESPONSE_TIMEOUT,
-            // The read of a damaged block never ends.
-            _ => (share.waiting.is_empty() || share.is_reading_disk) && now >= share.used_at + idle_timeout,
+            _ => now >= share.used_at + if share.waiting.is_empty() { idle_timeout } else { REPAIR_PERIOD },
         });
-        for (id, mut share) in expired {
+        for (id, mut share) in Vec::from_iter(expired) {
             share.answer_all_requests(host, id, ChunkContent::Gone);
             if let Phase::Scanning(scan) = share.phase {
                 scan.sections.into_iter().for_each(|(_, scan_id)| host.cancel_scan(scan_id));

@@ -85,11 +85,11 @@ impl DeltaSource {
     pub fn handle_request(&mut self, host: &mut impl Host, requester: ReplicaId, request: DeltaRequest) {
         if !host.is_local(requester) {
             self.delegates.retain(|_, delegate| host.get_time() < delegate.1);
-            let region = host.get_membership().get_region(requester);
+            let (region, candidates) = (host.get_membership().get_region(requester), &request.assistant_candidates);
             let entry = self.delegates.entry(region);
             let (delegate, _) = *entry
-                .or_insert_with(|| (select_delegate(host, host.get_id(), region), host.get_time() + EVENT_SPREAD));
-            if delegate != host.get_id() {
+                .or_insert_with(|| (select_delegate(host, host.get_id(), candidates), host.get_time() + EVENT_SPREAD));
+            if delegate != host.get_id() && candidates.contains(&delegate) {
                 return host.send_message(delegate, DeltaMessage::Delegate { requester, request });
             }
         }
@@ -212,17 +212,14 @@ fn select_regions(host: &impl Host, mut frontier: Frontier, regions: RegionSet) 
 
 fn assign_shards(host: &mut impl Host, offer: &DeltaOffer, requester_frontier: &Frontier, owners: &[ReplicaId]) {
     let required = select_regions(host, host.get_table().get_frontier(), offer.complete_regions);
-    // The base of the offer omits retired streams, which an assistant's samples may still list.
-    let mut base = requester_frontier.clone();
-    base.retain(|stream, _| offer.base.get_sequence(stream) == 0);
-    base.join(&offer.base);
+    let base = offer.get_shard_base(requester_frontier);
     for (shard_index, &assistant) in (0..).zip(&offer.assistants) {
         let assignment = ShardAssignment {
             number: offer.id.number,
             shard_index,
             shard_count: offer.assistants.len() as u32,
             required: required.clone(),
-            base: if offer.base.is_empty() { Frontier::default() } else { base.clone() },
+            base: base.clone(),
             owners: owners.to_vec(),
         };
         host.send_message(assistant, DeltaMessage::Assign(assignment));

@@ -95,6 +95,7 @@ impl StripeCache {
                 stripe.end_waiters.append(&mut collect_waiters(stripe.pending.split_off(chunk_count)));
                 Vec::new()
             }
+            ChunkContent::Discarded => stripe.pending.remove(&index).map_or(Vec::new(), |pending| pending.waiters),
             ChunkContent::Gone => Vec::from_iter(collect_waiters(std::mem::take(&mut stripe.pending))),
         };
         [(waiters, DeltaMessage::Chunk { id, index, content })]

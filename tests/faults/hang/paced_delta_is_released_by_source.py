@@ -1,11 +1,9 @@
-"""A state delta that is installed at the pace of eviction starts again and again: its source releases it as idle.
+"""A source keeps a state delta that its receiver installs at the pace of eviction.
 
 Steps: a region has 150 MB of final rounds, mostly cold. eu-3 returns with an empty disk, whose syncs take 100 ms.
 Promises: G9 (a replica with an empty disk repairs itself), and docs/operations.md#cold-data (a large delta "is
 installed only as fast as data is evicted").
 Expected: eu-3 keeps its download, however slowly it installs it. It must not abandon two in a row with healthy sources.
-Cause: `plan_requests` in crates/repair/src/download.rs requests a window of 32 MiB at once, and nothing more until that
-much is installed. `release_idle_shares` in share.rs drops the snapshot after 10 s without a request.
 With CONTROL=1, the syncs of eu-3 are not delayed.
 """
 

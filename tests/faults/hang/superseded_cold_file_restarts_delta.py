@@ -1,12 +1,10 @@
-"""A repair never ends if its sources need over 4 s to read a cold file whose records are all superseded.
+"""A repair continues while its source needs over 4 s to read a cold file whose records are all superseded.
 
 Steps: 3,000 tallies of 1,000 events move to cold files. Each gets more events and is evicted again, which
 supersedes every record of a large file. Reads are then limited to 2 MB/s for each thread, in place of a larger store.
-eu-3 returns with an empty disk.
+eu-3 returns with an empty disk. The limit ends 20 s later.
 Promises: G9 (a replica with an empty disk repairs itself) and G2.
-Expected: eu-3 becomes ready, as it does with the same keys and the same disks if no record is superseded.
-Cause: `read_step` in crates/store/src/cold/scan.rs yields nothing for superseded records, and the source reports no
-progress meanwhile. crates/repair/src/download.rs fails after 4 s without a chunk, and the next scan starts again.
+Expected: eu-3 becomes ready within 40 s, and restarts no download and no share.
 With CONTROL=1, the tallies get no further events.
 """
 
@@ -20,6 +18,8 @@ from heal_support import build_options
 
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 KEY_COUNT, KEYS_PER_REQUEST, OBSERVATION_SECONDS = 3000, 10, 40
+# Longer than the read of the superseded file. Reading all files at that rate would take a minute.
+SLOW_READ_SECONDS = 20
 SCHEMA = '[keyspaces]\nwins = { type = "tally" }\n'
 SETTINGS = {
     "eviction_threshold_bytes": 1000,
@@ -81,8 +81,9 @@ def supersede_largest_files(cluster: Cluster) -> None:
     raise RuntimeError("merges have replaced the large cold files in each of 5 iterations")
 
 
-def count_timeouts(cluster: Cluster) -> int:
-    return (cluster.directory / "eu-3.log").read_text().count('reason="timeout" had_offer=true')
+def count_restarts(cluster: Cluster) -> int:
+    log = (cluster.directory / "eu-3.log").read_text()
+    return log.count("had_offer=true") + log.count("replacing a share")
 
 
 def check_repair(cluster: Cluster) -> Verdict:
@@ -96,14 +97,15 @@ def check_repair(cluster: Cluster) -> Verdict:
     cluster.write_file("slow_reads", "")
     cluster.start_replicas("eu-3")
     started_at = time.monotonic()
-    wait_until(lambda: cluster.are_ready("eu-3") or count_timeouts(cluster) >= 5, OBSERVATION_SECONDS)
-    is_ready, timeout_count = cluster.are_ready("eu-3"), count_timeouts(cluster)
-    require_equal(is_ready or timeout_count >= 3, True, "readiness, or three abandoned downloads")
+    wait_until(lambda: cluster.are_ready("eu-3"), SLOW_READ_SECONDS)
+    (cluster.directory / "slow_reads").unlink()
+    is_ready = wait_until(lambda: cluster.are_ready("eu-3"), started_at + OBSERVATION_SECONDS - time.monotonic())
+    restart_count = count_restarts(cluster)
     summary = (
         f"after {time.monotonic() - started_at:.0f} s, eu-3 has is_ready={is_ready} and "
-        f"{cluster.get_status('eu-3')['key_count']} of {KEY_COUNT} keys, and has abandoned {timeout_count} downloads"
+        f"{cluster.get_status('eu-3')['key_count']} of {KEY_COUNT} keys, and has restarted {restart_count} downloads"
     )
-    return Verdict(is_ready, summary)
+    return Verdict(is_ready and restart_count == 0, summary)
 
 
 run_checks(check_repair)

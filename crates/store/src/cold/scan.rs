@@ -58,6 +58,7 @@ pub struct ColdScan<T> {
     cursor: Option<Cursor<T>>,
     /// A job that has found damage never finishes.
     task: Option<Task<(Cursor<T>, Vec<T>)>>,
+    has_failed: bool,
     items: VecDeque<T>,
 }
 
@@ -74,7 +75,7 @@ impl<T: Send + 'static> ColdScan<T> {
             since,
             convert_records: Box::new(convert_records),
         };
-        ColdScan { cursor: Some(cursor), task: None, items: VecDeque::new() }
+        ColdScan { cursor: Some(cursor), task: None, has_failed: false, items: VecDeque::new() }
     }
 
     /// Whether `poll_item` returns `Pending` until a job has been executed.
@@ -82,15 +83,20 @@ impl<T: Send + 'static> ColdScan<T> {
         self.items.is_empty() && self.task.as_ref().is_some_and(|task| !task.is_finished())
     }
 
+    /// Whether a read has failed, so that `poll_item` returns `Pending` forever.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
     pub fn poll_item(&mut self, jobs: &Jobs) -> Poll<Option<T>> {
         self.poll_item_in_lane(jobs, ColdLane::Background)
     }
 
     pub fn poll_item_in_lane(&mut self, jobs: &Jobs, lane: ColdLane) -> Poll<Option<T>> {
-        if self.items.is_empty()
-            && let Some(Ok((cursor, items))) = self.task.as_ref().and_then(Task::take_result)
-        {
-            (self.cursor, self.task, self.items) = (Some(cursor), None, items.into());
+        match self.task.as_ref().filter(|_| self.items.is_empty()).and_then(Task::take_result) {
+            Some(Ok((cursor, items))) => (self.cursor, self.task, self.items) = (Some(cursor), None, items.into()),
+            Some(Err(_)) => self.has_failed = true,
+            None => {}
         }
         if let Some(mut cursor) = self.cursor.take() {
             cursor.skip_finished_files();

@@ -379,6 +379,11 @@ impl Store {
                 .any(|other| other.id == scan && other.sink.cold.is_waiting(other.walk.ordinal == END_ORDINAL))
     }
 
+    /// Whether the snapshot `scan` can never finish, because the read of a cold file has failed.
+    pub fn has_snapshot_failed(&self, scan: ScanId) -> bool {
+        self.observers.scans.snapshots.iter().any(|other| other.id == scan && other.sink.cold_chunks.has_failed())
+    }
+
     /// Has no effect on a scan that is not running.
     pub fn cancel_scan(&mut self, scan: ScanId) {
         let scans = &mut self.observers.scans;

@@ -132,7 +132,6 @@ fn nothing_is_installed_while_a_share_is_missing_from_the_region() {
         script.run_for(100 * MILLISECOND);
         assert_sessions_continue(script);
         assert_eq!(script.get_status(3).key_count, 0);
-        // The next request excludes assistants.
         script.heal(&[1, 2], &RECEIVERS);
         script.wait_for_keys();
     });
@@ -201,5 +200,26 @@ fn region_that_an_assistant_need_not_cover_is_not_adopted_from_its_share() {
         script.heal(&last, &second);
         script.wait_until(|script| script.get_status(12).counters.state_deltas == 1);
         script.wait_for_keys();
+    });
+}
+
+/// Returns what a receiver downloads after a partition in which the replicas `unreachable` stay cut off.
+fn measure_download(script: &mut Script, unreachable: &[NodeIndex]) -> u64 {
+    let get_byte_count = |script: &Script| script.get_status(RECEIVERS[0]).counters.state_delta_bytes;
+    let initial_bytes = get_byte_count(script);
+    script.cut(&SOURCES, &RECEIVERS);
+    write_backlog(script, &[0]);
+    script.run_for(3 * SECOND);
+    script.heal(&Vec::from_iter(SOURCES.into_iter().filter(|node| !unreachable.contains(node))), &RECEIVERS);
+    script.wait_for_keys();
+    get_byte_count(script) - initial_bytes
+}
+
+#[test]
+fn unreachable_assistant_costs_only_its_own_share() {
+    run_scripts(&[3, 3], &build_delta_settings(), |script| {
+        let expected_bytes = measure_download(script, &[]);
+        let byte_count = measure_download(script, &[0]);
+        assert!(byte_count < expected_bytes * 5 / 4, "downloaded {byte_count} bytes, expected about {expected_bytes}");
     });
 }

@@ -1,0 +1,17 @@
+# The death of an assistant discarded every share
+
+**Found by** an independent tester (a model).
+
+**Symptom.** The replicas were equal 14.9 s after the kill, and had downloaded 639 MiB for 400.
+
+**Cause.** Stalls were counted for the whole download, so only after the other shares had ended. The receiver then discarded those too, and
+asked one source for everything.
+
+**Fix.** A receiver assigns the shard of a failed assistant to the source, and then to each assistant in turn. All receivers derive the same ID, so
+the new share crosses once. A share fails after 4 s without a group, after 2 s if its assistant is unreachable, and at once when it is released. A
+new request leaves out only the replicas whose shares have failed. Release 0.2.0 accepts such an assignment too.
+
+**Cost.** The part of the shard that had arrived is sent again, since two scans have different groups. The failure of the source before its own
+share is complete still restarts the delta: its counters belong to one point in time, which every other share must dominate.
+
+**Tests.** `promise/dead_assistant_restarts_delta` (443 MiB for 400) and `unreachable_assistant_costs_only_its_own_share`.
