@@ -30,6 +30,7 @@ enum Variant {
     DeltaWithoutHorizon,
     RegisterAtAnyOrigin,
     RegisterBelowHorizon,
+    RegisterBeforeAliasStreamCloses,
 }
 
 /// `key` stands for the key, the path and the amount.
@@ -121,12 +122,24 @@ struct StreamWriters {
     variant: Variant,
     /// Whether another region issued the writer. Stream 0 is then the genesis stream, and otherwise the issuer.
     is_foreign: bool,
+    /// The stream that registers a foreign writer until its `Close`, in place of the successor of the genesis stream.
+    alias_stream: Option<usize>,
     max_sequence: u8,
     key_count: u8,
     max_entry_count: usize,
 }
 
 impl StreamWriters {
+    fn may_register(&self, state: &State, origin: usize) -> bool {
+        let is_genesis_successor = state.find_owner(origin, 0) == origin;
+        match self.alias_stream.filter(|&stream| state.find_owner(origin, stream) == stream) {
+            Some(stream) => {
+                stream == origin || (is_genesis_successor && self.variant == RegisterBeforeAliasStreamCloses)
+            }
+            None => is_genesis_successor,
+        }
+    }
+
     /// Returns what `origin` does with `increment`, unless it refuses, forwards or defers it.
     fn validate_increment(&self, state: &State, origin: usize, increment: Increment) -> Option<Action> {
         let Replica { frontier, writer, horizon } = state.replicas[origin];
@@ -154,7 +167,7 @@ impl StreamWriters {
             Some(_) if self.variant == AcceptAtAnyOrigin => Entry::Increment(increment),
             None if self.is_foreign
                 && (ISSUE_TIMESTAMP > horizon || self.variant == RegisterBelowHorizon)
-                && (state.find_owner(origin, 0) == origin || self.variant == RegisterAtAnyOrigin) =>
+                && (self.may_register(state, origin) || self.variant == RegisterAtAnyOrigin) =>
             {
                 if unapplied.last() == Some(&Entry::Register) { Entry::Increment(increment) } else { Entry::Register }
             }
@@ -303,15 +316,27 @@ impl Model for StreamWriters {
 }
 
 pub fn list_scenarios() -> Vec<Scenario> {
-    let two_keys =
-        StreamWriters { variant: Sound, is_foreign: false, max_sequence: 1, key_count: 2, max_entry_count: 6 };
+    let two_keys = StreamWriters {
+        variant: Sound,
+        is_foreign: false,
+        alias_stream: None,
+        max_sequence: 1,
+        key_count: 2,
+        max_entry_count: 6,
+    };
     let two_dots = StreamWriters { max_sequence: 2, key_count: 1, ..two_keys };
     let large = StreamWriters { max_sequence: 12, max_entry_count: 50, ..two_keys };
+    let named_alias = StreamWriters { is_foreign: true, alias_stream: Some(1), ..two_keys };
     let random_search = Search::Random { execution_count: 200_000, step_count: 100 };
     let mut scenarios = vec![
         Scenario::expect_safety("two_keys", two_keys, Search::Exhaustive),
         Scenario::expect_safety("two_dots", StreamWriters { max_entry_count: 4, ..two_dots }, Search::Exhaustive),
         Scenario::expect_safety("alias", StreamWriters { is_foreign: true, ..two_keys }, Search::Exhaustive),
+        Scenario::expect_safety("alias_stream", named_alias, Search::Exhaustive),
+        Scenario::expect_violation(
+            RegisterBeforeAliasStreamCloses,
+            StreamWriters { variant: RegisterBeforeAliasStreamCloses, ..named_alias },
+        ),
         Scenario::expect_safety("random", large, random_search),
         Scenario::expect_safety("random_alias", StreamWriters { is_foreign: true, ..large }, random_search),
     ];

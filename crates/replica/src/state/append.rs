@@ -5,12 +5,16 @@
 
 use bytes::Bytes;
 use latchdb_command::{ErrorCode, Frontier, PackedUpdates, RegionId, StreamId, WriterId};
-use latchdb_replication::Replicator;
+use latchdb_replication::{Micros, Replicator, SECOND};
 use latchdb_store::{Exception, MemoryPressure, OriginContext, PayloadBuilder, Store, StreamSuccession};
 use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
 use super::bulk_queue::BulkQueue;
+
+const ALIAS_STREAM_WIRE_VERSION: u16 = 5;
+/// A working stream commits a heartbeat within a fraction of this time after any update.
+const ALIAS_OWNER_TIMEOUT: Micros = SECOND;
 
 /// The batch under construction. It borrows the state, so nothing can be applied while it exists.
 pub(crate) struct OpenBatch<'a> {
@@ -20,6 +24,9 @@ pub(crate) struct OpenBatch<'a> {
     context: OriginContext<'a>,
     /// Whether the outcome of some update depends on this batch.
     is_needed: bool,
+    /// Whether the active wire version lets a new writer name an alias stream.
+    can_name_alias_stream: bool,
+    region_names: &'a [String],
 }
 
 /// What the requester of some updates may do.
@@ -63,9 +70,24 @@ impl OpenBatch<'_> {
     /// Returns a new writer, which belongs to this batch's stream once the batch is applied.
     pub fn register_writer(&mut self, random_number: u64) -> WriterId {
         let writer_id = WriterId::new(self.context.stream.get_origin(), random_number);
-        self.payload.register_writer(writer_id, self.context.stream);
+        let alias_streams = self.list_alias_streams();
+        let alias_stream = alias_streams.get(random_number as usize % alias_streams.len().max(1)).copied();
+        self.payload.register_writer_with_alias_stream(writer_id, self.context.stream, alias_stream);
         self.is_needed = true;
         writer_id
+    }
+
+    /// Returns a working stream of each other home region whose usual owner of aliases is stalled.
+    fn list_alias_streams(&self) -> Vec<StreamId> {
+        let is_home = |region: RegionId| {
+            let (name, keyspaces) =
+                (&self.region_names[usize::from(region.0)], self.store.get_schema().get_keyspaces());
+            keyspaces.iter().any(|keyspace| !keyspace.is_retired && keyspace.home_region.as_ref() == Some(name))
+        };
+        let regions =
+            self.table.list_regions().filter(|&region| self.can_name_alias_stream && region != self.context.region);
+        let substitutes = regions.filter_map(|region| self.table.find_genesis_substitute(region, ALIAS_OWNER_TIMEOUT));
+        substitutes.filter(|state| is_home(state.region)).map(|state| state.descriptor.stream).collect()
     }
 
     pub fn get_size(&self) -> usize {
@@ -143,8 +165,15 @@ impl ReplicatedState {
             is_state_durable: !self.is_in_replay_period()
                 && self.replicator.has_two_copies_of_state(&self.unapplied_positions),
         };
-        let mut batch =
-            OpenBatch { table, store: &mut self.store, payload: &mut self.payload, context, is_needed: has_claims };
+        let mut batch = OpenBatch {
+            can_name_alias_stream: self.get_wire_version() >= ALIAS_STREAM_WIRE_VERSION,
+            region_names: self.catalog.get_regions(),
+            table,
+            store: &mut self.store,
+            payload: &mut self.payload,
+            context,
+            is_needed: has_claims,
+        };
         fill_batch(&mut batch);
         let position = batch.is_needed.then(|| self.append_payload());
         if has_claims {

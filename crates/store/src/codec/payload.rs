@@ -44,6 +44,9 @@ const KEYSPACE_ESCAPE: u32 = 7;
 /// No record has this header.
 pub(super) const SECTIONS_HEADER: u8 = REGISTRATION | PATH_FLAG;
 
+/// In place of the `issued_at` of a registration, it means that an `alias_stream` follows. Wire version 5 introduces it.
+const ALIAS_STREAM_ESCAPE: Timestamp = Timestamp::MAX;
+
 const KEYSPACE_CACHE_LENGTH: usize = 32;
 
 /// The payload of a committed batch.
@@ -63,6 +66,8 @@ pub struct Registration {
     pub stream: StreamId,
     /// For an alias, the timestamp of the batch that issued its writer. `None` if this batch issues the writer.
     pub issued_at: Option<Timestamp>,
+    /// See `Writer::alias_stream`. Only a registration without `issued_at` has one.
+    pub alias_stream: Option<StreamId>,
 }
 
 /// The first dot of a run of increments.
@@ -166,7 +171,17 @@ impl PayloadBuilder {
 
     /// Issues `writer_id`, which must be new. The payload must be appended to `stream`, which then owns the writer.
     pub fn register_writer(&mut self, writer_id: WriterId, stream: StreamId) {
-        self.put_registration(Registration { writer_id, stream, issued_at: None });
+        self.register_writer_with_alias_stream(writer_id, stream, None);
+    }
+
+    /// Like `register_writer`. Until `alias_stream` is closed, no other stream of its region registers the writer's alias.
+    pub fn register_writer_with_alias_stream(
+        &mut self,
+        writer_id: WriterId,
+        stream: StreamId,
+        alias_stream: Option<StreamId>,
+    ) {
+        self.put_registration(Registration { writer_id, stream, issued_at: None, alias_stream });
     }
 
     #[cold]
@@ -285,10 +300,11 @@ impl SectionBuilder {
                 put_bytes(output, value);
                 FILL
             }
-            Change::Registration(Registration { writer_id, stream, issued_at }) => {
+            Change::Registration(Registration { writer_id, stream, issued_at, alias_stream }) => {
                 put_fixed(output, writer_id.0);
                 put_fixed(output, stream.0);
-                put_varint(output, issued_at.unwrap_or(0));
+                put_varint(output, issued_at.or(alias_stream.and(Some(ALIAS_STREAM_ESCAPE))).unwrap_or(0));
+                alias_stream.into_iter().for_each(|stream| put_fixed(output, stream.0));
                 REGISTRATION
             }
             Change::Seal { .. } => SEAL,
@@ -422,11 +438,15 @@ impl RecordHead {
             ADD => Change::Update(Update::Add { member: reader.read_bytes()? }),
             SCORE => Change::Update(Update::Score { member: reader.read_bytes()?, score: reader.read_signed()? }),
             FILL => Change::Update(Update::Fill { index: reader.read_u32()?, value: reader.read_bytes()?, timestamp }),
-            REGISTRATION if self.format != SECTIONS_HEADER => Change::Registration(Registration {
-                writer_id: WriterId(reader.read_fixed()?),
-                stream: StreamId(reader.read_fixed()?),
-                issued_at: Some(reader.read_varint()?).filter(|&issued_at| issued_at > 0),
-            }),
+            REGISTRATION if self.format != SECTIONS_HEADER => {
+                let (writer_id, stream) = (WriterId(reader.read_fixed()?), StreamId(reader.read_fixed()?));
+                let (issued_at, alias_stream) = match reader.read_varint()? {
+                    0 => (None, None),
+                    ALIAS_STREAM_ESCAPE => (None, Some(StreamId(reader.read_fixed()?))),
+                    issued_at => (Some(issued_at), None),
+                };
+                Change::Registration(Registration { writer_id, stream, issued_at, alias_stream })
+            }
             SEAL => Change::Seal { timestamp },
             PROPOSAL => Change::Proposal(Proposal::decode(reader, timestamp)?),
             FEED_ACK => Change::FeedAck { group_index: reader.read_u32()? },

@@ -33,6 +33,9 @@ pub struct Writer {
     /// The stream that owns the writer, or one from which applied `Close` entries lead to it. `None` if this replica
     /// has not applied the writer's registration, or may have forgotten some of its dots.
     pub stream: Cell<Option<StreamId>>,
+    /// A stream of a home region that registers the writer's alias there, for as long as it is open. It is fixed at the
+    /// issue, so all origins of that region agree on it.
+    pub alias_stream: Option<StreamId>,
 }
 
 #[derive(Debug, Default)]
@@ -74,16 +77,19 @@ impl Writer {
         put_fixed(output, self.id.0);
         put_varint(output, self.issued_at);
         put_varint(output, self.used_at - self.issued_at);
-        output.push(self.stream.get().is_some().into());
-        self.stream.get().into_iter().for_each(|stream| put_fixed(output, stream.0));
+        let streams = [self.stream.get(), self.stream.get().and(self.alias_stream)].into_iter().flatten();
+        output.push(streams.clone().count() as u8);
+        streams.for_each(|stream| put_fixed(output, stream.0));
         self.window.encode(fingerprint_divisor, output);
     }
 
     fn decode(reader: &mut Reader<'_>) -> Option<Writer> {
         let (id, issued_at) = (WriterId(reader.read_fixed()?), reader.read_varint()?);
         let used_at = issued_at.checked_add(reader.read_varint()?)?;
-        let stream = if reader.read_byte()? == 0 { None } else { Some(StreamId(reader.read_fixed()?)) };
-        Some(Writer { id, used_at, window: DotWindow::decode(reader)?, issued_at, stream: stream.into() })
+        let stream_count = reader.read_byte()?;
+        let stream = if stream_count == 0 { None } else { Some(StreamId(reader.read_fixed()?)) };
+        let alias_stream = if stream_count < 2 { None } else { Some(StreamId(reader.read_fixed()?)) };
+        Some(Writer { id, used_at, window: DotWindow::decode(reader)?, issued_at, stream: stream.into(), alias_stream })
     }
 }
 
@@ -105,6 +111,7 @@ impl WriterTable {
             let writer = find_or_insert_writer(&mut self.writers, registration.writer_id);
             (writer.issued_at, writer.used_at) = (issued_at, writer.used_at.max(issued_at).max(timestamp));
             writer.stream.set(Some(registration.stream));
+            writer.alias_stream = registration.alias_stream;
         }
     }
 
@@ -172,6 +179,7 @@ impl WriterTable {
         self.modify_windows(DotWindow::clear_fingerprints);
         for writer in &mut self.writers {
             writer.stream.set(writer.stream.get().and(Some(genesis_stream)));
+            writer.alias_stream = None;
             if is_moved {
                 writer.issued_at = 0;
             }

@@ -2,6 +2,8 @@
 //!
 //! Only its home region logs the increments of a keyspace that has one. For those, a writer of another region has an
 //! *alias*: a second writer, which the successor of the home region's genesis stream registers at its first use.
+//! A writer that is issued while that stream is stalled names another one, its `alias_stream`. The right to register the
+//! alias returns to the successor of the genesis stream once that has applied the `Close` of the named stream.
 
 use std::cell::Cell;
 
@@ -154,18 +156,36 @@ impl<'a> DotValidator<'a> {
         match writer.and_then(|writer| Some((writer.stream.get()?, &writer.stream))) {
             Some((stream, cache)) => self.check_ownership(dot, stream, cache)?,
             None => {
-                let issued_at = self.find_foreign_writer(dot, has_home_region)?.issued_at;
+                let foreign_writer = self.find_foreign_writer(dot, has_home_region)?;
+                let issued_at = foreign_writer.issued_at;
                 if !table.is_complete_since(issued_at) {
                     return Err(reject_forgotten_dot(dot));
                 }
-                let cache = &table.genesis_successor;
-                self.check_ownership(dot, cache.get().unwrap_or(self.context.streams.get_genesis_stream()), cache)?;
+                if let Some(alias_stream) = self.find_open_alias_stream(foreign_writer) {
+                    self.check_ownership(dot, alias_stream, &Cell::default())?;
+                } else {
+                    let cache = &table.genesis_successor;
+                    self.check_ownership(dot, cache.get().unwrap_or(self.context.streams.get_genesis_stream()), cache)?;
+                }
                 let (writer_id, stream) = (logged_dot.writer_id, self.context.stream);
-                builder.put_registration(Registration { writer_id, stream, issued_at: Some(issued_at) });
+                builder.put_registration(Registration {
+                    writer_id,
+                    stream,
+                    issued_at: Some(issued_at),
+                    alias_stream: None,
+                });
             }
         }
         let has_home_region = (!is_issued_here).then_some(has_home_region);
         Ok(Some(OpenRun { first_dot: logged_dot, next_dot: dot, last_unused, has_home_region }))
+    }
+
+    /// Returns the `alias_stream` of `writer` if it is of this region, and may have entries that are not applied here.
+    fn find_open_alias_stream(&self, writer: &Writer) -> Option<StreamId> {
+        writer.alias_stream.filter(|&stream| {
+            self.context.replica_regions.get(usize::from(stream.get_origin().0)) == Some(&self.context.region)
+                && self.context.streams.find_open_stream(stream) == Some(stream)
+        })
     }
 
     /// Call it before an increment is forwarded to its home region, which cannot tell a writer of this region that it has
@@ -183,20 +203,20 @@ impl<'a> DotValidator<'a> {
         if is_unknown { Err(Exception::Undecided(WriterOwner::Unknown { issuer })) } else { Ok(()) }
     }
 
-    /// Returns a value that two dots share only if their increments take one route. It is `None` for those that go to a
-    /// home region, or that get an alias there.
+    /// Returns a value that two dots share only if their increments take one route. It is `None` for those that go to the
+    /// successor of a home region's genesis stream.
     pub fn find_route(&self, dot: Dot, is_forwarded: bool) -> Option<WriterOwner> {
         let find_writer = |region: RegionId| self.writers.tables[usize::from(region.0)].find_writer(dot.writer_id);
-        match find_writer(self.context.region).and_then(|writer| writer.stream.get()) {
-            Some(_) if is_forwarded => None,
-            Some(stream) => Some(WriterOwner::Stream(self.context.streams.find_open_stream(stream).unwrap_or(stream))),
-            None if RegionSet::ALL
-                .iter()
-                .any(|region| region != self.context.region && find_writer(region).is_some()) =>
-            {
-                None
+        let find_alias_route = |writer: &Writer| writer.alias_stream.map(WriterOwner::Stream);
+        match find_writer(self.context.region).and_then(|writer| Some((writer, writer.stream.get()?))) {
+            Some((writer, _)) if is_forwarded => find_alias_route(writer),
+            Some((_, stream)) => {
+                Some(WriterOwner::Stream(self.context.streams.find_open_stream(stream).unwrap_or(stream)))
             }
-            None => Some(WriterOwner::Unknown { issuer: dot.writer_id.get_issuer() }),
+            None => match RegionSet::ALL.iter().filter(|&region| region != self.context.region).find_map(find_writer) {
+                Some(writer) => find_alias_route(writer),
+                None => Some(WriterOwner::Unknown { issuer: dot.writer_id.get_issuer() }),
+            },
         }
     }
 

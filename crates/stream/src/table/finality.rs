@@ -50,6 +50,16 @@ impl StreamTable {
         self.counted.list_counted_streams(region, scope).map(|(index, bounds)| (&self.streams[index], bounds))
     }
 
+    /// Returns the counted stream of `region` with the newest batch, if the open successor of its genesis stream trails
+    /// that by more than `max_lag_us`.
+    pub fn find_genesis_substitute(&self, region: RegionId, max_lag_us: u64) -> Option<&StreamState> {
+        let genesis = &self.streams[self.genesis_indexes[usize::from(region.0)]];
+        let successor = self.get_stream(self.find_open_successor(genesis.descriptor.stream)?)?;
+        let counted = self.list_counted_streams(region, Scope::Regional).map(|(state, _)| state);
+        let newest = counted.max_by_key(|state| state.get_timestamp())?;
+        (newest.get_timestamp() > successor.get_timestamp() + max_lag_us).then_some(newest)
+    }
+
     pub fn is_counted(&self, stream: StreamId, scope: Scope) -> bool {
         self.get_inherited_bounds(stream, scope).is_some()
     }

@@ -1,10 +1,11 @@
 //! Counter writers across restarts.
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Redundancy};
-use latchdb_command::{Dot, Operation, Path, Request, Update, UpdatePacker, WriterId};
+use latchdb_command::{Answer, Dot, Operation, Path, Query, RegionId, Request, Update, UpdatePacker, WriterId};
 use latchdb_replica::{RequestId, Settings};
 
 use super::script::{Script, run_scripts};
+use super::two_copies::write_scores;
 use crate::cluster::{NodeIndex, Reply};
 use crate::time::SECOND;
 
@@ -25,9 +26,13 @@ pub fn commit_increment(script: &mut Script, node: NodeIndex, dot: Dot) {
 pub fn create_counter_dot(script: &mut Script) -> Dot {
     let schema = "[keyspaces.hits]\ntype = \"counter\"\n".to_owned();
     script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
-    let id = script.cluster.submit_admin_request(0, AdminRequest::CreateWriter);
+    create_dot(script, 0)
+}
+
+fn create_dot(script: &mut Script, node: NodeIndex) -> Dot {
+    let id = script.cluster.submit_admin_request(node, AdminRequest::CreateWriter);
     let Reply::Admin(Ok(AdminResponse::Writer { writer_id, .. })) = script.wait_for_reply(id) else {
-        panic!("node 0 issued no writer")
+        panic!("node {node} issued no writer")
     };
     Dot { writer_id: WriterId(writer_id.parse().unwrap()), sequence: 1 }
 }
@@ -64,5 +69,68 @@ fn retry_is_acknowledged_without_an_alarm_while_an_unreachable_origin_commits() 
             }
             script.wait_for_acknowledgement(id);
         }
+    });
+}
+
+/// Adds `hits` with the first region, of six, as its home, and cuts off two holders of the stream that owns its aliases.
+/// Returns those two, and the other nodes.
+fn stall_alias_owner(script: &mut Script, holder_indexes: [usize; 2]) -> ([NodeIndex; 2], Vec<NodeIndex>) {
+    let schema = "keyspaces.hits = { type = 'counter', home_region = 'r0', progress_cap = 10 }".to_owned();
+    script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+    let replicator = script.cluster.get_replica(0).unwrap().get_replicator();
+    let (table, genesis) = (replicator.get_table(), replicator.get_membership().get_genesis_descriptor(RegionId(0)));
+    let owner = table.get_stream(table.find_open_successor(genesis.stream).unwrap()).unwrap().descriptor;
+    let pair = holder_indexes.map(|index| NodeIndex::from(owner.holders[index].replica.0));
+    let others = Vec::from_iter((0..9).filter(|node| !pair.contains(node)));
+    script.cut(&pair, &others);
+    script.run_for(4 * SECOND);
+    write_scores(script, 6, 1);
+    script.run_for(SECOND);
+    (pair, others)
+}
+
+fn assert_hit_count(script: &mut Script, expected: i64) {
+    script.run_for(2 * SECOND);
+    let answer = script.run_query(6, &Query::Progress { key: b"hits:a", path: Path::ROOT });
+    assert_eq!(answer, Ok(Answer::Progress(expected)));
+}
+
+#[test]
+fn new_writer_of_another_region_counts_once_while_the_owner_of_aliases_is_stalled() {
+    for holder_indexes in [[0, 1], [1, 2]] {
+        run_scripts(&[6, 3], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
+            let (pair, others) = stall_alias_owner(script, holder_indexes);
+            let [used_dot, unused_dot] = [6, 7].map(|node| create_dot(script, node));
+            commit_increment(script, 6, used_dot);
+            script.heal(&pair, &others);
+            script.run_for(3 * SECOND);
+            for node in 0..6 {
+                script.restart_node(node);
+                script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+                script.run_for(SECOND);
+            }
+            for (node, dot) in (0..7).flat_map(|node| [(node, used_dot), (node, unused_dot)]) {
+                commit_increment(script, node, dot);
+            }
+            assert_hit_count(script, 2);
+        });
+    }
+}
+
+#[test]
+fn only_the_alias_stream_of_a_writer_registers_its_alias() {
+    run_scripts(&[6, 3], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
+        let (pair, others) = stall_alias_owner(script, [0, 1]);
+        let dot = create_dot(script, 6);
+        script.heal(&pair, &others);
+        script.run_for(3 * SECOND);
+        // This replica then has the writer from its checkpoint.
+        script.restart_node(pair[0]);
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        script.run_for(SECOND);
+        for id in [0, 1, 2, 3, 4, 5].map(|node| submit_increment(script, node, dot)) {
+            script.wait_for_acknowledgement(id);
+        }
+        assert_hit_count(script, 1);
     });
 }
