@@ -22,6 +22,8 @@ fn get_key_id<'a>(target: &Target<'a>) -> KeyId<'a> {
 pub struct RequestOrder<'a> {
     /// The keys that an earlier update closes, or may close once it is validated.
     closing_keys: HashSet<KeyId<'a>>,
+    /// The keys with an earlier `SEAL` that is in the batch or in the state. Another one has the same outcome.
+    sealed_keys: HashSet<KeyId<'a>>,
     /// The keys with an earlier `SEAL` that goes to their home region.
     forwarded_seal_keys: HashSet<KeyId<'a>>,
     /// The keys with an earlier update that is validated later or elsewhere.
@@ -133,6 +135,9 @@ impl<'a> RequestOrder<'a> {
     #[inline]
     pub fn is_blocked(&self, target: &Target<'a>, operation: &Operation<'_>) -> bool {
         let key = get_key_id(target);
+        if *operation == Operation::Seal && self.sealed_keys.contains(&key) {
+            return false;
+        }
         !matches!(operation, Operation::ConcurrentFill { .. }) && self.closing_keys.contains(&key)
             || *operation == Operation::Seal && self.postponed_keys.contains(&key)
     }
@@ -155,6 +160,10 @@ impl<'a> RequestOrder<'a> {
             // These updates go to the home region in one request, and keep their order there.
             (Operation::Seal, Err(Exception::Forward(_))) => _ = self.forwarded_seal_keys.insert(key),
             (_, Err(Exception::Forward(_))) if keyspace.home_region.is_some() => {}
+            (Operation::Seal, Ok(())) => {
+                self.closing_keys.insert(key);
+                self.sealed_keys.insert(key);
+            }
             (Operation::Seal | Operation::Rule(_), _) => _ = self.closing_keys.insert(key),
             // The fills of one key are all postponed for the same reason, so they stay together.
             (_, Err(_)) => _ = self.postponed_keys.insert(key),

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Instant;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse};
+use latchdb_command::limits::MAX_CONDITION_THRESHOLDS;
 use latchdb_command::{CommandError, ErrorCode, Request, Response};
 use latchdb_replica::{FrameRouter, Input, Micros, RequestId, StartError};
 use strum::{EnumCount, IntoStaticStr, VariantArray};
@@ -22,6 +23,16 @@ const REQUEST_BUDGET_BYTES: [usize; RequestKind::COUNT] = [256 << 20, 256 << 20,
 
 /// An estimate of the memory that an unanswered request uses besides its items.
 pub(crate) const REQUEST_OVERHEAD_BYTES: usize = 256;
+
+/// Returns a bound on the memory that a wait with `query_bytes` of queries needs for its watches, beyond the few that
+/// `REQUEST_OVERHEAD_BYTES` covers. It has one for each threshold of one query.
+fn estimate_watch_bytes(query_bytes: usize) -> usize {
+    const MIN_THRESHOLD_BYTES: usize = 8;
+    const WATCH_BYTES: usize = 80;
+    const SINGLE_KEY_QUERY_BYTES: usize = 64;
+    (query_bytes.saturating_sub(SINGLE_KEY_QUERY_BYTES) / MIN_THRESHOLD_BYTES).min(MAX_CONDITION_THRESHOLDS)
+        * WATCH_BYTES
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
@@ -41,8 +52,11 @@ impl RequestKind {
             Request::Updates(updates) => (RequestKind::Updates, updates.as_bytes().len()),
             Request::Queries { queries, after, wait_ms } => {
                 let token_bytes = after.as_ref().map_or(0, |token| size_of_val(token.frontier.get_positions()));
-                let kind = if *wait_ms == 0 { RequestKind::Queries } else { RequestKind::WaitingQueries };
-                (kind, queries.as_bytes().len() + token_bytes)
+                let byte_count = queries.as_bytes().len();
+                match *wait_ms {
+                    0 => (RequestKind::Queries, byte_count + token_bytes),
+                    _ => (RequestKind::WaitingQueries, byte_count + token_bytes + estimate_watch_bytes(byte_count)),
+                }
             }
         };
         (kind, byte_count + REQUEST_OVERHEAD_BYTES)
@@ -245,5 +259,25 @@ impl EngineHandle {
         let mut events = Vec::new();
         self.mailbox.take_all(&mut events, std::time::Duration::ZERO);
         events
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use latchdb_command::{Condition, Path, Query, QueryPacker, Threshold};
+
+    use super::*;
+
+    #[test]
+    fn charges_a_wait_for_the_watch_of_each_threshold() {
+        let threshold = Condition::Threshold { key: b"wins:1", path: Path::ROOT, threshold: Threshold::AtLeast(1) };
+        let get_charged_bytes = |condition: Condition<'_>, wait_ms| {
+            let mut packer = QueryPacker::default();
+            packer.push(&Query::Condition(condition)).unwrap();
+            RequestKind::classify_request(&Request::Queries { queries: packer.finish(), after: None, wait_ms }).1
+        };
+        assert_eq!(get_charged_bytes(threshold.clone(), 1), get_charged_bytes(threshold.clone(), 0));
+        let any = Condition::AnyOf(vec![threshold; MAX_CONDITION_THRESHOLDS]);
+        assert!(get_charged_bytes(any.clone(), 1) >= get_charged_bytes(any, 0) + 64 * MAX_CONDITION_THRESHOLDS);
     }
 }
