@@ -140,10 +140,19 @@ impl Close {
 /// How a stream has lost the logs of two holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Loss {
-    /// An operator has removed both, and thereby accepted the loss.
+    /// An operator has removed both before wire version 5, and thereby accepted the loss.
     Declared,
     /// At least one of them is a member that has returned without its log.
     Detected,
+    /// An operator has removed both. It replaces `Declared` since wire version 5.
+    Destroyed,
+}
+
+impl Loss {
+    /// Whether the stream limits finality until an operator accepts the loss.
+    pub fn needs_acceptance(self) -> bool {
+        self != Loss::Declared
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -72,6 +72,8 @@ pub struct Proposal {
     accepted_values: BTreeMap<Ballot, CloseValue>,
     uncopied_holders: BTreeMap<ReplicaId, Vec<ReplicaId>>,
     surviving_streams: BTreeMap<StreamId, Descriptor>,
+    /// Whether a `Reply::ForcedPromise` has shown that wire version 5 is active.
+    has_forced_promise: bool,
     unapplied_close: Option<Close>,
     is_in_accept_phase: bool,
     votes: BTreeMap<ReplicaId, bool>,
@@ -92,6 +94,7 @@ impl Proposal {
             accepted_values: BTreeMap::new(),
             uncopied_holders: BTreeMap::new(),
             surviving_streams: BTreeMap::new(),
+            has_forced_promise: false,
             unapplied_close: None,
             is_in_accept_phase: false,
             votes: BTreeMap::new(),
@@ -145,6 +148,7 @@ impl Proposal {
         let is_original_incarnation = match reply {
             Reply::ForcedPromise { promise, surviving_streams } => {
                 if promise.ballot == self.ballot {
+                    self.has_forced_promise = true;
                     self.surviving_streams
                         .extend(surviving_streams.into_iter().map(|descriptor| (descriptor.stream, descriptor)));
                 }
@@ -174,7 +178,8 @@ impl Proposal {
 
     /// Ends the prepare phase.
     fn select_value(&mut self, membership: &Membership) -> ProposalStep {
-        let loss = classify_loss(membership, &self.value.close.descriptor, &self.uncopied_holders);
+        let loss = classify_loss(membership, &self.value.close.descriptor, &self.uncopied_holders)
+            .map(|loss| if loss == Loss::Declared && self.has_forced_promise { Loss::Destroyed } else { loss });
         if loss.is_some() && self.quorum == Quorum::Holders {
             return ProposalStep::RequireAllMembers;
         }

@@ -107,8 +107,8 @@ impl StreamTable {
         };
         let (mut sources, mut worklist) = (vec![Vec::new(); self.streams.len()], Vec::new());
         for (index, state) in self.streams.iter().enumerate() {
-            // A detected loss limits finality as if its stream were open.
-            let is_counted = state.close.as_ref().is_none_or(|close| close.loss == Some(Loss::Detected));
+            // An unaccepted loss limits finality as if its stream were open.
+            let is_counted = state.close.as_ref().is_none_or(|close| close.loss.is_some_and(Loss::needs_acceptance));
             if is_counted && depends_on_paths(index, state.bounds) {
                 worklist.push(index);
             }
