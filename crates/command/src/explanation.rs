@@ -14,7 +14,7 @@ pub struct Explanation {
     pub missing_slots: Vec<u32>,
     /// For a closed key, the streams whose watermarks have not reached its close timestamp.
     pub waiting_for: Vec<SealBlocker>,
-    /// Whether the key is closed, and waits for `AcceptLoss` after a restore.
+    /// Whether the key is closed, and waits for `AcceptLoss` after a restore or a loss of logs.
     pub is_held: bool,
     #[serde(flatten)]
     pub summary: KeySummary,

@@ -138,6 +138,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 &[AdminRequest::DeclareDestroyed { names }],
                 removal.cluster_directory.as_deref(),
             )?;
+            println!(
+                "If disks of two failure groups are gone, final answers and member changes now wait: replay the lost \
+                 updates, and then run `latchdb replica accept-loss`."
+            );
         }
         Action::AcceptLoss { yes } => {
             if !yes {
@@ -163,9 +167,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 fn describe_destruction(names: &[String]) -> String {
     format!(
-        "declaring {} destroyed gives up every acknowledged update that only those disks hold. Keys are then sealed \
-         without such updates, and an answer that those replicas gave may be contradicted. They can never rejoin, even \
-         if their disks return",
+        "declaring {} destroyed gives up every acknowledged update that only those disks hold. They can never rejoin, \
+         even if their disks return",
         names.join(", ")
     )
 }

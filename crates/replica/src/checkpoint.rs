@@ -30,10 +30,7 @@ const KEYS_PER_INTERVAL: u64 = 6_000_000;
 const MAX_PENDING_COMMAND_COUNT: usize = 16;
 /// The delay of a checkpoint that truncation or durability is waiting for.
 const URGENT_DELAY: Micros = SECOND;
-/// The first member of a region checkpoints once another region has been unreachable for this long, and each further
-/// one as much later. Shorter partitions cost no checkpoint.
-const REGION_LOSS_DELAY: Micros = 10 * SECOND;
-/// The number of failure groups in which one member then checkpoints.
+/// The number of failure groups in which one member checkpoints as soon as another region is unreachable.
 const REGION_LOSS_COPY_COUNT: usize = 2;
 /// A checkpoint has this much of the last batches of each region, which is half a second of a region at peak load.
 ///
@@ -70,6 +67,19 @@ fn take_optional_section<'a, T: Default + Deserialize<'a>>(bytes: &'a [u8]) -> p
     if bytes.is_empty() { Ok((T::default(), bytes)) } else { postcard::take_from_bytes(bytes) }
 }
 
+/// Whether this replica should now save the entries of an unreachable region, whose disks may be destroyed. Without them,
+/// this region could accept no sealable update after a restart: it has announced watermarks past them.
+fn is_saving_unreachable_region(state: &ReplicatedState) -> bool {
+    let replicator = state.get_replicator();
+    if !replicator.has_unsaved_entries_of_unreachable_region() {
+        return false;
+    }
+    let groups = state.get_membership().list_failure_groups(state.get_region());
+    let writers =
+        groups.iter().filter_map(|group| group.iter().find(|&&member| replicator.is_reachable(member) == Some(true)));
+    writers.take(REGION_LOSS_COPY_COUNT).any(|&writer| writer == state.get_id())
+}
+
 struct RunningCheckpoint {
     /// `None` once the last chunk is issued, or after an error.
     scan: Option<ScanId>,
@@ -93,10 +103,8 @@ pub(crate) struct Checkpointer {
     /// Set when the state first differs from the last checkpoint.
     due_at: Option<Micros>,
     retry_at: Micros,
-    /// Since when the state has had entries of an unreachable region that the last checkpoint lacks.
-    unsaved_since: Option<Micros>,
-    /// Whether that region refuses connections, which a short partition does not cause.
-    is_region_stopped: bool,
+    /// When the shutdown began, and what was applied when this replica stopped serving.
+    shutdown: Option<(Micros, Option<Frontier>)>,
     checkpointed_version: u64,
     /// The number of keyspaces that were retired when the last checkpoint began.
     retired_keyspace_count: usize,
@@ -122,8 +130,7 @@ impl Checkpointer {
             running: None,
             due_at: None,
             retry_at: 0,
-            unsaved_since: None,
-            is_region_stopped: false,
+            shutdown: None,
             checkpointed_version: 0,
             retired_keyspace_count: 0,
             retirement_timestamp: 0,
@@ -146,8 +153,26 @@ impl Checkpointer {
         self.log_growth += written_bytes;
     }
 
-    pub fn handle_disconnect(&mut self, state: &ReplicatedState, peer: ReplicaId) {
-        self.is_region_stopped |= state.list_reachable_members(state.get_membership().get_region(peer)).is_empty();
+    pub fn begin_shutdown(&mut self, now: Micros) {
+        self.shutdown.get_or_insert((now, None));
+    }
+
+    /// Returns whether the process may exit. Otherwise a checkpoint starts, if one is needed.
+    ///
+    /// No log of this region has the batches of other regions. Unless peers that keep running can save them, they would
+    /// be lost with their own region, although this replica has answered from them.
+    pub fn poll_shutdown(&mut self, state: &ReplicatedState) -> bool {
+        let (replicator, now) = (state.get_replicator(), state.get_time());
+        let Some((started_at, frontier)) = &mut self.shutdown else { return true };
+        let frontier = frontier.get_or_insert_with(|| state.get_table().get_frontier());
+        // A replica that is catching up has given no answer, and a checkpoint that has failed would fail again.
+        if !replicator.is_serving() || self.retry_at > *started_at || !replicator.has_unsaved_remote_entries(frontier) {
+            return true;
+        }
+        if !replicator.have_peers_kept_running(None) && self.running.is_none() {
+            (self.due_at, self.is_awaited) = (Some(now), true);
+        }
+        replicator.have_peers_kept_running(Some(*started_at))
     }
 
     /// Schedules a checkpoint soon, because the state holds data that this replica's disk does not.
@@ -178,7 +203,7 @@ impl Checkpointer {
                 interval_count * self.checkpoint_interval_ms * MILLISECOND,
             ));
         }
-        if self.poll_region_loss(state) {
+        if is_saving_unreachable_region(state) {
             (self.due_at, self.is_awaited) = (Some(state.get_time()), true);
         } else if state.get_replicator().is_checkpoint_urgent() {
             self.request_checkpoint(state.get_time());
@@ -193,26 +218,8 @@ impl Checkpointer {
         }
     }
 
-    /// Returns whether this replica should now save the entries of an unreachable region, whose disks may be destroyed.
-    /// Without them, this region could accept no sealable update after a restart: it has announced watermarks past them.
-    fn poll_region_loss(&mut self, state: &ReplicatedState) -> bool {
-        let (replicator, now) = (state.get_replicator(), state.get_time());
-        self.unsaved_since =
-            replicator.has_unsaved_entries_of_unreachable_region().then(|| self.unsaved_since.unwrap_or(now));
-        self.is_region_stopped &= self.unsaved_since.is_some();
-        let Some(unsaved_since) = self.unsaved_since else { return false };
-        let delay = if self.is_region_stopped { URGENT_DELAY } else { REGION_LOSS_DELAY };
-        let writer_count = REGION_LOSS_COPY_COUNT.min(((now - unsaved_since) / delay) as usize);
-        let groups = state.get_membership().list_failure_groups(state.get_region());
-        let writers = groups
-            .iter()
-            .filter_map(|group| group.iter().find(|&&member| replicator.is_reachable(member) == Some(true)));
-        writers.take(writer_count).any(|&writer| writer == state.get_id())
-    }
-
     fn begin_checkpoint(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, deltas: &DeltaExchange) {
         self.due_at = None;
-        self.unsaved_since = None;
         self.log_growth = 0;
         self.checkpointed_flush_bytes = state.get_store().get_cold_statistics().flushed_bytes;
         let retired_keyspace_count = state.get_store().get_schema().count_retired_keyspaces();

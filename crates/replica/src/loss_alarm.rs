@@ -2,21 +2,47 @@
 
 use std::collections::BTreeSet;
 
+use latchdb_replication::Micros;
+
 use crate::alarms::Alarms;
-use crate::state::ReplicatedState;
+use crate::outbox::Outbox;
+use crate::state::{LOSS_REPORT_LIFETIME, LOSS_WIRE_VERSION, ReplicatedState};
+use crate::wire::PeerMessage;
 
 const ALARM: &str = "logs_lost";
+const REPORT_INTERVAL: Micros = LOSS_REPORT_LIFETIME / 4;
+
+/// Only the holders of a stream notice that its logs are lost, and its `Close` may have to wait for an absent member.
+#[derive(Default)]
+pub(crate) struct LossReporter {
+    next_report_at: Micros,
+}
+
+impl LossReporter {
+    pub fn run_timers(&mut self, state: &ReplicatedState, outbox: &mut Outbox) {
+        let streams = Vec::from_iter(state.get_replicator().list_unclosed_losses().map(|descriptor| descriptor.stream));
+        if !streams.is_empty()
+            && state.get_time() >= self.next_report_at
+            && state.get_wire_version() >= LOSS_WIRE_VERSION
+        {
+            self.next_report_at = state.get_time() + REPORT_INTERVAL;
+            let peers = state.get_membership().list_members().filter(|&member| member != state.get_id());
+            outbox.multicast_message(state, peers.collect(), &PeerMessage::ReportUnclosedLosses(streams));
+        }
+    }
+}
 
 /// Raises or clears the alarm.
 pub(crate) fn check_lost_logs(state: &ReplicatedState, alarms: &mut Alarms) {
-    let streams = state.list_unaccepted_losses().chain(state.get_replicator().list_unclosed_losses());
-    let origins = BTreeSet::from_iter(streams.map(|descriptor| state.get_member_name(descriptor.stream.get_origin())));
+    let streams =
+        state.list_unaccepted_losses().map(|descriptor| descriptor.stream).chain(state.list_unclosed_losses());
+    let origins = BTreeSet::from_iter(streams.map(|stream| state.get_member_name(stream.get_origin())));
     if origins.is_empty() {
         return alarms.clear_alarm(ALARM);
     }
     let description = format!(
         "two replicas have lost their logs of the streams of {}, so acknowledged updates may be lost. Final answers \
-         that depend on them wait: replay those updates to open keys, and then run `latchdb replica accept-loss`",
+         that depend on them wait: replay those updates, and then run `latchdb replica accept-loss`",
         Vec::from_iter(origins).join(", ")
     );
     alarms.raise_alarm(ALARM, description);

@@ -28,7 +28,7 @@ use crate::genesis::StartError;
 use crate::genesis_confirmation::GenesisConfirmation;
 use crate::interface::{Input, Output, RequestId};
 use crate::join_catalog::JoinCatalog;
-use crate::loss_alarm::{check_lost_logs, check_restore_hold};
+use crate::loss_alarm::{LossReporter, check_lost_logs, check_restore_hold};
 use crate::memory::check_memory;
 use crate::open_requests::Requester;
 use crate::operations::{Operations, describe_join};
@@ -68,6 +68,7 @@ pub struct Replica {
     queries: QueryPipeline,
     operations: Operations,
     removals: Removals,
+    loss_reporter: LossReporter,
     backups: BackupSource,
     checkpointer: Checkpointer,
     cold_monitor: ColdMonitor,
@@ -123,6 +124,7 @@ impl Replica {
                 DivergenceMonitor::load(directory.clone(), &mut state)?,
                 ChaCha8Rng::from_rng(&mut random),
             ),
+            loss_reporter: LossReporter::default(),
             arrivals: ArrivalTimes::default(),
             postponed: PostponedMessages::default(),
             next_timer_at: now,
@@ -284,12 +286,12 @@ impl Replica {
             }
             Input::PeerDisconnected { peer } if state.get_membership().is_member(peer) => {
                 state.handle_disconnect(peer);
-                self.checkpointer.handle_disconnect(state, peer);
             }
             Input::Message { .. } | Input::RoutedMessage { .. } | Input::PeerDisconnected { .. } => {}
             Input::Disk(event) => self.handle_disk_event(event),
             Input::BeginShutdown => {
                 self.is_shutting_down = true;
+                self.checkpointer.begin_shutdown(state.get_time());
                 state.begin_shutdown();
             }
         }
@@ -469,6 +471,7 @@ impl Replica {
             PeerMessage::RequestReport { id, removed } => {
                 self.removals.send_report(state, outbox, source, id, &removed)
             }
+            PeerMessage::ReportUnclosedLosses(streams) => state.handle_loss_report(streams),
             PeerMessage::ConfirmRemoval(replicas) => self.removals.loss_tracker.confirm_removal(state, &replicas),
             PeerMessage::Report { id, report } => {
                 self.operations.handle_report(source, id, &report);
@@ -604,10 +607,15 @@ impl Replica {
         if self.genesis_confirmation.is_confirmed() {
             self.checkpointer.run_timers(state, outbox, &self.deltas);
         }
+        self.loss_reporter.run_timers(state, outbox);
         check_lost_logs(state, alarms);
         check_restore_hold(state, alarms);
         check_replication(state, alarms);
-        if self.is_shutting_down && self.updates.is_idle() && !state.get_replicator().is_handover_pending() {
+        if self.is_shutting_down
+            && self.updates.is_idle()
+            && !state.get_replicator().is_handover_pending()
+            && self.checkpointer.poll_shutdown(state)
+        {
             self.is_shutting_down = false;
             outbox.announce_shutdown();
         }

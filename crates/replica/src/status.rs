@@ -40,7 +40,8 @@ fn list_seal_blockers(
     close_timestamp: Timestamp,
     home_region: Option<RegionId>,
 ) -> Vec<SealBlocker> {
-    let blocking = state.get_table().list_blocking_streams(close_timestamp, home_region);
+    let mut blocking = state.list_blocking_losses(close_timestamp, home_region);
+    blocking.extend(state.get_table().list_blocking_streams(close_timestamp, home_region));
     let measure_wait = |lag_us: u64| {
         let bound = state.get_table().get_max_timestamp() - lag_us;
         arrivals.sealable_updates.measure_time_above(state.get_time(), bound)
@@ -150,6 +151,9 @@ pub(crate) fn explain_key(
     key: Vec<u8>,
 ) -> Result<Explanation, CommandError> {
     let report = state.get_store().describe_key(&key)?;
+    let is_held = matches!(report.state, KeyState::Closed { close_timestamp, home_region }
+        if state.get_store().get_hold_release_key().is_some()
+            || !state.list_blocking_losses(close_timestamp, home_region).is_empty());
     let (key_state, missing_slots, waiting_for) = match report.state {
         KeyState::NotSealable => ("not_sealable", Vec::new(), Vec::new()),
         KeyState::Open { missing_slots } => ("open", missing_slots, Vec::new()),
@@ -160,7 +164,6 @@ pub(crate) fn explain_key(
         KeyState::Incomplete { missing_slots } => ("final", missing_slots, Vec::new()),
         KeyState::Final => ("final", Vec::new(), Vec::new()),
     };
-    let is_held = key_state == "closed" && state.get_store().get_hold_release_key().is_some();
     Ok(Explanation {
         key,
         state: key_state.to_owned(),

@@ -148,6 +148,8 @@ pub(crate) enum PeerMessage {
         reporter: ReplicaId,
         report: StreamReport,
     },
+    /// Open streams whose logs two holders have lost. Since wire version 5.
+    ReportUnclosedLosses(Vec<StreamId>),
 }
 
 /// A replica passes once it has applied `frontier`, and knows of no unacknowledged old event of these groups.

@@ -1,4 +1,4 @@
-//! The hold on finality that follows a restore.
+//! The hold on finality that follows a restore, and the keys that a loss of logs reopens.
 //!
 //! The lost cluster may have acknowledged updates that the backup lacks, to any key that was not final in it. So no other
 //! user key becomes final during the hold, and a closed key still accepts updates.
@@ -11,7 +11,7 @@
 //! ends only once the catalog has the timestamp of the final key.
 
 use latchdb_command::Timestamp;
-use latchdb_schema::Keyspace as Definition;
+use latchdb_schema::{Keyspace as Definition, SealState};
 
 use crate::Store;
 use crate::cell::Cell;
@@ -23,6 +23,14 @@ pub struct FinalityHold {
     watermarks: Vec<Timestamp>,
     /// See `Store::set_hold_end`.
     end_timestamp: Option<Timestamp>,
+}
+
+/// The finality watermarks that the streams of unaccepted losses have shown. No replica passes them before the acceptance
+/// is final, so a key that has closed later can accept updates.
+pub struct LossWatermarks {
+    pub global: Timestamp,
+    /// Indexed by region.
+    pub regional: Vec<Timestamp>,
 }
 
 impl FinalityHold {
@@ -91,17 +99,41 @@ impl Store {
     }
 
     fn get_release_timestamp(&self) -> Option<Timestamp> {
-        let target = self.keyspaces.locate_key(self.get_hold_release_key()?, true)?;
+        self.find_catalog_close_timestamp(self.get_hold_release_key()?)
+    }
+
+    /// Returns the close timestamp of `key`, a key of the catalog keyspace, if it has a value.
+    pub fn find_catalog_close_timestamp(&self, key: &[u8]) -> Option<Timestamp> {
+        let target = self.keyspaces.locate_key(key, true)?;
         self.keyspaces[CATALOG_INDEX as usize].read_key(&target).get_close_timestamp()
+    }
+
+    /// Call it with `None` as soon as the store has the acceptance of every loss.
+    pub fn set_loss_watermarks(&mut self, watermarks: Option<LossWatermarks>) {
+        self.loss_watermarks = watermarks;
     }
 
     /// Whether `cell`, a key of `keyspace`, accepts updates on a globally admitted stream even if it is closed. One that
     /// was final in the backup does not, although the watermark of the restored cluster may not have reached it yet.
     pub(crate) fn accepts_replayed_updates(&self, keyspace: &Keyspace, cell: &Cell) -> bool {
-        self.hold.as_ref().is_some_and(|hold| !cell.is_final(hold.get_watermark_limit(keyspace)))
-            && keyspace.index != CATALOG_INDEX
+        keyspace.index != CATALOG_INDEX
+            && self.hold.as_ref().is_none_or(|hold| !cell.is_final(hold.get_watermark_limit(keyspace)))
+            && (self.is_restore_unaccepted() || self.is_reopened_by_loss(keyspace, cell))
+    }
+
+    fn is_restore_unaccepted(&self) -> bool {
+        self.hold.is_some()
             && self.get_release_timestamp().is_none()
             && self.get_hold_end().is_none_or(|timestamp| timestamp == Timestamp::MAX)
+    }
+
+    /// A keyspace that is being sealed is not reopened, since its `FinishSeal` may have been proposed before the loss.
+    fn is_reopened_by_loss(&self, keyspace: &Keyspace, cell: &Cell) -> bool {
+        let watermark = self.loss_watermarks.as_ref().and_then(|watermarks| match keyspace.home_region {
+            Some(region) => watermarks.regional.get(usize::from(region.0)).copied(),
+            None => Some(watermarks.global),
+        });
+        keyspace.definition.seal_state == SealState::Open && watermark.is_some_and(|limit| !cell.is_final(limit))
     }
 
     pub(crate) fn release_hold_if_final(&mut self) {

@@ -51,6 +51,7 @@ pub use decision::UnappliedGains;
 pub use export::StoredKey;
 pub use feed::Shard;
 pub use growth_history::GrowthHistory;
+pub use hold::LossWatermarks;
 pub use key_move::MoveCursor;
 pub use keyspace::CATALOG_KEYSPACE;
 pub use outcome::RoundOutcome;

@@ -7,7 +7,7 @@ use latchdb_schema::{Group, Schema, SchemaChange, SchemaError};
 use crate::apply::Scratch;
 use crate::cold::ColdTier;
 use crate::feed::InactiveGroup;
-use crate::hold::FinalityHold;
+use crate::hold::{FinalityHold, LossWatermarks};
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Keyspaces, Observers};
 use crate::maintenance::Maintenance;
 use crate::query::{Rankings, UnindexedKeys};
@@ -56,6 +56,7 @@ pub struct Store {
     /// Indexed by region.
     pub(crate) regional_watermarks: Vec<Timestamp>,
     pub(crate) hold: Option<FinalityHold>,
+    pub(crate) loss_watermarks: Option<LossWatermarks>,
     /// See `confirm_restored_keys`.
     pub(crate) restored_timestamp: Timestamp,
     pub(crate) region_names: Vec<String>,
@@ -96,6 +97,7 @@ impl Store {
             global_watermark: 0,
             regional_watermarks: Vec::new(),
             hold: None,
+            loss_watermarks: None,
             restored_timestamp: 0,
             region_names: Vec::new(),
         }

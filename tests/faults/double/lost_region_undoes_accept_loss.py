@@ -35,8 +35,10 @@ def check_final_value(cluster: Cluster) -> Verdict:
         replies.append(cluster.execute_command("eu-1", "FILL", "home:1", 0, "bob"))
         return replies[-1] in ("OK", Error("SEALED"))
 
-    require_equal(wait_until(report_rival_result, 20), True, "OK or SEALED for the second result")
+    # The loss of us can keep the round pending until it is accepted.
+    is_answered = wait_until(report_rival_result, 20)
     cluster.run_latchdb("replica", "accept-loss", "--yes", at="eu-1")
+    require_equal(is_answered or wait_until(report_rival_result, 20), True, "OK or SEALED for the second result")
     value = cluster.execute_command("eu-1", "FINAL", "home:1", "WAIT", 10_000)
     require_equal(value in (["ada"], Error("CONFLICT")), True, f"a final answer, which was {value!r}")
     return Verdict(value == ["ada"], f"the round was final as ada; a rival got {replies[-1]!r}, and FINAL is {value!r}")

@@ -121,6 +121,7 @@ async fn resumes_seals_after_two_failure_groups_are_declared_destroyed() {
     assert!(refusal.contains("gives up every acknowledged update") && refusal.contains("--yes"));
     assert_eq!(list_member_names(&run, "us-1").await.len(), 6);
     run_operator_command(&run.cluster, "us-1", &format!("{command} --yes")).await.unwrap();
+    run_operator_command(&run.cluster, "us-1", "replica accept-loss --yes").await.unwrap();
     assert!(matches!(client.get_final(&key, WAIT_TIMEOUT).await.unwrap(), Finality::Final(_)));
 
     add_replicas(&mut run, "eu-1", "us", &[("us-4", "us-b"), ("us-5", "us-c")]).await;
@@ -136,6 +137,7 @@ async fn rebuilds_lost_region() {
     let mut run = Run::start_with_options(&options, |workload| workload.client_options.addresses.truncate(3)).await;
     run.kill_replicas(&["us"]);
     run_operator_command(&run.cluster, "eu-1", "replica declare-destroyed us-1 us-2 us-3 --yes").await.unwrap();
+    run_operator_command(&run.cluster, "eu-1", "replica accept-loss --yes").await.unwrap();
     run.wait_for_seal("eu-2", GLOBAL_PROBES).await;
     add_replicas(&mut run, "eu-1", "us", &[("us-4", "us-a"), ("us-5", "us-b"), ("us-6", "us-c")]).await;
     record_removals(&mut run, &["us-1", "us-2", "us-3"]);

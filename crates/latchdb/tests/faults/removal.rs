@@ -85,6 +85,7 @@ async fn empty_replica_copies_nothing_from_a_destroyed_region() {
     let command = "replica declare-destroyed us-1 us-2 us-3 --yes --timeout-seconds 60";
     run_operator_command(&cluster, "eu-1", command).await.unwrap();
     let client = cluster.connect_client(&["eu"]).await.unwrap();
+    run_operator_command(&cluster, "eu-1", "replica accept-loss --yes").await.unwrap();
     wait_until("the key is sealed", async || client.seal_key("best:ada").await.into_result()).await;
     assert_eq!(check_score(&cluster, "eu-1", "best:ada", 99).await, Verdict::Never);
 

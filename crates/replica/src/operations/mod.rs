@@ -7,13 +7,14 @@ mod checkpoint_barrier;
 mod completion;
 mod key_move;
 mod keyspace_seal;
+mod loss_acceptance;
 mod members;
 mod report_requests;
 mod task;
 mod upgrade;
 
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
-use latchdb_command::{CommandError, ErrorCode, Operation, PackedUpdates, Path, ReplicaId, Update, UpdatePacker};
+use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId};
 use latchdb_replication::{Micros, SECOND};
 use latchdb_schema::{Schema, SchemaChange, SchemaError};
 use latchdb_store::MoveCursor;
@@ -68,6 +69,8 @@ struct CatalogOperation {
     collector: Option<ReportCollector>,
     move_cursor: MoveCursor,
     version_activation: Option<VersionActivation>,
+    /// The key that must become final before `AcceptLoss` succeeds.
+    finality_check_key: Option<Vec<u8>>,
     memory_limit_bytes: Option<u64>,
 }
 
@@ -121,6 +124,7 @@ impl Operations {
             collector: None,
             move_cursor: MoveCursor::default(),
             version_activation,
+            finality_check_key: None,
             memory_limit_bytes: self.memory_limit_bytes,
         });
     }
@@ -300,7 +304,7 @@ impl CatalogOperation {
             }
             AdminRequest::SealKeyspace { keyspace } => self.plan_seal(state, outbox, keyspace.clone()),
             AdminRequest::CancelMove { source } => plan_move_cancellation(state, source),
-            AdminRequest::AcceptLoss => plan_loss_acceptance(state),
+            AdminRequest::AcceptLoss => self.plan_loss_acceptance(state),
             _ => Ok(Step::Done),
         }
     }
@@ -386,23 +390,6 @@ fn convert_schema_error(error: SchemaError) -> CommandError {
 fn propose_schema_changes(changes: Vec<SchemaChange>) -> Step {
     let description = changes.iter().map(ToString::to_string).collect();
     Step::Propose(CatalogChange::Schema(changes), description)
-}
-
-fn plan_loss_acceptance(state: &ReplicatedState) -> Result<Step, CommandError> {
-    if let Some(acceptances) = state.pack_loss_acceptances()? {
-        return Ok(Step::Submit(acceptances));
-    }
-    if state.get_replicator().is_loss_suspected() {
-        let message = "a stream with lost logs is not closed yet, which needs every member; repeat the request";
-        return Ok(Step::Wait(CommandError::new(ErrorCode::Unknown, message)));
-    }
-    if let Some(timestamp) = state.get_store().find_unrecorded_hold_end() {
-        return Ok(Step::Propose(CatalogChange::SetHoldEnd(timestamp), Vec::new()));
-    }
-    let Some(key) = state.get_store().get_hold_release_key() else { return Ok(Step::Done) };
-    let mut packer = UpdatePacker::default();
-    packer.push(&Update { key, path: Path::ROOT, operation: Operation::Fill { index: 0, value: b"" } })?;
-    Ok(Step::Submit(packer.finish()))
 }
 
 /// Returns what the directory of a new replica needs.

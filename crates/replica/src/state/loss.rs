@@ -1,52 +1,133 @@
-//! Holds finality back after a detected loss of logs, until an operator accepts it.
+//! Holds finality back after a loss of logs, until an operator accepts it.
 //!
 //! Such a stream keeps limiting the finality watermarks as if it were still open. The acceptance is an ordinary update
-//! to a catalog key of that stream. It needs no finality, and session tokens cover it.
+//! to a catalog key of that stream.
+//!
+//! From wire version 5 on, a key that has closed above that limit accepts replayed updates, and the hold ends like a seal.
+//! An origin that has applied the acceptance reopens no key. Once the acceptance is final, every origin has stopped, and
+//! all that they accepted is applied here. That includes their repetitions of lost updates.
 
-use latchdb_command::{
-    CommandError, Operation, PackedUpdates, Path, RegionId, StreamId, Timestamp, Update, UpdatePacker,
-};
-use latchdb_store::CATALOG_KEYSPACE;
-use latchdb_stream::{Descriptor, Loss, Scope};
+use std::collections::BTreeMap;
+
+use latchdb_command::{RegionId, StreamId, Timestamp};
+use latchdb_replication::{Micros, SECOND};
+use latchdb_store::{CATALOG_KEYSPACE, LossWatermarks};
+use latchdb_stream::{BlockingStream, Close, Descriptor, Loss, Scope};
 
 use super::ReplicatedState;
-use crate::catalog::is_key_filled;
+
+/// The wire version that reopens keys, and has `PeerMessage::ReportUnclosedLosses`.
+pub(crate) const LOSS_WIRE_VERSION: u16 = 5;
+/// A peer repeats its report of an unclosed loss several times within this period.
+pub(crate) const LOSS_REPORT_LIFETIME: Micros = 3 * SECOND;
 
 fn format_acceptance_key(stream: StreamId) -> Vec<u8> {
     format!("{CATALOG_KEYSPACE}:loss-{:x}", stream.0).into_bytes()
 }
 
 impl ReplicatedState {
-    /// Returns the closed streams whose loss is not accepted yet.
+    /// Returns the closed streams whose loss still holds finality back.
     pub fn list_unaccepted_losses(&self) -> impl Iterator<Item = Descriptor> {
-        let detected = self.get_table().list_lossy_closes().filter(|close| close.loss == Some(Loss::Detected));
-        detected.map(|close| close.descriptor).filter(|descriptor| !self.accepted_losses.contains(&descriptor.stream))
+        let needs_acceptance = |close: &&Close| match close.loss {
+            // Another region has checkpointed every update of a drained one.
+            Some(Loss::Destroyed) => !self.catalog.is_drained(close.descriptor.stream.get_origin()),
+            loss => loss.is_some_and(Loss::needs_acceptance),
+        };
+        let descriptors = self.get_table().list_lossy_closes().filter(needs_acceptance).map(|close| close.descriptor);
+        descriptors.filter(|descriptor| !self.accepted_losses.contains(&descriptor.stream))
     }
 
-    /// Returns the privileged updates that accept the losses, if there are any.
-    pub fn pack_loss_acceptances(&self) -> Result<Option<PackedUpdates>, CommandError> {
-        let mut packer = UpdatePacker::default();
-        for Descriptor { stream, .. } in self.list_unaccepted_losses() {
-            let operation = Operation::Fill { index: 0, value: b"accepted" };
-            packer.push(&Update { key: &format_acceptance_key(stream), path: Path::ROOT, operation })?;
-        }
-        Ok((packer.get_count() > 0).then(|| packer.finish()))
+    /// Returns the open streams whose logs are lost, according to this replica or to a peer.
+    pub fn list_unclosed_losses(&self) -> impl Iterator<Item = StreamId> {
+        let reported = self.reported_losses.iter().filter(|&(_, &expires_at)| self.now < expires_at);
+        (reported.map(|(&stream, _)| stream).filter(|&stream| !self.get_table().is_closed(stream)))
+            .chain(self.replicator.list_unclosed_losses().map(|descriptor| descriptor.stream))
+    }
+
+    /// Whether a stream may be about to close with a loss.
+    pub fn is_loss_suspected(&self) -> bool {
+        self.replicator.is_loss_suspected() || self.list_unclosed_losses().next().is_some()
+    }
+
+    pub fn handle_loss_report(&mut self, mut streams: Vec<StreamId>) {
+        self.reported_losses.retain(|_, expires_at| self.now < *expires_at);
+        streams.retain(|&stream| self.get_membership().is_valid_stream(stream));
+        self.reported_losses.extend(streams.into_iter().map(|stream| (stream, self.now + LOSS_REPORT_LIFETIME)));
+    }
+
+    fn find_acceptance_timestamp(&self, stream: StreamId) -> Option<Timestamp> {
+        self.store.find_catalog_close_timestamp(&format_acceptance_key(stream))
+    }
+
+    /// Returns the streams of `list_unaccepted_losses` whose acceptance the store lacks.
+    fn list_replayable_streams(&self) -> impl Iterator<Item = StreamId> {
+        let streams = self.list_unaccepted_losses().map(|descriptor| descriptor.stream);
+        streams.filter(|&stream| self.find_acceptance_timestamp(stream).is_none())
+    }
+
+    pub fn list_unfilled_acceptance_keys(&self) -> Vec<Vec<u8>> {
+        self.list_replayable_streams().map(format_acceptance_key).collect()
     }
 
     pub(super) fn update_accepted_losses(&mut self) {
-        for Descriptor { stream, .. } in Vec::from_iter(self.list_unaccepted_losses()) {
-            if is_key_filled(&mut self.store, &format_acceptance_key(stream)) {
-                self.accepted_losses.insert(stream);
+        let streams = Vec::from_iter(self.list_unaccepted_losses().map(|descriptor| descriptor.stream));
+        let find_acceptance = |&stream: &StreamId| Some((stream, self.find_acceptance_timestamp(stream)?));
+        let mut acceptances = BTreeMap::from_iter(streams.iter().filter_map(find_acceptance));
+        if self.get_wire_version() >= LOSS_WIRE_VERSION {
+            // A stream that stays unaccepted may have lost a replayed update from before another acceptance.
+            let mut watermark = self.get_table().get_finality_watermark(Scope::Global, self.region);
+            loop {
+                let remaining = streams.iter().copied().filter(|stream| !acceptances.contains_key(stream));
+                watermark = watermark.min(self.find_lowest_watermark(remaining, Scope::Global, self.region));
+                if acceptances.extract_if(.., |_, timestamp| *timestamp > watermark).count() == 0 {
+                    break;
+                }
             }
+            self.store.set_loss_watermarks(self.compute_loss_watermarks());
         }
+        self.accepted_losses.extend(acceptances.into_keys());
+    }
+
+    fn compute_loss_watermarks(&self) -> Option<LossWatermarks> {
+        let streams = Vec::from_iter(self.list_replayable_streams());
+        let find_limit = |scope, region| self.find_lowest_watermark(streams.iter().copied(), scope, region);
+        (!streams.is_empty()).then(|| LossWatermarks {
+            global: find_limit(Scope::Global, self.region),
+            regional: self.get_membership().list_regions().map(|region| find_limit(Scope::Regional, region)).collect(),
+        })
+    }
+
+    /// Returns the lowest watermark of `scope` that the closed `streams` have shown, or `Timestamp::MAX` if none counts.
+    fn find_lowest_watermark(
+        &self,
+        streams: impl Iterator<Item = StreamId>,
+        scope: Scope,
+        region: RegionId,
+    ) -> Timestamp {
+        streams
+            .filter(|&stream| scope == Scope::Global || self.get_membership().get_stream_region(stream) == region)
+            .filter_map(|stream| self.get_table().get_last_counted_bounds(stream, scope))
+            .fold(Timestamp::MAX, |lowest, bounds| lowest.min(bounds.watermark))
     }
 
     /// Lowers the finality `watermark` of `scope` to what the streams with unaccepted losses have shown.
     pub(super) fn limit_finality(&self, watermark: Timestamp, scope: Scope, region: RegionId) -> Timestamp {
         let streams = self.list_unaccepted_losses().map(|descriptor| descriptor.stream);
-        streams
-            .filter(|&stream| scope == Scope::Global || self.get_membership().get_stream_region(stream) == region)
-            .filter_map(|stream| self.get_table().get_last_counted_bounds(stream, scope))
-            .fold(watermark, |lowest, bounds| lowest.min(bounds.watermark))
+        watermark.min(self.find_lowest_watermark(streams, scope, region))
+    }
+
+    /// Returns the streams with unaccepted losses that keep a key with `close_timestamp` from being final.
+    pub fn list_blocking_losses(
+        &self,
+        close_timestamp: Timestamp,
+        home_region: Option<RegionId>,
+    ) -> Vec<BlockingStream> {
+        let (scope, region) = home_region.map_or((Scope::Global, self.region), |region| (Scope::Regional, region));
+        let describe = |descriptor: Descriptor| {
+            let watermark = self.find_lowest_watermark([descriptor.stream].into_iter(), scope, region);
+            let lag_us = self.get_table().get_max_timestamp().saturating_sub(watermark);
+            (watermark < close_timestamp).then_some(BlockingStream { descriptor, lag_us })
+        };
+        self.list_unaccepted_losses().filter_map(describe).collect()
     }
 }

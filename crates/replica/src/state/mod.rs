@@ -11,7 +11,7 @@
 //! | `append` | Validates updates and appends their batch, in one step |
 //! | `claims` | Logs the claims of triggers with `first` |
 //! | `cold` | Eviction to disk |
-//! | `loss` | Holds finality back after a detected loss of logs |
+//! | `loss` | Holds finality back after a loss of logs |
 //! | `read` | Session tokens, queries and scans |
 //! | `protocol` | The inputs of the replication protocol that do not move the frontier |
 
@@ -25,7 +25,7 @@ mod protocol;
 mod read;
 mod sections;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use latchdb_command::{ClusterId, Frontier, RegionId, ReplicaId, SessionToken, StreamId, Timestamp};
@@ -36,6 +36,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::append::{OpenBatch, UpdatePermissions};
 use self::bulk_queue::BulkQueue;
+pub(crate) use self::loss::{LOSS_REPORT_LIFETIME, LOSS_WIRE_VERSION};
 use self::sections::DeferralState;
 use crate::catalog::Catalog;
 use crate::wire_version::WireVersions;
@@ -58,9 +59,11 @@ pub(crate) struct ReplicatedState {
     /// region, and positions only for those that it dominates.
     unapplied_positions: Frontier,
     is_installing: bool,
-    /// Outside `append_batch`, it holds only the dots of the own batches that are not decided.
-    /// The streams whose acceptance keys have been found in the store.
+    /// The streams whose loss no longer holds finality back.
     accepted_losses: BTreeSet<StreamId>,
+    /// The open streams whose logs are lost according to a peer, each with the time at which that report expires.
+    reported_losses: BTreeMap<StreamId, Micros>,
+    /// Outside `append_batch`, it holds only the dots of the own batches that are not decided.
     payload: PayloadBuilder,
     /// The position of this replica's last batch with claims.
     last_claim_batch: Option<(StreamId, u64)>,
@@ -105,6 +108,7 @@ impl ReplicatedState {
             unapplied_positions: Frontier::default(),
             is_installing: false,
             accepted_losses: BTreeSet::new(),
+            reported_losses: BTreeMap::new(),
             payload: PayloadBuilder::default(),
             last_claim_batch: None,
             token: None,

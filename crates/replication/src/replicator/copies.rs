@@ -7,6 +7,7 @@ use latchdb_stream::MissingCopy;
 use super::Replicator;
 use crate::clock::Micros;
 use crate::message::Message;
+use crate::readiness::ServiceLevel;
 
 impl Replicator {
     /// Returns whether the applied entries of this region, and of destroyed regions, are on disk in two failure groups.
@@ -94,6 +95,27 @@ impl Replicator {
                 && !members.iter().any(|&member| view.is_live(member))
         };
         view.has_unreachable_region() && view.table.get_frontier().get_positions().iter().any(is_unsaved)
+    }
+
+    /// Whether the applied `frontier` has entries of another region that the checkpoint lacks.
+    pub fn has_unsaved_remote_entries(&self, frontier: &Frontier) -> bool {
+        let mut remote = frontier.clone();
+        remote.retain(|stream, _| !self.view.is_local(stream.get_origin()));
+        !self.view.table.expand_frontier(self.disk.get_checkpoint(), remote.list_streams()).dominates(&remote)
+    }
+
+    /// Whether every region is reachable, and peers in two failure groups of this one serve and are not leaving. With
+    /// `since`, they have reported that after this time, so they will not rely on this replica if it has been leaving since.
+    pub fn have_peers_kept_running(&self, since: Option<Micros>) -> bool {
+        let view = &self.view;
+        let is_staying = |&peer: &ReplicaId| {
+            view.get_live_status(peer)
+                .is_some_and(|status| !status.is_leaving && status.readiness.offered_level != ServiceLevel::Unavailable)
+                && since.is_none_or(|time| view.detector.is_confirmed_since(peer, time))
+        };
+        let peers = Vec::from_iter(view.list_local_peers().filter(is_staying));
+        !view.has_unreachable_region()
+            && peers.iter().any(|&peer| !view.membership.is_same_failure_group(peer, peers[0]))
     }
 
     /// Returns whether the checkpoint covers `frontier`. Otherwise requests one, once `frontier` is applied.

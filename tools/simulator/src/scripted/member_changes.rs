@@ -5,6 +5,7 @@ use latchdb_command::{RegionId, ReplicaId};
 use latchdb_replica::Settings;
 use latchdb_replication::Replicator;
 
+use super::loss_recovery::accept_loss;
 use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes, write_scores};
 use crate::cluster::NodeIndex;
@@ -181,6 +182,7 @@ fn rebuild_second_region(script: &mut Script, member_count: usize) {
     (3..6).for_each(|node| script.destroy_node(node));
     let declaration = AdminRequest::DeclareDestroyed { names: (3..6).map(|node| format!("n{node}")).collect() };
     script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+    accept_loss(script, 0);
     let replicas = Vec::from_iter((0..member_count).map(|index| define_member(6 + index, "r1", index % 3)));
     add_definitions(script, 0, replicas);
     start_nodes(script, &[6, 7, 8]);

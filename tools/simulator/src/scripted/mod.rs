@@ -12,6 +12,7 @@ mod counters;
 mod delta_shares;
 mod heavy_requests;
 mod history;
+mod loss_recovery;
 mod lost_logs;
 mod member_changes;
 mod operations;

@@ -5,6 +5,7 @@ use latchdb_command::{ErrorCode, ResponseBody};
 use latchdb_replica::Settings;
 use latchdb_storage::FileSystem;
 
+use super::loss_recovery::accept_loss;
 use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes, wipe_disk, write_scores};
 use crate::cluster::list_links;
@@ -71,6 +72,7 @@ fn empty_replica_copies_nothing_from_a_destroyed_region() {
         write_scores(script, 3, 10);
         let declaration = AdminRequest::DeclareDestroyed { names: destroyed.map(|node| format!("n{node}")).to_vec() };
         script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+        accept_loss(script, 0);
         script.time_seal(0);
 
         stop_nodes(script, &[0]);
@@ -173,6 +175,7 @@ fn survivors_truncate_the_records_of_a_destroyed_region() {
         (3..6).for_each(|node| script.destroy_node(node));
         let declaration = AdminRequest::DeclareDestroyed { names: (3..6).map(|node| format!("n{node}")).collect() };
         script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+        accept_loss(script, 0);
         script.time_seal(0);
         script.wait_until(|script| {
             let held = script.cluster.get_replica(0).unwrap().get_replicator().get_held_streams();

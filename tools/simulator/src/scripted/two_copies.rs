@@ -190,22 +190,17 @@ fn destroy_remote_region(script: &mut Script) {
 }
 
 #[test]
-fn two_survivors_checkpoint_in_turn_after_the_loss_of_a_region_and_none_in_a_short_partition() {
+fn two_survivors_checkpoint_as_soon_as_a_region_is_unreachable() {
     run_with_remote_updates(|script| {
         let count_checkpoints = |script: &Script| {
             SURVIVORS.into_iter().map(|node| script.get_status(node).counters.checkpoints).sum::<u64>()
         };
         let initial_count = count_checkpoints(script);
         script.cut(&SURVIVORS, &REMOTE_NODES);
-        script.run_for(6 * SECOND);
-        script.heal(&SURVIVORS, &REMOTE_NODES);
-        script.run_for(20 * SECOND);
-        assert_eq!(count_checkpoints(script), initial_count);
-
         destroy_remote_region(script);
-        for expected_count in [1, 2, 2] {
-            script.run_for(18 * SECOND);
-            assert_eq!(count_checkpoints(script) - initial_count, expected_count);
+        for duration in [3 * SECOND, 50 * SECOND] {
+            script.run_for(duration);
+            assert_eq!(count_checkpoints(script) - initial_count, 2);
         }
         restart_with_disk_loss(script, &SURVIVORS, 0);
         script.wait_for_keys();

@@ -1,0 +1,143 @@
+//! What the survivors of two lost disks or a lost region report, keep and accept.
+
+use latchdb_command::admin::AdminRequest;
+use latchdb_command::{Answer, Condition, ErrorCode, Operation, Path, Query, Threshold};
+use latchdb_replica::Settings;
+
+use super::script::{Script, run_scripts};
+use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk};
+use crate::cluster::NodeIndex;
+use crate::time::SECOND;
+
+const FIRST_REGION: [NodeIndex; 3] = [0, 1, 2];
+const SECOND_REGION: [NodeIndex; 3] = [3, 4, 5];
+
+pub fn accept_loss(script: &mut Script, node: NodeIndex) {
+    script.wait_until(|script| script.run_admin_request(node, AdminRequest::AcceptLoss).is_ok());
+}
+
+fn destroy_second_region(script: &mut Script) {
+    script.cluster.suspend_region_checks(1, true);
+    SECOND_REGION.into_iter().for_each(|node| script.destroy_node(node));
+}
+
+fn declare_destroyed(script: &mut Script, nodes: &[NodeIndex], survivor: NodeIndex) {
+    let request = AdminRequest::DeclareDestroyed { names: nodes.iter().map(|node| format!("n{node}")).collect() };
+    script.wait_until(|script| script.run_admin_request(survivor, request.clone()).is_ok());
+}
+
+fn fill_round(script: &mut Script, node: NodeIndex, key: &str, value: &[u8]) -> Option<ErrorCode> {
+    script.run_update(node, key, Operation::Fill { index: 0, value })
+}
+
+fn query_final_value(script: &mut Script, node: NodeIndex, key: &str) -> Result<Answer, ErrorCode> {
+    let query = Query::Final { key: key.as_bytes(), path: Path::ROOT, cursor: None, count: None };
+    script.run_query(node, &query).map_err(|error| error.code)
+}
+
+fn has_score(script: &mut Script, node: NodeIndex) -> bool {
+    let condition = Condition::Threshold { key: b"best:ada", path: Path::ROOT, threshold: Threshold::AtLeast(99) };
+    script.run_query(node, &Query::Condition(condition)) == Ok(Answer::Yes)
+}
+
+fn wait_for_checkpoints(script: &mut Script) {
+    script.wait_until(|script| script.list_statuses().all(|status| status.counters.checkpoints > 0));
+}
+
+#[test]
+fn closed_key_accepts_a_replay_until_the_loss_is_accepted_and_a_final_key_does_not() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        assert_eq!(fill_round(script, 0, "rounds:final", b"ada"), None);
+        script.run_for(3 * SECOND);
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        assert_eq!(fill_round(script, 0, "rounds:closed", b"ada"), None);
+        assert_eq!(fill_round(script, 3, "rounds:closed", b"bob"), None);
+        destroy_second_region(script);
+        declare_destroyed(script, &SECOND_REGION, 0);
+        script.wait_until(|script| count_loss_alarms(script) == 3);
+        script.run_for(10 * SECOND);
+        assert_eq!(query_final_value(script, 1, "rounds:closed"), Ok(Answer::Pending));
+        assert!(script.list_statuses().all(|status| !status.seal_blockers.is_empty()));
+
+        assert_eq!(fill_round(script, 1, "rounds:final", b"bob"), Some(ErrorCode::Sealed));
+        // Node 0 accepts the loss before it has the replay.
+        script.cut(&[0], &[1, 2]);
+        assert_eq!(fill_round(script, 1, "rounds:closed", b"bob"), None);
+        script.heal(&[0], &[1, 2]);
+        accept_loss(script, 0);
+        assert_eq!(query_final_value(script, 0, "rounds:closed"), Err(ErrorCode::Conflict));
+        assert_eq!(fill_round(script, 2, "rounds:closed", b"eve"), Some(ErrorCode::Sealed));
+    });
+}
+
+#[test]
+fn repetition_of_a_lost_update_does_not_change_a_final_value() {
+    run_scripts(&[3, 3, 3], &Settings::default(), |script| {
+        wait_for_checkpoints(script);
+        let survivors = [0, 1, 2, 6, 7, 8];
+        script.cut(&FIRST_REGION, &SECOND_REGION);
+        let updates = [(0, b"ada"), (3, b"bob")]
+            .map(|(node, value)| script.submit_update(node, "rounds:1", Operation::Fill { index: 0, value }));
+        updates.into_iter().for_each(|update| drop(script.wait_for_acknowledgement(update)));
+        script.heal(&FIRST_REGION, &SECOND_REGION);
+        script.wait_until(|script| query_final_value(script, 0, "rounds:1") == Err(ErrorCode::Conflict));
+        script.cut(&FIRST_REGION, &[6, 7, 8]);
+        destroy_second_region(script);
+        assert_eq!(fill_round(script, 6, "rounds:1", b"bob"), None);
+        stop_nodes(script, &survivors);
+        script.heal(&FIRST_REGION, &[6, 7, 8]);
+        // The stream with the repetition cannot be closed, and no mirror knows that its last batch is committed.
+        script.cut(&[6], &[7, 8]);
+        start_nodes(script, &survivors);
+        declare_destroyed(script, &SECOND_REGION, 0);
+        for _ in 0..3 {
+            assert!(script.run_admin_request(0, AdminRequest::AcceptLoss).is_err());
+            assert!(!matches!(query_final_value(script, 0, "rounds:1"), Ok(Answer::Final(_))));
+        }
+        script.heal(&[6], &[7, 8]);
+        accept_loss(script, 0);
+        assert_eq!(query_final_value(script, 0, "rounds:1"), Err(ErrorCode::Conflict));
+    });
+}
+
+#[test]
+fn survivors_keep_the_updates_of_a_region_that_is_lost_after_their_shutdown_or_before_their_crash() {
+    for is_shut_down in [true, false] {
+        run_scripts(&[3, 3], &Settings::default(), |script| {
+            wait_for_checkpoints(script);
+            assert_eq!(script.run_update(3, "best:ada", Operation::Max(99)), None);
+            script.wait_until(|script| FIRST_REGION.into_iter().all(|node| has_score(script, node)));
+            if is_shut_down {
+                FIRST_REGION.into_iter().for_each(|node| script.cluster.begin_shutdown(node));
+                script.run_for(SECOND);
+                stop_nodes(script, &FIRST_REGION);
+                destroy_second_region(script);
+            } else {
+                script.cut(&FIRST_REGION, &SECOND_REGION);
+                destroy_second_region(script);
+                script.run_for(3 * SECOND);
+                stop_nodes(script, &FIRST_REGION);
+            }
+            start_nodes(script, &FIRST_REGION);
+            script.wait_until(|script| FIRST_REGION.into_iter().all(|node| has_score(script, node)));
+        });
+    }
+}
+
+#[test]
+fn other_region_reports_a_loss_whose_streams_cannot_close_and_cannot_accept_it() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        stop_nodes(script, &[0, 1, 5]);
+        script.cluster.suspend_region_checks(0, true);
+        [0, 1].into_iter().for_each(|node| wipe_disk(script, node));
+        // No replica knows of the loss yet.
+        assert!(script.run_admin_request(3, AdminRequest::AcceptLoss).is_err());
+        start_nodes(script, &[0, 1]);
+        script.wait_until(|script| count_loss_alarms(script) == 5);
+        assert!(script.run_admin_request(3, AdminRequest::AcceptLoss).is_err());
+        start_nodes(script, &[5]);
+        accept_loss(script, 3);
+        script.run_for(5 * SECOND);
+        assert_eq!(count_loss_alarms(script), 0);
+    });
+}
