@@ -3,23 +3,32 @@
 //! Two members of different failure groups can commit to a stream that no other replica knows. If one of them then loses
 //! its log or is removed, no audit elsewhere can find those batches. Only the other one, the *survivor*, can.
 //!
+//! If the survivor loses its log too, such a stream is gone without a trace. A *substitute* that names both lost logs is
+//! then closed in its place, with a loss unless one of the two replicas has copied the other's log in between.
+//!
 //! What a replica knows of its peers' logs is stored, so it also notices a loss that happened while it was down.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use latchdb_command::ReplicaId;
-use latchdb_replication::Micros;
+use latchdb_command::{ReplicaId, StreamId};
+use latchdb_replication::{MILLISECOND, Micros};
 use latchdb_storage::DataDirectory;
 use latchdb_store::ColdJob;
-use latchdb_stream::LogId;
+use latchdb_stream::{CopiedLog, Descriptor, Holder, LogId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::state::ReplicatedState;
+use crate::encoding::encode_value;
+use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
 use crate::stored_value::StoredValue;
 use crate::timing::REQUEST_TIMEOUT;
 
 pub(crate) const PEER_LOGS_FILE: &str = "peer_logs";
+const CLOSE_REQUEST_INTERVAL: Micros = 100 * MILLISECOND;
+
+/// A replica, and one of the logs that it has had.
+type PeerLog = (ReplicaId, LogId);
 
 /// `survivor` has not reported two copies since the log of `lost` was lost or removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,8 +40,12 @@ pub(crate) struct UnverifiedLoss {
 /// The contents of `PEER_LOGS_FILE`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PeerLogs {
-    log_ids: Vec<(ReplicaId, LogId)>,
+    log_ids: Vec<PeerLog>,
     losses: Vec<UnverifiedLoss>,
+    lost_logs: Vec<PeerLog>,
+    lost_pairs: Vec<[PeerLog; 2]>,
+    /// The log of this replica, and what it has copied.
+    copies: Option<(LogId, Vec<CopiedLog>)>,
 }
 
 pub(crate) struct DiskLossTracker {
@@ -41,19 +54,45 @@ pub(crate) struct DiskLossTracker {
     log_ids: BTreeMap<ReplicaId, Option<LogId>>,
     /// Each loss ends with a report of its survivor from after this time.
     losses: BTreeMap<UnverifiedLoss, Micros>,
+    /// The replaced logs of the members that are `lost` in `losses`.
+    lost_logs: Vec<PeerLog>,
+    /// The logs that were lost together, as far as this replica knows, and whose substitute is not closed yet.
+    lost_pairs: Vec<[PeerLog; 2]>,
+    next_close_request_at: Micros,
+    /// The incarnations of the peers whose logs this process has copied.
+    copied_processes: BTreeSet<Holder>,
+}
+
+/// Returns a stream without batches whose holders had `logs`. Every replica builds the same one.
+fn build_substitute(mut logs: [PeerLog; 2]) -> Descriptor {
+    logs.sort_by_key(|&(replica, _)| replica);
+    let [origin, mirror] = logs.map(|(replica, log_id)| Holder { replica, incarnation: log_id.create_incarnation(0) });
+    let stream = StreamId::new(origin.replica, xxh3_64(&encode_value(&logs)) | 1);
+    Descriptor { stream, generation: 1, holders: [origin, mirror, Holder { incarnation: 0, ..mirror }] }
+}
+
+fn get_own_log_id(state: &ReplicatedState) -> LogId {
+    LogId::from_incarnation(state.get_replicator().get_incarnation())
 }
 
 impl DiskLossTracker {
     /// Reads `PEER_LOGS_FILE` with blocking I/O.
-    pub fn load(directory: Arc<DataDirectory>, state: &ReplicatedState) -> std::io::Result<DiskLossTracker> {
-        let (file, contents) = StoredValue::<PeerLogs>::load(directory, PEER_LOGS_FILE)?;
+    pub fn load(directory: Arc<DataDirectory>, state: &mut ReplicatedState) -> std::io::Result<DiskLossTracker> {
+        let (file, mut contents) = StoredValue::<PeerLogs>::load(directory, PEER_LOGS_FILE)?;
+        let copies = contents.copies.filter(|&(log_id, _)| log_id == get_own_log_id(state));
+        copies.into_iter().flat_map(|(_, copies)| copies).for_each(|copy| state.add_copied_log(copy));
         // After damage, the catalog may be older than this file.
         let is_known = |replica| state.get_membership().is_known(replica);
         let log_ids = contents.log_ids.iter().filter(|(peer, _)| is_known(*peer));
         let losses = contents.losses.iter().filter(|loss| is_known(loss.lost) && is_known(loss.survivor));
+        contents.lost_pairs.retain(|logs| logs.iter().all(|&(peer, _)| is_known(peer)));
         Ok(DiskLossTracker {
             log_ids: log_ids.map(|&(peer, log_id)| (peer, Some(log_id))).collect(),
             losses: losses.map(|&loss| (loss, state.get_time())).collect(),
+            lost_logs: contents.lost_logs,
+            lost_pairs: contents.lost_pairs,
+            next_close_request_at: 0,
+            copied_processes: BTreeSet::new(),
             file,
         })
     }
@@ -62,9 +101,62 @@ impl DiskLossTracker {
         self.file.take_job()
     }
 
-    pub fn store_changes(&mut self, now: Micros) {
-        let log_ids = self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?))).collect();
-        self.file.store_value(now, PeerLogs { log_ids, losses: self.list_losses() });
+    pub fn run_timers(&mut self, state: &mut ReplicatedState) {
+        self.observe_members(state);
+        self.record_copies(state);
+        self.close_substitutes(state);
+        let copies = state.get_replicator().get_copied_logs();
+        let contents = PeerLogs {
+            log_ids: self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?))).collect(),
+            losses: self.list_losses(),
+            lost_logs: self.lost_logs.clone(),
+            lost_pairs: self.lost_pairs.clone(),
+            copies: (!copies.is_empty()).then(|| (get_own_log_id(state), copies.to_vec())),
+        };
+        self.file.store_value(state.get_time(), contents);
+    }
+
+    fn record_copies(&mut self, state: &mut ReplicatedState) {
+        for &replica in self.log_ids.keys() {
+            let replicator = state.get_replicator();
+            if let Some(process) =
+                replicator.find_incarnation(replica).map(|incarnation| Holder { replica, incarnation })
+                && !self.copied_processes.contains(&process)
+                && let Some(copy) = replicator.find_copied_log(replica)
+            {
+                self.copied_processes.retain(|other| other.replica != replica);
+                self.copied_processes.insert(process);
+                state.add_copied_log(copy);
+            }
+        }
+    }
+
+    /// One lossy `Close` is enough to raise the alarm, so substitutes are closed one at a time, and only while there is none.
+    fn close_substitutes(&mut self, state: &mut ReplicatedState) {
+        if self.lost_pairs.is_empty() || !state.get_replicator().is_caught_up() {
+            return;
+        }
+        let (table, is_member) = (state.get_table(), |&(peer, _): &PeerLog| state.get_membership().is_member(peer));
+        let is_reported = |log: &PeerLog| {
+            let mut holders = table.list_lossy_closes().flat_map(|close| close.descriptor.list_known_holders());
+            holders.any(|holder| (holder.replica, LogId::from_incarnation(holder.incarnation)) == *log)
+        };
+        let is_needed = state.get_wire_version() >= LOSS_WIRE_VERSION
+            && state.get_replicator().find_open_genesis().is_none()
+            && state.list_unaccepted_losses().next().is_none();
+        self.lost_pairs.retain(|logs| {
+            is_needed
+                && logs.iter().all(is_member)
+                && !logs.iter().all(is_reported)
+                && !table.is_closed(build_substitute(*logs).stream)
+        });
+        if let Some(&logs) = self.lost_pairs.first()
+            && state.get_time() >= self.next_close_request_at
+            && !state.is_loss_suspected()
+        {
+            self.next_close_request_at = state.get_time() + CLOSE_REQUEST_INTERVAL;
+            state.request_close(build_substitute(logs));
+        }
     }
 
     pub fn list_losses(&self) -> Vec<UnverifiedLoss> {
@@ -75,23 +167,28 @@ impl DiskLossTracker {
         let (membership, replicator) = (state.get_membership(), state.get_replicator());
         let members = membership.get_region_members(state.get_region());
         let peers = members.iter().copied().filter(|&member| member != state.get_id());
-        let mut record_loss = |lost, time| {
+        let record_loss = |losses: &mut BTreeMap<_, _>, lost, time| {
             let survivors = peers.clone().filter(|&peer| !membership.is_same_failure_group(peer, lost));
-            self.losses.extend(survivors.map(|survivor| (UnverifiedLoss { lost, survivor }, time)));
+            losses.extend(survivors.map(|survivor| (UnverifiedLoss { lost, survivor }, time)));
         };
         for (removed, log_id) in self.log_ids.extract_if(.., |&peer, _| !membership.is_member(peer)) {
             // A replica that is catching up also learns of the removals of members that it has never seen. The delay lets
             // the survivors learn of a new removal.
             if replicator.is_serving() || log_id.is_some() {
-                record_loss(removed, state.get_time() + REQUEST_TIMEOUT);
+                record_loss(&mut self.losses, removed, state.get_time() + REQUEST_TIMEOUT);
             }
         }
         for peer in peers.clone() {
             let last_log_id = self.log_ids.entry(peer).or_default();
             if let Some(log_id) = replicator.find_incarnation(peer).map(LogId::from_incarnation)
-                && last_log_id.replace(log_id).is_some_and(|last| last != log_id)
+                && let Some(lost_log_id) = last_log_id.replace(log_id).filter(|&last| last != log_id)
             {
-                record_loss(peer, state.get_time());
+                let is_unverified =
+                    |&&(lost, _): &&PeerLog| self.losses.contains_key(&UnverifiedLoss { lost, survivor: peer });
+                let partners = self.lost_logs.iter().filter(is_unverified);
+                self.lost_pairs.extend(partners.map(|&partner| [partner, (peer, lost_log_id)]));
+                self.lost_logs.push((peer, lost_log_id));
+                record_loss(&mut self.losses, peer, state.get_time());
             }
         }
         let is_region_verified = !self.losses.is_empty() && replicator.find_unverified_member().is_none();
@@ -99,6 +196,7 @@ impl DiskLossTracker {
             membership.is_member(loss.survivor)
                 && !(is_region_verified && replicator.has_reported_two_copies_since(loss.survivor, *time))
         });
+        self.lost_logs.retain(|&(peer, _)| self.losses.keys().any(|loss| loss.lost == peer));
     }
 
     /// Notes that the removal of `replicas` has passed its second check, which covers every survivor's log.

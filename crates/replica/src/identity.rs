@@ -7,7 +7,7 @@ use latchdb_command::ClusterId;
 use latchdb_storage::{
     DataDirectory, FileSystem, IDENTITY_FILE, LOG_ID_FILE, Owner, read_small_file, write_small_file,
 };
-use latchdb_stream::LogId;
+use latchdb_stream::{LogId, ProcessTag};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -65,8 +65,11 @@ pub(crate) fn list_corrupt_files<'a>(file_system: &dyn FileSystem, names: &[&'a 
     Ok(corrupt_names)
 }
 
-pub(crate) fn write_log_id(file_system: &dyn FileSystem, log_id: LogId) -> io::Result<()> {
-    write_small_file(file_system, LOG_ID_FILE, &encode_value(&log_id))
+/// The contents of `LOG_ID_FILE`. Release 0.2.0 writes and reads only the ID.
+pub(crate) type LogIdFile = (LogId, Vec<ProcessTag>);
+
+pub(crate) fn write_log_id(file_system: &dyn FileSystem, log_id: LogId, process_tags: &[ProcessTag]) -> io::Result<()> {
+    write_small_file(file_system, LOG_ID_FILE, &encode_value(&(log_id, process_tags)))
 }
 
 /// Returns `None` if the file is absent or corrupt. Fails if it names another replica than `owner`.

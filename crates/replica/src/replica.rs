@@ -111,7 +111,7 @@ impl Replica {
             queries: QueryPipeline::new(options.settings.max_waiting_requests),
             operations: Operations::new(options.settings.memory_limit_bytes, ChaCha8Rng::from_rng(&mut random)),
             removals: Removals::new(
-                DiskLossTracker::load(directory.clone(), &state)?,
+                DiskLossTracker::load(directory.clone(), &mut state)?,
                 ChaCha8Rng::from_rng(&mut random),
             ),
             backups: BackupSource::new(options.genesis, ChaCha8Rng::from_rng(&mut random)),

@@ -11,10 +11,10 @@ use latchdb_storage::{
     LogOptions, Migration, Owner, invalidate_log_id, list_quarantined_files, quarantine_checkpoint, quarantine_files,
     relabel_files, remove_other_cold_files, write_small_file,
 };
-use latchdb_stream::{LogId, Record};
+use latchdb_stream::{LogHistory, LogId, ProcessTag, Record};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::alarms::Alarms;
 use crate::catalog::{Catalog, EncodedChange, check_encoded_changes, select_new_changes};
@@ -23,7 +23,9 @@ use crate::disk::LogPayload;
 use crate::disk_losses::PEER_LOGS_FILE;
 use crate::genesis::{Genesis, StartError};
 use crate::genesis_confirmation::UNCONFIRMED_MARKER_FILE;
-use crate::identity::{derive_owner, list_corrupt_files, read_identity, read_value, update_identity, write_log_id};
+use crate::identity::{
+    LogIdFile, derive_owner, list_corrupt_files, read_identity, read_value, update_identity, write_log_id,
+};
 use crate::join_catalog::JoinCatalog;
 use crate::migration_check::check_single_history;
 use crate::removal_marker::{describe_removal, read_removal_marker};
@@ -172,7 +174,7 @@ fn migrate_directory(
     check_single_history(&migration, checkpoint.as_ref())?;
     tracing::info!("converting the data directory from storage version 1");
     if file_system.open_file(LOG_ID_FILE)?.is_none() {
-        write_log_id(&**file_system, LogId::UNKNOWN)?;
+        write_log_id(&**file_system, LogId::UNKNOWN, &[])?;
     }
     if file_system.open_file(UNCONFIRMED_MARKER_FILE)?.is_none() {
         write_small_file(&**file_system, UNCONFIRMED_MARKER_FILE, &[])?;
@@ -205,6 +207,7 @@ pub(crate) fn load_state(
     let (directory, mut damage) = open_directory(file_system, &owner)?;
     let directory = Arc::new(directory);
     let stored_log_id: Option<LogId> = read_value(&*directory, LOG_ID_FILE)?;
+    let stored_tags = read_value::<LogIdFile>(&*directory, LOG_ID_FILE)?.map(|(_, tags)| tags);
     let was_quarantined = !list_quarantined_files(&*directory)?.is_empty();
     update_identity(&directory, &owner)?;
     if let Some(informant) = read_removal_marker(&*directory)? {
@@ -288,11 +291,14 @@ pub(crate) fn load_state(
     if is_damaged {
         invalidate_log_id(&*directory)?;
     }
-    if is_damaged || stored_log_id.is_none() {
-        // A replica must start on a full disk too. Without the file, the next start draws another ID.
-        if let Err(error) = write_log_id(&*directory, new_log_id) {
-            tracing::warn!(%error, "cannot write the file {LOG_ID_FILE}");
-        }
-    }
+    let tag = ProcessTag::from_random_bits(xxh3_64_with_seed(&options.seed, 1));
+    let process_tags = stored_tags.filter(|_| !is_damaged).unwrap_or_default();
+    let mut log_history = LogHistory { process_tags, copies: Vec::new() };
+    log_history.add_process(tag);
+    // A replica must start on a full disk too. Without the file, the next start draws another ID.
+    let log_id = stored_log_id.filter(|_| !is_damaged).unwrap_or(new_log_id);
+    let result = write_log_id(&*directory, log_id, &log_history.process_tags)
+        .inspect_err(|error| tracing::warn!(%error, "cannot write the file {LOG_ID_FILE}"));
+    state.load_process_tags(log_history.process_tags, result.is_ok().then_some(tag));
     Ok((state, history, log, directory))
 }

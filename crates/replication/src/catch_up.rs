@@ -34,6 +34,8 @@ pub(crate) struct CatchUp {
     targets: BTreeMap<ReplicaId, [Frontier; 2]>,
     matched: BTreeSet<ReplicaId>,
     heard_regions: RegionSet,
+    /// The senders of gossip, which lists the removals.
+    gossip_sources: BTreeSet<ReplicaId>,
     caught_up_at: Option<Micros>,
     is_serving: bool,
     is_voter: bool,
@@ -49,6 +51,7 @@ impl CatchUp {
             targets: BTreeMap::new(),
             matched: BTreeSet::new(),
             heard_regions: RegionSet::EMPTY,
+            gossip_sources: BTreeSet::new(),
             caught_up_at: None,
             is_serving: false,
             is_voter: false,
@@ -68,6 +71,11 @@ impl CatchUp {
         self.is_voter
     }
 
+    /// Whether this process has applied what `peer` had when it first answered.
+    pub fn has_matched(&self, peer: ReplicaId) -> bool {
+        self.matched.contains(&peer)
+    }
+
     pub fn has_waited_for_peers(&self, now: Micros) -> bool {
         now >= self.started_at + PEER_TIMEOUT
     }
@@ -75,6 +83,18 @@ impl CatchUp {
     /// Whether another failure group of this region, if there is one, has sent gossip to this process.
     pub fn has_learned_removals(&self, view: &ClusterView) -> bool {
         self.is_caught_up() || view.membership.spans_failure_groups(view.replica, |peer| self.is_heard(peer))
+    }
+
+    pub fn record_gossip(&mut self, source: ReplicaId) {
+        self.gossip_sources.insert(source);
+    }
+
+    /// Whether this process has the gossip of another region, or of peers with which it has over half the votes of its own.
+    pub fn has_heard_beyond_minority(&self, view: &ClusterView) -> bool {
+        self.gossip_sources.iter().any(|&source| !view.is_local(source))
+            || (view.membership).is_strict_majority(view.region, |member| {
+                member == view.replica || self.gossip_sources.contains(&member)
+            })
     }
 
     fn is_heard(&self, peer: ReplicaId) -> bool {

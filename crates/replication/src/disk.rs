@@ -1,7 +1,7 @@
 //! Tracks whether this replica's log works, and what its checkpoint covers.
 
 use latchdb_command::{Frontier, ReplicaId};
-use latchdb_stream::Record;
+use latchdb_stream::{LogHistory, Record};
 
 use crate::clock::{MILLISECOND, Micros, SECOND};
 use crate::outbox::{Outbox, SyncTicket};
@@ -18,6 +18,7 @@ struct LogFailure {
 
 #[derive(Default)]
 pub(crate) struct DiskState {
+    pub history: LogHistory,
     log_failure: Option<LogFailure>,
     /// The record of the newest removal, until it is synced.
     removal_ticket: Option<SyncTicket>,

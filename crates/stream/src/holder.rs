@@ -10,6 +10,7 @@ use latchdb_command::{Frontier, ReplicaId, StreamId};
 use rangemap::RangeSet;
 
 use crate::entry::{Batch, Close, Descriptor, Entry, Holder};
+use crate::log_history::LogHistory;
 use crate::loss::list_uncopied_holders;
 use crate::membership::Membership;
 use crate::message::{DiskReport, LoggedEntries, Promise, Reply, Request};
@@ -26,6 +27,7 @@ pub struct HolderState<'a> {
     pub table: &'a StreamTable,
     /// The frontier of its synced checkpoint.
     pub checkpoint: &'a Frontier,
+    pub history: &'a LogHistory,
 }
 
 /// What the caller must do for a request. A reply goes to the sender of the request.
@@ -411,7 +413,7 @@ impl HeldStreams {
             (held.get_length(), held.list_batches_after(held.committed).cloned().collect())
         };
         let is_original_incarnation = descriptor.holders.contains(&state.identity);
-        let uncopied_holders = list_uncopied_holders(state.identity, &descriptor, state.table);
+        let uncopied_holders = list_uncopied_holders(state.identity, &descriptor, state.history);
         let promise = Promise {
             stream,
             ballot,

@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// The low bits of an incarnation, which tell the processes of one log apart. The high 24 are the `LogId`.
 const PROCESS_BITS: u32 = 40;
+/// The lowest of those, if the others are a `ProcessTag`.
+const CHECK_BITS: u32 = 12;
 /// The bit of a `LogId` that is set if its data directory was empty. Release 0.2.0 sets it at random.
 const EMPTY_DIRECTORY_BIT: u32 = 1;
 
@@ -33,8 +35,53 @@ impl LogId {
         LogId((incarnation >> PROCESS_BITS) as u32)
     }
 
-    /// The result is never 0.
+    /// Returns an incarnation without a `ProcessTag`. It is never 0.
     pub fn create_incarnation(self, random_bits: u64) -> u64 {
-        u64::from(self.0) << PROCESS_BITS | (random_bits >> (u64::BITS - PROCESS_BITS)).max(1)
+        let incarnation = u64::from(self.0) << PROCESS_BITS | (random_bits >> (u64::BITS - PROCESS_BITS)).max(1);
+        if ProcessTag::from_incarnation(incarnation).is_some() { incarnation ^ 2 } else { incarnation }
+    }
+
+    /// Returns the incarnation of the process that has stored `tag` together with this ID.
+    pub fn create_tagged_incarnation(self, tag: ProcessTag) -> u64 {
+        u64::from(self.0) << PROCESS_BITS | u64::from(tag.0) << CHECK_BITS | tag.compute_check()
+    }
+}
+
+/// Identifies a process that has recorded its start. Check bits tell its incarnation from the random ones of release
+/// 0.2.0, and from those that could not be recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessTag(u32);
+
+impl ProcessTag {
+    pub fn from_random_bits(random_bits: u64) -> ProcessTag {
+        ProcessTag(((random_bits >> (u64::BITS - PROCESS_BITS + CHECK_BITS)) as u32).max(1))
+    }
+
+    pub fn from_incarnation(incarnation: u64) -> Option<ProcessTag> {
+        let tag = ProcessTag(((incarnation % (1 << PROCESS_BITS)) >> CHECK_BITS) as u32);
+        (tag.0 != 0 && incarnation % (1 << CHECK_BITS) == tag.compute_check()).then_some(tag)
+    }
+
+    fn compute_check(self) -> u64 {
+        u64::from(self.0.wrapping_mul(0x9e37_79b1) >> (u32::BITS - CHECK_BITS))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_tagged_incarnation_has_a_tag() {
+        let log_id = LogId::from_random_bits(7 << 60);
+        for random_bits in (0..100_000u64).map(|index| index.wrapping_mul(0x9e37_79b9_7f4a_7c15)) {
+            let tag = ProcessTag::from_random_bits(random_bits);
+            let incarnation = log_id.create_tagged_incarnation(tag);
+            assert_eq!(
+                (LogId::from_incarnation(incarnation), ProcessTag::from_incarnation(incarnation)),
+                (log_id, Some(tag))
+            );
+            assert_eq!(ProcessTag::from_incarnation(log_id.create_incarnation(random_bits)), None);
+        }
     }
 }

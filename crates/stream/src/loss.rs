@@ -1,37 +1,24 @@
 //! Detects that two holders of a stream have lost their logs, which is outside the fault model.
 //!
 //! Any two holders can commit a batch or decide a `Close` that no third disk has. That survives the loss of both logs
-//! only if the first holder to lose its log caught up with the second in between. A restart loses no log, and a
-//! rollback to an old copy of the same log cannot be detected.
+//! only if the first holder to lose its log copied the second in between. A restart loses no log. A rollback is detected
+//! if the copy is older than the process that the stream names.
 
 use std::collections::BTreeMap;
 
 use latchdb_command::ReplicaId;
 
 use crate::entry::{Descriptor, Holder, Loss};
+use crate::log_history::LogHistory;
 use crate::membership::Membership;
-use crate::table::StreamTable;
 
-/// Returns the holders whose logs `acceptor` has not caught up with since it lost its own log of the stream. The result
-/// is empty if it has lost nothing.
-pub(crate) fn list_uncopied_holders(acceptor: Holder, descriptor: &Descriptor, table: &StreamTable) -> Vec<ReplicaId> {
-    if !descriptor.has_lost_log(acceptor) {
+/// Returns the holders whose logs `acceptor`, which has `history`, has not copied since it lost its own log of the stream.
+/// The result is empty if it has lost nothing.
+pub(crate) fn list_uncopied_holders(acceptor: Holder, descriptor: &Descriptor, history: &LogHistory) -> Vec<ReplicaId> {
+    if !(descriptor.has_lost_log(acceptor) || history.is_rolled_back(acceptor, descriptor)) {
         return Vec::new();
     }
-    // A replica catches up with its reachable peers before it opens a stream, and chooses the mirrors among them.
-    // What an earlier log of `acceptor` has copied was lost with that log.
-    let is_copied = |other: &Holder| {
-        table.get_streams().iter().map(|state| state.descriptor).any(|later| {
-            let [origin, mirrors @ ..] = later.holders;
-            later.generation > descriptor.generation
-                && !later.has_lost_log(acceptor)
-                && origin.replica == acceptor.replica
-                && descriptor.has_lost_log(origin)
-                && mirrors.iter().any(|&mirror| {
-                    mirror.replica == other.replica && mirror.incarnation != 0 && !descriptor.has_lost_log(mirror)
-                })
-        })
-    };
+    let is_copied = |other: &Holder| history.has_copied(*other, descriptor.generation);
     let others = descriptor.list_known_holders().filter(|other| other.replica != acceptor.replica);
     others.filter(|other| !is_copied(other)).map(|other| other.replica).collect()
 }
@@ -54,32 +41,47 @@ pub(crate) fn classify_loss(
 
 #[cfg(test)]
 mod tests {
-    use latchdb_command::{RegionId, StreamId};
+    use latchdb_command::StreamId;
 
     use super::*;
-    use crate::entry::{Close, Entry};
-    use crate::log_id::LogId;
+    use crate::log_history::CopiedLog;
+    use crate::log_id::{LogId, ProcessTag};
+
+    const PEERS: [ReplicaId; 2] = [ReplicaId(1), ReplicaId(2)];
+
+    fn build_holder(replica: u16, log_number: u64, process_number: u64) -> Holder {
+        let tag = ProcessTag::from_random_bits(process_number << 60);
+        let incarnation = LogId::from_random_bits(log_number << 60).create_tagged_incarnation(tag);
+        Holder { replica: ReplicaId(replica), incarnation }
+    }
+
+    /// Names the first log and the second process of each holder.
+    fn build_descriptor() -> Descriptor {
+        let holders = [0, 1, 2].map(|replica| build_holder(replica, 1, 2));
+        Descriptor { stream: StreamId::new(ReplicaId(0), 1), generation: 5, holders }
+    }
 
     #[test]
-    fn copy_counts_only_for_the_log_that_made_it() {
-        let mut membership = Membership::default();
-        let members = ["a", "b", "c"].map(|group| membership.add_member(RegionId(0), group));
-        let build_holder = |index: usize, log_number: u64| Holder {
-            replica: members[index],
-            incarnation: LogId::from_random_bits(log_number << 60).create_incarnation(0),
-        };
-        // The origin has a new log in each generation.
-        let build_descriptor = |generation| Descriptor {
-            stream: StreamId::new(members[0], generation),
-            generation,
-            holders: [build_holder(0, generation), build_holder(1, 1), build_holder(2, 1)],
-        };
-        let mut table = StreamTable::new(&membership, 1);
-        let descriptor = membership.get_genesis_descriptor(RegionId(0));
-        let close =
-            Close { descriptor, length: 0, successor: Some(build_descriptor(2)), loss: None, admitted: Vec::new() };
-        table.apply_entry(&Entry::Close(close.into()), &membership);
-        assert_eq!(list_uncopied_holders(build_holder(0, 2), &build_descriptor(1), &table), []);
-        assert_eq!(list_uncopied_holders(build_holder(0, 3), &build_descriptor(1), &table), members[1..]);
+    fn copy_counts_only_for_the_named_log_and_after_the_stream_was_opened() {
+        for (log_number, generation, expected) in [(1, 5, &PEERS[1..]), (1, 4, &PEERS[..]), (2, 5, &PEERS[..])] {
+            let mut history = LogHistory::default();
+            history.add_copy(CopiedLog {
+                peer: PEERS[0],
+                log_id: LogId::from_random_bits(log_number << 60),
+                generation,
+            });
+            assert_eq!(list_uncopied_holders(build_holder(0, 2, 3), &build_descriptor(), &history), expected);
+        }
+    }
+
+    #[test]
+    fn log_is_lost_if_its_history_lacks_the_named_process() {
+        for (process_numbers, expected) in [(&[1, 2, 3][..], &[][..]), (&[1, 3], &PEERS)] {
+            let mut history = LogHistory::default();
+            process_numbers
+                .iter()
+                .for_each(|number: &u64| history.add_process(ProcessTag::from_random_bits(number << 60)));
+            assert_eq!(list_uncopied_holders(build_holder(0, 1, 3), &build_descriptor(), &history), expected);
+        }
     }
 }

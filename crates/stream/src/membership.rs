@@ -190,23 +190,37 @@ impl Membership {
     /// They must outvote the rest of each set of `Voters` that still has a member, or be all members, which remains
     /// possible after any number of removals.
     pub fn is_majority(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool) -> bool {
+        self.has_majority(region, is_included, true)
+    }
+
+    /// Like `is_majority`, but no voter breaks a tie.
+    pub fn is_strict_majority(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool) -> bool {
+        self.has_majority(region, is_included, false)
+    }
+
+    fn has_majority(&self, region: RegionId, is_included: impl Fn(ReplicaId) -> bool, has_tie_break: bool) -> bool {
         let members = self.get_region_members(region);
-        let Some(voters) = self.get_voters(region) else { return self.has_most_votes(members, &is_included) };
+        let has_most_votes = |voters: &[ReplicaId]| self.has_most_votes(voters, &is_included, has_tie_break);
+        let Some(voters) = self.get_voters(region) else { return has_most_votes(members) };
         let mut sets = voters.list_sets().filter(|set| set.iter().any(|&voter| self.is_member(voter))).peekable();
-        members.iter().all(|&member| is_included(member))
-            || (sets.peek().is_some() && sets.all(|set| self.has_most_votes(set, &is_included)))
+        members.iter().all(|&member| is_included(member)) || (sets.peek().is_some() && sets.all(has_most_votes))
     }
 
     /// Each failure group has one vote, which its `voters` share, so the loss of the largest group leaves a majority. The
     /// first voter breaks a tie. A removed voter keeps its share, and is never included.
-    fn has_most_votes(&self, voters: &[ReplicaId], is_included: impl Fn(ReplicaId) -> bool) -> bool {
+    fn has_most_votes(
+        &self,
+        voters: &[ReplicaId],
+        is_included: impl Fn(ReplicaId) -> bool,
+        has_tie_break: bool,
+    ) -> bool {
         let Some(&first) = voters.first() else { return false };
         let mut group_sizes = vec![0; self.regions[usize::from(self.get_region(first).0)].failure_groups.len()];
         voters.iter().for_each(|&voter| group_sizes[self.get_failure_group(voter)] += 1);
         let get_weight = |&voter: &ReplicaId| GROUP_WEIGHT / group_sizes[self.get_failure_group(voter)];
         let is_present = |voter: ReplicaId| self.is_member(voter) && is_included(voter);
         let included_weight: u64 = voters.iter().filter(|&&voter| is_present(voter)).map(get_weight).sum();
-        2 * included_weight + u64::from(is_present(first)) > voters.iter().map(get_weight).sum()
+        2 * included_weight + u64::from(has_tie_break && is_present(first)) > voters.iter().map(get_weight).sum()
     }
 }
 

@@ -62,6 +62,7 @@ fn stored_types_keep_their_encoding() {
         format_values::<BackupHeader>("backup"),
         format_values::<Identity>("identity"),
         format_values::<LogId>("log_id"),
+        format_values::<crate::identity::LogIdFile>("log_id_with_processes"),
         format_values::<PeerLogs>("peer_logs"),
     ];
     assert_pinned("stored", FIRST_PINNED_VERSION, &lines.into_iter().flatten().collect());

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{Frontier, ReplicaId, StreamId};
 use latchdb_replication::{MILLISECOND, Micros};
+use latchdb_stream::Holder;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -112,9 +113,18 @@ impl Barrier {
     }
 }
 
+/// Whether this replica may have lost a stream that only one other disk had, and its peers need time to notice that.
+fn is_log_loss_recent(state: &ReplicatedState) -> bool {
+    let replicator = state.get_replicator();
+    let process = Holder { replica: state.get_id(), incarnation: replicator.get_incarnation() };
+    let mut streams = state.get_table().get_streams().iter();
+    !replicator.has_probed_peers()
+        && (!replicator.is_caught_up() || streams.any(|stream| stream.descriptor.has_lost_log(process)))
+}
+
 /// Returns `None`, and logs the catalog, while that is not on disk.
 fn build_report(state: &ReplicatedState, outbox: &mut Outbox) -> Option<StreamReport> {
-    outbox.sync_catalog(state.get_catalog()).then(|| {
+    (outbox.sync_catalog(state.get_catalog()) && !is_log_loss_recent(state)).then(|| {
         let held_streams = state.get_replicator().get_held_streams().list_streams();
         StreamReport {
             frontier: state.get_visible_frontier(),

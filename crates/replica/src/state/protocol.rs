@@ -2,7 +2,7 @@
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
 use latchdb_replication::{Impairment, Message, Micros, Output, Pause, SyncTicket};
-use latchdb_stream::{Batch, Record};
+use latchdb_stream::{Batch, CopiedLog, Descriptor, ProcessTag, Record};
 
 use super::ReplicatedState;
 
@@ -47,6 +47,18 @@ impl ReplicatedState {
 
     pub fn replay_record(&mut self, record: Record) -> bool {
         self.replicator.replay_record(record)
+    }
+
+    pub fn load_process_tags(&mut self, process_tags: Vec<ProcessTag>, own_tag: Option<ProcessTag>) {
+        self.replicator.load_process_tags(process_tags, own_tag);
+    }
+
+    pub fn add_copied_log(&mut self, copy: CopiedLog) {
+        self.replicator.add_copied_log(copy);
+    }
+
+    pub fn request_close(&mut self, descriptor: Descriptor) {
+        self.replicator.request_close(descriptor);
     }
 
     pub fn request_entries(&mut self, stream: StreamId, sequence: u64) {

@@ -2,7 +2,7 @@
 
 use latchdb_command::admin::Redundancy;
 use latchdb_command::{Frontier, ReplicaId};
-use latchdb_stream::MissingCopy;
+use latchdb_stream::{Ballot, CopiedLog, Descriptor, LogId, MissingCopy, Request};
 
 use super::Replicator;
 use crate::clock::Micros;
@@ -61,6 +61,22 @@ impl Replicator {
     pub fn have_peers_reported_two_copies_since(&self, time: Micros) -> bool {
         // Each call also schedules the probe of its peer, so none is skipped.
         self.view.list_local_peers().filter(|&peer| !self.has_reported_two_copies_since(peer, time)).count() == 0
+    }
+
+    /// Describes the current log of `peer`, if what that has applied is known to have two copies.
+    pub fn find_copied_log(&self, peer: ReplicaId) -> Option<CopiedLog> {
+        let status = self.view.get_live_status(peer)?;
+        let is_copied = self.get_redundancy() == Redundancy::TwoCopies
+            && (status.has_two_copies || self.catch_up.has_matched(peer));
+        let streams = self.view.table.list_active_streams().filter(|state| state.region == self.view.region);
+        let generation = streams.map(|state| state.descriptor.generation).max().filter(|&highest| highest > 0)?;
+        is_copied.then_some(CopiedLog { peer, log_id: LogId::from_incarnation(status.incarnation), generation })
+    }
+
+    /// Tells the holders of `descriptor` of that stream, which they then close. The ballot is below all of theirs.
+    pub fn request_close(&mut self, descriptor: Descriptor) {
+        let request = Request::Prepare { descriptor, ballot: Ballot::default(), forced: None, is_last_vote: false };
+        self.outbox.multicast_message(descriptor.list_replicas(), Message::Request(request));
     }
 
     /// Stops reporting two copies, and offering this replica's disk as one of them, for the rest of this process.

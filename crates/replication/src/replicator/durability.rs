@@ -1,7 +1,7 @@
 //! Routes the results of log and checkpoint I/O.
 
 use latchdb_command::Frontier;
-use latchdb_stream::{HeldStreams, LogId, Record};
+use latchdb_stream::{CopiedLog, HeldStreams, LogId, ProcessTag, Record};
 use rand::RngExt;
 
 use super::Replicator;
@@ -25,6 +25,24 @@ impl Replicator {
             }
         }
         true
+    }
+
+    /// Loads the processes that the file of the log ID lists. If that has `own_tag` too, this process takes it as its
+    /// incarnation. Call it before any message is handled or sent.
+    pub fn load_process_tags(&mut self, process_tags: Vec<ProcessTag>, own_tag: Option<ProcessTag>) {
+        self.disk.history.process_tags = process_tags;
+        if let Some(tag) = own_tag {
+            let log_id = LogId::from_incarnation(self.view.status.incarnation);
+            self.view.status.incarnation = log_id.create_tagged_incarnation(tag);
+        }
+    }
+
+    pub fn get_copied_logs(&self) -> &[CopiedLog] {
+        &self.disk.history.copies
+    }
+
+    pub fn add_copied_log(&mut self, copy: CopiedLog) {
+        self.disk.history.add_copy(copy);
     }
 
     /// Whether the log has every removal that this replica knows of.

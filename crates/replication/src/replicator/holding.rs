@@ -71,6 +71,7 @@ impl Replicator {
             is_log_full: self.get_held_bytes() > self.view.settings.log_limit_bytes,
             table: &self.view.table,
             checkpoint: self.disk.get_checkpoint(),
+            history: &self.disk.history,
         };
         let is_forced = matches!(request, Request::Prepare { forced: Some(_), .. });
         let effect = self.held.handle_request(state, request);

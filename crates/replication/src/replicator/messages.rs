@@ -17,6 +17,8 @@ impl Replicator {
     pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
         if !message.is_valid(&self.view.membership) {
             tracing::warn!(source = source.0, "dropped an invalid peer message");
+        } else if matches!(message, Message::Request(_) | Message::RequestCopy(_)) && self.is_empty_in_minority() {
+            tracing::debug!(source = source.0, "dropped a request before the removals were known");
         } else if self.may_copy_from(source)
             || (self.view.membership.is_member(source)
                 && !matches!(message, Message::Frame { .. } | Message::Fetched { .. } | Message::ReportForgotten(_)))
@@ -182,6 +184,7 @@ impl Replicator {
             return;
         }
         self.remove_members(&removed);
+        self.catch_up.record_gossip(source);
         if gossip.reply_request.is_some() || gossip.is_blocked {
             // An empty replica then requests a state delta at once, instead of replaying until it meets such a stream.
             let table = &self.view.table;

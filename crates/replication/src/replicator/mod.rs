@@ -265,7 +265,18 @@ impl Replicator {
     /// destroyed may still run, so other regions must wait until a peer in this one has reported the removals.
     pub fn may_copy_from(&self, peer: ReplicaId) -> bool {
         self.view.membership.is_member(peer)
+            && !self.is_empty_in_minority()
             && (self.view.is_local(peer) || self.catch_up.has_learned_removals(&self.view))
+    }
+
+    /// Whether this replica has no entry, and has heard only a minority of its region. That minority may have been declared
+    /// destroyed, so this replica takes nothing from it: it would pass those updates on to keys that are final.
+    fn is_empty_in_minority(&self) -> bool {
+        !self.catch_up.is_caught_up()
+            && self.view.table.get_region_bytes().iter().all(|&byte_count| byte_count == 0)
+            && self.held.list_streams().next().is_none()
+            && !self.held.is_acceptor(&self.view.membership.get_genesis_descriptor(self.view.region), false)
+            && !self.catch_up.has_heard_beyond_minority(&self.view)
     }
 
     /// Adds replicas, each with its region and failure group. A new region comes with three failure groups at once.

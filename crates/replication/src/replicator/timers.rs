@@ -98,7 +98,8 @@ impl Replicator {
     fn update_write_limits(&mut self) {
         let (held_bytes, limit_bytes) = (self.held.get_byte_count(|_| true), self.view.settings.log_limit_bytes);
         self.is_log_overfull = held_bytes > limit_bytes.saturating_add(limit_bytes / 2);
-        self.view.status.can_mirror = !self.view.status.is_leaving && held_bytes <= limit_bytes;
+        self.view.status.can_mirror =
+            !self.view.status.is_leaving && held_bytes <= limit_bytes && !self.is_empty_in_minority();
         let has_majority = self.view.membership.is_majority(self.view.region, |member| self.view.is_live(member));
         self.majority_bytes = (!has_majority && self.catch_up.is_serving())
             .then(|| self.majority_bytes.unwrap_or(self.get_own_region_bytes()));

@@ -276,7 +276,14 @@ fn forgotten_stream_gets_no_vote_and_needs_two_checkpoints() {
     let genesis = membership.get_genesis_descriptor(RegionId(0));
     let (descriptor, identity) = (Descriptor { stream: StreamId(5), generation: 5, ..genesis }, genesis.holders[0]);
     let old_checkpoint = Frontier::from(vec![(genesis.stream, 1)]);
-    let state = HolderState { identity, is_log_working: true, is_log_full: false, table, checkpoint: &old_checkpoint };
+    let state = HolderState {
+        identity,
+        is_log_working: true,
+        is_log_full: false,
+        table,
+        checkpoint: &old_checkpoint,
+        history: &Default::default(),
+    };
     let ballot = Ballot { round: 1, proposer: identity };
     let prepare = Request::Prepare { descriptor, ballot, forced: None, is_last_vote: false };
     assert_eq!(HeldStreams::new(false).handle_request(state, prepare), Effect::None);

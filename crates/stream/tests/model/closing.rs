@@ -200,6 +200,7 @@ impl ClosingModel {
             is_log_full: false,
             table: &process.build_table(),
             checkpoint: &Frontier::from(vec![(process.descriptor.stream, process.checkpointed)]),
+            history: &Default::default(),
         };
         let (record, reply) = match process.held.handle_request(state, request) {
             Effect::None => (None, None),

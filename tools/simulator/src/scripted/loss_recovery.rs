@@ -1,12 +1,14 @@
 //! What the survivors of two lost disks or a lost region report, keep and accept.
 
+use std::sync::Arc;
+
 use latchdb_command::admin::AdminRequest;
 use latchdb_command::{Answer, Condition, ErrorCode, Operation, Path, Query, Threshold};
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
-use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk};
-use crate::cluster::NodeIndex;
+use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
+use crate::cluster::{NodeIndex, StopKind};
 use crate::time::SECOND;
 
 const FIRST_REGION: [NodeIndex; 3] = [0, 1, 2];
@@ -139,5 +141,70 @@ fn other_region_reports_a_loss_whose_streams_cannot_close_and_cannot_accept_it()
         accept_loss(script, 3);
         script.run_for(5 * SECOND);
         assert_eq!(count_loss_alarms(script), 0);
+    });
+}
+
+#[test]
+fn two_rolled_back_disks_raise_the_alarm() {
+    run_scripts(&[3], &Settings::default(), |script| {
+        stop_nodes(script, &[0, 1]);
+        let mut copies = Vec::new();
+        [0, 1].into_iter().for_each(|node| script.cluster.damage_disk(node, |disk| copies.push(disk.clone_disk())));
+        start_nodes(script, &[0, 1]);
+        script.run_for(5 * SECOND);
+        stop_nodes(script, &[2]);
+        write_scores(script, 0, 1);
+        stop_nodes(script, &[0, 1]);
+        script.cluster.suspend_region_checks(0, true);
+        for (node, copy) in copies.into_iter().enumerate() {
+            script.cluster.damage_disk(node, |disk| *disk = Arc::new(copy));
+        }
+        start_nodes(script, &FIRST_REGION);
+        script.wait_until(|script| count_loss_alarms(script) == 3);
+        accept_loss(script, 0);
+    });
+}
+
+#[test]
+fn two_lost_disks_raise_the_alarm_although_no_survivor_knows_their_stream() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        let (pair, majority) = ([0, 4], [1, 2, 3, 5]);
+        script.isolate_pair(pair, &majority);
+        write_scores(script, 0, 1);
+        stop_nodes(script, &pair);
+        script.cluster.suspend_region_checks(0, true);
+        pair.into_iter().for_each(|node| wipe_disk(script, node));
+        // This seal waits for the pair.
+        let seal = AdminRequest::SealKeyspace { keyspace: "best".to_owned() };
+        assert!(script.run_admin_request(1, seal.clone()).is_err());
+        script.heal(&pair, &majority);
+        start_nodes(script, &pair);
+        script.wait_until(|script| count_loss_alarms(script) == 6);
+        script.run_for(5 * SECOND);
+        assert!(script.run_admin_request(1, seal.clone()).is_err());
+        accept_loss(script, 1);
+        script.wait_until(|script| script.run_admin_request(1, seal.clone()).is_ok());
+    });
+}
+
+#[test]
+fn empty_replica_copies_nothing_from_a_minority_that_was_declared_destroyed() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        let (pair, majority) = ([0, 4], [1, 2, 3, 5]);
+        script.isolate_pair(pair, &majority);
+        script.cluster.suspend_region_checks(0, true);
+        declare_destroyed(script, &pair, 1);
+        assert_eq!(script.run_update(0, "best:ada", Operation::Max(99)), None);
+        script.cluster.stop_process(2, StopKind::Kill).unwrap();
+        wipe_disk(script, 2);
+        script.cut(&[2], &[1, 3, 5]);
+        script.heal(&[2], &pair);
+        start_nodes(script, &[2]);
+        script.run_for(10 * SECOND);
+        assert!(!script.get_status(2).is_serving);
+        script.heal(&[2], &[1, 3, 5]);
+        script.wait_until(|script| script.get_status(2).is_serving);
+        script.run_for(5 * SECOND);
+        assert!(majority.into_iter().all(|node| !has_score(script, node)));
     });
 }

@@ -47,7 +47,8 @@ fn wait_for_repair(script: &mut Script, node: NodeIndex) {
 
 #[test]
 fn split_region_heals_after_both_disks_of_its_minority_were_replaced_in_turn() {
-    run_scripts(&[9], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
+    // The second region tells an empty replica that its minority has not been declared destroyed.
+    run_scripts(&[9, 3], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
         let nodes = Vec::from_iter(0..9);
         let (minority, majority) = nodes.split_at(2);
         script.cut(minority, majority);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use latchdb_checker::CONVERGENCE_LIMIT_US;
-use latchdb_replica::{Replica, write_removal_marker};
+use latchdb_replica::write_removal_marker;
 
 use super::{POLL_INTERVAL, Simulation};
 use crate::cluster::{Link, NodeIndex, StopKind, list_two_way_links};
@@ -125,10 +125,7 @@ impl Simulation {
             victims.iter().for_each(|&node| self.clients.forget_rulings(self.cluster.get_name(node), lost_at));
             self.give_up_history(0)?;
         }
-        // An earlier disk loss can combine with the destroyed ones to a detected loss.
-        let is_loss_detected =
-            |replica: &Replica| replica.get_status(None).alarms.iter().any(|alarm| alarm.contains("accept-loss"));
-        if !is_survivable && self.list_replicas().any(is_loss_detected) {
+        if !is_survivable {
             self.accept_loss()?;
         }
         if extent != OutageExtent::Region {

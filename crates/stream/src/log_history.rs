@@ -1,0 +1,58 @@
+//! What a replica records about its own log, so that it can tell which of its earlier records may be lost.
+
+use latchdb_command::ReplicaId;
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{Descriptor, Holder};
+use crate::log_id::{LogId, ProcessTag};
+
+/// A stream that stays open for this many starts of a holder counts as lost there.
+const MAX_PROCESS_COUNT: usize = 16_384;
+const MAX_COPY_COUNT_PER_PEER: usize = 4;
+
+/// This replica has caught up with the log `log_id` of `peer`, and has then found two copies of what it had applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopiedLog {
+    pub peer: ReplicaId,
+    pub log_id: LogId,
+    /// The highest generation of the streams of its region that it knew then.
+    pub generation: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LogHistory {
+    /// The processes that have written to this log, oldest first. Each is on disk before any peer hears of it.
+    pub process_tags: Vec<ProcessTag>,
+    /// Oldest first.
+    pub copies: Vec<CopiedLog>,
+}
+
+impl LogHistory {
+    pub fn add_process(&mut self, tag: ProcessTag) {
+        self.process_tags.push(tag);
+        self.process_tags.drain(..self.process_tags.len().saturating_sub(MAX_PROCESS_COUNT));
+    }
+
+    pub fn add_copy(&mut self, copy: CopiedLog) {
+        self.copies.retain(|other| (other.peer, other.log_id) != (copy.peer, copy.log_id));
+        self.copies.push(copy);
+        if self.copies.iter().filter(|other| other.peer == copy.peer).count() > MAX_COPY_COUNT_PER_PEER {
+            self.copies.extract_if(.., |other| other.peer == copy.peer).next();
+        }
+    }
+
+    /// Whether `descriptor` names a process that has written to the log of `process`, and that this history lacks. The log
+    /// is then an older copy.
+    pub(crate) fn is_rolled_back(&self, process: Holder, descriptor: &Descriptor) -> bool {
+        let get_log = |holder: Holder| (holder.replica, LogId::from_incarnation(holder.incarnation));
+        let own = descriptor.list_known_holders().filter(|&holder| get_log(holder) == get_log(process));
+        own.filter_map(|holder| ProcessTag::from_incarnation(holder.incarnation))
+            .any(|tag| !self.process_tags.contains(&tag))
+    }
+
+    /// Whether this replica has copied the log of `holder` since a stream with `generation` was opened.
+    pub(crate) fn has_copied(&self, holder: Holder, generation: u64) -> bool {
+        let log = (holder.replica, LogId::from_incarnation(holder.incarnation));
+        self.copies.iter().any(|copy| (copy.peer, copy.log_id) == log && copy.generation >= generation)
+    }
+}
