@@ -33,7 +33,7 @@ impl ColdMonitor {
     /// Discarding a damaged file stops the process. The next start quarantines the checkpoint, and copies a peer's state.
     pub fn run_timers(&mut self, state: &mut ReplicatedState, alarms: &mut Alarms, settings: &Settings) {
         check_disk(state, alarms, settings.get_disk_reserve());
-        let Some(damage) = state.get_store().get_cold_damage().cloned() else { return };
+        let Some(damage) = state.get_store().get_cold_damage() else { return };
         state.mark_state_damaged();
         let damaged_since = *self.damaged_since.get_or_insert(state.get_time());
         let consequence = "the keys in that block are unavailable here. Once every other replica of the region is \

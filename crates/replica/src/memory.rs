@@ -23,8 +23,11 @@ pub(crate) fn check_memory(
     // Rankings can be rebuilt, so they give way to data and never cause a refusal.
     let data_bytes = state.measure_memory();
     let Some(limit) = memory_limit_bytes else { return MemoryPressure::Normal };
-    let percent = data_bytes * 100 / limit.max(1);
-    state.limit_ranking_memory(limit / 100 * 100u64.saturating_sub(percent).max(MIN_RANKING_PERCENT));
+    let compute_percent = |byte_count: u64| byte_count * 100 / limit.max(1);
+    state.limit_ranking_memory(
+        limit / 100 * 100u64.saturating_sub(compute_percent(data_bytes)).max(MIN_RANKING_PERCENT),
+    );
+    let percent = compute_percent(data_bytes.saturating_sub(state.get_store().get_read_cache_bytes()));
     let (pressure, description) = match percent {
         100.. => (
             MemoryPressure::Exhausted,

@@ -13,7 +13,7 @@ use latchdb_schema::Keyspace as Definition;
 
 use crate::cell::Cell;
 use crate::cold::{ColdScan, Jobs, Record, Series};
-use crate::keyspace::{Keyspace, Keyspaces, Requirement};
+use crate::keyspace::{Keyspace, Keyspaces, Requirement, Residency, Summary};
 use crate::table::{Entry, EntryId, KeyTable};
 use crate::{Epoch, Store};
 
@@ -119,9 +119,12 @@ impl Store {
         if std::mem::replace(&mut cursor.table_generation, keyspace.cold.table_generation) != cursor.table_generation {
             cursor.entry_id = 0;
         }
+        let mut first_cold_id = None;
         for _ in 0..STEP_ENTRY_COUNT {
             let entry_id = cursor.entry_id;
-            if cursor.table_index > 0 {
+            if cursor.table_index > 0 && first_cold_id.is_some() {
+                break;
+            } else if cursor.table_index > 0 {
                 match cursor.poll_cold_key(keyspace, &self.cold.jobs) {
                     Poll::Pending => break,
                     Poll::Ready(Some((record, cell))) if is_convertible(&record.name, &cell) => {}
@@ -130,14 +133,19 @@ impl Store {
                     }
                 }
             } else if let Some(entry) = cursor.read_entry(&keyspace.table) {
-                if keyspace.request_if_cold(&self.keyspaces.locate_name(keyspace.index, entry.name), requirement) {
-                    (cursor.table_index, cursor.entry_id) = (0, entry_id);
-                    break;
+                // The record of such a stub is the whole key.
+                if matches!(keyspace.get_residency(entry), Residency::Stub(Summary::Closed { .. })) {
+                    continue;
                 }
-                if !is_convertible(entry.name, &keyspace.read_entry(entry)) {
+                if keyspace.request_if_cold(&self.keyspaces.locate_name(keyspace.index, entry.name), requirement) {
+                    first_cold_id.get_or_insert(entry_id);
+                } else if !is_convertible(entry.name, &keyspace.read_entry(entry)) {
                     return ControlFlow::Break(Some(keyspace.format_key(entry.name)));
                 }
             }
+        }
+        if let Some(entry_id) = first_cold_id {
+            (cursor.table_index, cursor.entry_id) = (0, entry_id);
         }
         ControlFlow::Continue(())
     }

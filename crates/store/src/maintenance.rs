@@ -1,9 +1,11 @@
 //! Finality, and the work that is deferred so that no call stalls: freezing, backfilling, ranking and freeing.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::BitOr;
 
 use latchdb_command::Timestamp;
 use latchdb_lattice::{Lattice, LatticeType, Releaser, Value};
+use latchdb_schema::Trigger;
 
 use crate::cell::{Cell, RELEASE_COST};
 use crate::feed::Events;
@@ -30,7 +32,7 @@ struct Backfill {
     cursor: EntryId,
 }
 
-/// The memory of a retired keyspace, or a table that was rebuilt.
+/// The memory of a retired keyspace.
 struct Garbage {
     table: KeyTable,
     cells: Slab<Cell>,
@@ -213,24 +215,36 @@ impl Store {
         Some(LARGE_STEP_COST - budget + 1)
     }
 
-    /// Frees the tables of a keyspace that eviction has nearly emptied, unless a cursor refers to their entries.
-    pub(crate) fn rebuild_sparse_tables(&mut self, keyspace_index: usize) {
+    /// Whether no cursor refers to the entries of the keyspace or of its feeds.
+    fn can_compact_tables(&self, keyspace_index: usize) -> bool {
+        let keyspace = &self.keyspaces[keyspace_index];
+        let is_backfilling = |trigger: &Trigger| self.maintenance.is_backfilling(trigger.index);
+        !(self.observers.scans.is_walking(keyspace)
+            || keyspace.triggers.iter().any(is_backfilling)
+            || keyspace.definition.moved_to.is_some())
+    }
+
+    /// Calls `KeyTable::begin_compaction` for the keyspace and its feeds. Returns whether `compact_tables` has work.
+    pub(crate) fn begin_compactions(&mut self, keyspace_index: usize, divisor: usize) -> bool {
+        if !self.can_compact_tables(keyspace_index) {
+            return false;
+        }
+        let keyspace = &mut self.keyspaces[keyspace_index];
+        let event_tables =
+            keyspace.triggers.iter().map(|trigger| self.observers.feeds.begin_compaction(trigger.index, divisor));
+        event_tables.fold(keyspace.table.begin_compaction(divisor), BitOr::bitor)
+    }
+
+    /// Frees some memory of evicted keys. Returns `false` if that is finished, or has to be resumed later.
+    pub(crate) fn compact_tables(&mut self, keyspace_index: usize) -> bool {
+        if !self.can_compact_tables(keyspace_index) {
+            return false;
+        }
         let (hasher, keyspace) = (&self.keyspaces.get_hasher().clone(), &mut self.keyspaces[keyspace_index]);
-        if self.observers.scans.is_walking(keyspace)
-            || !self.maintenance.backfills.is_empty()
-            || keyspace.definition.moved_to.is_some()
-        {
-            return;
-        }
-        let key_table = keyspace.rebuild_sparse_table(hasher);
-        let event_tables = keyspace
-            .triggers
-            .iter()
-            .filter_map(|trigger| self.observers.feeds.rebuild_sparse_table(trigger.index, hasher));
-        for table in event_tables.chain(key_table) {
-            keyspace.cold.table_generation += 1;
-            self.maintenance.garbage.push(Garbage { table, cells: Slab::default(), events: Vec::new() });
-        }
+        let (feeds, mut budget) = (&mut self.observers.feeds, LARGE_STEP_COST);
+        keyspace.cold.table_generation += 1;
+        !(keyspace.advance_compaction(hasher, &mut budget)
+            && keyspace.triggers.iter().all(|trigger| feeds.advance_compaction(trigger.index, hasher, &mut budget)))
     }
 
     fn release_garbage(&mut self) -> Option<usize> {

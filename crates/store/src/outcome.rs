@@ -32,6 +32,31 @@ pub fn can_fire_for_round(condition: &TriggerCondition, has_conflict: bool) -> b
     *condition == TriggerCondition::Decided || has_conflict != (*condition == TriggerCondition::Sealed)
 }
 
+/// Returns the outcome that `cell` has if it is final.
+fn compute_outcome(definition: &Definition, cell: &Cell) -> RoundOutcome {
+    match (definition.get_slot_count(), get_slots(cell)) {
+        (None, _) => RoundOutcome::Sealed,
+        // Slot `slot_count` holds the `SEAL`, which the seal of the keyspace replaces.
+        (Some(slot_count), Some(slots))
+            if slots.get_filled_count() > slot_count
+                || slots.get_filled_count() == slot_count && !slots.is_filled(slot_count) =>
+        {
+            RoundOutcome::from_conflict(slots.has_conflict())
+        }
+        _ => RoundOutcome::Incomplete,
+    }
+}
+
+/// Does what `is_firing_when_final` does, also for a round that only the seal of its keyspace makes final.
+pub fn is_firing_when_sealed(definition: &Definition, trigger: &Trigger, cell: &Cell) -> bool {
+    let is_incomplete =
+        || cell.get_close_timestamp().is_none() && compute_outcome(definition, cell) == RoundOutcome::Incomplete;
+    is_firing_when_final(&definition.lattice_type, trigger, cell)
+        && (trigger.condition.as_threshold().is_some()
+            || trigger.condition == TriggerCondition::Disputed
+            || !is_incomplete())
+}
+
 pub fn get_slots(cell: &Cell) -> Option<&Slots> {
     if let Value::Slots(slots) = &cell.value { Some(slots) } else { None }
 }
@@ -53,17 +78,7 @@ impl Keyspace {
 
     /// Returns `None` until `cell` is final.
     pub fn find_outcome(&self, cell: &Cell) -> Option<RoundOutcome> {
-        self.is_final(cell).then(|| match (self.definition.get_slot_count(), get_slots(cell)) {
-            (None, _) => RoundOutcome::Sealed,
-            // Slot `slot_count` holds the `SEAL`, which the seal of the keyspace replaces.
-            (Some(slot_count), Some(slots))
-                if slots.get_filled_count() > slot_count
-                    || slots.get_filled_count() == slot_count && !slots.is_filled(slot_count) =>
-            {
-                RoundOutcome::from_conflict(slots.has_conflict())
-            }
-            _ => RoundOutcome::Incomplete,
-        })
+        self.is_final(cell).then(|| compute_outcome(&self.definition, cell))
     }
 
     /// Whether `cell`, the value of the key `name`, meets the condition of `trigger`. In a race, the key must also win.

@@ -132,6 +132,9 @@ fn get_access<'a>(update: &Update<'a>) -> Access<'a> {
     Access::from_path(update.path, root_access)
 }
 
+/// A ruling never leaves memory, so a larger one is refused at the memory limit.
+const MAX_SMALL_RULING_BYTES: usize = 4 << 10;
+
 /// The state of one `prepare_updates` call.
 struct Preparation<'a> {
     store: &'a Store,
@@ -622,6 +625,9 @@ impl<'a> Preparation<'a> {
         let exception = match decisions.find_ruling_timestamp(keyspace, target.key.name) {
             None => {
                 check_keyspace_writable(update, keyspace)?;
+                if self.is_growth_refused(keyspace) && ruling.as_bytes().len() > MAX_SMALL_RULING_BYTES {
+                    return Err(self.reject_growth(update));
+                }
                 Exception::AwaitsRuling
             }
             Some(_) if self.context.is_state_durable => return Err(Exception::AwaitsRuling),

@@ -1,11 +1,9 @@
-"""A replica that copies the state during the backfill of a new group keeps every cold key in memory, beyond its limit.
+"""A replica that copies the state during the backfill of a new group returns below its memory limit.
 
 Steps: under a memory limit of 24 MiB, fill 500,000 rounds, which move to disk. Add a trigger with `--backfill`, whose
 consumer has not started. Restart eu-3 with an empty disk, and write a new key of another keyspace there. CONTROL=1 adds
 no trigger.
 Promises: G9, R3, R1, O23. Expected: the store of eu-3 returns below the limit, as at its peers, and accepts the key.
-Cause: the sweep loads the events of cold keys only as fast as they are acknowledged. A replica that installs those keys
-fires all their events at once, and a key with an unacknowledged event never loses its entry.
 """
 
 import os

@@ -26,6 +26,8 @@ type Entry = (i64, Member);
 pub struct Ranking {
     is_ascending: bool,
     blocks: Vec<Block>,
+    /// The heap size of the members.
+    member_bytes: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -126,6 +128,7 @@ impl Ranking {
     }
 
     fn push_block(&mut self, UnsortedRange { splitter, entries }: UnsortedRange) {
+        self.member_bytes += entries.iter().map(|(_, member)| member.get_heap_size()).sum::<usize>();
         if !entries.is_empty() {
             self.blocks.push(Block {
                 start: self.get_member_count(),
@@ -136,9 +139,9 @@ impl Ranking {
         }
     }
 
-    /// Returns the bytes allocated in addition to the ranked value.
+    /// Includes the long members. It shares those with the ranked value, but can outlive that.
     pub fn get_heap_size(&self) -> usize {
-        self.get_member_count() * size_of::<Entry>() + size_of_val(self.blocks.as_slice())
+        self.get_member_count() * size_of::<Entry>() + self.member_bytes + size_of_val(self.blocks.as_slice())
     }
 
     /// Frees a bounded number of the last members. Returns whether any remain.
@@ -240,7 +243,7 @@ impl RankingBuilder {
         let is_ascending = matches!(lattice_type, LatticeType::Map(element) if **element == LatticeType::Min);
         RankingBuilder {
             value,
-            ranking: Ranking { is_ascending, blocks: Vec::new() },
+            ranking: Ranking { is_ascending, ..Ranking::default() },
             next_position: Some(Position::default()),
             input: UnsortedRange::default(),
             partition: None,

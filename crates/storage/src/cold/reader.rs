@@ -48,6 +48,10 @@ impl ColdFile {
         self.id
     }
 
+    pub fn get_name(&self) -> String {
+        format_file_name(self.id.number)
+    }
+
     pub fn get_size(&self) -> u64 {
         self.reader.get_size()
     }
@@ -96,7 +100,8 @@ impl ColdFile {
 /// Finds records in a series of files. It keeps the last block of each, so lookups in hash order read no block twice.
 pub struct ColdLookup<'a> {
     files: &'a [Arc<ColdFile>],
-    blocks: Vec<(Option<usize>, ColdBlock)>,
+    /// For each file, the index of the last block, and that block unless it was unreadable.
+    blocks: Vec<(Option<usize>, Option<ColdBlock>)>,
 }
 
 impl<'a> ColdLookup<'a> {
@@ -110,8 +115,10 @@ impl<'a> ColdLookup<'a> {
         for (file, (cached_index, block)) in self.files.iter().zip(&mut self.blocks).rev() {
             let Some(block_index) = file.index.find_block(hash) else { continue };
             if *cached_index != Some(block_index) {
-                (*block, *cached_index) = (file.read_block(block_index)?, Some(block_index));
+                (*block, *cached_index) = (None, Some(block_index));
+                *block = Some(file.read_block(block_index)?);
             }
+            let block = block.as_ref().ok_or_else(|| file.build_damage_error("a block is unreadable"))?;
             if let Some(record) = block.iter_records().find(|record| record.get_key() == (hash, name)) {
                 return Ok(Some(record));
             }

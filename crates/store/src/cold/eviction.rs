@@ -1,7 +1,8 @@
 //! Frees memory in batches: it selects keys, waits until a file has them, and then releases them.
 //!
 //! A cursor rotates through the keyspaces while the store is over its threshold. A closed key leaves with its entry once
-//! no group needs its events, and until then keeps a stub. An open tally always keeps a stub.
+//! no group needs its events, and until then keeps a stub. An open tally keeps a stub. In a sealed keyspace, an open key
+//! leaves like a closed one, but has no stub unless it is a tally. The tables are compacted at the end of their keyspace.
 //!
 //! A scan reads the files that existed at its start, so whatever its walk has yet to report stays in memory. That excludes
 //! all later growth, so even scans that never pause cannot make memory fill.
@@ -10,13 +11,13 @@ use std::sync::Arc;
 
 use latchdb_command::Timestamp;
 use latchdb_lattice::LatticeType;
-use latchdb_schema::Trigger;
+use latchdb_schema::{SealState, Trigger};
 use latchdb_storage::ColdError;
 
 use super::flush::{Flush, FlushResult, FlushedKey, Victim, are_events_acknowledged};
 use super::{ColdLane, Series, Task};
-use crate::keyspace::{CATALOG_INDEX, Keyspace, Residency, Summary, get_cell_index, is_firing_when_final};
-use crate::outcome::can_fire_for_round;
+use crate::keyspace::{CATALOG_INDEX, Keyspace, Layout, Residency, Summary, get_cell_index};
+use crate::outcome::{can_fire_for_round, is_firing_when_sealed};
 use crate::scan::KeyHasher;
 use crate::table::{Entry, EntryId};
 use crate::{Epoch, STEP_BUDGET, Store};
@@ -29,7 +30,10 @@ const IDLE_PERIOD: Timestamp = 1_000_000;
 /// Unless nothing else can be evicted, a tally with less stays, because each eviction rewrites all its events.
 const MIN_TALLY_BYTES: usize = 64;
 /// About the memory of an entry with its cell.
-const ENTRY_BYTES: usize = 80;
+pub(super) const ENTRY_BYTES: usize = 80;
+/// A table is compacted once removed entries take this fraction of it, or the latter if nothing else can be freed.
+const COMPACTION_DIVISOR: usize = 4;
+const THOROUGH_COMPACTION_DIVISOR: usize = 16;
 /// The costs of examining, selecting and releasing a key, in units of `STEP_BUDGET`.
 const EXAMINATION_COST: usize = 3;
 const SELECTION_COST: usize = 150;
@@ -46,6 +50,7 @@ enum Phase {
     },
     Writing(Task<FlushResult>),
     Releasing(Vec<FlushedKey>),
+    Compacting,
 }
 
 #[derive(Default)]
@@ -71,12 +76,30 @@ pub struct Eviction {
     write_error: Option<std::io::Error>,
 }
 
-fn can_evict_from(keyspace: &Keyspace) -> bool {
-    let is_tally = matches!(keyspace.get_type(), LatticeType::Tally { .. });
-    (keyspace.definition.is_sealable || is_tally) && keyspace.index != CATALOG_INDEX && !keyspace.is_retired()
+impl Eviction {
+    pub fn is_thorough(&self) -> bool {
+        self.is_thorough
+    }
 }
 
 impl Store {
+    fn can_evict_from(&self, keyspace: &Keyspace) -> bool {
+        let is_tally = matches!(keyspace.get_type(), LatticeType::Tally { .. });
+        (keyspace.definition.is_sealable || is_tally || self.can_open_keys_leave(keyspace))
+            && keyspace.index != CATALOG_INDEX
+            && !keyspace.is_retired()
+    }
+
+    /// A repair brings the keys of a sealed keyspace before its seal takes effect here.
+    fn can_open_keys_leave(&self, keyspace: &Keyspace) -> bool {
+        let is_sealed = match keyspace.definition.seal_state {
+            SealState::Open => false,
+            SealState::Sealing => self.cold.pacing.is_recovering() && !keyspace.get_type().has_counter(),
+            SealState::Sealed => true,
+        };
+        is_sealed && self.cold.can_evict_sealed_keyspaces && keyspace.layout == Layout::Cell
+    }
+
     pub fn get_eviction_error(&self) -> Option<&std::io::Error> {
         self.cold.eviction.write_error.as_ref().filter(|_| self.cold.is_over_threshold())
     }
@@ -121,7 +144,7 @@ impl Store {
         let is_ready = match &self.cold.eviction.phase {
             Phase::Idle => self.is_eviction_due(),
             Phase::Writing(task) => task.is_finished(),
-            Phase::Selecting { .. } | Phase::Releasing(_) => true,
+            Phase::Selecting { .. } | Phase::Releasing(_) | Phase::Compacting => true,
         };
         self.cold.eviction.phase = match is_ready.then(|| std::mem::take(&mut self.cold.eviction.phase))? {
             Phase::Idle => self.begin_batch(),
@@ -132,84 +155,100 @@ impl Store {
             }
             Phase::Selecting { victims, freed_bytes } => self.select_victims(victims, freed_bytes),
             Phase::Releasing(keys) => self.release_keys(keys),
+            Phase::Compacting if self.compact_tables(self.cold.eviction.keyspace_index) => Phase::Compacting,
+            Phase::Compacting => {
+                self.measure_memory();
+                self.begin_next_keyspace()
+            }
         };
         Some(STEP_COST)
     }
 
     fn begin_batch(&mut self) -> Phase {
-        if self.cold.eviction.cursor.is_none() {
-            self.rebuild_sparse_tables(self.cold.eviction.keyspace_index);
-            let eviction = &mut self.cold.eviction;
-            let indexes = self
-                .keyspaces
-                .iter_resident()
-                .filter(|keyspace| can_evict_from(keyspace))
-                .map(|keyspace| keyspace.index as usize);
-            let Some(next_index) = indexes.filter(|&index| index > eviction.keyspace_index).min() else {
-                eviction.keyspace_index = CATALOG_INDEX as usize;
-                let is_futile = std::mem::take(&mut eviction.rotation_bytes) < self.get_batch_bytes();
-                self.cold.eviction.is_thorough = is_futile && self.cold.is_urgent();
-                if is_futile {
-                    self.pause_eviction();
-                }
-                return Phase::Idle;
-            };
-            (eviction.keyspace_index, eviction.cursor) = (next_index, Some(0));
+        let Eviction { keyspace_index, cursor, is_thorough, .. } = self.cold.eviction;
+        if cursor.is_some() {
+            self.cold.eviction.deferred_groups = self.list_deferrable_groups(&self.keyspaces[keyspace_index]);
+            return Phase::Selecting { victims: Vec::new(), freed_bytes: 0 };
         }
-        self.cold.eviction.deferred_groups =
-            self.list_deferrable_groups(&self.keyspaces[self.cold.eviction.keyspace_index]);
-        Phase::Selecting { victims: Vec::new(), freed_bytes: 0 }
+        let divisor = if is_thorough { THOROUGH_COMPACTION_DIVISOR } else { COMPACTION_DIVISOR };
+        if self.can_evict_from(&self.keyspaces[keyspace_index]) && self.begin_compactions(keyspace_index, divisor) {
+            return Phase::Compacting;
+        }
+        self.begin_next_keyspace()
+    }
+
+    fn begin_next_keyspace(&mut self) -> Phase {
+        let keyspaces = self.keyspaces.iter_resident().filter(|keyspace| self.can_evict_from(keyspace));
+        let indexes = keyspaces.map(|keyspace| keyspace.index as usize);
+        let next_index = indexes.filter(|&index| index > self.cold.eviction.keyspace_index).min();
+        let eviction = &mut self.cold.eviction;
+        if let Some(next_index) = next_index {
+            (eviction.keyspace_index, eviction.cursor) = (next_index, Some(0));
+            return Phase::Idle;
+        }
+        eviction.keyspace_index = CATALOG_INDEX as usize;
+        let is_futile = std::mem::take(&mut eviction.rotation_bytes) < self.get_batch_bytes();
+        self.cold.eviction.is_thorough = is_futile && self.cold.is_urgent();
+        if is_futile {
+            self.pause_eviction();
+        }
+        Phase::Idle
     }
 
     /// Returns a copy of `entry` if it should be evicted, with the memory that this frees.
     fn examine_entry(&self, keyspace: &Keyspace, id: EntryId, entry: Entry<'_>) -> Option<(Victim, usize)> {
         let (cell, residency) = (&keyspace.cells[get_cell_index(entry)], keyspace.get_residency(entry));
         let (mut freed_bytes, is_closed) = (cell.value.get_heap_size(), cell.get_close_timestamp().is_some());
-        let is_eligible = match keyspace.get_type() {
-            _ if residency == Residency::Unknown => false,
+        let (can_have_stub, can_leave) = match keyspace.get_type() {
+            _ if residency == Residency::Unknown => (false, false),
             // An increment is not a join, so it needs the whole value.
-            lattice_type if is_closed => cell.is_final(keyspace.watermark) || !lattice_type.has_counter(),
+            lattice_type if is_closed => [keyspace.is_final(cell) || !lattice_type.has_counter(); 2].into(),
             // A key that had to be loaded first would enter the race later than the others.
-            _ if self.has_undecided_race(keyspace, entry.name) => false,
+            _ if !keyspace.is_final(cell) && self.has_undecided_race(keyspace, entry.name) => (false, false),
             // As a stub, a key costs no read in a digest or at a start.
             LatticeType::Tally { .. } => {
-                residency == Residency::Stored
-                    || freed_bytes >= if self.cold.eviction.is_thorough { 1 } else { MIN_TALLY_BYTES }
+                let min_bytes = if self.cold.eviction.is_thorough { 1 } else { MIN_TALLY_BYTES };
+                (residency == Residency::Stored || freed_bytes >= min_bytes, self.can_open_keys_leave(keyspace))
             }
-            _ => false,
+            _ => (false, self.can_open_keys_leave(keyspace)),
         };
         // A new record would make the load of the key start again.
-        let is_eligible =
-            is_eligible && !keyspace.cold.requests.borrow().has_name(entry.name) && !self.is_entry_awaited(id, entry);
+        let is_eligible = (can_have_stub || can_leave)
+            && !keyspace.cold.requests.borrow().has_name(entry.name)
+            && !self.is_entry_awaited(id, entry);
         let (key, feeds) = (is_eligible.then(|| self.keyspaces.hash_name(entry.name))?, &self.observers.feeds);
-        let (mut group_indexes, mut epoch) = (Vec::new(), entry.epoch);
-        if is_closed {
+        let (mut group_indexes, mut lost_trigger_indexes, mut epoch) = (Vec::new(), Vec::new(), entry.epoch);
+        let is_leaving = can_leave && {
             for (group_index, acknowledged_epoch) in keyspace.iter_acknowledgements(key, feeds) {
                 group_indexes.push(group_index);
                 epoch = epoch.max(acknowledged_epoch);
             }
             group_indexes.sort_unstable();
+            let is_lost = |trigger: &&Trigger| self.observers.decisions.has_lost_race(trigger, entry.name);
+            lost_trigger_indexes.extend(keyspace.triggers.iter().filter(is_lost).map(|trigger| trigger.index));
             let is_fired = |trigger: &Trigger| match residency {
+                _ if lost_trigger_indexes.contains(&trigger.index) => false,
                 Residency::Stub(_) if trigger.condition.as_threshold().is_some() => feeds.has_event(trigger.index, key),
                 Residency::Stub(summary) => {
                     can_fire_for_round(&trigger.condition, summary == Summary::Closed { has_conflict: true })
                 }
-                _ => is_firing_when_final(keyspace.get_type(), trigger, cell),
+                _ => is_firing_when_sealed(&keyspace.definition, trigger, cell),
             };
-            if are_events_acknowledged(
-                &keyspace.triggers,
-                &group_indexes,
-                &self.cold.eviction.deferred_groups,
-                is_fired,
-            ) && !self.is_key_marked(keyspace, entry.name)
-            {
-                freed_bytes += ENTRY_BYTES + entry.name.len();
-            } else if freed_bytes == 0 {
-                return None;
-            }
+            are_events_acknowledged(&keyspace.triggers, &group_indexes, &self.cold.eviction.deferred_groups, is_fired)
+                && !self.is_key_marked(keyspace, entry.name)
+        };
+        if is_leaving {
+            freed_bytes += ENTRY_BYTES + entry.name.len();
+        } else if !can_have_stub || is_closed && freed_bytes == 0 {
+            return None;
+        }
+        if self.is_key_pinned(keyspace, key) {
+            return None;
         }
         let (name, stamp) = (entry.name.to_vec(), self.cold.stamps.convert_epoch(epoch));
-        Some((Victim { hash: key.hash, name, stamp, cell: cell.clone(), group_indexes }, freed_bytes))
+        let victim =
+            Victim { hash: key.hash, name, stamp, cell: cell.clone(), group_indexes, can_leave, lost_trigger_indexes };
+        Some((victim, freed_bytes))
     }
 
     /// Whether a scan has yet to report `entry`, which is in the current keyspace.
@@ -273,7 +312,7 @@ impl Store {
     }
 
     fn finish_flush(&mut self, result: Result<FlushResult, ColdError>) -> Phase {
-        let FlushResult { file, keys, new_key_count, digest_increase } = match result {
+        let FlushResult { file, keys, new_key_count, digest_increase, lookup_errors } = match result {
             Ok(result) => {
                 self.cold.eviction.write_error = None;
                 result
@@ -286,7 +325,8 @@ impl Store {
                 FlushResult::default()
             }
         };
-        if keys.is_empty() {
+        lookup_errors.iter().for_each(|error| self.cold.jobs.report_error(error));
+        if keys.is_empty() && lookup_errors.is_empty() {
             self.pause_eviction();
         }
         if let Some(file) = file.map(Arc::new) {
@@ -303,6 +343,9 @@ impl Store {
                 keyspace.cold.totals.add_flush(new_key_count, digest_increase);
                 self.plan_merge(self.cold.eviction.keyspace_index);
             }
+        }
+        if !keys.is_empty() {
+            self.reopen_sweeps(self.cold.eviction.keyspace_index, self.cold.eviction.deferred_groups.clone());
         }
         Phase::Releasing(keys)
     }
@@ -321,6 +364,7 @@ impl Store {
     fn release_key(&mut self, FlushedKey { name, summary, group_indexes, is_settled }: FlushedKey) {
         let (key, keyspace) = (self.keyspaces.hash_name(&name), &self.keyspaces[self.cold.eviction.keyspace_index]);
         let found = keyspace.table.find_entry(key).filter(|&(id, entry)| !self.is_entry_awaited(id, entry));
+        let found = found.filter(|_| !self.is_key_pinned(keyspace, key));
         let Some((id, cell_index)) = found.map(|(id, entry)| (id, get_cell_index(entry))) else {
             return;
         };
@@ -337,6 +381,7 @@ impl Store {
             && !self.is_key_marked(keyspace, &name);
         let keyspace = &mut self.keyspaces[self.cold.eviction.keyspace_index];
         let Some(later_events) = keyspace.cold.selected.remove(&cell_index) else { return };
+        let is_removable = is_removable && later_events.is_bottom();
         for group_index in deferred_groups.into_iter().filter(|_| is_removable) {
             self.repeat_sweep(group_index);
             self.observers.feeds.skip_event(group_index, key);
@@ -346,12 +391,18 @@ impl Store {
         let evicted = match summary {
             _ if is_removable => keyspace.evict_key(key, id, &mut self.observers),
             // A tally at its cap takes no memory, and absorbs further events.
-            Summary::Tally { .. } if value.get_number(keyspace.get_type()) == Some(keyspace.get_tally_cap()) => {
+            Some(summary @ Summary::Tally { .. })
+                if value.get_number(keyspace.get_type()) == Some(keyspace.get_tally_cap()) =>
+            {
                 keyspace.evict_value(cell_index, value.clone(), summary)
             }
-            _ => keyspace.evict_value(cell_index, later_events.value, summary),
+            Some(summary) => keyspace.evict_value(cell_index, later_events.value, summary),
+            None => return,
         };
-        self.cold.eviction.rotation_bytes += (evicted.get_heap_size() + usize::from(is_removable) * ENTRY_BYTES) as u64;
+        keyspace.cold.cached_keys.remove_key(key);
+        let freed_bytes = (evicted.get_heap_size() + usize::from(is_removable) * ENTRY_BYTES) as u64;
+        self.cold.eviction.rotation_bytes += freed_bytes;
+        self.cold.loads.raise_allowance(freed_bytes, self.get_batch_bytes());
         self.maintenance.release_value(evicted);
     }
 }

@@ -106,11 +106,13 @@ impl Store {
         files.obsolete_files.iter().any(|file| files.checkpointed_numbers.contains(&file.get_id().number))
     }
 
-    /// Starts a merge of the newest files of the keyspace, if one is due.
+    /// Starts a merge of the newest files of the keyspace, if one is due. It includes no damaged file.
     pub(super) fn plan_merge(&mut self, keyspace_index: usize) {
         let all_files = &self.keyspaces[keyspace_index].cold.files;
         let busy_ranges = self.cold.files.merges.iter().filter_map(|merge| merge.find_input_range(all_files));
-        let files = &all_files[busy_ranges.map(|range| range.end).max().unwrap_or(0)..];
+        let damaged_end =
+            all_files.iter().rposition(|file| self.cold.jobs.is_file_damaged(file)).map(|index| index + 1);
+        let files = &all_files[busy_ranges.map(|range| range.end).chain(damaged_end).max().unwrap_or(0)..];
         let Some(disk) = self.cold.disk.clone() else { return };
         let running_bytes: u64 = self.cold.files.merges.iter().map(|merge| sum_sizes(&merge.inputs)).sum();
         // Merges may take half of the space, since their inputs stay until the next checkpoint.

@@ -2,12 +2,14 @@
 //!
 //! It joins each key with its previous record. That removes the repeated events of a tally, and makes the new record whole.
 
+use latchdb_lattice::LatticeType;
 use latchdb_schema::Trigger;
 use latchdb_storage::{ColdError, ColdFile, ColdLookup, ColdRecord, ColdWriter, MAX_CHUNK_BYTES};
 
 use super::{ColdDisk, Record, Series};
 use crate::cell::Cell;
-use crate::keyspace::{Summary, is_firing_when_final};
+use crate::keyspace::Summary;
+use crate::outcome::is_firing_when_sealed;
 use crate::scan::KeyHasher;
 
 /// What memory has of a selected key.
@@ -17,14 +19,19 @@ pub struct Victim {
     pub stamp: u64,
     pub cell: Cell,
     pub group_indexes: Vec<u32>,
+    /// Whether the key may lose its entry, which needs it or its keyspace to be closed.
+    pub can_leave: bool,
+    /// The triggers whose races other keys have won.
+    pub lost_trigger_indexes: Vec<u32>,
 }
 
 /// A key whose newest record contains its `Victim`.
 pub struct FlushedKey {
     pub name: Vec<u8>,
-    pub summary: Summary,
+    /// `None` if the key cannot have a stub.
+    pub summary: Option<Summary>,
     pub group_indexes: Vec<u32>,
-    /// Whether the key is closed, and every event that it has fired or will fire is acknowledged by every group that
+    /// Whether the key may lose its entry, and every event that it has fired or will fire is acknowledged by every group that
     /// is not deferred.
     pub is_settled: bool,
 }
@@ -36,6 +43,8 @@ pub struct FlushResult {
     pub keys: Vec<FlushedKey>,
     pub new_key_count: u64,
     pub digest_increase: u128,
+    /// The errors of the victims whose previous records are unreadable. Those stay in memory.
+    pub lookup_errors: Vec<ColdError>,
 }
 
 pub struct Flush {
@@ -53,9 +62,14 @@ impl Flush {
         victims.sort_unstable_by(|left, right| (left.hash, &left.name).cmp(&(right.hash, &right.name)));
         let (lattice_type, victim_count) = (&series.definition.lattice_type, victims.len() as u64);
         let (mut lookup, mut writer, mut result) = (ColdLookup::new(&series.files), None, FlushResult::default());
-        for Victim { hash, name, stamp, mut cell, group_indexes } in victims {
+        for Victim { hash, name, stamp, mut cell, group_indexes, can_leave, lost_trigger_indexes } in victims {
             let (mut record, mut previous) = (Record { name, stamp, group_indexes, payload: Vec::new() }, None);
-            if let Some((old_record, old_cell)) = series.find_key(&mut lookup, hash, &record.name)? {
+            let Ok(found) =
+                series.find_key(&mut lookup, hash, &record.name).map_err(|error| result.lookup_errors.push(error))
+            else {
+                continue;
+            };
+            if let Some((old_record, old_cell)) = found {
                 let old_digest = hasher.hash_record(&old_record, &old_cell);
                 cell.join_cell(old_cell, lattice_type);
                 record.stamp = record.stamp.max(old_record.stamp);
@@ -84,22 +98,25 @@ impl Flush {
                     hasher.hash_record(&record, &cell).wrapping_sub(previous.map_or(0, |(_, digest)| digest));
                 result.digest_increase = result.digest_increase.wrapping_add(increase);
             }
-            result.keys.push(self.summarize_key(record, &cell));
+            result.keys.push(self.summarize_key(record, &cell, can_leave, &lost_trigger_indexes));
         }
         result.file = writer.map(ColdWriter::finish).transpose()?;
         Ok(result)
     }
 
-    fn summarize_key(&self, record: Record, cell: &Cell) -> FlushedKey {
-        let (lattice_type, is_closed) = (&self.series.definition.lattice_type, cell.get_close_timestamp().is_some());
-        let summary = match is_closed {
-            true => Summary::Closed { has_conflict: cell.has_conflict() },
-            false => Summary::Tally {
+    fn summarize_key(&self, record: Record, cell: &Cell, can_leave: bool, lost_trigger_indexes: &[u32]) -> FlushedKey {
+        let definition = &self.series.definition;
+        let summary = match &definition.lattice_type {
+            _ if cell.get_close_timestamp().is_some() => Some(Summary::Closed { has_conflict: cell.has_conflict() }),
+            lattice_type @ LatticeType::Tally { .. } => Some(Summary::Tally {
                 total: cell.value.get_number(lattice_type).unwrap_or(0).try_into().unwrap_or(u32::MAX),
-            },
+            }),
+            _ => None,
         };
-        let is_fired = |trigger: &Trigger| is_firing_when_final(lattice_type, trigger, cell);
-        let is_settled = is_closed
+        let is_fired = |trigger: &Trigger| {
+            !lost_trigger_indexes.contains(&trigger.index) && is_firing_when_sealed(definition, trigger, cell)
+        };
+        let is_settled = can_leave
             && are_events_acknowledged(&self.triggers, &record.group_indexes, &self.deferred_groups, is_fired);
         FlushedKey { name: record.name, summary, group_indexes: record.group_indexes, is_settled }
     }

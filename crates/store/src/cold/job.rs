@@ -1,9 +1,10 @@
 //! Disk work that the store hands to other threads. Jobs may run in any order, and at the same time.
 
 use std::cell::RefCell;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
-use latchdb_storage::ColdError;
+use latchdb_storage::{ColdError, ColdFile};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ColdLane {
@@ -50,10 +51,23 @@ impl<T> Task<T> {
     }
 }
 
+/// The first damage that was found in each file, by its name.
+#[derive(Default)]
+struct DamagedFiles(Mutex<BTreeMap<String, ColdDamage>>);
+
+impl DamagedFiles {
+    fn add_error(&self, error: &ColdError) {
+        if let ColdError::Damaged { file_name, .. } = error {
+            let create_damage = || ColdDamage { file_name: file_name.clone(), description: error.to_string() };
+            self.0.lock().unwrap().entry(file_name.clone()).or_insert_with(create_damage);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Jobs {
     queue: RefCell<Vec<ColdJob>>,
-    damage: Arc<OnceLock<ColdDamage>>,
+    damage: Arc<DamagedFiles>,
 }
 
 impl Jobs {
@@ -65,10 +79,7 @@ impl Jobs {
         let task = Task(Arc::default());
         let (slot, damage) = (task.0.clone(), self.damage.clone());
         let job = ColdJob::new(lane, move || {
-            let result = work();
-            if let Err(error @ ColdError::Damaged { file_name, .. }) = &result {
-                damage.get_or_init(|| ColdDamage { file_name: file_name.clone(), description: error.to_string() });
-            }
+            let result = work().inspect_err(|error| damage.add_error(error));
             *slot.lock().unwrap() = Some(result);
         });
         self.queue.borrow_mut().push(job);
@@ -79,7 +90,16 @@ impl Jobs {
         self.queue.take()
     }
 
-    pub fn get_damage(&self) -> Option<&ColdDamage> {
-        self.damage.get()
+    /// Records the damage of an `error` that did not fail its job.
+    pub fn report_error(&self, error: &ColdError) {
+        self.damage.add_error(error);
+    }
+
+    pub fn get_damage(&self) -> Option<ColdDamage> {
+        self.damage.0.lock().unwrap().values().next().cloned()
+    }
+
+    pub fn is_file_damaged(&self, file: &ColdFile) -> bool {
+        self.damage.0.lock().unwrap().contains_key(&file.get_name())
     }
 }

@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use latchdb_storage::ColdLookup;
 
+use super::eviction::ENTRY_BYTES;
 use super::{ColdLane, Series, Task};
 use crate::Store;
 use crate::cell::Cell;
+use crate::table::HashedName;
 
 /// Limits the jobs of each priority. One job reads one key while others are free, so that the reads overlap.
 const MAX_JOB_COUNTS: [usize; 2] = [16, 2];
 const MAX_KEYS_PER_JOB: usize = 128;
+/// A job stops once it has loaded an eighth of a batch of eviction, or this much if that is more.
+const MIN_JOB_BYTES: usize = 256 << 10;
 /// The cost of joining one record, in units of `STEP_BUDGET`.
 const JOIN_COST: usize = 200;
 /// The memory of a request with a short name.
@@ -94,6 +98,7 @@ struct Load {
     /// Once this differs from `SeriesTotals::flush_count`, a file outside `file_numbers` may have a newer record.
     flush_count: u64,
     file_numbers: Vec<u64>,
+    /// Returns the first of `names`, and at least one.
     task: Task<Vec<LoadedKey>>,
 }
 
@@ -101,21 +106,31 @@ struct Load {
 type LoadedKey = Option<(Cell, Vec<u32>)>;
 
 #[derive(Default)]
-pub struct Loads(Vec<Load>);
+pub struct Loads {
+    running: Vec<Load>,
+    /// What background loads may add while memory is short. It is half of what eviction frees, so neither starves.
+    background_allowance: i64,
+}
 
 impl Loads {
+    /// Call it when eviction has freed `freed_bytes`.
+    pub fn raise_allowance(&mut self, freed_bytes: u64, max_bytes: u64) {
+        self.background_allowance = (self.background_allowance + freed_bytes.div_ceil(2) as i64).min(max_bytes as i64);
+    }
+
     pub fn is_busy(&self, priority: LoadPriority) -> bool {
-        self.0.iter().any(|load| load.priority == priority)
+        self.running.iter().any(|load| load.priority == priority)
     }
 
     fn count_free_jobs(&self, priority: LoadPriority) -> usize {
-        MAX_JOB_COUNTS[priority as usize].saturating_sub(self.0.iter().filter(|load| load.priority == priority).count())
+        MAX_JOB_COUNTS[priority as usize]
+            .saturating_sub(self.running.iter().filter(|load| load.priority == priority).count())
     }
 }
 
 impl Store {
     pub(super) fn start_loads(&mut self) {
-        let is_memory_short = self.cold.is_urgent() && self.is_evicting();
+        let is_memory_short = self.cold.is_urgent() && self.is_evicting() && self.cold.loads.background_allowance <= 0;
         for priority in [LoadPriority::Request, LoadPriority::Background] {
             // Each pass gives every keyspace one job, so that none waits for another's queue.
             let mut has_started_job = true;
@@ -145,19 +160,30 @@ impl Store {
         let (series, flush_count) = (Series::new(keyspace), keyspace.cold.totals.flush_count);
         let keys = Vec::from_iter(names.iter().map(|name| (self.keyspaces.hash_name(name).hash, name.clone())));
         let file_numbers = series.files.iter().map(|file| file.get_id().number).collect();
+        let max_bytes = MIN_JOB_BYTES.max(self.get_batch_bytes() as usize / 8);
         let task = self.cold.jobs.spawn_job(ColdLane::Read, move || {
             let mut lookup = ColdLookup::new(&series.files);
-            let records = keys.iter().map(|(hash, name)| series.find_key(&mut lookup, *hash, name));
-            records.map(|found| Ok(found?.map(|(record, cell)| (cell, record.group_indexes)))).collect()
+            let (mut records, mut byte_count) = (Vec::new(), 0);
+            while byte_count < max_bytes
+                && let Some((hash, name)) = keys.get(records.len())
+            {
+                let found = series.find_key(&mut lookup, *hash, name)?;
+                byte_count += found.as_ref().map_or(0, |(_, cell)| cell.value.get_heap_size());
+                records.push(found.map(|(record, cell)| (cell, record.group_indexes)));
+            }
+            Ok(records)
         });
-        self.cold.loads.0.push(Load { keyspace_index, priority, names, flush_count, file_numbers, task });
+        self.cold.loads.running.push(Load { keyspace_index, priority, names, flush_count, file_numbers, task });
     }
 
-    /// Joins the records of one finished job.
+    /// Joins the records of one finished job. A job that waits for the read cache keeps further ones from starting.
     pub(super) fn finish_loads(&mut self) -> Option<usize> {
-        let position = self.cold.loads.0.iter().position(|load| load.task.is_finished())?;
+        let is_due = |load: &Load| {
+            load.task.is_finished() && !(load.priority == LoadPriority::Request && self.are_reads_suspended())
+        };
+        let position = self.cold.loads.running.iter().position(is_due)?;
         let Load { keyspace_index, priority, names, flush_count, file_numbers, task } =
-            self.cold.loads.0.remove(position);
+            self.cold.loads.running.remove(position);
         let (keyspace, cost) = (&self.keyspaces[keyspace_index], names.len() * JOIN_COST);
         match task.take_result()? {
             _ if keyspace.is_retired() => {}
@@ -165,6 +191,8 @@ impl Store {
                 let (has_flushed, mut outdated_names) = (flush_count != keyspace.cold.totals.flush_count, Vec::new());
                 let mut new_files = keyspace.cold.files.clone();
                 new_files.retain(|file| has_flushed && !file_numbers.contains(&file.get_id().number));
+                let queue = &mut self.keyspaces[keyspace_index].cold.requests.get_mut().queues[priority as usize];
+                names[records.len()..].iter().rev().for_each(|name| queue.push_front(name.clone()));
                 for (name, record) in names.iter().zip(records) {
                     let key = self.keyspaces.hash_name(name);
                     // An eviction may have moved a part of the value from memory to a newer record.
@@ -175,8 +203,12 @@ impl Store {
                     self.join_unmarked_record(keyspace_index, name, record.as_ref().map(|(cell, _)| cell));
                     let keyspace = &mut self.keyspaces[keyspace_index];
                     keyspace.cold.requests.get_mut().remove_name(name);
+                    let heap_bytes = record.as_ref().map(|(cell, _)| cell.value.get_heap_size());
                     keyspace.join_record(key, record, &mut self.observers);
                     self.cold.counters.load_count += 1;
+                    heap_bytes
+                        .into_iter()
+                        .for_each(|heap_bytes| self.count_loaded_key(keyspace_index, priority, key, heap_bytes));
                 }
                 if !outdated_names.is_empty() {
                     self.spawn_load(keyspace_index, priority, outdated_names);
@@ -186,5 +218,26 @@ impl Store {
             Err(_) => names.into_iter().for_each(|name| self.spawn_load(keyspace_index, priority, vec![name])),
         }
         Some(cost)
+    }
+
+    /// Loads can add much memory between two calls of `measure_memory`.
+    fn count_loaded_key(
+        &mut self,
+        keyspace_index: usize,
+        priority: LoadPriority,
+        key: HashedName<'_>,
+        heap_bytes: usize,
+    ) {
+        let added_bytes = heap_bytes + ENTRY_BYTES;
+        self.cold.memory_bytes += added_bytes as u64;
+        match priority {
+            LoadPriority::Request => self.cache_key(keyspace_index, key, heap_bytes),
+            LoadPriority::Background if self.cold.is_urgent() => {
+                let min_allowance = -(self.get_batch_bytes() as i64);
+                self.cold.loads.background_allowance =
+                    min_allowance.max(self.cold.loads.background_allowance - added_bytes as i64);
+            }
+            LoadPriority::Background => {}
+        }
     }
 }

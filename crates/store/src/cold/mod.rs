@@ -11,6 +11,7 @@
 //! | `eviction` | Selects keys, and frees them once they are on disk |
 //! | `flush` | Writes the selected keys to a new file |
 //! | `load` | Brings requested keys back |
+//! | `read_cache` | Bounds the keys that requests have loaded |
 //! | `files` | Merges, verifies and deletes files |
 //! | `manifest` | What a checkpoint records |
 //! | `pacing` | Whether a repair waits for eviction, or eviction for the repair |
@@ -26,6 +27,7 @@ mod job;
 mod load;
 mod manifest;
 mod pacing;
+mod read_cache;
 mod record;
 mod scan;
 mod sweep;
@@ -41,6 +43,8 @@ pub use load::{LoadPriority, LoadRequests};
 use manifest::StampMap;
 pub use manifest::{ColdManifest, SeriesTotals};
 use pacing::Pacing;
+pub use read_cache::CachedKeys;
+use read_cache::Pins;
 pub use record::{Record, Series, decode_stub, encode_stub};
 pub use scan::ColdScan;
 use sweep::Sweeps;
@@ -78,11 +82,14 @@ pub struct ColdTier {
     threshold_bytes: u64,
     /// The result of the last `measure_memory`.
     memory_bytes: u64,
+    /// See `enable_sealed_keyspace_eviction`.
+    can_evict_sealed_keyspaces: bool,
     pub jobs: Jobs,
     stamps: StampMap,
     eviction: Eviction,
     pacing: Pacing,
     loads: Loads,
+    pins: Pins,
     files: FileUpkeep,
     sweeps: Sweeps,
     counters: ColdStatistics,
@@ -117,6 +124,12 @@ impl Store {
     /// Makes the store evict to `file_system` while it has `threshold_bytes` or more, and the disk has `reserve_bytes` free.
     pub fn enable_eviction(&mut self, file_system: Arc<dyn FileSystem>, threshold_bytes: u64, reserve_bytes: u64) {
         (self.cold.disk, self.cold.threshold_bytes) = (Some(ColdDisk { file_system, reserve_bytes }), threshold_bytes);
+    }
+
+    /// Lets the keys of a sealed keyspace leave memory although they are not closed. Release 0.2.0 would compute a wrong
+    /// digest from their records.
+    pub fn enable_sealed_keyspace_eviction(&mut self) {
+        self.cold.can_evict_sealed_keyspaces = true;
     }
 
     /// Returns the memory of everything but caches. Eviction follows the last result, so call it regularly.
@@ -155,8 +168,8 @@ impl Store {
         }
     }
 
-    /// Returns the first damage that a job has found. Whatever needs the damaged block waits forever.
-    pub fn get_cold_damage(&self) -> Option<&ColdDamage> {
+    /// Returns damage that a job has found. Whatever needs the damaged block waits.
+    pub fn get_cold_damage(&self) -> Option<ColdDamage> {
         self.cold.jobs.get_damage()
     }
 

@@ -22,9 +22,20 @@ enum Deferral {
 pub struct Pacing {
     max_install_bytes: u64,
     deferral: Deferral,
+    /// Lasts from the start of a repair or a replay until its keys have fired their events, and the store is below the ceiling.
+    is_recovering: bool,
 }
 
 impl Pacing {
+    /// Returns 0 in a store without a memory limit.
+    pub fn get_max_install_bytes(&self) -> u64 {
+        self.max_install_bytes
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.is_recovering
+    }
+
     /// Whether no batch of eviction and no step of a merge may start.
     pub fn is_deferring(&self) -> bool {
         self.deferral == Deferral::Active
@@ -38,7 +49,7 @@ impl Pacing {
 
 impl ColdTier {
     /// Only urgent eviction is certain to free what it can, so the ceiling is never below `get_urgent_bytes`.
-    fn would_reach_ceiling(&self, added_bytes: u64) -> bool {
+    pub(super) fn would_reach_ceiling(&self, added_bytes: u64) -> bool {
         let ceiling_bytes = self.pacing.max_install_bytes.saturating_sub(TURN_BYTES).max(self.get_urgent_bytes());
         self.disk.is_some() && self.memory_bytes.saturating_add(added_bytes) >= ceiling_bytes
     }
@@ -58,6 +69,12 @@ impl Store {
             _ if self.cold.would_reach_ceiling(self.get_batch_bytes()) => Deferral::Exhausted,
             _ => Deferral::Active,
         };
+    }
+
+    /// Call it in every turn. While `is_catching_up`, keys arrive whose finality and acknowledgements may lag behind them.
+    pub fn track_recovery(&mut self, is_catching_up: bool) {
+        self.cold.pacing.is_recovering = is_catching_up
+            || self.cold.pacing.is_recovering && (self.cold.would_reach_ceiling(0) || self.has_many_unfired_keys());
     }
 
     /// Whether the caller should install no chunk for now, because memory is short and is being freed.

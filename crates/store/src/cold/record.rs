@@ -14,7 +14,7 @@ use crate::keyspace::{Keyspace, Summary};
 pub struct Record {
     pub name: Vec<u8>,
     pub stamp: u64,
-    /// The groups that have acknowledged a closed key, in ascending order. Those of an open key stay in memory.
+    /// The groups that have acknowledged a key that may lose its entry, in ascending order. Those of others stay in memory.
     pub group_indexes: Vec<u32>,
     /// The cell, encoded as in a snapshot.
     pub payload: Vec<u8>,

@@ -3,6 +3,8 @@
 //! Each group has a sweep of its own. Pending events take memory, so while memory is short, a sweep advances only as its
 //! group acknowledges them. The groups of a trigger share its events, so the sweep of one also adds to the backlog of
 //! another. Eviction may therefore **defer** the events of a group whose sweep is incomplete, which repeats that sweep.
+//!
+//! A repair installs the keys that its source has not swept yet too. If they do not fit, it **reopens** their sweeps.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
@@ -11,7 +13,8 @@ use latchdb_schema::Trigger;
 
 use super::{ColdScan, LoadPriority, Record, Series};
 use crate::Store;
-use crate::keyspace::{Keyspace, is_firing_when_final};
+use crate::keyspace::Keyspace;
+use crate::outcome::is_firing_when_sealed;
 
 /// Limits the loads that the sweeps of a keyspace have requested. It is also the lowest limit of a group's pending events.
 const WINDOW_KEY_COUNT: usize = 1024;
@@ -41,8 +44,7 @@ impl Sweep {
         let select_names = move |series: &Series, records: Vec<Record>| {
             let mut names = Vec::new();
             for record in records.into_iter().filter(|record| !record.group_indexes.contains(&group_index)) {
-                let is_fired =
-                    is_firing_when_final(&series.definition.lattice_type, &trigger, &series.decode_cell(&record)?);
+                let is_fired = is_firing_when_sealed(&series.definition, &trigger, &series.decode_cell(&record)?);
                 names.extend(is_fired.then_some(record.name));
             }
             Ok(names)
@@ -53,14 +55,28 @@ impl Sweep {
 }
 
 impl Keyspace {
+    /// Returns the groups in the order in which `SeriesTotals::swept_group_count` counts them.
+    fn list_groups(&self) -> Vec<u32> {
+        let mut indexes = Vec::from_iter(self.triggers.iter().flat_map(|trigger| &trigger.group_indexes).copied());
+        indexes.sort_unstable();
+        indexes
+    }
+
     /// Returns the groups that `SeriesTotals::swept_group_count` does not cover, in ascending order.
     fn list_uncounted_groups(&self) -> Vec<u32> {
         if !self.cold.has_files() || self.is_retired() || self.cold.totals.swept_group_count >= self.count_groups() {
             return Vec::new();
         }
-        let mut indexes = Vec::from_iter(self.triggers.iter().flat_map(|trigger| &trigger.group_indexes).copied());
-        indexes.sort_unstable();
-        indexes.split_off(self.cold.totals.swept_group_count)
+        self.list_groups().split_off(self.cold.totals.swept_group_count)
+    }
+
+    /// Returns the number of keys in memory that may fire an event once finality reaches them.
+    fn count_unfired_keys(&self) -> u64 {
+        match self.definition.is_sealing() {
+            _ if self.triggers.is_empty() || self.is_retired() => 0,
+            true => self.table.get_key_count(),
+            false => self.closed_keys.len() as u64,
+        }
     }
 
     /// Whether a cold key may have fired an event that the feeds lack.
@@ -81,7 +97,18 @@ impl Store {
         self.list_unswept_groups(keyspace).contains(&group_index)
     }
 
-    /// Returns the number of pending events that pace the group's sweep: those that can be acknowledged now.
+    pub(super) fn has_many_unfired_keys(&self) -> bool {
+        self.keyspaces.iter_resident().any(|keyspace| keyspace.count_unfired_keys() >= WINDOW_KEY_COUNT as u64)
+    }
+
+    /// Returns the number of keys that pace the group's sweep. Those of a repair are not final before its end.
+    fn count_swept_keys(&self, group_index: u32) -> u64 {
+        let keyspace = &self.keyspaces[self.observers.feeds.get_feed(group_index).keyspace_index];
+        let unfired_count = if self.cold.pacing.is_recovering() { keyspace.count_unfired_keys() } else { 0 };
+        self.count_swept_events(group_index).max(unfired_count)
+    }
+
+    /// Returns the number of the group's pending events that can be acknowledged now.
     ///
     /// An open race has none. No key can finish it until its sweep ends, and `first` bounds its events.
     fn count_swept_events(&self, group_index: u32) -> u64 {
@@ -98,12 +125,40 @@ impl Store {
         (self.get_batch_bytes() / EVENT_BYTES).max(WINDOW_KEY_COUNT as u64)
     }
 
-    /// Returns the groups of `keyspace` whose events eviction may defer: those with more than their own sweeps can add.
+    /// Whether the group has more pending events than its own sweep can add.
+    fn has_excess_events(&self, group_index: u32) -> bool {
+        self.count_swept_keys(group_index) > self.get_sweep_event_limit() + 2 * WINDOW_KEY_COUNT as u64
+    }
+
+    /// Whether the pending events of a repair have to move to disk, because nothing else can.
+    fn must_reopen_sweep(&self, group_index: u32) -> bool {
+        self.cold.pacing.is_recovering()
+            && self.cold.eviction.is_thorough()
+            && self.cold.would_reach_ceiling(0)
+            && self.schema.get_groups()[group_index as usize].is_active
+            && self.has_excess_events(group_index)
+    }
+
+    /// Returns the groups of `keyspace` whose events eviction may defer, once it has called `reopen_sweeps`.
     pub(super) fn list_deferrable_groups(&self, keyspace: &Keyspace) -> Vec<u32> {
-        let mut group_indexes = self.list_unswept_groups(keyspace);
-        let max_event_count = self.get_sweep_event_limit() + 2 * WINDOW_KEY_COUNT as u64;
-        group_indexes.retain(|&index| self.count_swept_events(index) > max_event_count);
+        let (unswept_groups, mut group_indexes) = (self.list_unswept_groups(keyspace), keyspace.list_groups());
+        group_indexes.retain(|&index| {
+            unswept_groups.contains(&index) && self.has_excess_events(index) || self.must_reopen_sweep(index)
+        });
         group_indexes
+    }
+
+    /// Makes the sweeps of those of `group_indexes` incomplete for which `must_reopen_sweep` holds.
+    pub(super) fn reopen_sweeps(&mut self, keyspace_index: usize, mut group_indexes: Vec<u32>) {
+        group_indexes.retain(|&index| self.must_reopen_sweep(index));
+        let (keyspace, complete) = (&mut self.keyspaces[keyspace_index], &mut self.cold.sweeps.complete);
+        let mut counted_groups = keyspace.list_groups();
+        counted_groups.truncate(keyspace.cold.totals.swept_group_count);
+        if let Some(position) = counted_groups.iter().position(|index| group_indexes.contains(index)) {
+            keyspace.cold.totals.swept_group_count = position;
+            complete.extend(&counted_groups[position..]);
+        }
+        complete.retain(|index| !group_indexes.contains(index));
     }
 
     /// Call it when a key leaves memory, although the group with an incomplete sweep has not acknowledged it.
@@ -122,20 +177,23 @@ impl Store {
 
     fn advance_sweep(&mut self, group_index: u32) -> Option<usize> {
         let is_paused =
-            self.cold.is_over_threshold() && self.count_swept_events(group_index) >= self.get_sweep_event_limit();
+            self.cold.is_over_threshold() && self.count_swept_keys(group_index) >= self.get_sweep_event_limit();
         let keyspace_index = self.observers.feeds.get_feed(group_index).keyspace_index;
         let keyspace = &self.keyspaces[keyspace_index];
         if is_paused || keyspace.cold.requests.borrow().count_trigger_loads() >= WINDOW_KEY_COUNT {
             return None;
         }
+        let trigger =
+            &self.schema.get_triggers()[self.schema.get_groups()[group_index as usize].trigger_index as usize];
         let sweep = self.cold.sweeps.running.entry(group_index).or_insert_with(|| {
-            let trigger_index = self.schema.get_groups()[group_index as usize].trigger_index;
-            self.maintenance.await_race(trigger_index);
-            Sweep::new(keyspace, self.schema.get_triggers()[trigger_index as usize].clone(), group_index)
+            self.maintenance.await_race(trigger.index);
+            Sweep::new(keyspace, trigger.clone(), group_index)
         });
         let Poll::Ready(name) = sweep.names.poll_item(&self.cold.jobs) else { return None };
         if let Some(name) = name {
-            keyspace.request_load(&name, LoadPriority::Background);
+            if !self.observers.decisions.has_lost_race(trigger, &name) {
+                keyspace.request_load(&name, LoadPriority::Background);
+            }
             return Some(REQUEST_COST);
         }
         let requests = keyspace.cold.requests.borrow();

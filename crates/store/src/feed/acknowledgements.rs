@@ -1,6 +1,6 @@
 //! The acknowledgements of one consumer group, by the locations of their keys.
 
-use super::events::{Location, PARTITION_COUNT};
+use super::events::{Location, PARTITION_COUNT, shrink_sparse_vector};
 use crate::Epoch;
 
 /// No change is stamped with it.
@@ -32,6 +32,14 @@ fn extend_to_index<'a, T: Default>(elements: &'a mut Vec<T>, index: usize, eleme
         elements.resize_with(index + 1, T::default);
     }
     &mut elements[index]
+}
+
+/// Returns the size of the removed elements.
+fn truncate_elements<T>(elements: &mut Vec<T>, length: usize) -> usize {
+    let removed_bytes = elements.len().saturating_sub(length) * size_of::<T>();
+    elements.truncate(length);
+    shrink_sparse_vector(elements);
+    removed_bytes
 }
 
 impl Acknowledgements {
@@ -94,13 +102,20 @@ impl Acknowledgements {
         }
     }
 
-    /// Follows `Events::rebuild_table`, which returned `old_indexes`.
-    pub fn renumber_keys(&mut self, old_indexes: &[Vec<usize>]) {
-        self.element_bytes = 0;
-        for (Partition { epochs, bitmap, .. }, old_indexes) in self.partitions.iter_mut().zip(old_indexes) {
-            *epochs = old_indexes.iter().map(|&index| epochs.get(index).copied().unwrap_or(UNACKNOWLEDGED)).collect();
-            *bitmap = bitmap.iter().copied().take(epochs.len().div_ceil(WORD_BITS)).collect();
-            self.element_bytes += size_of_val(epochs.as_slice()) + size_of_val(bitmap.as_slice());
+    /// Follows a compaction of `Events`, which has given the key at `location` the lower index `key_index`.
+    pub fn move_key(&mut self, location: Location, key_index: usize) {
+        if let Some(Partition { epochs, .. }) = self.partitions.get_mut(location.partition)
+            && location.key_index < epochs.len()
+        {
+            epochs[key_index] = std::mem::replace(&mut epochs[location.key_index], UNACKNOWLEDGED);
+        }
+    }
+
+    /// Frees the elements of `partition` from `key_index_count` on. It has no more events than that.
+    pub fn truncate_partition(&mut self, partition: usize, key_index_count: usize) {
+        if let Some(Partition { epochs, bitmap, .. }) = self.partitions.get_mut(partition) {
+            self.element_bytes -= truncate_elements(epochs, key_index_count);
+            self.element_bytes -= truncate_elements(bitmap, key_index_count.div_ceil(WORD_BITS));
         }
     }
 

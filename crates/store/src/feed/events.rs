@@ -2,7 +2,7 @@
 
 use super::hash_sums::HashSums;
 use crate::Epoch;
-use crate::table::{EntryId, HashedName, KeyTable, NameHasher};
+use crate::table::{EntryId, HashedName, IndexAllocator, KeyTable, NameHasher};
 
 /// Keys are hashed to partitions, and partitions are assigned to shards. Shards beyond this count are empty.
 pub const PARTITION_COUNT: usize = 1024;
@@ -49,17 +49,11 @@ pub struct Event {
 
 #[derive(Default)]
 struct Partition {
-    key_index_count: usize,
-    free_key_indexes: Vec<u32>,
+    key_indexes: IndexAllocator,
     events: Vec<Event>,
 }
 
 impl Partition {
-    fn allocate_key_index(&mut self) -> usize {
-        self.key_index_count += usize::from(self.free_key_indexes.is_empty());
-        self.free_key_indexes.pop().map_or(self.key_index_count - 1, |index| index as usize)
-    }
-
     fn find_event_index(&self, location: Location) -> Option<usize> {
         let sequence = location.sequence?;
         // The newest event is the usual one, and a search would miss the cache.
@@ -87,6 +81,12 @@ pub(super) fn compute_partition(key: HashedName<'_>) -> usize {
     (key.hash >> 32) as usize % PARTITION_COUNT
 }
 
+pub(super) fn shrink_sparse_vector<T>(elements: &mut Vec<T>) {
+    if elements.capacity() > 4 * elements.len() {
+        elements.shrink_to(2 * elements.len());
+    }
+}
+
 impl Events {
     pub fn get_table(&self) -> &KeyTable {
         &self.table
@@ -107,7 +107,7 @@ impl Events {
         }
         let partition = compute_partition(key);
         let location =
-            Location { partition, key_index: self.partitions[partition].allocate_key_index(), sequence: None };
+            Location { partition, key_index: self.partitions[partition].key_indexes.allocate_index(), sequence: None };
         let (id, value) = self.table.insert_entry(key, LOCATION_BYTES, epoch);
         location.encode(value);
         (id, location)
@@ -150,32 +150,45 @@ impl Events {
         let (id, location) = self.table.find_entry(key).map(|(id, entry)| (id, Location::decode(entry.value)))?;
         self.table.remove_entry(key, id);
         let partition = &mut self.partitions[location.partition];
-        partition.free_key_indexes.push(location.key_index as u32);
+        partition.key_indexes.free_index(location.key_index);
         let event_index = partition.find_event_index(location);
         if let Some(index) = event_index {
             self.hash_sums.remove_event(partition.events.remove(index).sequence);
+            shrink_sparse_vector(&mut partition.events);
             self.event_count -= 1;
             self.removed_hash_sum = self.removed_hash_sum.wrapping_add(key.hash);
         }
         Some((location, event_index))
     }
 
-    /// Frees the memory of removed keys. Returns the old table, and for each partition the old index of each key.
-    pub(super) fn rebuild_table(&mut self, hasher: &NameHasher) -> (KeyTable, Vec<Vec<usize>>) {
-        let mut old_indexes = vec![Vec::new(); self.partitions.len()];
-        let old_table = self.table.rebuild(hasher, |_, id, value| {
+    /// Returns one more than the highest `Location::key_index` in `partition`.
+    pub(super) fn count_key_indexes(&self, partition: usize) -> usize {
+        self.partitions[partition].key_indexes.get_length()
+    }
+
+    /// See `KeyTable::begin_compaction`.
+    pub(super) fn begin_compaction(&mut self, divisor: usize) -> bool {
+        self.table.begin_compaction(divisor)
+    }
+
+    /// See `KeyTable::advance_compaction`. `move_key` gets the old location of each key whose index falls, its new index,
+    /// and `count_key_indexes` of its partition.
+    pub(super) fn advance_compaction(
+        &mut self,
+        hasher: &NameHasher,
+        budget: &mut usize,
+        mut move_key: impl FnMut(Location, usize, usize),
+    ) -> bool {
+        self.table.advance_compaction(hasher, budget, |_, id, value| {
             let location = Location::decode(value);
-            let (partition, old_indexes) =
-                (&mut self.partitions[location.partition], &mut old_indexes[location.partition]);
+            let partition = &mut self.partitions[location.partition];
             partition.find_event_index(location).into_iter().for_each(|index| partition.events[index].id = id);
-            Location { key_index: old_indexes.len(), ..location }.encode(value);
-            old_indexes.push(location.key_index);
-        });
-        for (partition, old_indexes) in self.partitions.iter_mut().zip(&old_indexes) {
-            (partition.key_index_count, partition.free_key_indexes) = (old_indexes.len(), Vec::new());
-            partition.events.shrink_to_fit();
-        }
-        (old_table, old_indexes)
+            let key_index = partition.key_indexes.lower_index(location.key_index);
+            if key_index < location.key_index {
+                Location { key_index, ..location }.encode(value);
+                move_key(location, key_index, partition.key_indexes.get_length());
+            }
+        })
     }
 
     pub(super) fn get_event_count(&self) -> u64 {

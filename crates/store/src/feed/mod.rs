@@ -24,7 +24,7 @@ use events::{Location, compute_partition};
 use lazy_box::LazyBox;
 use unmarked_values::UnmarkedValues;
 
-use crate::table::{EntryId, HashedName, KeyTable, NameHasher, PrefetchQueue};
+use crate::table::{EntryId, HashedName, NameHasher, PrefetchQueue};
 use crate::{Epoch, GrowthHistory};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -197,19 +197,28 @@ impl Feeds {
         let trigger = &mut self.triggers[trigger_index as usize];
         let Some((location, event_index)) = trigger.events.remove_key(key) else { return };
         for &group_index in &trigger.group_indexes {
-            self.groups[group_index as usize].acknowledgements.remove_key(location, event_index);
+            let acknowledgements = &mut self.groups[group_index as usize].acknowledgements;
+            acknowledgements.remove_key(location, event_index);
+            acknowledgements
+                .truncate_partition(location.partition, trigger.events.count_key_indexes(location.partition));
         }
     }
 
-    /// Rebuilds the table of the trigger if it is sparse, and returns the old one. No scan may be running over it.
-    pub fn rebuild_sparse_table(&mut self, trigger_index: u32, hasher: &NameHasher) -> Option<KeyTable> {
-        let trigger = Some(&mut self.triggers[trigger_index as usize])
-            .filter(|trigger| trigger.events.get_table().is_sparse())?;
-        let (old_table, old_indexes) = trigger.events.rebuild_table(hasher);
-        for &group_index in &trigger.group_indexes {
-            self.groups[group_index as usize].acknowledgements.renumber_keys(&old_indexes);
-        }
-        Some(old_table)
+    /// See `KeyTable::begin_compaction`.
+    pub fn begin_compaction(&mut self, trigger_index: u32, divisor: usize) -> bool {
+        self.triggers[trigger_index as usize].events.begin_compaction(divisor)
+    }
+
+    /// See `KeyTable::advance_compaction`.
+    pub fn advance_compaction(&mut self, trigger_index: u32, hasher: &NameHasher, budget: &mut usize) -> bool {
+        let TriggerState { events, group_indexes, .. } = &mut self.triggers[trigger_index as usize];
+        events.advance_compaction(hasher, budget, |location, key_index, key_index_count| {
+            for &group_index in &*group_indexes {
+                let acknowledgements = &mut self.groups[group_index as usize].acknowledgements;
+                acknowledgements.move_key(location, key_index);
+                acknowledgements.truncate_partition(location.partition, key_index_count);
+            }
+        })
     }
 
     pub fn get_memory_bytes(&self, trigger_index: u32) -> usize {

@@ -328,7 +328,7 @@ impl Keyspace {
         let standings = self.definition.progress_top.map(|top_count| (top_count, cell.value.count_members()));
         if !raise_cell(cell, &self.definition) || cell.is_bottom() {
             if found_id.is_none() {
-                self.cold.free_cell_indexes.push(cell_index);
+                self.cold.cell_indexes.free_index(cell_index as usize);
             }
             return;
         }

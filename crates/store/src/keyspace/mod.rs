@@ -37,7 +37,7 @@ pub enum Layout {
     /// A little-endian `i64`.
     Max,
     Min,
-    /// The little-endian index of a [`Cell`]. Such an entry is never relocated.
+    /// The little-endian index of a [`Cell`]. Only a compaction relocates such an entry.
     Cell,
 }
 

@@ -12,10 +12,10 @@ use latchdb_storage::ColdFile;
 
 use super::{Keyspace, Observers, Target, get_cell_index};
 use crate::cell::Cell;
-use crate::cold::{LoadPriority, LoadRequests, SeriesTotals};
+use crate::cold::{CachedKeys, LoadPriority, LoadRequests, SeriesTotals};
 use crate::decision::Decisions;
 use crate::outcome::RoundOutcome;
-use crate::table::{Entry, HashedName, Slab};
+use crate::table::{Entry, HashedName, IndexAllocator, Slab};
 
 /// What a stub knows of its cold record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,13 +70,15 @@ pub struct ColdKeys {
     /// The number of table entries that have a record, or that a filter has matched and no load has checked yet.
     pub overlap_count: u64,
     pub requests: RefCell<LoadRequests>,
+    pub cached_keys: CachedKeys,
     /// The selection of the running eviction, by cell index, each with the events that its tally has gained since.
     pub selected: BTreeMap<u32, Cell>,
     /// Increases when the entry IDs of the keyspace or of its feeds change.
     pub table_generation: u32,
     /// By cell index. A cell beyond the end is `Unstored`.
     pub(super) residencies: Slab<Residency>,
-    pub(super) free_cell_indexes: Vec<u32>,
+    /// A cell that it has not allocated is `Unstored` and at bottom.
+    pub(super) cell_indexes: IndexAllocator,
     /// Names that match a filter and have no record, and their size.
     pub(super) absent_names: (BTreeSet<Vec<u8>>, usize),
 }
@@ -112,7 +114,6 @@ impl ColdKeys {
     pub fn get_memory_bytes(&self) -> usize {
         self.get_index_bytes()
             + self.residencies.get_memory_bytes()
-            + size_of_val(self.free_cell_indexes.as_slice())
             + self.requests.borrow().get_memory_bytes()
             + self.absent_names.1
     }

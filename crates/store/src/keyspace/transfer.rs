@@ -1,12 +1,12 @@
 //! Moves keys into and out of memory. No function here changes the value of a key.
 
 use latchdb_lattice::Value;
-use latchdb_schema::Keyspace as Definition;
+use latchdb_schema::{Keyspace as Definition, SealState};
 
 use super::{Keyspace, Observers, Residency, Summary, Target, get_cell_index};
 use crate::cell::Cell;
 use crate::cold::{LoadPriority, decode_stub};
-use crate::table::{EntryId, HashedName, KeyTable, NameHasher};
+use crate::table::{EntryId, HashedName, NameHasher};
 use crate::watch::WatchId;
 
 /// The cache of absent names is emptied at this size. It must hold those of one request.
@@ -15,7 +15,8 @@ const MAX_ABSENT_NAME_BYTES: usize = 1 << 20;
 impl Keyspace {
     #[inline(always)]
     pub(super) fn allocate_cell(&mut self) -> u32 {
-        self.cold.free_cell_indexes.pop().unwrap_or_else(|| self.cells.push(Cell::default()))
+        let index = self.cold.cell_indexes.allocate_index();
+        if index < self.cells.get_length() { index as u32 } else { self.cells.push(Cell::default()) }
     }
 
     #[inline(always)]
@@ -43,7 +44,8 @@ impl Keyspace {
     /// Joins an acknowledgement by a group of this keyspace.
     pub fn acknowledge_event(&mut self, group_index: u32, key: HashedName<'_>, observers: &mut Observers) {
         // In other keyspaces, every key with a record keeps its entry.
-        if self.definition.is_sealable && self.cold.may_contain(key) && self.table.find_entry(key).is_none() {
+        let can_keys_leave = self.definition.is_sealable || self.definition.seal_state != SealState::Open;
+        if can_keys_leave && self.cold.may_contain(key) && self.table.find_entry(key).is_none() {
             self.insert_unknown_entry(key, observers);
         }
         observers.version += u64::from(observers.feeds.acknowledge_event(group_index, key, observers.epoch));
@@ -132,7 +134,7 @@ impl Keyspace {
 
     fn remove_entry(&mut self, key: HashedName<'_>, id: EntryId) -> Value {
         let cell = self.replace_cell(id, Cell::default(), Residency::Unstored);
-        self.cold.free_cell_indexes.push(get_cell_index(self.table.get_entry(id)));
+        self.cold.cell_indexes.free_index(get_cell_index(self.table.get_entry(id)) as usize);
         self.table.remove_entry(key, id);
         cell.value
     }
@@ -142,8 +144,9 @@ impl Keyspace {
         self.triggers.iter().for_each(|trigger| observers.feeds.remove_key(trigger.index, key));
         self.cold.absent_names.0.remove(key.name);
         self.cold.overlap_count -= 1;
-        let close_timestamp = self.cells[get_cell_index(self.table.get_entry(id))].get_close_timestamp();
-        self.cold.totals.add_evicted_key(close_timestamp.expect("only a closed key loses its entry"), self.watermark);
+        if let Some(close_timestamp) = self.cells[get_cell_index(self.table.get_entry(id))].get_close_timestamp() {
+            self.cold.totals.add_evicted_key(close_timestamp, self.watermark);
+        }
         // The finality of the key is no longer processed, so a query that waits for it has to load the key.
         observers.watches.trigger_watch(WatchId::new(self.get_table_id(), key.hash));
         self.remove_entry(key, id)
@@ -158,21 +161,33 @@ impl Keyspace {
         value
     }
 
-    /// Frees the memory of evicted keys if that is most of the table, and returns the old table. No key may be selected.
-    pub fn rebuild_sparse_table(&mut self, hasher: &NameHasher) -> Option<KeyTable> {
-        self.table.is_sparse().then_some(())?;
-        let (mut old_cells, old_closed_keys) = (std::mem::take(&mut self.cells), std::mem::take(&mut self.closed_keys));
-        let old_residencies = std::mem::take(&mut self.cold.residencies);
-        self.cold.free_cell_indexes = Vec::new();
-        Some(self.table.rebuild(hasher, |old_id, id, value| {
+    /// Calls `KeyTable::advance_compaction`, and frees the cells of removed keys too. No key may be selected.
+    pub fn advance_compaction(&mut self, hasher: &NameHasher, budget: &mut usize) -> bool {
+        let is_finished = self.table.advance_compaction(hasher, budget, |old_id, id, value| {
             let index_bytes = value.first_chunk_mut().expect("a cell index has 4 bytes");
             let old_index = u32::from_le_bytes(*index_bytes);
-            let cell = std::mem::take(&mut old_cells[old_index]);
-            let timestamp =
-                cell.get_close_timestamp().filter(|&timestamp| old_closed_keys.contains(&(timestamp, old_id)));
-            self.closed_keys.extend(timestamp.map(|timestamp| (timestamp, id)));
-            self.cold.residencies.push(old_residencies.get(old_index).copied().unwrap_or(Residency::Unstored));
-            *index_bytes = self.cells.push(cell).to_le_bytes();
-        }))
+            let index = self.cold.cell_indexes.lower_index(old_index as usize) as u32;
+            *index_bytes = index.to_le_bytes();
+            self.cells[index] = std::mem::take(&mut self.cells[old_index]);
+            if let residency @ (Residency::Stored | Residency::Stub(_) | Residency::Unknown) =
+                self.cold.get_residency(old_index)
+            {
+                self.cold.set_residency(old_index, Residency::Unstored);
+                self.cold.set_residency(index, residency);
+            }
+            if let Some(timestamp) = self.cells[index].get_close_timestamp()
+                && self.closed_keys.remove(&(timestamp, old_id))
+            {
+                self.closed_keys.insert((timestamp, id));
+            }
+        });
+        while *budget > 0 && self.cells.get_length() > self.cold.cell_indexes.get_length() {
+            if self.cold.residencies.get_length() == self.cells.get_length() {
+                self.cold.residencies.pop();
+            }
+            self.cells.pop();
+            *budget -= 1;
+        }
+        is_finished && *budget > 0
     }
 }

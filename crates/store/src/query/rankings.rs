@@ -120,6 +120,14 @@ impl Rankings {
         true
     }
 
+    pub fn is_building(&self) -> bool {
+        !self.builders.is_empty()
+    }
+
+    pub fn is_building_key(&self, keyspace_index: u32, name: &[u8]) -> bool {
+        self.builders.iter().any(|(key, ..)| key.0 == keyspace_index && key.1 == name)
+    }
+
     pub fn remove_keyspace(&mut self, keyspace_index: u32) {
         let removed = self.finished.extract_if(.., |key, _| key.0 == keyspace_index);
         self.evicted.extend(removed.filter_map(|(_, (ranking, _))| Arc::into_inner(ranking)));

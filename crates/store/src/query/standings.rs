@@ -112,9 +112,9 @@ impl Evaluation<'_> {
 impl Store {
     /// Indexes some members of a key that a query waits for. Returns whether there was such a key.
     pub(crate) fn backfill_standings(&mut self) -> bool {
-        let Some((keyspace_index, name)) = self.unindexed_keys.first() else { return false };
-        let target = self.keyspaces.locate_name(*keyspace_index, name);
-        let keyspace = &mut self.keyspaces[*keyspace_index as usize];
+        let Some((keyspace_index, name)) = self.unindexed_keys.first().cloned() else { return false };
+        let target = self.keyspaces.locate_name(keyspace_index, &name);
+        let keyspace = &mut self.keyspaces[keyspace_index as usize];
         if let Some(cell_index) = keyspace.find_entry(&target).map(|(_, entry)| get_cell_index(entry))
             && let Some(top_count) = keyspace.definition.progress_top
         {
@@ -128,6 +128,7 @@ impl Store {
         }
         self.observers.watches.trigger_watch(get_watch(target));
         self.unindexed_keys.pop_first();
+        self.pin_key(keyspace_index as usize, target.key);
         true
     }
 }

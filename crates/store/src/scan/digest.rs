@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use latchdb_lattice::{Digester, Releaser, inline_counter};
-use latchdb_schema::{Group, Schema};
+use latchdb_schema::{Group, Schema, SealState};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::Sink;
@@ -128,8 +128,10 @@ impl Sink for DigestSink {
     fn put_cold_cell(&mut self, keyspace: &Keyspace, name: &[u8], cell: &Cell, residency: Residency) -> usize {
         match residency {
             _ if !self.cold.includes_keyspace(keyspace) => return self.put_cell(keyspace, name, cell),
+            // In a sealed keyspace, the record of an open tally can have acknowledgements that memory has too.
             Residency::Stub(Summary::Tally { total })
-                if cell.is_bottom() || i64::from(total) == keyspace.get_tally_cap() =>
+                if keyspace.definition.seal_state == SealState::Open
+                    && (cell.is_bottom() || i64::from(total) == keyspace.get_tally_cap()) =>
             {
                 return ENTRY_COST;
             }

@@ -2,6 +2,8 @@
 //!
 //! An entry is a 4-byte epoch, a 2-byte shape (name length and capacity class), the name, and a zero-padded value
 //! that extends to the next multiple of 8 bytes. Entry boundaries never change, so a scan can pause at any of them.
+//!
+//! A compaction makes every block **old**, moves the entries of those to new blocks, and frees each as it is emptied.
 
 use std::ops::Range;
 
@@ -74,6 +76,15 @@ struct ArenaBlock {
     used_bytes: usize,
     /// The greatest epoch of any entry, which lets a scan for recent changes skip the block.
     newest_epoch: Epoch,
+    /// Whether the running compaction has yet to free it. Its free entries are on no list.
+    is_old: bool,
+}
+
+impl ArenaBlock {
+    /// A block with `length` 0 is a vacancy, which a later block replaces.
+    fn new(length: usize) -> ArenaBlock {
+        ArenaBlock { bytes: Block::new(length), used_bytes: 0, newest_epoch: FREE_EPOCH, is_old: false }
+    }
 }
 
 #[derive(Default)]
@@ -81,6 +92,13 @@ pub struct Arena {
     blocks: Vec<ArenaBlock>,
     /// The first free entry of each size in units. Its value holds the next.
     free_lists: Vec<EntryId>,
+    /// The size of the entries on `free_lists`.
+    free_bytes: usize,
+    /// The block to which entries are appended.
+    tail_index: Option<usize>,
+    /// While a compaction runs, the next entry that it examines.
+    compaction_cursor: Option<EntryId>,
+    memory_bytes: usize,
 }
 
 #[inline(always)]
@@ -182,6 +200,7 @@ impl Arena {
         let id = self.free_lists.get(size / UNIT_BYTES).copied().filter(|&id| id != END_OF_LIST)?;
         let link = self.get_entry(id).value.first_chunk().expect("every capacity holds a link");
         self.free_lists[size / UNIT_BYTES] = EntryId::from_le_bytes(*link);
+        self.free_bytes -= size;
         let (block_index, offset) = split_id(id);
         self.blocks[block_index].bytes[offset..offset + size].fill(0);
         Some(id)
@@ -189,36 +208,84 @@ impl Arena {
 
     #[inline]
     fn append_entry(&mut self, size: usize) -> EntryId {
-        if self.blocks.last().is_none_or(|block| block.used_bytes + size > block.bytes.len()) {
-            self.add_capacity(size);
-        }
-        let block_index = self.blocks.len() - 1;
+        let has_room = |&index: &usize| self.blocks[index].used_bytes + size <= self.blocks[index].bytes.len();
+        let block_index = self.tail_index.filter(has_room).unwrap_or_else(|| self.add_capacity(size));
         let block = &mut self.blocks[block_index];
         block.used_bytes += size;
         (block_index * BLOCK_UNITS + (block.used_bytes - size) / UNIT_BYTES) as EntryId
     }
 
-    /// The first block doubles until it is full-size, so that a small table stays small.
+    /// Returns the new `tail_index`. The first block doubles until it is full-size, so that a small table stays small.
     #[cold]
-    fn add_capacity(&mut self, size: usize) {
-        assert!(self.blocks.len() < EntryId::MAX as usize / BLOCK_UNITS, "a table exceeds 32 GiB of entries");
-        let length = match self.blocks.last_mut() {
-            Some(block) if block.used_bytes + size <= BLOCK_BYTES => {
-                return block.bytes.grow((block.used_bytes + size).next_power_of_two());
+    fn add_capacity(&mut self, size: usize) -> usize {
+        let length = match self.tail_index.map(|index| (index, &mut self.blocks[index])) {
+            Some((index, block)) if block.used_bytes + size <= BLOCK_BYTES => {
+                let length = (block.used_bytes + size).next_power_of_two();
+                self.memory_bytes += length - block.bytes.len();
+                block.bytes.grow(length);
+                return index;
             }
             Some(_) => BLOCK_BYTES,
             None => size.next_power_of_two().max(INITIAL_BLOCK_BYTES),
         };
-        self.blocks.push(ArenaBlock { bytes: Block::new(length), used_bytes: 0, newest_epoch: FREE_EPOCH });
+        let index = self.blocks.iter().position(|block| block.bytes.is_empty()).unwrap_or(self.blocks.len());
+        assert!(index < EntryId::MAX as usize / BLOCK_UNITS, "a table exceeds 32 GiB of entries");
+        self.blocks.resize_with(self.blocks.len().max(index + 1), || ArenaBlock::new(0));
+        self.blocks[index] = ArenaBlock::new(length);
+        self.memory_bytes += length;
+        *self.tail_index.insert(index)
     }
 
     pub fn free_entry(&mut self, id: EntryId) {
-        let unit_count = self.get_entry(id).get_size() / UNIT_BYTES;
-        if self.free_lists.len() <= unit_count {
-            self.free_lists.resize(unit_count + 1, END_OF_LIST);
+        if self.blocks[split_id(id).0].is_old {
+            self.stamp_entry(id, FREE_EPOCH);
+            return;
         }
-        let next = std::mem::replace(&mut self.free_lists[unit_count], id);
+        let size = self.get_entry(id).get_size();
+        if self.free_lists.len() <= size / UNIT_BYTES {
+            self.free_lists.resize(size / UNIT_BYTES + 1, END_OF_LIST);
+        }
+        let next = std::mem::replace(&mut self.free_lists[size / UNIT_BYTES], id);
         self.stamp_entry(id, FREE_EPOCH)[..4].copy_from_slice(&next.to_le_bytes());
+        self.free_bytes += size;
+    }
+
+    pub fn get_free_bytes(&self) -> usize {
+        self.free_bytes
+    }
+
+    pub fn is_compacting(&self) -> bool {
+        self.compaction_cursor.is_some()
+    }
+
+    pub fn begin_compaction(&mut self) {
+        self.blocks.iter_mut().for_each(|block| block.is_old = !block.bytes.is_empty());
+        (self.free_lists, self.free_bytes, self.tail_index, self.compaction_cursor) = (Vec::new(), 0, None, Some(0));
+    }
+
+    /// Does one step of the running compaction. Returns an entry that the caller must replace and free before the next.
+    pub fn advance_compaction(&mut self) -> Option<EntryId> {
+        let id = self.compaction_cursor?;
+        let (block_index, offset) = split_id(id);
+        let Some(block) = self.blocks.get_mut(block_index) else {
+            self.compaction_cursor = None;
+            return None;
+        };
+        if block.is_old && offset < block.used_bytes {
+            let entry = parse_entry(&block.bytes[offset..]);
+            if entry.epoch != FREE_EPOCH {
+                return Some(id);
+            }
+            if offset + entry.get_size() < block.used_bytes {
+                self.compaction_cursor = Some(id + (entry.get_size() / UNIT_BYTES) as EntryId);
+                return None;
+            }
+        }
+        if block.is_old {
+            self.memory_bytes -= std::mem::replace(block, ArenaBlock::new(0)).bytes.len();
+        }
+        self.compaction_cursor = Some(((block_index + 1) * BLOCK_UNITS) as EntryId);
+        None
     }
 
     /// Calls `visit` for the entries from `*cursor` on whose epoch is in `epochs`, until `*budget` is spent.
@@ -266,7 +333,7 @@ impl Arena {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.blocks.last().map_or(0, |block| (self.blocks.len() - 1) * BLOCK_BYTES + block.bytes.len())
+        self.memory_bytes
     }
 
     /// Frees a block, and returns whether there was one. The arena is unusable afterwards.

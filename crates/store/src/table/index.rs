@@ -13,6 +13,8 @@ use super::block::Block;
 
 const BUCKET_SLOTS: usize = 8;
 const SEGMENT_BUCKETS: usize = 2048;
+/// Two segments are merged, and a sole one is halved, if the result has at most this many entries for each bucket.
+const MAX_SHRUNK_LOAD: usize = 5;
 const BLOCK_BUCKETS: usize = Block::<Bucket>::FULL_LENGTH;
 
 /// The part of a key's hash that the index stores. Zero marks an empty slot.
@@ -286,6 +288,66 @@ impl Index {
         let half_length = 1 << (self.depth - u32::from(depth));
         let start = self.get_directory_index(tag) & !(2 * half_length - 1) | half_length;
         self.directory[start..start + half_length].fill(first_bucket as u32);
+    }
+
+    /// Empties a segment, and returns its slots as `(tag, entry)`.
+    fn take_slots(&mut self, segment_index: usize) -> Vec<(u32, EntryId)> {
+        let buckets = self.get_segment_mut(segment_index);
+        let slots = buckets.iter().flat_map(|bucket| bucket.tags.into_iter().zip(bucket.entries));
+        let slots = slots.filter(|&(tag, _)| tag != 0).collect();
+        buckets.fill(Bucket::zeroed());
+        slots
+    }
+
+    /// Returns the indexes of two segments that a split has separated and that fit into one, in ascending order.
+    fn find_sparse_siblings(&self) -> Option<[usize; 2]> {
+        (0..self.directory.len()).find_map(|position| {
+            let index = self.directory[position] as usize / SEGMENT_BUCKETS;
+            let Segment { entry_count, depth } = self.segments[index];
+            let sibling_position = position ^ 1 << (self.depth - u32::from(depth));
+            let sibling_index = *self.directory.get(sibling_position)? as usize / SEGMENT_BUCKETS;
+            let sibling = self.segments[sibling_index];
+            let fits = usize::from(entry_count + sibling.entry_count) <= SEGMENT_BUCKETS * MAX_SHRUNK_LOAD;
+            (index < sibling_index && sibling.depth == depth && fits).then_some([index, sibling_index])
+        })
+    }
+
+    /// Gives the slots and the directory range of the segment `source_index` to the segment `target_index`.
+    fn move_segment(&mut self, source_index: usize, target_index: usize, depth: u8) {
+        let slots = [source_index, target_index].map(|index| self.take_slots(index)).concat();
+        self.fill_segment(target_index, &slots);
+        self.segments[target_index].depth = depth;
+        let [source, target] = [source_index, target_index].map(|index| (index * SEGMENT_BUCKETS) as u32);
+        self.directory.iter_mut().filter(|bucket| **bucket == source).for_each(|bucket| *bucket = target);
+    }
+
+    /// Merges two segments, or halves the only one, if they are sparse. Returns whether it did.
+    pub fn shrink_segment(&mut self) -> bool {
+        if let [Segment { entry_count, .. }] = self.segments[..] {
+            if self.bucket_mask == 0 || usize::from(entry_count) > self.bucket_mask.div_ceil(2) * MAX_SHRUNK_LOAD {
+                return false;
+            }
+            let slots = self.take_slots(0);
+            (self.directory, self.depth, self.bucket_mask) = (vec![0], 0, self.bucket_mask / 2);
+            self.blocks[0] = Block::new(self.bucket_mask + 1);
+            self.fill_segment(0, &slots);
+            return true;
+        }
+        let Some([index, sibling_index]) = self.find_sparse_siblings() else { return false };
+        self.move_segment(sibling_index, index, self.segments[index].depth - 1);
+        let last_index = self.segments.len() - 1;
+        if sibling_index != last_index {
+            self.move_segment(last_index, sibling_index, self.segments[last_index].depth);
+        }
+        self.segments.pop();
+        let bucket_count = self.segments.len() * SEGMENT_BUCKETS;
+        self.blocks.truncate(bucket_count.div_ceil(BLOCK_BUCKETS));
+        if 2 * bucket_count == self.blocks[0].len() {
+            let mut block = Block::new(bucket_count);
+            block.copy_from_slice(&self.blocks[0][..bucket_count]);
+            self.blocks[0] = block;
+        }
+        true
     }
 
     pub fn get_memory_bytes(&self) -> usize {

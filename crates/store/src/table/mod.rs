@@ -8,6 +8,7 @@ mod arena;
 mod block;
 mod hasher;
 mod index;
+mod index_allocator;
 mod lookup;
 mod prefetch;
 mod slab;
@@ -18,6 +19,7 @@ pub use arena::Entry;
 use arena::{Arena, FREE_EPOCH, OpenWord};
 pub use hasher::{HashedName, NameHasher};
 use index::Index;
+pub use index_allocator::IndexAllocator;
 pub use lookup::{Candidate, Target, find_candidates, find_ordered_candidates};
 pub use prefetch::{CACHE_LINE_BYTES, PrefetchQueue, prefetch_address};
 pub use slab::Slab;
@@ -26,19 +28,21 @@ use crate::Epoch;
 use crate::short_slice::is_same_slice;
 
 /// The position of an entry. Scans visit entries in this order. It changes when a value outgrows its capacity, and
-/// in `rebuild`. That of a removed entry is reused.
+/// in a compaction. That of a removed entry is reused.
 pub type EntryId = u32;
 
-/// Rebuilding a table of this many keys takes about 2 milliseconds.
-const MAX_REBUILT_KEY_COUNT: u64 = 32 << 10;
+/// The costs of moving an entry and of shrinking the index, in units of `STEP_BUDGET`.
+const MOVE_COST: usize = 60;
+const SHRINK_COST: usize = 60_000;
 
 #[derive(Default)]
 pub struct KeyTable {
     index: Index,
     arena: Arena,
     key_count: u64,
-    /// The greatest value that `key_count` has had, which determines the size of the table.
+    /// The greatest value that `key_count` has had since the last compaction began.
     peak_key_count: u64,
+    is_compacting: bool,
 }
 
 impl KeyTable {
@@ -117,28 +121,43 @@ impl KeyTable {
         self.key_count -= 1;
     }
 
-    /// Whether `rebuild` is quick, and frees most of the table.
-    pub fn is_sparse(&self) -> bool {
-        self.key_count <= MAX_REBUILT_KEY_COUNT && 4 * self.key_count < self.peak_key_count
+    /// Starts a compaction if removed entries take over `1 / divisor` of the table. Returns whether one is running.
+    pub fn begin_compaction(&mut self, divisor: usize) -> bool {
+        let is_sparse = (self.peak_key_count - self.key_count) * divisor as u64 > self.peak_key_count
+            || self.arena.get_free_bytes() * divisor > self.arena.get_memory_bytes();
+        if is_sparse && !self.is_compacting {
+            self.arena.begin_compaction();
+            (self.peak_key_count, self.is_compacting) = (self.key_count, true);
+        }
+        self.is_compacting
     }
 
-    /// Moves the entries to a new table, in their order, and returns the old one. `adapt_value` gets the old ID, the new
-    /// ID and the value of each.
-    pub fn rebuild(
+    /// Continues any compaction until `*budget` is spent. Returns whether none is running. The table may be used between
+    /// two calls, but no cursor of `visit_entries` stays valid across one.
+    ///
+    /// A moved entry keeps its stamp. `adapt_value` gets its old ID, its new ID and its value.
+    pub fn advance_compaction(
         &mut self,
         hasher: &NameHasher,
+        budget: &mut usize,
         mut adapt_value: impl FnMut(EntryId, EntryId, &mut [u8]),
-    ) -> KeyTable {
-        let (old, mut budget) = (std::mem::take(self), usize::MAX);
-        old.visit_entries(&mut 0, 0..Epoch::MAX, &mut budget, |id, Entry { epoch, name, value }| {
-            // Without its padding, the value gets an entry of the same size.
-            let value = &value[..old.arena.get_capacity(id)];
-            let (new_id, new_value) = self.insert_entry(hasher.hash_name(name), value.len(), epoch);
-            new_value[..value.len()].copy_from_slice(value);
-            adapt_value(id, new_id, new_value);
-            0
-        });
-        old
+    ) -> bool {
+        while self.is_compacting && *budget > 0 {
+            let cost = if let Some(id) = self.arena.advance_compaction() {
+                let Entry { epoch, name, .. } = self.arena.get_entry(id);
+                let new_id =
+                    self.relocate_entry(hasher.hash_name(&Vec::from(name)), id, self.arena.get_capacity(id), epoch);
+                adapt_value(id, new_id, self.arena.stamp_entry(new_id, epoch));
+                MOVE_COST
+            } else if self.arena.is_compacting() {
+                1
+            } else {
+                self.is_compacting = self.index.shrink_segment();
+                SHRINK_COST
+            };
+            *budget = budget.saturating_sub(cost);
+        }
+        !self.is_compacting
     }
 
     /// See [`Arena::visit_entries`].

@@ -8,6 +8,7 @@ mod event_hashes;
 mod feeds;
 mod harness;
 mod keyspace_seal;
+mod memory;
 mod model;
 mod queries;
 mod races;
