@@ -3,7 +3,8 @@
 //! A request starts as one *part*. Validation may split off parts that wait for finality or go to another replica. The
 //! response leaves when every part is resolved.
 //!
-//! A *blocked* part depends on earlier updates of its request. It is validated once no other part is in progress.
+//! A *blocked* part depends on earlier updates of its request. It is validated once no other part is in progress, apart
+//! from those that wait for the finality of other keys.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -68,6 +69,9 @@ struct OpenRequest {
     has_ruling: bool,
     /// A stack: a part that is blocked later was split from updates that precede those of the parts below it.
     blocked_parts: Vec<Part>,
+    /// The parts that wait for finality, and the number of their updates to each key.
+    awaiting_part_count: u32,
+    awaited_keys: BTreeMap<Vec<u8>, u32>,
 }
 
 /// Updates of one request that share their fate.
@@ -84,6 +88,8 @@ pub(crate) struct Part {
     pub kind: RequestKind,
     /// Whether it has only repeated increments, whose originals had two copies after the request arrived.
     pub has_confirmed_copies: bool,
+    /// See `OpenRequests::begin_finality_wait`.
+    is_awaiting_finality: bool,
 }
 
 impl Part {
@@ -162,6 +168,8 @@ impl OpenRequests {
             open_part_count: 1,
             has_ruling: false,
             blocked_parts: Vec::new(),
+            awaiting_part_count: 0,
+            awaited_keys: BTreeMap::new(),
         };
         self.requests.insert(self.next_key, request);
         Part {
@@ -173,6 +181,7 @@ impl OpenRequests {
             after: None,
             kind: requester.get_kind(),
             has_confirmed_copies: false,
+            is_awaiting_finality: false,
         }
     }
 
@@ -215,6 +224,7 @@ impl OpenRequests {
             indexes: Some(indexes),
             excluded: Vec::new(),
             after: part.after.clone(),
+            is_awaiting_finality: false,
             ..*part
         }
     }
@@ -227,6 +237,52 @@ impl OpenRequests {
     /// Keeps `part`, which was selected from an unresolved part, until `take_unblocked_parts` returns it.
     pub fn block_part(&mut self, part: Part) {
         self.get_request(&part).blocked_parts.push(part);
+    }
+
+    /// Records that `part` waits for seals, which can take its whole timeout. It then blocks only the updates of its keys.
+    pub fn begin_finality_wait(&mut self, mut part: Part) -> Part {
+        let request = self.get_request(&part);
+        request.awaiting_part_count += 1;
+        part.updates.iter().for_each(|update| *request.awaited_keys.entry(update.key.to_vec()).or_default() += 1);
+        part.is_awaiting_finality = true;
+        part
+    }
+
+    /// Call it before `part` is validated again.
+    pub fn end_finality_wait(&mut self, part: &mut Part) {
+        self.forget_awaited_keys(part);
+        part.is_awaiting_finality = false;
+    }
+
+    fn forget_awaited_keys(&mut self, part: &Part) {
+        if !part.is_awaiting_finality {
+            return;
+        }
+        let request = self.get_request(part);
+        request.awaiting_part_count -= 1;
+        for update in part.updates.iter() {
+            *request.awaited_keys.get_mut(update.key).expect("begin_finality_wait has counted the key") -= 1;
+        }
+    }
+
+    /// Unblocks the updates of the last blocked part that has any to keys for which no part of `request_key` waits.
+    fn unblock_independent_updates(&mut self, request_key: u64) {
+        let request = self.requests.get_mut(&request_key).expect("a request outlives its parts");
+        let is_awaited = |key: &[u8]| request.awaited_keys.get(key).is_some_and(|&count| count > 0);
+        let has_independent_update = |part: &Part| part.updates.iter().any(|update| !is_awaited(update.key));
+        let Some(index) = request.blocked_parts.iter().rposition(has_independent_update) else { return };
+        let (mut dependent_offsets, mut independent_offsets) = (Vec::new(), Vec::new());
+        for (update, offset) in request.blocked_parts[index].updates.iter().zip(0..) {
+            if is_awaited(update.key) { &mut dependent_offsets } else { &mut independent_offsets }.push(offset);
+        }
+        let mut part = request.blocked_parts.remove(index);
+        if !dependent_offsets.is_empty() {
+            request.open_part_count -= 1;
+            let dependent = self.select_updates(&part, &dependent_offsets);
+            self.get_request(&part).blocked_parts.insert(index, dependent);
+            part = self.select_updates(&part, &independent_offsets);
+        }
+        self.unblocked_parts.push(part);
     }
 
     pub fn has_unblocked_parts(&self) -> bool {
@@ -245,11 +301,15 @@ impl OpenRequests {
         part: &Part,
         failures: impl IntoIterator<Item = (u32, CommandError)>,
     ) {
+        self.forget_awaited_keys(part);
         let request = self.get_request(part);
         request.failures.extend(failures.into_iter().map(|(offset, error)| (part.get_index(offset), error)));
         request.open_part_count -= 1;
-        if request.open_part_count as usize > request.blocked_parts.len() {
+        if (request.open_part_count - request.awaiting_part_count) as usize > request.blocked_parts.len() {
             return;
+        }
+        if request.awaiting_part_count > 0 {
+            return self.unblock_independent_updates(part.request);
         }
         if let Some(blocked) = request.blocked_parts.pop() {
             self.unblocked_parts.push(blocked);

@@ -184,7 +184,8 @@ impl UpdatePipeline {
         self.open.fail_part(state, outbox, &part, &error);
     }
 
-    fn enqueue_part(&mut self, part: Part) {
+    fn enqueue_part(&mut self, mut part: Part) {
+        self.open.end_finality_wait(&mut part);
         self.queue_bytes += part.updates.as_bytes().len();
         // The queue expires from its front, so a part that is retried goes ahead of younger ones.
         let is_earlier = |queued: &Part| queued.get_arrival_order() <= part.get_arrival_order();
@@ -412,7 +413,8 @@ impl UpdatePipeline {
         }
         if !ruling_offsets.is_empty() {
             self.open.record_ruling(part);
-            self.rulings.add_part(self.open.select_updates(part, &ruling_offsets));
+            let selected = self.open.select_updates(part, &ruling_offsets);
+            self.rulings.add_part(self.open.begin_finality_wait(selected));
         }
         if !repeated_offsets.is_empty() {
             self.repetitions.insert_part(state, self.open.select_updates(part, &repeated_offsets));
@@ -426,7 +428,8 @@ impl UpdatePipeline {
         }
         for (scope, (offsets, close_timestamp)) in Scope::BOTH.into_iter().zip(late_offsets_by_scope) {
             if !offsets.is_empty() {
-                self.deferred.insert_late_part(self.open.select_updates(part, &offsets), scope, close_timestamp);
+                let selected = self.open.select_updates(part, &offsets);
+                self.deferred.insert_late_part(self.open.begin_finality_wait(selected), scope, close_timestamp);
             }
         }
         for (owner, offsets) in offsets_by_owner {

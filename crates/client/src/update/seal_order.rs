@@ -86,21 +86,21 @@ pub(super) fn add_fills(
     ascending_indexes.sort_unstable();
 }
 
-/// Returns the ascending indexes of the unknown `FILL`s after an acknowledged `FILL` or `SEAL` of their key, which may have closed the
+/// Returns the ascending indexes of the retryable `FILL`s after an acknowledged `FILL` or `SEAL` of their key, which may have closed the
 /// round. Another replica may lack the fills of other batches. It would then accept such a `FILL`, and dispute the round.
 pub(super) fn list_late_fills(
     updates: &PackedUpdates,
     is_acknowledged: impl Fn(usize) -> bool,
-    is_unknown: impl Fn(usize) -> bool,
+    is_retryable: impl Fn(usize) -> bool,
 ) -> Vec<usize> {
     let (mut filled_keys, mut indexes) = (HashSet::new(), Vec::new());
-    if !(0..updates.get_count() as usize).any(&is_unknown) {
+    if !(0..updates.get_count() as usize).any(&is_retryable) {
         return indexes;
     }
     for (index, update) in updates.iter().enumerate() {
         match update.operation {
             Operation::Fill { .. } | Operation::Seal if is_acknowledged(index) => _ = filled_keys.insert(update.key),
-            Operation::Fill { .. } if is_unknown(index) && filled_keys.contains(update.key) => indexes.push(index),
+            Operation::Fill { .. } if is_retryable(index) && filled_keys.contains(update.key) => indexes.push(index),
             _ => {}
         }
     }

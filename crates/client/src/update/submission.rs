@@ -57,7 +57,7 @@ struct Submission {
     order: SealOrder,
     /// The result of `SealOrder::list_held_indexes` for `statuses`.
     held_indexes: Vec<usize>,
-    /// The result of `list_late_fills` for `statuses`. They get no further attempt.
+    /// The unknown updates among the result of `list_late_fills` for `statuses`. They get no further attempt.
     late_fills: Vec<usize>,
     /// The region that has replied that seals wait. Another one could accept such an update, and the session would then
     /// cover both sides of a partition.
@@ -201,10 +201,14 @@ impl Submission {
         if indexes.iter().any(|&index| self.statuses[index].is_awaiting_finality()) {
             self.finality_region = Some(region);
         }
-        self.late_fills = list_late_fills(
-            &self.updates,
-            |index| matches!(self.statuses[index], ItemStatus::Acknowledged),
-            |index| matches!(&self.statuses[index], ItemStatus::Failed(error) if error.code == ErrorCode::Unknown),
+        let is_acknowledged = |index: usize| matches!(self.statuses[index], ItemStatus::Acknowledged);
+        self.late_fills = list_late_fills(&self.updates, is_acknowledged, |index| self.statuses[index].is_retryable());
+        if let Some(token) = self.token.as_ref().filter(|_| !self.late_fills.is_empty()) {
+            join_optional_token(&mut self.required_token, token);
+            self.late_fills.iter().for_each(|&index| self.histories[index].is_late_fill = true);
+        }
+        self.late_fills.retain(
+            |&index| matches!(&self.statuses[index], ItemStatus::Failed(error) if error.code == ErrorCode::Unknown),
         );
         self.held_indexes = self.order.list_held_indexes(|index| self.statuses[index].is_retryable());
     }
@@ -345,11 +349,7 @@ impl Submission {
                 self.statuses[index] = ItemStatus::Failed(Arc::new(CommandError::new(ErrorCode::Refused, message)));
             }
         }
-        let Submission { updates, mut histories, writers, statuses, token, mut required_token, late_fills, .. } = self;
-        if let Some(token) = token.as_ref().filter(|_| !late_fills.is_empty()) {
-            join_optional_token(&mut required_token, token);
-            late_fills.into_iter().for_each(|index| histories[index].is_late_fill = true);
-        }
+        let Submission { updates, histories, writers, statuses, token, required_token, .. } = self;
         let mut failures = Vec::new();
         if statuses.iter().any(|status| !matches!(status, ItemStatus::Acknowledged)) {
             for ((index, update), (status, history)) in

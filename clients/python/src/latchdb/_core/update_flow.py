@@ -5,8 +5,8 @@ is sent only to the region of its writer.
 
 Each update is retried by itself, yet a key's updates keep their order. A `Seal` is held until the earlier ones are
 finished. A later one is sent only behind the `Seal`, in one request, since a replica may not have applied that yet.
-Any `Fill` may have closed its round, so the retry of a later one repeats it too. A `Fill` of a later chunk, or the
-caller's retry of an unknown one, goes only to a replica whose state covers the acknowledgement of the earlier ones.
+Any `Fill` may have closed its round, so the retry of a later one repeats it too. That retry, the caller's own, and a
+`Fill` of a later chunk go only to a replica whose state covers the acknowledgement of the earlier ones.
 """
 
 from __future__ import annotations
@@ -181,19 +181,19 @@ def _find_held_items(items: Sequence[UpdateItem]) -> set[UpdateItem]:
 
 
 def _find_late_fills(items: Sequence[UpdateItem]) -> set[UpdateItem]:
-    """Returns the unknown `Fill` items after an acknowledged `Fill` or `Seal` of their key, which may have closed it.
+    """Returns the unfinished `Fill` items after an acknowledged `Fill` or `Seal` of their key, which may have closed it.
 
     Another replica may lack the fills of other calls. It would then accept such an item, and dispute the round.
     """
-    if not any(isinstance(item.error, UnknownOutcomeError) for item in items):
+    if all(item.is_finished for item in items):
         return set()
     filled_keys, late_fills = set(), set()
     for item in (item for item in items if isinstance(item.update, Fill | Seal)):
         if item.error is None:
             filled_keys.add(item.get_key())
-        elif isinstance(item.error, UnknownOutcomeError) and item.get_key() in filled_keys:
+        elif isinstance(item.update, Fill) and not item.is_finished and item.get_key() in filled_keys:
             late_fills.add(item)
-    return {item for item in late_fills if isinstance(item.update, Fill)}
+    return late_fills
 
 
 def _add_repetitions(chunk_items: Sequence[UpdateItem], items: list[UpdateItem]) -> list[UpdateItem]:
@@ -243,7 +243,8 @@ class _UpdateOperation:
         self._writers = writers
         self._on_progress = on_progress
         self.held_items = _find_held_items(items)
-        self._late_fills: set[UpdateItem] = set()
+        self._unknown_late_fills: set[UpdateItem] = set()
+        """They get no further attempt."""
         self._finality_region: str | None = None
         """The region that has replied that seals wait. Another one could accept such an update, and the session would
         then cover both sides of a partition."""
@@ -266,7 +267,7 @@ class _UpdateOperation:
             region != self._finality_region or self._router.transport.get_time() > self._finality_retry_end
         ):
             return False
-        return item.is_sendable(region) and item not in self.held_items and item not in self._late_fills
+        return item.is_sendable(region) and item not in self.held_items and item not in self._unknown_late_fills
 
     def record_connect_error(self, error: CommandError) -> None:
         for item in self._items:
@@ -304,8 +305,9 @@ class _UpdateOperation:
                         session.join_token(reply.token)
                         if session.begin_compaction(reply.token):
                             grown_sessions.append(session)
-        self._late_fills = _find_late_fills(self._items)
-        self._require_fills(self._late_fills)
+        late_fills = _find_late_fills(self._items)
+        self._require_fills(late_fills)
+        self._unknown_late_fills = {item for item in late_fills if isinstance(item.error, UnknownOutcomeError)}
         if self.held_items:
             self.held_items = _find_held_items(self._items)
         self._on_progress()
