@@ -4,11 +4,12 @@
 //! dialer to the acceptor governs both directions, which is what makes a one-way partition possible.
 //!
 //! A partition is silent, as on a real network: nothing crosses it, not even the end of a connection, and bytes that
-//! were in flight arrive after the heal.
+//! were in flight arrive after the heal. That takes a retransmission, so they are lost if their sender has ended by then.
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -99,21 +100,10 @@ async fn forward_connection(
     let source_index = u16::from_le_bytes([first_bytes[6], first_bytes[7]]).into();
     let mut watcher = RouteWatcher::new(manifest, source_index, destination_index);
 
-    // Reading notices a dialer that times out, so that its attempts do not accumulate during a partition.
-    loop {
-        tokio::select! {
-            biased;
-            result = watcher.wait_until_unblocked() => break result?,
-            byte_count = dialer.read_buf(&mut first_bytes), if first_bytes.len() < READ_BYTES => {
-                if byte_count? == 0 {
-                    return Ok(());
-                }
-            }
-        }
-    }
+    wait_for_route(&mut watcher, &mut dialer, &mut first_bytes).await?;
     // This stands for the round trip of the TCP handshake, and delays a refusal equally.
     sleep(watcher.get_route().round_trip).await;
-    watcher.wait_until_unblocked().await?;
+    wait_for_route(&mut watcher, &mut dialer, &mut first_bytes).await?;
     let acceptor = TcpStream::connect(destination_address).await?;
     dialer.set_nodelay(true)?;
     acceptor.set_nodelay(true)?;
@@ -128,6 +118,33 @@ async fn forward_connection(
     forward_result.and(reverse_result)
 }
 
+/// Waits until the route is unblocked, and fails if `dialer` may have ended by then. Reading also notices a dialer that
+/// times out, so that its attempts do not accumulate during a partition.
+async fn wait_for_route(
+    watcher: &mut RouteWatcher,
+    dialer: &mut TcpStream,
+    first_bytes: &mut Vec<u8>,
+) -> io::Result<()> {
+    while watcher.get_route().is_blocked {
+        let has_room = first_bytes.len() < WINDOW_BYTES / 4;
+        tokio::select! {
+            biased;
+            byte_count = dialer.read_buf(first_bytes), if has_room => {
+                if byte_count? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+            }
+            result = watcher.wait_until_unblocked() => {
+                result?;
+                if !has_room {
+                    return Err(io::ErrorKind::ConnectionAborted.into());
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Copies `first_bytes` and then `reader` to `writer`, in order, each chunk after its delay. Then shuts `writer` down.
 async fn forward_bytes(
     first_bytes: Vec<u8>,
@@ -136,12 +153,14 @@ async fn forward_bytes(
     mut watcher: RouteWatcher,
 ) -> io::Result<()> {
     let window = Semaphore::new(WINDOW_BYTES);
+    let has_ended = AtomicBool::new(false);
     let (sender, mut in_flight) = mpsc::unbounded_channel();
     let mut reader_watcher = watcher.clone();
     let enqueue_chunks = async {
         let mut chunk = if first_bytes.is_empty() { read_chunk(&reader).await } else { first_bytes };
         loop {
             let is_end = chunk.is_empty();
+            has_ended.store(is_end, Ordering::Relaxed);
             let delay = reader_watcher.get_route().sample_delay(chunk.len(), &mut rand::rng());
             let permit = window.acquire_many(chunk.len() as u32).await;
             if sender.send((Instant::now() + delay, chunk, permit)).is_err() || is_end {
@@ -156,8 +175,11 @@ async fn forward_bytes(
             if arrival_time > Instant::now() {
                 sleep_until(arrival_time).await;
             }
+            let was_blocked = watcher.get_route().is_blocked;
             watcher.wait_until_unblocked().await?;
-            if chunk.is_empty() {
+            // The end of a connection cannot be read behind a full window.
+            let may_have_ended = has_ended.load(Ordering::Relaxed) || window.available_permits() < READ_BYTES;
+            if chunk.is_empty() || (was_blocked && may_have_ended) {
                 break;
             }
             writer.write_all(&chunk).await?;

@@ -66,18 +66,43 @@ impl Fixture {
 }
 
 #[tokio::test]
-async fn withholds_bytes_and_the_end_of_a_connection_until_the_heal() {
+async fn withholds_the_bytes_of_a_running_sender_until_the_heal() {
     let fixture = Fixture::start(LinkConditions::default()).await;
     let (mut dialer, mut acceptor) = (fixture.dial_proxy().await, fixture.accept_connection().await);
     fixture.set_partition(&["us", "eu"], false);
-    dialer.write_all(b"late").await.unwrap();
-    drop(dialer);
+    dialer.write_u8(7).await.unwrap();
     assert!(timeout(SILENCE_DURATION, acceptor.read_u8()).await.is_err());
 
     fixture.set_partition(&[], false);
-    let mut received = Vec::new();
-    acceptor.read_to_end(&mut received).await.unwrap();
-    assert_eq!(received, b"late");
+    assert_eq!(acceptor.read_u8().await.unwrap(), 7);
+}
+
+#[tokio::test]
+async fn withholds_the_end_of_a_connection_until_the_heal_and_discards_its_bytes() {
+    for byte_count in [4, 2 * WINDOW_BYTES] {
+        let fixture = Fixture::start(LinkConditions::default()).await;
+        let (mut dialer, mut acceptor) = (fixture.dial_proxy().await, fixture.accept_connection().await);
+        fixture.set_partition(&["us", "eu"], false);
+        let _ = timeout(5 * SILENCE_DURATION, dialer.write_all(&vec![0; byte_count])).await;
+        drop(dialer);
+        assert!(timeout(SILENCE_DURATION, acceptor.read_u8()).await.is_err());
+
+        fixture.set_partition(&[], false);
+        assert_eq!(acceptor.read_to_end(&mut Vec::new()).await.unwrap(), 0);
+    }
+}
+
+#[tokio::test]
+async fn opens_no_connection_for_a_dialer_that_has_ended_during_the_partition() {
+    let fixture = Fixture::start(LinkConditions::default()).await;
+    fixture.set_partition(&["us", "eu"], false);
+    for byte_count in [4, 2 * READ_BYTES, 2 * WINDOW_BYTES] {
+        let mut dialer = fixture.dial_proxy().await;
+        let _ = timeout(5 * SILENCE_DURATION, dialer.write_all(&vec![0; byte_count])).await;
+    }
+    sleep(SILENCE_DURATION).await;
+    fixture.set_partition(&[], false);
+    assert!(timeout(SILENCE_DURATION, fixture.destination.accept()).await.is_err());
 }
 
 #[tokio::test]
