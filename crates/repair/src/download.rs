@@ -178,6 +178,10 @@ impl Download {
         self.failure_reason
     }
 
+    pub fn set_failure_reason(&mut self, reason: &'static str) {
+        self.failure_reason = Some(reason);
+    }
+
     /// Returns the `replacement_number` and the ID of the share that can replace `id`. Every receiver computes the same.
     fn find_replacement(&self, host: &impl Host, id: DeltaId) -> Option<(usize, DeltaId)> {
         let (share, replicator) = (&self.shares[&id], host.get_replicator());
@@ -195,8 +199,7 @@ impl Download {
     pub fn fail_share(&mut self, host: &impl Host, id: DeltaId, reason: &'static str) {
         self.failed_sources.insert(id.source);
         let Some((replacement_number, new_id)) = self.find_replacement(host, id) else {
-            self.failure_reason = Some(reason);
-            return;
+            return self.set_failure_reason(reason);
         };
         let (failed, replacement) = (host.get_member_name(id.source), host.get_member_name(new_id.source));
         tracing::info!(failed, replacement, reason, "replacing a share of a state delta");

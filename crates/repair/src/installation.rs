@@ -31,6 +31,10 @@ impl InstallQueue {
         }
     }
 
+    pub fn get_uncovered_positions(&self) -> &Frontier {
+        &self.uncovered
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }

@@ -15,6 +15,7 @@
 mod download;
 mod exchange;
 mod forecast;
+mod gate;
 mod history;
 mod host;
 mod installation;

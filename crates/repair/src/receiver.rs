@@ -10,6 +10,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::download::{ChunkRequests, Download};
+use crate::gate::{GateState, InstallGate, count_missing_entries};
 use crate::host::Host;
 use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
 use crate::selection::{ATTEMPTS_PER_REGION, select_owners, select_source};
@@ -33,15 +34,16 @@ struct Transfer {
     /// The paused regions, which belong to no other transfer. Once there is a snapshot, it dominates in each of them.
     regions: RegionSet,
     phase: Phase,
-    /// Whether keys without counters may be installed before the download is complete.
+    /// Whether chunks may be installed. Until the download is complete, only those without counters are.
     may_install: bool,
+    gate: InstallGate,
     /// The end of the last phase that was logged.
     logged_at: Micros,
 }
 
 impl Transfer {
     fn new(now: Micros, regions: RegionSet, phase: Phase) -> Transfer {
-        Transfer { regions, phase, may_install: false, logged_at: now }
+        Transfer { regions, phase, may_install: false, gate: InstallGate::default(), logged_at: now }
     }
 
     fn log_phase(&mut self, host: &impl Host, description: &str) {
@@ -61,6 +63,15 @@ impl Transfer {
         match &self.phase {
             Phase::Requested { .. } => None,
             Phase::Downloading(download) | Phase::Downloaded(download) => Some(&download.offer),
+        }
+    }
+
+    /// Whether the rest of the transfer needs no other region.
+    fn is_in_region(&self) -> bool {
+        match &self.phase {
+            Phase::Requested { .. } => false,
+            Phase::Downloading(download) => download.is_complete() || download.is_stored_in_region(),
+            Phase::Downloaded(_) => true,
         }
     }
 
@@ -158,6 +169,8 @@ impl DeltaReceiver {
 
     pub fn run_timers(&mut self, host: &mut impl Host) {
         let now = host.get_time();
+        // `advance_transfer` may move a transfer to the end.
+        (0..self.transfers.len()).rev().for_each(|position| self.advance_transfer(host, position));
         self.abort_transfers(host, |phase| match phase {
             Phase::Requested { deadline, .. } => (now >= *deadline).then_some("timeout"),
             Phase::Downloading(download) => download.get_failure_reason(),
@@ -321,12 +334,42 @@ impl DeltaReceiver {
                 self.counters.downloaded_bytes += download.handle_data(host.get_time(), id, index, group)
             }
         }
-        // Tokens must cover what is installed, so a transfer that then fails leaves every session here waiting for the
-        // next one. A replica that does not serve has no sessions, and will reach a local source's frontier before it has.
-        let is_starting = !host.get_replicator().is_serving() && host.is_local(id.source);
-        let may_install = is_starting || download.is_stored_in_region() || download.install_queue.is_full(host);
+        self.advance_transfer(host, position);
+    }
+
+    /// Tokens must cover what is installed, so a transfer that then fails leaves every session here waiting for the next one.
+    fn poll_gate(&mut self, host: &impl Host, position: usize) -> GateState {
+        let transfer = &self.transfers[position];
+        let Phase::Downloading(download) = &transfer.phase else { return GateState::Open };
+        let source = download.offer.id.source;
+        // A replica that does not serve has no sessions, and will reach a local source's frontier before it has.
+        let is_starting = !host.get_replicator().is_serving() && (host.is_local(source) || transfer.is_in_region());
+        if transfer.may_install || is_starting || download.install_queue.is_full(host) {
+            return GateState::Open;
+        } else if !transfer.is_in_region() {
+            return GateState::Waiting;
+        }
+        let mut visible = download.offer.position.visible.clone();
+        visible.join(download.install_queue.get_uncovered_positions());
+        let missing_count = count_missing_entries(host, &visible, |region| {
+            let adopting = self.transfers.iter().find(|other| other.regions.contains(region) && other.is_in_region());
+            Some(&adopting?.get_offer()?.position)
+        });
+        self.transfers[position].gate.poll_state(host, source, missing_count)
+    }
+
+    /// Permits the installation of the transfer at `position`, and ends its download, as soon as each is due.
+    fn advance_transfer(&mut self, host: &impl Host, position: usize) {
+        let gate_state = self.poll_gate(host, position);
+        let transfer = &mut self.transfers[position];
+        let Phase::Downloading(download) = &mut transfer.phase else { return };
+        match gate_state {
+            GateState::Open => {}
+            GateState::Waiting => return,
+            GateState::Expired => return download.set_failure_reason("it has keys of entries that cannot be fetched"),
+        }
         let is_complete = download.is_complete();
-        if may_install && !std::mem::replace(&mut transfer.may_install, true) {
+        if !std::mem::replace(&mut transfer.may_install, true) {
             transfer.log_phase(host, "a state delta is in this region");
         }
         if is_complete {

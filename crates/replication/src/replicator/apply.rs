@@ -1,6 +1,6 @@
 //! Advances the stream table by committed entries.
 
-use latchdb_command::{RegionId, ReplicaId};
+use latchdb_command::{RegionId, ReplicaId, StreamId};
 use latchdb_stream::{Batch, Entry};
 
 use super::Replicator;
@@ -18,6 +18,11 @@ impl Replicator {
     /// Whether `apply_entries` or its caller may have more to do.
     pub fn has_applicable_entries(&self) -> bool {
         self.inbox.has_work() || self.bulk_backlog_bytes > 0
+    }
+
+    /// Whether the committed entry `sequence` of `stream` is queued, or in the local log.
+    pub fn has_entry(&self, stream: StreamId, sequence: u64) -> bool {
+        self.inbox.get_entry(stream, sequence).is_some() || self.held.get_committed_entry(stream, sequence).is_some()
     }
 
     /// Call it in each turn, with the size of the bulk sections that are applied and not joined.

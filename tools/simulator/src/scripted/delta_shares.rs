@@ -223,3 +223,22 @@ fn unreachable_assistant_costs_only_its_own_share() {
         assert!(byte_count < expected_bytes * 5 / 4, "downloaded {byte_count} bytes, expected about {expected_bytes}");
     });
 }
+
+#[test]
+fn second_cut_after_a_delta_with_keys_of_a_third_region_blocks_no_session() {
+    run_scripts(&[3, 3, 3], &build_delta_settings(), |script| {
+        let third = [6, 7, 8];
+        script.cut(&RECEIVERS, &[SOURCES, third].concat());
+        // This backlog is too small to be adopted, and its fetch first tries the unreachable origin.
+        let id = script.submit_scores(third[0], 10);
+        script.wait_for_acknowledgement(id);
+        write_backlog(script, &[0]);
+        script.heal(&SOURCES, &RECEIVERS);
+        script.wait_until(|script| RECEIVERS.iter().any(|&node| script.get_status(node).counters.state_deltas > 0));
+        script.cut(&SOURCES, &RECEIVERS);
+        script.run_for(SECOND);
+        assert_sessions_continue(script);
+        script.heal(&RECEIVERS, &[SOURCES, third].concat());
+        script.wait_for_keys();
+    });
+}

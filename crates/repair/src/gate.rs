@@ -1,0 +1,71 @@
+//! Delays the installation of a state delta until a second partition could not leave session tokens uncovered.
+//!
+//! A delta has keys of every region, and tokens must cover them. The receiver adopts the positions of some regions only,
+//! so it needs the other entries too. No query with such a token is answered until they are applied.
+
+use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId};
+use latchdb_replication::Micros;
+use latchdb_stream::get_urgent_alias;
+
+use crate::host::Host;
+use crate::position::SnapshotPosition;
+use crate::timing::REPAIR_PERIOD;
+
+/// If the entries stop arriving for this long although the source's region answers, no peer may have them.
+const FETCH_TIMEOUT: Micros = REPAIR_PERIOD / 2;
+
+pub(crate) enum GateState {
+    Open,
+    Waiting,
+    /// The source's region is cut off. The paused regions must resume, since another replica may have their entries.
+    Expired,
+}
+
+#[derive(Default)]
+pub(crate) struct InstallGate {
+    /// The fewest missing entries so far, and when that count was reached.
+    progress: Option<(u64, Micros)>,
+}
+
+impl InstallGate {
+    pub fn poll_state(&mut self, host: &impl Host, source: ReplicaId, missing_count: u64) -> GateState {
+        let now = host.get_time();
+        let progress = self.progress.filter(|&(count, _)| count <= missing_count);
+        let (_, progressed_at) = *self.progress.insert(progress.unwrap_or((missing_count, now)));
+        let is_reachable =
+            |&peer: &ReplicaId| peer != host.get_id() && host.get_replicator().is_reachable(peer) == Some(true);
+        let members = host.get_membership().get_region_members(host.get_membership().get_region(source));
+        if missing_count == 0 || (now >= progressed_at + FETCH_TIMEOUT && members.iter().any(is_reachable)) {
+            GateState::Open
+        } else if now >= progressed_at + REPAIR_PERIOD {
+            GateState::Expired
+        } else {
+            GateState::Waiting
+        }
+    }
+}
+
+/// Counts the entries within `visible` that this replica could not apply without another region. `find_snapshot` returns
+/// the snapshot that will be adopted for a region, if its chunks need no other region either.
+pub(crate) fn count_missing_entries<'a>(
+    host: &impl Host,
+    visible: &Frontier,
+    find_snapshot: impl Fn(RegionId) -> Option<&'a SnapshotPosition>,
+) -> u64 {
+    let table = host.get_table();
+    let count_entries = |&(id, last): &(StreamId, u64)| {
+        let applied = table.get_sequence(id);
+        if applied >= last || table.is_lost_position(id, last) {
+            return 0;
+        }
+        let Some(snapshot) = find_snapshot(host.get_membership().get_stream_region(id)) else { return last - applied };
+        let streams = [id, get_urgent_alias(id)];
+        let state = snapshot.streams.iter().find(|state| streams.contains(&state.descriptor.stream));
+        // A lossy `Close` appears only in `visible`, under an alias.
+        let adopted = state.map_or_else(|| snapshot.visible.get_sequence(id), |state| state.sequence).max(applied);
+        let is_received =
+            |&sequence: &u64| streams.iter().any(|&stream| host.get_replicator().has_entry(stream, sequence));
+        (adopted + 1..=last).find(|sequence| !is_received(sequence)).map_or(0, |first| last - first + 1)
+    };
+    visible.get_positions().iter().map(count_entries).fold(0, u64::saturating_add)
+}
