@@ -4,7 +4,8 @@
 //! its log or is removed, no audit elsewhere can find those batches. Only the other one, the *survivor*, can.
 //!
 //! If the survivor loses its log too, such a stream is gone without a trace. A *substitute* that names both lost logs is
-//! then closed in its place, with a loss unless one of the two replicas has copied the other's log in between.
+//! then closed in its place, with a loss unless one of the two replicas has copied the other's log in between. Two removed
+//! replicas that still accept updates get a substitute too.
 //!
 //! What a replica knows of its peers' logs is stored, so it also notices a loss that happened while it was down.
 
@@ -116,6 +117,23 @@ impl DiskLossTracker {
         self.file.store_value(state.get_time(), contents);
     }
 
+    /// Notes that the removed `peer` accepts updates. It can commit them only with a removed replica of another group.
+    pub fn record_removed_writer(&mut self, state: &ReplicatedState, peer: ReplicaId) {
+        let membership = state.get_membership();
+        let is_mirror = |&other: &ReplicaId| {
+            membership.get_region(other) == membership.get_region(peer)
+                && !membership.is_same_failure_group(other, peer)
+        };
+        if let Some(mirror) = membership.list_removed().into_iter().rfind(is_mirror)
+            && let logs = [peer, mirror].map(|replica| (replica, LogId::UNKNOWN))
+            && !self.lost_pairs.contains(&logs)
+        {
+            let name = state.get_member_name(peer);
+            tracing::error!(name, "a removed replica has kept accepting updates, which the cluster does not take");
+            self.lost_pairs.push(logs);
+        }
+    }
+
     fn record_copies(&mut self, state: &mut ReplicatedState) {
         for &replica in self.log_ids.keys() {
             let replicator = state.get_replicator();
@@ -146,7 +164,7 @@ impl DiskLossTracker {
             && state.list_unaccepted_losses().next().is_none();
         self.lost_pairs.retain(|logs| {
             is_needed
-                && logs.iter().all(is_member)
+                && is_member(&logs[0]) == is_member(&logs[1])
                 && !logs.iter().all(is_reported)
                 && !table.is_closed(build_substitute(*logs).stream)
         });

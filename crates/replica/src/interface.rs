@@ -47,6 +47,10 @@ pub enum Input {
     PeerDisconnected {
         peer: ReplicaId,
     },
+    /// The removed member `peer` has connected, and has reported that it accepts updates.
+    RemovedPeerAcceptsUpdates {
+        peer: ReplicaId,
+    },
     Disk(DiskEvent),
     /// Hand over all streams that a peer can take, then output `ShutdownReady`.
     BeginShutdown,

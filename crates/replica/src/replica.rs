@@ -288,6 +288,7 @@ impl Replica {
                 state.handle_disconnect(peer);
             }
             Input::Message { .. } | Input::RoutedMessage { .. } | Input::PeerDisconnected { .. } => {}
+            Input::RemovedPeerAcceptsUpdates { peer } => self.removals.loss_tracker.record_removed_writer(state, peer),
             Input::Disk(event) => self.handle_disk_event(event),
             Input::BeginShutdown => {
                 self.is_shutting_down = true;

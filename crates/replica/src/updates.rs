@@ -274,7 +274,10 @@ impl UpdatePipeline {
     }
 
     fn needs_batch(&self, state: &ReplicatedState) -> bool {
-        !self.queue.is_empty() || self.writer_issuer.needs_batch() || state.has_due_claims()
+        !self.queue.is_empty()
+            || self.writer_issuer.needs_batch()
+            || state.has_due_claims()
+            || state.has_due_ruling_copies()
     }
 
     fn get_append_time(&self, state: &ReplicatedState) -> Option<Micros> {

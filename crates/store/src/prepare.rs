@@ -606,7 +606,7 @@ impl<'a> Preparation<'a> {
     }
 
     /// A key that has a ruling gets no other one from this origin, which would have a later timestamp. The winner is logged
-    /// again like any repeated update.
+    /// again like any repeated update, with its own timestamp.
     #[cold]
     fn prepare_ruling(
         &mut self,
@@ -622,7 +622,8 @@ impl<'a> Preparation<'a> {
         self.check_home_region(keyspace)?;
         keyspace.check_ruling(update.key, &keyspace.read_key(target), ruling)?;
         let decisions = &self.store.observers.decisions;
-        let exception = match decisions.find_ruling_timestamp(keyspace, target.key.name) {
+        let lowest_timestamp = decisions.find_ruling_timestamp(keyspace, target.key.name);
+        let exception = match lowest_timestamp {
             None => {
                 check_keyspace_writable(update, keyspace)?;
                 if self.is_growth_refused(keyspace) && ruling.as_bytes().len() > MAX_SMALL_RULING_BYTES {
@@ -641,7 +642,8 @@ impl<'a> Preparation<'a> {
             },
         };
         self.is_admitted(keyspace).then_some(()).ok_or(Exception::Deferred)?;
-        let change = Change::Proposal(Proposal { trigger_index: None, timestamp: 0, content: ruling.as_bytes() });
+        let timestamp = lowest_timestamp.unwrap_or(0);
+        let change = Change::Proposal(Proposal { trigger_index: None, timestamp, content: ruling.as_bytes() });
         self.builder.mark_sealable();
         self.put_marks_once(keyspace, target.key.name);
         self.builder.put_record(keyspace.index, target.key.name, Path::ROOT, &change, None);

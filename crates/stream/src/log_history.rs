@@ -8,13 +8,12 @@ use crate::log_id::{LogId, ProcessTag};
 
 /// A stream that stays open for this many starts of a holder counts as lost there.
 const MAX_PROCESS_COUNT: usize = 16_384;
-const MAX_COPY_COUNT_PER_PEER: usize = 4;
+const MAX_COPY_COUNT_PER_PEER: usize = 16;
 
-/// This replica has caught up with the log `log_id` of `peer`, and has then found two copies of what it had applied.
+/// This replica has caught up with the log of the peer `process`, and has then found two copies of what it had applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopiedLog {
-    pub peer: ReplicaId,
-    pub log_id: LogId,
+    pub process: Holder,
     /// The highest generation of the streams of its region that it knew then.
     pub generation: u64,
 }
@@ -27,6 +26,10 @@ pub struct LogHistory {
     pub copies: Vec<CopiedLog>,
 }
 
+fn get_log(holder: Holder) -> (ReplicaId, LogId) {
+    (holder.replica, LogId::from_incarnation(holder.incarnation))
+}
+
 impl LogHistory {
     pub fn add_process(&mut self, tag: ProcessTag) {
         self.process_tags.push(tag);
@@ -34,25 +37,29 @@ impl LogHistory {
     }
 
     pub fn add_copy(&mut self, copy: CopiedLog) {
-        self.copies.retain(|other| (other.peer, other.log_id) != (copy.peer, copy.log_id));
+        self.copies.retain(|other| other.process != copy.process);
         self.copies.push(copy);
-        if self.copies.iter().filter(|other| other.peer == copy.peer).count() > MAX_COPY_COUNT_PER_PEER {
-            self.copies.extract_if(.., |other| other.peer == copy.peer).next();
+        let is_same_peer = |other: &CopiedLog| other.process.replica == copy.process.replica;
+        if self.copies.iter().filter(|other| is_same_peer(other)).count() > MAX_COPY_COUNT_PER_PEER {
+            self.copies.extract_if(.., |other| is_same_peer(other)).next();
         }
     }
 
     /// Whether `descriptor` names a process that has written to the log of `process`, and that this history lacks. The log
     /// is then an older copy.
     pub(crate) fn is_rolled_back(&self, process: Holder, descriptor: &Descriptor) -> bool {
-        let get_log = |holder: Holder| (holder.replica, LogId::from_incarnation(holder.incarnation));
         let own = descriptor.list_known_holders().filter(|&holder| get_log(holder) == get_log(process));
         own.filter_map(|holder| ProcessTag::from_incarnation(holder.incarnation))
             .any(|tag| !self.process_tags.contains(&tag))
     }
 
-    /// Whether this replica has copied the log of `holder` since a stream with `generation` was opened.
+    /// Whether this replica has copied the log of `holder` since a stream with `generation` was opened. Another process
+    /// with that log ID may have had an older copy of it, so it counts only for a `holder` that names no recorded process.
     pub(crate) fn has_copied(&self, holder: Holder, generation: u64) -> bool {
-        let log = (holder.replica, LogId::from_incarnation(holder.incarnation));
-        self.copies.iter().any(|copy| (copy.peer, copy.log_id) == log && copy.generation >= generation)
+        let is_source = |process: Holder| match ProcessTag::from_incarnation(holder.incarnation) {
+            Some(_) => process == holder,
+            None => get_log(process) == get_log(holder),
+        };
+        self.copies.iter().any(|copy| is_source(copy.process) && copy.generation >= generation)
     }
 }

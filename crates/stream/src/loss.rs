@@ -62,14 +62,12 @@ mod tests {
     }
 
     #[test]
-    fn copy_counts_only_for_the_named_log_and_after_the_stream_was_opened() {
-        for (log_number, generation, expected) in [(1, 5, &PEERS[1..]), (1, 4, &PEERS[..]), (2, 5, &PEERS[..])] {
+    fn copy_counts_only_for_the_named_process_and_after_the_stream_was_opened() {
+        for (log_number, process_number, generation, expected) in
+            [(1, 2, 5, &PEERS[1..]), (1, 2, 4, &PEERS), (2, 2, 5, &PEERS), (1, 3, 5, &PEERS)]
+        {
             let mut history = LogHistory::default();
-            history.add_copy(CopiedLog {
-                peer: PEERS[0],
-                log_id: LogId::from_random_bits(log_number << 60),
-                generation,
-            });
+            history.add_copy(CopiedLog { process: build_holder(1, log_number, process_number), generation });
             assert_eq!(list_uncopied_holders(build_holder(0, 2, 3), &build_descriptor(), &history), expected);
         }
     }

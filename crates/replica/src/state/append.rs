@@ -145,6 +145,7 @@ impl ReplicatedState {
     /// Appends the updates that `fill_batch` adds. Returns the position of their batch, or `None` if they need none.
     pub fn append_batch(&mut self, fill_batch: impl FnOnce(&mut OpenBatch<'_>)) -> Option<(StreamId, u64)> {
         let has_claims = self.add_due_claims();
+        let copied_keys = self.add_due_ruling_copies();
         let table = self.replicator.get_table();
         let is_decided = |stream, sequence| table.get_batch_outcome(stream, sequence) != BatchOutcome::Undecided;
         self.payload.get_unapplied_dots().remove_decided_batches(is_decided);
@@ -172,10 +173,11 @@ impl ReplicatedState {
             store: &mut self.store,
             payload: &mut self.payload,
             context,
-            is_needed: has_claims,
+            is_needed: has_claims || !copied_keys.is_empty(),
         };
         fill_batch(&mut batch);
         let position = batch.is_needed.then(|| self.append_payload());
+        self.ruling_copies.extend(copied_keys.into_iter().map(|key| (key, position)));
         if has_claims {
             self.last_claim_batch = position;
         }

@@ -10,6 +10,7 @@
 //! | `advance` | Every other change to the table: snapshots and catalog changes |
 //! | `append` | Validates updates and appends their batch, in one step |
 //! | `claims` | Logs the claims of triggers with `first` |
+//! | `ruling_copies` | Logs a winning ruling again before its rival is refused |
 //! | `cold` | Eviction to disk |
 //! | `loss` | Holds finality back after a loss of logs |
 //! | `read` | Session tokens, queries and scans |
@@ -23,6 +24,7 @@ mod cold;
 mod loss;
 mod protocol;
 mod read;
+mod ruling_copies;
 mod sections;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,6 +39,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) use self::append::{OpenBatch, UpdatePermissions};
 use self::bulk_queue::BulkQueue;
 pub(crate) use self::loss::{LOSS_REPORT_LIFETIME, LOSS_WIRE_VERSION};
+use self::ruling_copies::RulingCopies;
 use self::sections::DeferralState;
 use crate::catalog::Catalog;
 use crate::wire_version::WireVersions;
@@ -67,6 +70,7 @@ pub(crate) struct ReplicatedState {
     payload: PayloadBuilder,
     /// The position of this replica's last batch with claims.
     last_claim_batch: Option<(StreamId, u64)>,
+    ruling_copies: RulingCopies,
     /// The last token, with the version that it was made from.
     token: Option<(u64, Arc<SessionToken>)>,
 }
@@ -111,6 +115,7 @@ impl ReplicatedState {
             reported_losses: BTreeMap::new(),
             payload: PayloadBuilder::default(),
             last_claim_batch: None,
+            ruling_copies: RulingCopies::new(),
             token: None,
         };
         state.replicator.set_drained(state.catalog.is_closing_streams(state.id));

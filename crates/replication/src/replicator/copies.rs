@@ -2,7 +2,7 @@
 
 use latchdb_command::admin::Redundancy;
 use latchdb_command::{Frontier, ReplicaId};
-use latchdb_stream::{Ballot, CopiedLog, Descriptor, LogId, MissingCopy, Request};
+use latchdb_stream::{Ballot, CopiedLog, Descriptor, Holder, MissingCopy, Request};
 
 use super::Replicator;
 use crate::clock::Micros;
@@ -70,13 +70,20 @@ impl Replicator {
             && (status.has_two_copies || self.catch_up.has_matched(peer));
         let streams = self.view.table.list_active_streams().filter(|state| state.region == self.view.region);
         let generation = streams.map(|state| state.descriptor.generation).max().filter(|&highest| highest > 0)?;
-        is_copied.then_some(CopiedLog { peer, log_id: LogId::from_incarnation(status.incarnation), generation })
+        is_copied
+            .then_some(CopiedLog { process: Holder { replica: peer, incarnation: status.incarnation }, generation })
     }
 
-    /// Tells the holders of `descriptor` of that stream, which they then close. The ballot is below all of theirs.
+    /// Tells the replicas that can close the stream `descriptor` of it. The ballot is below all of theirs.
     pub fn request_close(&mut self, descriptor: Descriptor) {
+        let membership = &self.view.membership;
+        let mut proposers = descriptor.list_replicas();
+        if !proposers.iter().any(|&holder| membership.is_member(holder)) {
+            let members = membership.get_region_members(membership.get_stream_region(descriptor.stream));
+            proposers = if members.is_empty() { vec![self.view.replica] } else { members.to_vec() };
+        }
         let request = Request::Prepare { descriptor, ballot: Ballot::default(), forced: None, is_last_vote: false };
-        self.outbox.multicast_message(descriptor.list_replicas(), Message::Request(request));
+        self.outbox.multicast_message(proposers, Message::Request(request));
     }
 
     /// Stops reporting two copies, and offering this replica's disk as one of them, for the rest of this process.

@@ -125,6 +125,7 @@ impl Driver {
         }
         self.cancel_requests(now);
         self.shorten_waits(now);
+        self.handle.accepts_updates.store(self.replica.get_replicator().find_refusal().is_none(), Ordering::Relaxed);
         // Frames and commits leave before the joins of this turn, which take most of its time.
         if has_events {
             self.replica.send_due_messages();

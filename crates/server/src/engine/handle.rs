@@ -1,6 +1,6 @@
 //! How other threads reach the engine.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Instant;
 
@@ -124,6 +124,8 @@ pub(crate) struct EngineHandle {
     pub(super) budgets: [ByteBudget; RequestKind::COUNT],
     next_request_id: AtomicU64,
     pub triggers: RwLock<Arc<TriggerIndex>>,
+    /// Whether the replica had no reason to refuse updates in its last turn.
+    pub accepts_updates: AtomicBool,
     /// Cancelled when the replica has handed over its streams.
     pub shutdown_ready: CancellationToken,
     /// Receives the reason why the replica cannot continue.
@@ -141,6 +143,7 @@ impl EngineHandle {
             budgets: REQUEST_BUDGET_BYTES.map(ByteBudget::new),
             next_request_id: AtomicU64::new(1),
             triggers: RwLock::default(),
+            accepts_updates: AtomicBool::new(false),
             shutdown_ready: CancellationToken::new(),
             failure: SetOnce::new(),
         }

@@ -11,13 +11,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, BufMut};
 use latchdb_command::{ClusterId, ReplicaId};
-use latchdb_replica::{Lane, WireVersions};
+use latchdb_replica::{Input, Lane, WireVersions};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::acknowledgement::ACKNOWLEDGEMENT;
 use super::frame::build_error;
 use super::{LANES, ROTATION_LENGTH, Transport};
+use crate::engine::Event;
 use crate::socket::Stream;
 
 const PREAMBLE_MAGIC: &[u8; 4] = b"LTCH";
@@ -34,6 +35,8 @@ pub(super) struct Preamble {
     pub lane: Lane,
     pub connection_index: u8,
     pub requests_acknowledgements: bool,
+    /// Whether the dialer accepts updates. If it has been removed, those are lost.
+    pub accepts_updates: bool,
     pub cluster_id: ClusterId,
 }
 
@@ -47,7 +50,7 @@ impl Preamble {
         bytes.put_u8(self.connection_index);
         bytes.put_u16_le(self.wire_versions.newest - self.wire_versions.oldest);
         bytes.put_u8(self.requests_acknowledgements.into());
-        bytes.put_u8(0);
+        bytes.put_u8(self.accepts_updates.into());
         bytes.put_u64_le(self.cluster_id.0);
         bytes
     }
@@ -61,7 +64,7 @@ impl Preamble {
         let connection_index = Some(bytes.get_u8()).filter(|&index| usize::from(index) < ROTATION_LENGTH)?;
         let oldest = newest.checked_sub(bytes.get_u16_le())?;
         let requests_acknowledgements = bytes.get_u8() != 0;
-        bytes.advance(1);
+        let accepts_updates = bytes.get_u8() != 0;
         Some(Preamble {
             wire_versions: WireVersions { oldest, newest },
             source,
@@ -69,6 +72,7 @@ impl Preamble {
             lane,
             connection_index,
             requests_acknowledgements,
+            accepts_updates,
             cluster_id: ClusterId(bytes.get_u64_le()),
         })
     }
@@ -144,7 +148,14 @@ pub(super) async fn accept_handshake(
     let verdict = match verdict {
         Ok(_) => match read_hello(&mut stream, transport).await? {
             // The preamble is not authenticated, so this verdict waits for the certificate and the genesis hash.
-            Ok(()) if transport.is_removed(preamble.source) => Err(REMOVED_VERDICT.to_owned()),
+            Ok(()) if transport.is_removed(preamble.source) => {
+                if preamble.accepts_updates {
+                    transport
+                        .engine
+                        .push_event(Event::Input(Input::RemovedPeerAcceptsUpdates { peer: preamble.source }));
+                }
+                Err(REMOVED_VERDICT.to_owned())
+            }
             verdict => verdict,
         },
         Err(reason) => Err(reason),
@@ -184,6 +195,7 @@ mod tests {
             lane: Lane::Broadcast,
             connection_index: 2,
             requests_acknowledgements: false,
+            accepts_updates: false,
             cluster_id: ClusterId(9),
         };
         assert_eq!(preamble.encode(), b"LTCH\x07\0\x05\0\x06\0\x01\x02\x03\0\0\0\x09\0\0\0\0\0\0\0");

@@ -116,6 +116,7 @@ impl Fixture {
             lane: Lane::Control,
             connection_index: 0,
             requests_acknowledgements: false,
+            accepts_updates: false,
             cluster_id,
         }
     }

@@ -1,14 +1,15 @@
 //! Rulings, which give one value to each disputed slot of a round that is final in conflict.
 
-use latchdb_command::{CommandError, ErrorCode, Operation, Ruling, Timestamp, Update};
+use latchdb_command::{CommandError, ErrorCode, Operation, Path, Ruling, Timestamp, Update};
 
 use crate::Store;
 use crate::cell::Cell;
+use crate::codec::payload::{Change, PayloadBuilder};
 use crate::keyspace::Keyspace;
 use crate::outcome::{RoundOutcome, build_incomplete_round_error, iter_disputed_indexes};
 use crate::store::build_key_error;
 
-use super::Decisions;
+use super::{Decisions, Proposal};
 
 /// The number of slot indexes that an error message lists.
 const MAX_LISTED_INDEX_COUNT: usize = 16;
@@ -53,6 +54,17 @@ impl Keyspace {
 }
 
 impl Store {
+    /// Adds to `builder` the lowest ruling of `key`, with its own timestamp.
+    pub fn prepare_ruling_copy(&self, key: &[u8], builder: &mut PayloadBuilder) {
+        let Some(target) = self.keyspaces.locate_key(key, false) else { return };
+        let contest = self.observers.decisions.contests.get(&(target.keyspace_index, None));
+        if let Some(lowest) = contest.and_then(|contest| contest.proposals.find_proposal(target.key.name)) {
+            let copy = Proposal { trigger_index: None, timestamp: lowest.timestamp, content: &lowest.content };
+            builder.put_record(target.keyspace_index, target.key.name, Path::ROOT, &Change::Proposal(copy), None);
+            builder.mark_sealable();
+        }
+    }
+
     /// Returns the reply to an update with the exception `AwaitsRuling`, or `None` until a ruling on its key has won.
     pub fn find_ruling_result(&self, update: &Update<'_>) -> Option<Result<(), CommandError>> {
         let Operation::Rule(ruling) = update.operation else { return None };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use latchdb_command::admin::AdminRequest;
-use latchdb_command::{Answer, Condition, ErrorCode, Operation, Path, Query, Threshold};
+use latchdb_command::{Answer, Condition, ErrorCode, Operation, Path, Query, ResponseBody, Ruling, Threshold};
 use latchdb_replica::Settings;
 
 use super::script::{Script, run_scripts};
@@ -206,5 +206,42 @@ fn empty_replica_copies_nothing_from_a_minority_that_was_declared_destroyed() {
         script.wait_until(|script| script.get_status(2).is_serving);
         script.run_for(5 * SECOND);
         assert!(majority.into_iter().all(|node| !has_score(script, node)));
+    });
+}
+
+#[test]
+fn refused_ruling_does_not_win_after_the_loss_of_the_winner() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        let submit_rivals = |script: &mut Script, operations: [Operation<'_>; 2]| {
+            script.cut(&FIRST_REGION, &SECOND_REGION);
+            let first = script.submit_update(3, "rounds:1", operations[0]);
+            script.run_for(SECOND / 10);
+            let second = script.submit_update(0, "rounds:1", operations[1]);
+            script.run_for(SECOND / 10);
+            script.heal(&FIRST_REGION, &SECOND_REGION);
+            [first, second].map(|id| match script.wait_for_response(id).body {
+                ResponseBody::Updates { failures } => failures.first().map(|(_, error)| error.code),
+                body => panic!("an update got {body:?}"),
+            })
+        };
+        let values = [b"ada", b"bob"];
+        assert_eq!(submit_rivals(script, values.map(|value| Operation::Fill { index: 0, value })), [None; 2]);
+        let checkpoint_count = script.get_status(0).counters.checkpoints;
+        while script.get_status(0).counters.checkpoints == checkpoint_count {
+            script.run_for(SECOND);
+        }
+        let [first_buffer, second_buffer] = &mut [Vec::new(), Vec::new()];
+        let rulings =
+            [Ruling::pack([(0, "ada")], first_buffer), Ruling::pack([(0, "bob")], second_buffer)].map(Operation::Rule);
+        assert_eq!(submit_rivals(script, rulings), [None, Some(ErrorCode::Sealed)]);
+        let query = Query::Outcome { key: b"rounds:1", cursor: None, count: None };
+        let outcome = script.run_query(0, &query);
+
+        destroy_second_region(script);
+        stop_nodes(script, &FIRST_REGION);
+        start_nodes(script, &FIRST_REGION);
+        declare_destroyed(script, &SECOND_REGION, 0);
+        accept_loss(script, 0);
+        assert_eq!(script.run_query(0, &query), outcome);
     });
 }
