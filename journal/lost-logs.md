@@ -47,14 +47,10 @@ Giving the `Close` a higher number fails, because joining two tokens takes the m
 Omitting it from tokens fails, because a final answer could then move backward. A marked `Close` therefore appears in
 tokens under an alias of its stream's ID, and every position beyond its length is refused.
 
-## Not covered
+## Later changes
 
-- A rollback to an old copy of a data directory keeps the log ID.
-- A holder counts as repaired once it has caught up, which is slightly before its disk has the copy.
-- A stream that no surviving disk names, and whose predecessors all closed intact, leaves no evidence.
-- Unlike after a restore, a key that is already closed accepts no replayed update.
-- A surviving batch that retires a stream which only the lost disks knew cannot be applied, so its stream never closes.
-- `accept-loss` covers the streams that its replica holds or has seen closed. A later one raises the alarm again.
+The first version missed [rollbacks](bugs/two_old_disks_seal_round_again.md), [early second losses](bugs/second_disk_lost_before_copy.md) and
+[unknown streams](bugs/two_lost_disks_raise_no_alarm.md), and [reopened no key](bugs/closed_key_refuses_replay.md).
 
 ## A side finding
 

@@ -56,9 +56,12 @@ fn removal_waits_until_a_wiped_witness_has_caught_up() {
         assert!(refusal.message.starts_with("no answer came from n4,"), "{refusal}");
 
         script.heal(&[0], &[4]);
+        script.run_for(2 * SECOND);
+        // An empty replica copies only once it has heard over half of the votes.
+        script.heal(&[4], &[2]);
         script.wait_until(|script| script.get_status(4).is_serving);
         script.cut(&[0], &[4]);
-        script.heal(&[4], &[2, 3, 5]);
+        script.heal(&[4], &[3, 5]);
         script.wait_for_keys();
     });
 }

@@ -1,0 +1,18 @@
+# A wiped holder counted as repaired before its disk had the copy (K8)
+
+**Found by** the project itself, as known issue K8. An independent tester (a model) wrote its script.
+
+**Symptom.** With eu-3 down, eu-2 returned empty and caught up. eu-1 lost its disk 1 s later. A final round sealed again, with no alarm.
+
+**Cause.** A stream that the wiped holder had opened counted as proof of the copy. It opens after the catch-up in memory.
+
+**Fix.** A replica records in `peer_logs` each peer process with which it has caught up, once its audit has found two copies. Only that record counts,
+and only for the process that the stream names, since a later one may have had an older disk.
+
+**Cost.** A small write after each restart of a peer. Two disks that are replaced in turn raise a false alarm if their stream stays open
+throughout, and the second replica was restarted in between.
+
+**Limit.** The copy covers committed batches. If the wiped origin had acknowledged a batch whose commit its mirror never learned, and the stream
+cannot close before that mirror's disk is lost too, no alarm follows. `check-restart` does not pass in that state.
+
+**Tests.** `double/second_disk_lost_before_copy`, `copy_counts_only_for_the_named_process_and_after_the_stream_was_opened`.

@@ -1,0 +1,21 @@
+# Two lost disks raised no alarm if no survivor knew their streams (K8)
+
+**Found by** the project itself, as known issue K8. An independent tester (a model) wrote its script.
+
+**Symptom.** A cut-off pair acknowledged 100 wins, and returned with empty disks. After `schema seal`, all six replicas replied `NEVER`.
+
+**Cause.** Only the streams that a surviving disk names were judged. The others saw both log IDs change, but used that only for `replica remove`.
+
+**Fix.** A replica that sees the log of a peer change before an earlier loss in another failure group is repaired builds a *substitute*: an empty stream
+that names both lost logs. The two replicas close it like any other. The `Close` is marked unless one has [copied](second_disk_lost_before_copy.md) the
+other's old log, so the alarm, `accept-loss`, seals of keyspaces and backups need no new rule.
+
+The substitute is not counted, and holds no key back. An unknown stream was not admitted, and had no sealable update.
+
+A replica with a new log joins no barrier in its first 1.5 s, so that a waiting `schema seal` does not finish before its peers notice.
+
+**Cost.** The alarm also comes if the pair wrote nothing, which no survivor can know. It needs wire version 5.
+
+**Limit.** The barrier's wait is a timeout. If no replica that knew both old logs reaches the pair by then, a waiting seal can finish before the alarm.
+
+**Tests.** `double/two_lost_disks_raise_no_alarm`, `two_lost_disks_raise_the_alarm_although_no_survivor_knows_their_stream`.
