@@ -155,7 +155,7 @@ numbers. The likely cause is a surviving claim that arrives below a watermark th
 
 ## Concurrent states behind forgotten streams
 
-Seed 604041 at `22bd2ca` fails `accept_loss_failed`, and is open. Two disks of one region are wiped. One replica of the other region has
+Seed 604041 at `22bd2ca` failed `accept_loss_failed`, and is [fixed](bugs/concurrent_states_never_converge.md). Two disks of one region are wiped. One replica of the other region has
 four batches of a stream in its state only, and lacks batches of older streams that all others have applied and forgotten. Neither side
 can fetch its missing batches or adopt the other's state, so the lossy `Close` applies at that replica alone. The three replicas of the
 undamaged region have restarted meanwhile, and never finish catching up.

@@ -1,17 +1,19 @@
-# A replica keeps part of a state delta whose batches are lost (open)
+# A replica kept part of a state delta whose batches were lost
 
-**Found by** an independent tester (a model).
-
-**Symptom.** After two lost disks, one replica differs from its peers for good, and so stops answering. In one run, the region was
-also not ready 120 s after the loss. That did not recur in 36 further runs, so its cause is unknown: the same difference, a [known
-stall](../../docs/guarantees.md#not-survived), or a regression since 0.2.0.
-
-**Cause.** Keys are joined during a download. A forced `Close` ignores them, and the replica then drops their positions but keeps
-the keys.
-
-**Fix.** None has been tried.
-
-**Tests.** `double/partial_delta_outlives_loss`, which is expected to fail. It reported the missing readiness as a failed setup,
-and now reports it as a fault, with the alarms.
-
-While the script is expected to fail, a replica that never starts after this loss therefore does not fail the suite here.
+- **Found by** an independent tester (a model), from simulator seeds 930762 and 919181.
+- **Symptom:** after two lost disks, one replica differed from its peers for good. In one of 37 runs, the region was also not ready
+  120 s after the loss.
+- **Cause:** keys are joined during a download. A forced `Close` ignored them, and the replica then dropped their positions but kept the keys.
+  Since 0.2.0, a replica whose digest is outvoted stops serving. The script usually saw readiness before that vote. With a pause of 20 s
+  before that check, the unfixed code stayed unready with the alarm `state_diverged`. That is the likely cause of the one run, whose alarms are unknown.
+- **Fix:** no key can be taken back, and this replica may have the last copy of others, so every replica joins them. The replica adds a
+  *marker* to its table: a stream with one batch that none can supply. Its peers reach that only by a state delta, and state is
+  again a function of the frontier. A forced promise names the marker in advance, and the lossy `Close` admits it, so no
+  replica finalizes a key without those updates. A replica withholds its promise while it downloads a snapshot that is ahead in that stream.
+- **Cost:** it needs wire version 5. Every replica takes one state delta for each marker. A marker is never retired, since two replicas
+  with different markers must apply each other's batches, so it stays in every session token.
+- **Attempt that failed:** giving a marker a huge size, so that the rules for lagging regions would fetch it. Its owner then seemed
+  ahead of everyone, and found no source for the batches that it lacked.
+- **Not covered** (by reading): a replica that restarts between its promise and the `Close` adds a marker that no `Close` has admitted.
+  The promised one is then closed as a [lost stream](lost_stream_blocks_survivors.md), which holds finality only until `accept-loss`.
+- **Tests:** `double/partial_delta_outlives_loss`, `every_replica_joins_the_keys_of_a_state_delta_whose_batches_are_lost`.

@@ -35,6 +35,7 @@ pub struct SavedHistory(Vec<(Micros, Frontier)>);
 pub(crate) struct EpochHistory {
     samples: Vec<Sample>,
     sampled_version: u64,
+    marker_count: usize,
 }
 
 impl EpochHistory {
@@ -45,7 +46,7 @@ impl EpochHistory {
             taken_at: (now as i64).saturating_sub_unsigned(age),
             visible,
         });
-        EpochHistory { samples: samples.collect(), sampled_version: 0 }
+        EpochHistory { samples: samples.collect(), sampled_version: 0, marker_count: 0 }
     }
 
     /// Returns the epochs for `Store::begin_stamped_snapshot`, and what to save with that snapshot.
@@ -56,6 +57,13 @@ impl EpochHistory {
     }
 
     pub fn run_timers(&mut self, host: &mut impl Host) {
+        let table = host.get_table();
+        let marker_count = table.list_active_streams().filter(|state| state.is_marker()).count();
+        if std::mem::replace(&mut self.marker_count, marker_count) != marker_count {
+            // A lossy `Close` can have the sequence of a lost batch, whose keys a delta with the marker must not omit.
+            let is_lost = |&(stream, sequence): &_| table.is_lost_position(stream, sequence);
+            self.samples.retain(|sample| !sample.visible.get_positions().iter().any(is_lost));
+        }
         let is_due = self.samples.last().is_none_or(|last| last.get_age(host.get_time()) >= SAMPLE_INTERVAL);
         if is_due && self.sampled_version != host.get_table().get_version() {
             self.take_sample(host);

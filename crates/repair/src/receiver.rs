@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use latchdb_command::{RegionId, RegionSet, ReplicaId};
+use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_replication::{Health, MILLISECOND, Micros, Pause, SECOND, StateDeltaCost};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -182,6 +182,14 @@ impl DeltaReceiver {
         let is_delayed = |region: &RegionId| now < self.attempts[usize::from(region.0)].next_request_at;
         let delayed: RegionSet = host.get_membership().list_regions().filter(is_delayed).collect();
         let excluded = self.collect_regions(|_| true).union(delayed);
+        // Such a source may be behind, and wait for this replica, so every other attempt goes to one that is ahead.
+        if let Some(request) = host.get_replicator().find_recovery_request(&mut self.random)
+            && !excluded.contains(request.region)
+            && self.attempts[usize::from(request.region.0)].failure_count.is_multiple_of(2)
+        {
+            let regions = RegionSet::from_iter([request.region]);
+            return self.send_request(host, (request.source, Vec::new()), regions, request.region, request.frontier);
+        }
         let lagging = host.get_replicator().find_lagging_regions(self.estimate_cost(host), excluded);
         let Some(failure_count) = lagging.iter().map(|region| self.attempts[usize::from(region.0)].failure_count).max()
         else {
@@ -194,7 +202,7 @@ impl DeltaReceiver {
         let regions: Vec<RegionId> = lagging.iter().collect();
         let region = regions[failure_count / ATTEMPTS_PER_REGION % regions.len()];
         match select_source(host, &mut self.random, region, failure_count, &self.failed_sources) {
-            Some(sources) => self.send_request(host, sources, lagging, region),
+            Some(sources) => self.send_request(host, sources, lagging, region, host.get_table().get_full_frontier()),
             None => self.update_attempts(lagging, now, |_| failure_count + 1),
         }
     }
@@ -217,9 +225,9 @@ impl DeltaReceiver {
         (source, assistant_candidates): (ReplicaId, Vec<ReplicaId>),
         lagging: RegionSet,
         region: RegionId,
+        frontier: Frontier,
     ) {
         tracing::info!(source = host.get_member_name(source), regions = lagging.0, "requesting a state delta");
-        let frontier = host.get_table().get_full_frontier();
         let owners = select_owners(host, lagging);
         let request = DeltaRequest { frontier, region, regions: lagging, owners, assistant_candidates };
         host.send_message(source, DeltaMessage::Request(request));
@@ -261,13 +269,12 @@ impl DeltaReceiver {
 
     /// The offer may answer a peer's request, an earlier request, or one of an earlier process.
     pub fn handle_offer(&mut self, host: &mut impl Host, addressee: ReplicaId, offer: DeltaOffer) {
-        let table = host.get_table();
         let is_known = |transfer: &Transfer| transfer.get_offer().is_some_and(|known| known.id == offer.id);
         if !host.has_base(&offer.base) || self.transfers.iter().any(is_known) {
             return;
         }
         let downloading = self.collect_regions(|transfer| transfer.get_offer().is_some());
-        let dominating = table.find_dominating_regions(&offer.position.streams);
+        let dominating = host.get_replicator().find_dominating_regions(&offer.position.streams);
         let available = dominating.intersection(offer.complete_regions).difference(downloading);
         let requested = self.collect_regions(|transfer| {
             matches!(transfer.phase, Phase::Requested { source, region, .. } if source == addressee && available.contains(region))

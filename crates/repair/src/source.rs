@@ -126,6 +126,7 @@ impl DeltaSource {
     /// Returns the index of a snapshot that can answer `request`, and takes one if necessary.
     fn find_snapshot(&mut self, host: &mut impl Host, is_remote: bool, request: &DeltaRequest) -> Option<usize> {
         let mut required = select_regions(host, request.frontier.clone(), RegionSet::from_iter([request.region]));
+        required.retain(|stream, sequence| !host.get_table().is_foreign_marker(stream, sequence));
         if !host.get_table().dominates(&required) {
             return None;
         }

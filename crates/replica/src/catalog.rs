@@ -282,6 +282,11 @@ impl Catalog {
         !self.deferred_activations.is_empty()
     }
 
+    /// Returns the frontiers that the deferred activations wait for.
+    pub fn list_deferred_frontiers(&self) -> impl Iterator<Item = &Frontier> {
+        self.deferred_activations.iter().map(|(frontier, _)| frontier)
+    }
+
     pub fn validate_members(&self, added: &[MemberDefinition]) -> Result<(), String> {
         if added.is_empty() || self.members.len() + added.len() > ReplicaId::LIMIT - 1 {
             return Err(format!(

@@ -580,6 +580,7 @@ impl Replica {
 
     fn run_timers(&mut self) {
         self.state.update_deferral();
+        self.state.run_loss_timers();
         self.state.learn_final_changes();
         self.handle_catalog_changes();
         let Replica { state, outbox, alarms, .. } = self;

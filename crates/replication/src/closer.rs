@@ -257,6 +257,15 @@ impl Closer {
             ProposalStep::RequireAllMembers => (candidate.proposal, candidate.is_loss_detected) = (None, true),
             ProposalStep::SelectSuccessor if view.status.can_vote && !view.status.is_leaving => {
                 let needs_successor = view.is_local(stream.get_origin()) && !origin.is_drained();
+                // The members drop the messages of any other history than the one that the lost `Close` has started.
+                if needs_successor
+                    && proposal.get_quorum() == Quorum::AllMembers
+                    && candidate.descriptor.is_genesis()
+                    && let Some(history_id) = view.table.find_history_id(view.region)
+                {
+                    origin.abandon_stream();
+                    origin.set_next_stream_suffix(random, history_id);
+                }
                 let successor =
                     needs_successor.then(|| select_successor(view, random, origin, candidate.descriptor.generation));
                 proposal.propose_successor(&view.membership, successor);
@@ -294,16 +303,24 @@ fn needs_close(view: &ClusterView, held: &HeldStreams, descriptor: &Descriptor) 
 /// ballot, and empty directories force one as soon as their join catalog has a removed founder.
 fn may_close_genesis(view: &ClusterView, held: &HeldStreams, genesis: &Descriptor, is_restored: bool) -> bool {
     let region = view.membership.get_stream_region(genesis.stream);
-    // An update proves that the region has started, although its `Close` may be lost with two failure groups.
-    let has_update = || {
-        view.table
-            .list_open_streams(region)
-            .any(|state| !state.descriptor.is_genesis() && state.get_update_timestamp() > 0)
-    };
     // The `Close` of a region without members has no successor, and starts nothing.
     view.membership.get_region_members(region).is_empty()
-        || (held.is_acceptor(genesis, false) || has_update())
+        || (held.is_acceptor(genesis, false) || has_region_started(view, genesis))
             && !(is_restored && view.table.lacks_restored_batch(region))
+}
+
+/// Whether a batch proves that `genesis` has had a `Close`, which may be lost with two failure groups. Until that `Close`,
+/// the region refuses updates, and its watermark stays at the timestamp of `genesis`.
+fn has_region_started(view: &ClusterView, genesis: &Descriptor) -> bool {
+    let Some(genesis) = view.table.get_stream(genesis.stream) else { return false };
+    let mut streams = view
+        .table
+        .get_streams()
+        .iter()
+        .filter(|state| state.region == genesis.region && !state.descriptor.is_genesis());
+    streams.any(|state| {
+        state.get_update_timestamp() > 0 || state.get_announced_watermark(Scope::Regional) > genesis.get_timestamp()
+    })
 }
 
 /// Whether two holders are removed, or answer probes with other logs than `descriptor` names.
@@ -448,7 +465,9 @@ impl Candidate {
         reason: CloseReason,
     ) -> Option<&Proposal> {
         let unapplied_close = held.find_close(&view.table, self.descriptor.stream);
-        let quorum = if self.is_loss_detected || unapplied_close.is_some() {
+        // Founders that have lost their disks have no permit, which only a forced ballot does without.
+        let is_repeated_start = self.descriptor.is_genesis() && has_region_started(view, &self.descriptor);
+        let quorum = if self.is_loss_detected || unapplied_close.is_some() || is_repeated_start {
             Quorum::AllMembers
         } else {
             self.find_reachable_quorum(view)?

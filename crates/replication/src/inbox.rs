@@ -91,6 +91,15 @@ impl Inbox {
         self.pause.regions
     }
 
+    pub fn get_regions_awaiting_snapshot(&self) -> RegionSet {
+        self.pause.awaiting_snapshot
+    }
+
+    /// Returns the positions of the snapshots that are being downloaded or installed.
+    pub fn get_snapshot_positions(&self) -> &Frontier {
+        &self.pause.positions
+    }
+
     /// Whether a fetch can help `region`. While it is paused, that takes a chosen snapshot, and room for the reply.
     pub fn accepts_fetches(&self, view: &ClusterView, region: RegionId) -> bool {
         !self.pause.regions.contains(region)
@@ -240,6 +249,10 @@ impl Inbox {
         !self.blocked.is_empty()
     }
 
+    pub fn list_blocked_streams(&self) -> impl Iterator<Item = StreamId> {
+        self.blocked.keys().copied()
+    }
+
     pub fn list_missing_dependencies(&self) -> impl Iterator<Item = StreamId> {
         self.blocked.values().copied()
     }
@@ -278,6 +291,9 @@ impl Inbox {
         // The log comes first: after a forced close it holds the `Close` at a sequence that a lost batch also had.
         let logged = held.get_committed_entry(stream, sequence);
         let entry = logged.as_ref().or(queue.entries.front().filter(|first| first.get_sequence() == sequence))?;
+        if logged.is_none() && held.find_batch_limit(&view.table, stream).is_some_and(|limit| sequence > limit) {
+            return None;
+        }
         if let Some(dependency) = view.table.find_missing_dependency(entry) {
             self.blocked.insert(stream, dependency);
             return None;

@@ -40,6 +40,7 @@ mod health;
 mod hub;
 mod inbox;
 mod lag;
+mod lost_streams;
 mod member_monitor;
 mod message;
 mod mirrors;

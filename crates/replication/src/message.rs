@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId, Timestamp};
-use latchdb_stream::{Batch, Descriptor, DiskReport, Entry, Membership, MissingCopy, Reply, Request, are_in_range};
+use latchdb_stream::{
+    Batch, Descriptor, DiskReport, Entry, Membership, MissingCopy, RegionReport, Reply, Request, are_in_range,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
@@ -148,13 +150,39 @@ pub enum Message {
         sequences: Range<u64>,
     },
     LogChunk(LogChunk),
+
+    /// Since wire version 5, like all that follow. The receiver first removes the members in `removed`.
+    QueryKnownStreams {
+        round_id: u64,
+        removed: Vec<ReplicaId>,
+        streams: Vec<StreamId>,
+    },
+    ReportKnownStreams {
+        round_id: u64,
+        incarnation: u64,
+        streams: Vec<StreamId>,
+    },
+    /// Asks how many batches of each stream the receiver's disk has. It checkpoints those that it has only applied.
+    QueryDurableLengths(Vec<StreamId>),
+    ReportDurableLengths(Vec<(StreamId, u64)>),
+    /// With `is_deadlocked`, the members of `region` refuse updates for a while.
+    QueryRegion {
+        survey_id: u64,
+        region: RegionId,
+        entries: Vec<(StreamId, u64)>,
+        is_deadlocked: bool,
+    },
+    ReportRegion {
+        survey_id: u64,
+        report: Box<RegionReport>,
+    },
 }
 
 impl Message {
     pub fn get_lane(&self) -> Lane {
         match self {
             Message::Frame { .. } => Lane::Broadcast,
-            Message::Fetched { .. } | Message::LogChunk(_) => Lane::Repair,
+            Message::Fetched { .. } | Message::LogChunk(_) | Message::ReportRegion { .. } => Lane::Repair,
             _ => Lane::Control,
         }
     }
@@ -194,9 +222,15 @@ impl Message {
                     && descriptor.is_none_or(|descriptor| membership.is_valid_descriptor(&descriptor))
             }
             Message::ReportCheckpoint { frontier, .. } => membership.is_valid_frontier(frontier),
-            Message::QueryForgotten(streams) | Message::ReportForgotten(streams) => {
-                streams.iter().all(|&stream| membership.is_valid_stream(stream))
+            Message::QueryForgotten(streams)
+            | Message::ReportForgotten(streams)
+            | Message::QueryKnownStreams { streams, .. }
+            | Message::ReportKnownStreams { streams, .. }
+            | Message::QueryDurableLengths(streams) => streams.iter().all(|&stream| membership.is_valid_stream(stream)),
+            Message::ReportDurableLengths(entries) | Message::QueryRegion { entries, .. } => {
+                entries.iter().all(|&(stream, _)| membership.is_valid_stream(stream))
             }
+            Message::ReportRegion { report, .. } => report.state.0.iter().all(|state| are_in_range([state.sequence])),
             Message::ReportDisk { report, .. } => membership.is_valid_frontier(&report.checkpoint),
             Message::RequestCopy(copy) => membership.is_valid_copy(copy),
             Message::ReadLog { descriptor, .. } => membership.is_valid_descriptor(descriptor),

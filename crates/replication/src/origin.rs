@@ -168,6 +168,11 @@ impl Origin {
         std::mem::take(&mut self.has_lost_stream)
     }
 
+    /// Makes the next stream's ID end in `low_bits`.
+    pub fn set_next_stream_suffix(&mut self, random: &mut Random, low_bits: u32) {
+        self.next_stream_number = random.random_range(1..1 << 19) << u32::BITS | u64::from(low_bits);
+    }
+
     /// Opens a stream whose generation exceeds `minimum_generation` and that of every known stream.
     pub fn open_stream(&mut self, view: &ClusterView, random: &mut Random, minimum_generation: u64) -> Descriptor {
         self.abandon_stream();

@@ -3,6 +3,7 @@
 //! The commit rule guarantees that for as long as no holder restarts or is removed, so a healthy region exchanges
 //! nothing for it. After such an event, each replica of the region runs an **audit**: it collects the disk reports of
 //! the region, asks `latchdb-stream` which copies are missing, and requests them. It repeats that until none is.
+//! An audit that reaches no majority is repeated once it can, since truncation relies on the checkpoints of one.
 //!
 //! A disk can be lost before any event shows that. So a repeated increment, which cannot be logged again, requests an audit
 //! too, and is acknowledged only once one that began after its arrival has **confirmed** two copies.
@@ -42,6 +43,8 @@ pub(crate) struct RedundancyMonitor {
     excluded: BTreeMap<ReplicaId, Micros>,
     /// The regions whose applied entries have two copies on the disks of this region.
     verified: RegionSet,
+    /// Whether this region was verified without the reports of a majority, whose checkpoints were then not restored.
+    is_majority_unverified: bool,
     /// Whether the last audit found a batch without two copies, in a region for which this one is responsible.
     has_single_copy: bool,
     /// The regions without their founders in which a member has reported two copies since the last removal.
@@ -65,11 +68,17 @@ impl RedundancyMonitor {
     pub fn get_redundancy(&self, view: &ClusterView) -> Redundancy {
         if self.has_single_copy || view.membership.has_single_failure_group(view.replica) {
             Redundancy::SingleCopy
-        } else if self.list_owned_regions(view).difference(self.verified).is_empty() {
+        } else if self.list_owned_regions(view).difference(self.verified).is_empty() && !self.needs_majority_audit(view)
+        {
             Redundancy::TwoCopies
         } else {
             Redundancy::Unverified
         }
+    }
+
+    fn needs_majority_audit(&self, view: &ClusterView) -> bool {
+        self.is_majority_unverified
+            && view.membership.is_majority(view.region, |member| view.is_live(member) && self.is_counted(view, member))
     }
 
     /// Whether the applied entries of every region are known to have two copies, and those up to `unapplied` too.
@@ -152,6 +161,10 @@ impl RedundancyMonitor {
         self.excluded.retain(|_, until| view.now < *until);
         self.observe_processes(view);
         self.update_rebuilt_regions(view);
+        if self.needs_majority_audit(view) {
+            self.is_majority_unverified = false;
+            self.invalidate_regions(RegionSet::from_iter([view.region]));
+        }
         let reporters = Vec::from_iter(
             self.processes.iter().filter(|&&process| view.is_running(process)).map(|process| process.replica),
         );
@@ -184,12 +197,14 @@ impl RedundancyMonitor {
     }
 
     fn finish_audit(&mut self, view: &ClusterView, outbox: &mut Outbox, audit: Audit) {
+        let has_majority = view.membership.is_majority(view.region, |member| audit.reports.contains_key(&member));
         let disks = RegionDisks::new(&view.membership, &view.table, view.region, audit.reports);
         let mut has_single_copy = false;
         for region in audit.regions.iter() {
             let missing = disks.find_missing_copies(region, &audit.frontier);
             if missing.is_empty() && audit.current_regions.contains(region) {
                 self.verified.insert(region);
+                self.is_majority_unverified |= region == view.region && !has_majority;
             }
             // An unreachable region probably has its disks. The regular checkpoints cover its entries soon enough.
             if self.list_owned_regions(view).contains(region) {

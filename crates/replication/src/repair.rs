@@ -220,6 +220,18 @@ impl Repairer {
         evicted.map(|(&stream, _)| view.membership.get_stream_region(stream)).collect()
     }
 
+    /// Returns each peer that has a marker which this replica lacks, with the region of that marker.
+    pub fn list_marker_sources(&self, view: &ClusterView) -> Vec<(ReplicaId, RegionId)> {
+        let gaps = self
+            .gaps
+            .values()
+            .filter(|gap| view.table.is_foreign_marker(gap.stream, gap.target) && gap.is_evicted(view));
+        let sources = gaps.flat_map(|gap| {
+            gap.evictions.peers.iter().map(|&peer| (peer, view.membership.get_stream_region(gap.stream)))
+        });
+        sources.filter(|&(peer, _)| may_answer(view, peer)).collect()
+    }
+
     /// Whether the backlog of a stream of another region is arriving.
     pub fn is_replaying(&self, now: Micros) -> bool {
         let is_backlog = |gap: &&Gap| gap.route != Route::Direct && gap.target > gap.received + MAX_LOST_ENTRY_COUNT;

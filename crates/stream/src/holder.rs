@@ -61,6 +61,10 @@ struct HeldStream {
     close: Option<Close>,
     /// Set by a forced close, whose length is the longest applied prefix: no batch may be applied until it is decided.
     is_frozen: bool,
+    /// Whether `accepted` followed a forced promise.
+    is_accept_forced: bool,
+    /// The number of batches that some member has reported to have on disk.
+    batch_limit: u64,
     byte_count: usize,
     /// The part of `batches` and `close` that the log is known to have. That is all of it, unless a write has failed.
     logged_batches: RangeSet<u64>,
@@ -100,11 +104,17 @@ pub struct HeldStreams {
     /// would let their replicas close a genesis stream a second time. The last of three votes needs no permit, as it
     /// needs no log. A forced ballot needs every member, so only its proposer needs one.
     may_vote_on_genesis: bool,
+    has_batch_limits: bool,
 }
 
 impl HeldStreams {
     pub fn new(may_vote_on_genesis: bool) -> HeldStreams {
-        HeldStreams { streams: BTreeMap::new(), may_vote_on_genesis }
+        HeldStreams { streams: BTreeMap::new(), may_vote_on_genesis, has_batch_limits: false }
+    }
+
+    /// Enables `find_batch_limit`. Raising a limit takes wire version 5.
+    pub fn enable_batch_limits(&mut self, is_enabled: bool) {
+        self.has_batch_limits = is_enabled;
     }
 
     pub fn list_streams(&self) -> impl Iterator<Item = StreamId> {
@@ -179,6 +189,36 @@ impl HeldStreams {
         self.streams.get(&stream).is_some_and(|held| held.is_frozen && held.close.is_none())
     }
 
+    /// Returns the last batch of `stream` that may be applied from outside this log, if a forced promise limits that.
+    ///
+    /// A `Close` whose batches are lost is superseded by a shorter one, so only the result of the forced ballot lifts the
+    /// limit. No ballot discards a batch that some member has on disk.
+    pub fn find_batch_limit(&self, table: &StreamTable, stream: StreamId) -> Option<u64> {
+        let held = self.streams.get(&stream).filter(|held| held.is_frozen && self.has_batch_limits)?;
+        let is_decided =
+            held.is_accept_forced && held.accepted.as_ref().map(|(_, value)| &value.close) == held.close.as_ref();
+        (!is_decided && !table.is_closed(stream)).then_some(held.batch_limit)
+    }
+
+    /// `durable_length` is the result of `get_durable_length` at some member.
+    pub fn raise_batch_limit(&mut self, stream: StreamId, durable_length: u64) {
+        self.streams.entry(stream).and_modify(|held| held.batch_limit = held.batch_limit.max(durable_length));
+    }
+
+    /// Returns the number of entries of `stream` that this log and `checkpoint` could supply after a restart.
+    pub fn get_durable_length(&self, stream: StreamId, checkpoint: &Frontier) -> u64 {
+        let checkpointed = checkpoint.get_sequence(stream);
+        checkpointed + self.streams.get(&stream).map_or(0, |held| held.list_batches_after(checkpointed).count() as u64)
+    }
+
+    /// Whether this log has the first entry of `stream`, or a descriptor that names `replica` as a holder.
+    pub fn can_begin_or_close(&self, stream: StreamId, replica: ReplicaId) -> bool {
+        let is_holder =
+            |descriptor: Descriptor| !descriptor.is_placeholder() && descriptor.find_holder(replica).is_some();
+        self.get_committed_entry(stream, 1).is_some()
+            || self.streams.get(&stream).is_some_and(|held| held.descriptor.is_some_and(is_holder))
+    }
+
     /// Returns the entry at `sequence` if it is stored and known to be committed.
     pub fn get_committed_entry(&self, stream: StreamId, sequence: u64) -> Option<Entry> {
         let held = self.streams.get(&stream)?;
@@ -227,6 +267,7 @@ impl HeldStreams {
                 held.promised = held.promised.max(ballot);
                 value.tail.iter().for_each(|batch| held.insert_batch(batch.clone()));
                 held.accepted = Some((ballot, *value));
+                held.is_accept_forced = held.is_frozen;
             }
             Record::Close(close) if held.close.as_ref().is_some_and(|own| own.supersedes(&close)) => {}
             Record::Close(close) => {
@@ -266,6 +307,7 @@ impl HeldStreams {
         let (stream, committed) = (batch.stream, batch.sequence);
         // A forced close may discard a committed batch that no vote has reported.
         if self.is_frozen(stream)
+            || self.find_batch_limit(table, stream).is_some_and(|limit| limit < committed)
             || table.is_forgotten(stream)
             || self.find_close(table, stream).is_some_and(|close| close.length < committed)
         {
@@ -401,8 +443,7 @@ impl HeldStreams {
         let held = &self.streams[&stream];
         let (length, tail) = if is_forced {
             // No other copy may exist, so the promise covers only what this disk could supply after a restart.
-            let checkpointed = state.checkpoint.get_sequence(stream);
-            let length = checkpointed + held.list_batches_after(checkpointed).count() as u64;
+            let length = self.get_durable_length(stream, state.checkpoint);
             if length < applied {
                 return Effect::Checkpoint { record };
             }

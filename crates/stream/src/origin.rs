@@ -165,6 +165,7 @@ impl OwnStream {
     /// Retires the closed streams of this region in the next batch, so that frontiers and session tokens omit them.
     pub fn retire_closed_streams(&mut self, table: &StreamTable) {
         let closed = table.list_active_streams().filter(|state| state.region == self.region && state.close.is_some());
-        self.control.retired = closed.map(|state| state.descriptor.stream).collect();
+        // Two replicas with different markers must be able to apply each other's batches.
+        self.control.retired = closed.filter(|state| !state.is_marker()).map(|state| state.descriptor.stream).collect();
     }
 }

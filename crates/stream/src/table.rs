@@ -5,6 +5,8 @@ mod finality;
 mod forgetting;
 mod forgotten;
 mod frontiers;
+mod merging;
+mod placeholders;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -17,6 +19,7 @@ pub use self::finality::BlockingStream;
 pub use self::forgotten::StreamIdSet;
 pub(crate) use self::frontiers::FORGOTTEN_SEQUENCE;
 pub use self::frontiers::get_urgent_alias;
+pub use self::merging::{RegionReport, RegionState, RegionSurvey};
 pub use self::state::{StreamState, are_valid_streams};
 use crate::counted::CountedStreams;
 use crate::entry::{Batch, Close, Descriptor, Entry};
@@ -237,9 +240,10 @@ impl StreamTable {
         }
     }
 
-    /// Returns the streams of `region` that have no applied `Close`.
+    /// Returns the streams of `region` that have holders, and no applied `Close`.
     pub fn list_open_streams(&self, region: RegionId) -> impl Iterator<Item = &StreamState> {
-        self.counted.get_open_streams(region).iter().map(|&index| &self.streams[index])
+        let open = self.counted.get_open_streams(region).iter().map(|&index| &self.streams[index]);
+        open.filter(|state| !state.descriptor.is_placeholder())
     }
 
     /// Returns the genesis stream of `region`, unless it is closed.
@@ -256,6 +260,11 @@ impl StreamTable {
     /// Returns the argument for a peer's `bind_histories`.
     pub fn get_history_ids(&self) -> &[u8] {
         self.history_ids.as_flattened()
+    }
+
+    /// Returns the last bits of the ID of the stream that starts the history of `region`, if that is known.
+    pub fn find_history_id(&self, region: RegionId) -> Option<u32> {
+        Some(self.history_ids[usize::from(region.0)]).filter(|&id| id != UNKNOWN_HISTORY).map(u32::from_le_bytes)
     }
 
     /// Adopts those of a peer's `history_ids` that are unknown here, so that no later message can bring entries of

@@ -20,6 +20,7 @@ impl ReplicatedState {
     /// Makes session tokens cover `visible`, so that keys with its updates may be installed.
     pub fn cover_positions(&mut self, visible: &Frontier) {
         self.unapplied_positions.join(visible);
+        self.track_early_keys(visible);
         self.token = None;
         self.propagate_frontier();
     }
@@ -55,7 +56,11 @@ impl ReplicatedState {
         assert!(std::mem::take(&mut self.is_installing), "finish_install was called before begin_install");
         assert!(!self.bulk.has_any_region(adopted), "an adopted region has queued increments, which would count twice");
         self.store.finish_install(adopted);
-        self.replicator.adopt_streams(&position.streams, adopted);
+        for region in self.replicator.adopt_streams(&position.streams, adopted).iter() {
+            // Neither writer table has all dots of a merged region, so a retry could count twice.
+            self.store.expire_writers(region, self.get_table().get_max_timestamp());
+        }
+        self.detect_orphaned_keys(true);
         self.propagate_frontier();
     }
 
@@ -125,11 +130,10 @@ impl ReplicatedState {
         self.check_restored_keys();
         let (global, regional) = self.get_finality_watermarks();
         self.store.advance_finality(global, &regional);
-        let table = self.replicator.get_table();
         self.bulk.claim_sections(&self.unapplied_positions);
-        self.unapplied_positions.retain(|stream, sequence| {
-            table.get_sequence(stream) < sequence && !table.is_lost_position(stream, sequence)
-        });
+        self.detect_orphaned_keys(false);
+        self.prune_unapplied_positions();
+        let table = self.replicator.get_table();
         // A stream whose logs were lost may have closed before a position that an activation waits for. A sealed
         // keyspace would then lack updates, so that loss must be accepted first.
         let lossy_streams = Vec::from_iter(self.list_unaccepted_losses().map(|descriptor| descriptor.stream));

@@ -13,6 +13,7 @@
 //! | `ruling_copies` | Logs a winning ruling again before its rival is refused |
 //! | `cold` | Eviction to disk |
 //! | `loss` | Holds finality back after a loss of logs |
+//! | `orphans` | Spreads the keys that a state delta has brought of lost batches |
 //! | `read` | Session tokens, queries and scans |
 //! | `protocol` | The inputs of the replication protocol that do not move the frontier |
 
@@ -22,6 +23,7 @@ mod bulk_queue;
 mod claims;
 mod cold;
 mod loss;
+mod orphans;
 mod protocol;
 mod read;
 mod ruling_copies;
@@ -39,6 +41,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) use self::append::{OpenBatch, UpdatePermissions};
 use self::bulk_queue::BulkQueue;
 pub(crate) use self::loss::{LOSS_REPORT_LIFETIME, LOSS_WIRE_VERSION};
+use self::orphans::OrphanState;
 use self::ruling_copies::RulingCopies;
 use self::sections::DeferralState;
 use crate::catalog::Catalog;
@@ -61,6 +64,7 @@ pub(crate) struct ReplicatedState {
     /// Positions that are not applied, but whose updates may be in the store: a state delta brings keys from every
     /// region, and positions only for those that it dominates.
     unapplied_positions: Frontier,
+    orphans: OrphanState,
     is_installing: bool,
     /// The streams whose loss no longer holds finality back.
     accepted_losses: BTreeSet<StreamId>,
@@ -110,6 +114,7 @@ impl ReplicatedState {
             bulk: BulkQueue::default(),
             deferral: DeferralState::default(),
             unapplied_positions: Frontier::default(),
+            orphans: OrphanState::default(),
             is_installing: false,
             accepted_losses: BTreeSet::new(),
             reported_losses: BTreeMap::new(),

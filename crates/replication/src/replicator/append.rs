@@ -96,7 +96,7 @@ impl Replicator {
             Some(Refusal::LogFailed)
         } else if self.view.status.is_leaving {
             Some(Refusal::Leaving)
-        } else if !self.catch_up.is_serving() || self.is_own_region_paused() {
+        } else if !self.catch_up.is_serving() || self.is_own_region_paused() || self.is_awaiting_merge() {
             Some(Refusal::CatchingUp)
         } else if self.find_open_genesis().is_some_and(|genesis| !self.held.is_acceptor(&genesis, false)) {
             Some(Refusal::RegionNotStarted)

@@ -19,6 +19,7 @@ impl Replicator {
     /// Call with the active wire version, at the start and whenever it changes.
     pub fn set_wire_version(&mut self, wire_version: u16) {
         self.can_report_surviving_streams = wire_version >= FORCED_PROMISE_WIRE_VERSION;
+        self.held.enable_batch_limits(self.can_report_surviving_streams);
     }
 
     pub(super) fn handle_request(&mut self, source: ReplicaId, request: Request) {
@@ -32,6 +33,11 @@ impl Replicator {
                 self.remove_members(forced.as_ref().map_or(&[], |forced| &forced.removed));
                 let unapplied_close = forced.as_ref().and_then(|forced| forced.unapplied_close.clone());
                 if forced.is_some() {
+                    // The promise must cover the batches that a state delta in transit will bring.
+                    let downloaded = self.inbox.get_snapshot_positions().get_sequence(descriptor.stream);
+                    if downloaded > self.view.table.get_sequence(descriptor.stream) {
+                        return;
+                    }
                     self.log_queued_entries(descriptor.stream, unapplied_close.clone());
                 }
                 self.execute_request(source, request);
@@ -87,8 +93,9 @@ impl Replicator {
                 }
                 let reply = match reply {
                     Reply::Promise(promise) if is_forced && self.can_report_surviving_streams => {
-                        let surviving_streams =
+                        let mut surviving_streams =
                             self.held.list_surviving_streams(&self.view.table, &self.view.membership, stream);
+                        surviving_streams.extend(self.promise_marker(stream));
                         Reply::ForcedPromise { promise, surviving_streams }
                     }
                     reply => reply,

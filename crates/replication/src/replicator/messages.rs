@@ -123,6 +123,19 @@ impl Replicator {
                 self.inbox.schedule_stream(chunk.descriptor.stream);
                 self.refiller.handle_chunk(view, outbox, &mut self.held, source, chunk);
             }
+            Message::QueryKnownStreams { round_id, removed, streams } => {
+                self.remove_members(&removed);
+                self.report_known_streams(source, round_id, streams);
+            }
+            Message::ReportKnownStreams { round_id, incarnation, streams } => {
+                self.handle_known_streams(source, round_id, incarnation, &streams)
+            }
+            Message::QueryDurableLengths(streams) => self.report_durable_lengths(source, streams),
+            Message::ReportDurableLengths(lengths) => self.handle_durable_lengths(lengths),
+            Message::QueryRegion { survey_id, region, entries, is_deadlocked } => {
+                self.report_region(source, survey_id, region, entries, is_deadlocked)
+            }
+            Message::ReportRegion { survey_id, report } => self.handle_region_report(source, survey_id, *report),
         }
     }
 
@@ -335,6 +348,39 @@ mod tests {
         replicator.handle_message(PEER, prepare);
         assert!(!replicator.held.is_frozen(descriptor.stream));
         assert_eq!(collect_promises(&mut replicator)[0].length, 2);
+    }
+
+    #[test]
+    fn batch_after_a_forced_promise_waits_until_some_member_has_it_on_disk() {
+        let (mut replicator, descriptor) = build_holder();
+        replicator.set_wire_version(5);
+        let (stream, mut prepare) = (descriptor.stream, build_prepare(descriptor, vec![ReplicaId(0)], false));
+        if let Message::Request(Request::Prepare { forced: Some(forced), .. }) = &mut prepare {
+            let close =
+                latchdb_stream::Close { descriptor, length: 3, successor: None, loss: None, admitted: Vec::new() };
+            forced.unapplied_close = Some(close);
+        }
+        replicator.handle_message(PEER, prepare);
+        (1..=2).for_each(|sequence| replicator.receive_entry(PEER, Entry::Batch(build_batch(descriptor, sequence))));
+        for durable_length in [0, 1] {
+            replicator.handle_message(PEER, Message::ReportDurableLengths(vec![(stream, durable_length)]));
+            replicator.apply_entries(usize::MAX, |_, _| 0);
+            assert_eq!(replicator.get_table().get_sequence(stream), durable_length);
+        }
+    }
+
+    #[test]
+    fn refuses_a_snapshot_with_batches_that_its_forced_promise_has_not_covered() {
+        let (mut replicator, descriptor) = build_holder();
+        replicator.set_wire_version(5);
+        let snapshot = [StreamState::new_restored(replicator.get_membership(), RegionId(0), 5)];
+        let is_adoptable =
+            |replicator: &Replicator| replicator.find_dominating_regions(&snapshot).contains(RegionId(0));
+        assert!(is_adoptable(&replicator));
+        replicator.handle_message(PEER, build_prepare(descriptor, vec![ReplicaId(0)], false));
+        assert!(!is_adoptable(&replicator));
+        replicator.handle_message(PEER, Message::ReportDurableLengths(vec![(descriptor.stream, 1)]));
+        assert!(is_adoptable(&replicator));
     }
 
     #[test]

@@ -10,6 +10,8 @@ mod durability;
 mod forgetting;
 mod history;
 mod holding;
+mod losses;
+mod merging;
 mod messages;
 #[cfg(test)]
 mod replay_tests;
@@ -29,6 +31,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::append::Refusal;
+use self::losses::LossRecovery;
+use self::merging::MergeState;
 pub use self::signals::Impairment;
 pub use self::voters::VoterChange;
 use crate::broadcast::Broadcaster;
@@ -99,6 +103,8 @@ pub struct Replicator {
     forgetter: Forgetter,
     redundancy: RedundancyMonitor,
     refiller: LogRefiller,
+    recovery: LossRecovery,
+    merging: MergeState,
     /// Heartbeats may exceed the log limit, so that seals continue, but only by half. The mirrors then close the stream.
     is_log_overfull: bool,
     is_draining: bool,
@@ -174,6 +180,8 @@ impl Replicator {
             forgetter: Forgetter::default(),
             redundancy: RedundancyMonitor::default(),
             refiller: LogRefiller::default(),
+            recovery: LossRecovery::default(),
+            merging: MergeState::default(),
             is_log_overfull: false,
             is_draining: false,
             can_report_surviving_streams: false,

@@ -19,9 +19,11 @@ impl Replicator {
     /// One source can supply them all; further regions may need another.
     pub fn find_lagging_regions(&self, cost: StateDeltaCost, excluded: RegionSet) -> RegionSet {
         let peers = self.list_peer_progress().map(|progress| &progress.region_bytes[..]);
-        let evicted =
-            self.repairer.find_evicted_regions(&self.view).union(self.forgetter.find_evicted_regions(&self.view));
-        self.build_lag_rule(cost).find_lagging_regions(peers, evicted, excluded)
+        self.build_lag_rule(cost).find_lagging_regions(peers, self.find_evicted_regions(), excluded)
+    }
+
+    pub(super) fn find_evicted_regions(&self) -> RegionSet {
+        self.repairer.find_evicted_regions(&self.view).union(self.forgetter.find_evicted_regions(&self.view))
     }
 
     /// Returns the regions in which the table `streams` of a snapshot is far enough ahead to be worth downloading.
@@ -61,10 +63,14 @@ impl Replicator {
         self.inbox.set_pause(pause, &self.held);
     }
 
-    /// Takes over the positions in `regions` from the table of a snapshot that is fully installed.
-    pub fn adopt_streams(&mut self, streams: &[StreamState], regions: RegionSet) {
-        self.view.table.adopt_streams(streams, regions);
+    /// Takes over the positions in `regions` from the table of a snapshot that is fully installed. Returns those in
+    /// which it did not dominate this one, and was merged with it.
+    pub fn adopt_streams(&mut self, streams: &[StreamState], regions: RegionSet) -> RegionSet {
+        let merged_regions = regions.difference(self.view.table.find_dominating_regions(streams));
+        self.view.table.adopt_streams(streams, regions.difference(merged_regions));
+        merged_regions.iter().for_each(|region| self.merge_streams(streams, region));
         self.redundancy.invalidate_regions(regions);
         self.inbox.schedule_all_streams(&self.held);
+        merged_regions
     }
 }

@@ -57,6 +57,7 @@ impl Replicator {
         self.view.local_stream_count = self.view.table.list_open_streams(self.view.region).count();
         self.broadcaster.run_timers(&self.view, self.catch_up.has_learned_removals(&self.view));
         self.run_forgetter();
+        self.run_loss_recovery();
         self.set_initial_clock();
         self.maintain_streams();
         self.update_handover();

@@ -12,7 +12,7 @@ mod unapplied;
 mod validation;
 mod window;
 
-use latchdb_command::{Dot, Path, RegionId, RegionSet, StreamId, WriterId};
+use latchdb_command::{Dot, Path, RegionId, RegionSet, StreamId, Timestamp, WriterId};
 use latchdb_encoding::Reader;
 use latchdb_lattice::{DotSet, Lattice};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -176,6 +176,14 @@ impl Store {
     /// Call before closed streams of `region` are forgotten, so that no writer names one of them.
     pub fn advance_writer_owners(&mut self, region: RegionId, find_open_stream: impl Fn(StreamId) -> Option<StreamId>) {
         self.writers.tables[usize::from(region.0)].advance_owners(find_open_stream);
+    }
+
+    /// Forgets every writer of `region`, of which none was used after `timestamp`.
+    pub fn expire_writers(&mut self, region: RegionId, timestamp: Timestamp) {
+        let (table, mut piece) = (&mut self.writers.tables[usize::from(region.0)], Vec::new());
+        *table = WriterTable::default();
+        latchdb_encoding::put_varint(&mut piece, timestamp);
+        table.decode_piece(&piece).expect("a piece without writers has only the horizon");
     }
 
     /// Lowers the number of writers of each region that are remembered.

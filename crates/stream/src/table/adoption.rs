@@ -8,7 +8,8 @@ use crate::stream_map::StreamMap;
 use crate::watermark::{Scope, StreamBounds};
 
 impl StreamTable {
-    /// Returns the regions in which the table `streams` of another replica has applied all that this table has.
+    /// Returns the regions in which the table `streams` of another replica has applied all that this table has,
+    /// except for markers.
     pub fn find_dominating_regions(&self, streams: &[StreamState]) -> RegionSet {
         let forgotten = streams
             .iter()
@@ -22,10 +23,16 @@ impl StreamTable {
             let ids = genesis.and_then(StreamState::get_forgotten_ids).unwrap_or(&empty);
             own_ids.list_difference(ids).any(|stream| positions.get_sequence(stream) == 0)
         };
-        let ahead = self
-            .streams
-            .iter()
-            .filter(|own| own.sequence > positions.get_sequence(own.descriptor.stream) || lacks_forgotten_stream(own));
+        // A snapshot from before a loss may have a batch at the sequence of a lossy `Close`.
+        let lacks_lossy_close = |own: &StreamState| {
+            let is_open = |state: &StreamState| state.descriptor == own.descriptor && state.close.is_none();
+            own.close.as_ref().is_some_and(|close| close.loss.is_some()) && streams.iter().any(is_open)
+        };
+        let ahead = self.streams.iter().filter(|own| !own.is_marker()).filter(|own| {
+            own.sequence > positions.get_sequence(own.descriptor.stream)
+                || lacks_forgotten_stream(own)
+                || lacks_lossy_close(own)
+        });
         RegionSet(!ahead.map(|own| own.region).collect::<RegionSet>().0)
     }
 
@@ -35,6 +42,9 @@ impl StreamTable {
         for state in adopted() {
             let index = self.insert_stream(state.descriptor, state.region);
             let own = &mut self.streams[index];
+            if own.is_marker() {
+                continue;
+            }
             assert!(state.sequence >= own.sequence, "adopted state is behind in {:?}", state.descriptor);
             *own = state.clone();
             self.observe_timestamps(index);

@@ -54,6 +54,10 @@ impl StreamIdSet {
         self.0.insert(stream.0..=stream.0);
     }
 
+    pub(super) fn insert_streams(&mut self, other: &StreamIdSet) {
+        self.0.extend(other.0.iter().cloned());
+    }
+
     /// Returns the streams that `other` lacks.
     pub(super) fn list_difference<'a>(&'a self, other: &'a StreamIdSet) -> impl Iterator<Item = StreamId> {
         self.0.iter().flat_map(|range| other.0.gaps(range)).flatten().map(StreamId)

@@ -24,6 +24,7 @@ mod repair;
 mod roles;
 mod script;
 mod sections;
+mod survivors;
 mod tournament;
 mod two_copies;
 mod upgrade;

@@ -64,10 +64,21 @@ impl Script {
     pub fn wait_until(&mut self, mut condition: impl FnMut(&mut Script) -> bool) -> Micros {
         let started_at = self.cluster.get_time();
         while !condition(self) {
+            if self.cluster.get_time() >= started_at + TIMEOUT {
+                self.print_replicas();
+            }
             assert!(self.cluster.get_time() < started_at + TIMEOUT, "the condition did not hold within {TIMEOUT} us");
             self.run_for(POLL_INTERVAL);
         }
         self.cluster.get_time() - started_at
+    }
+
+    fn print_replicas(&self) {
+        for node in self.cluster.list_running_nodes() {
+            println!("n{node} FINAL {:?}", self.get_status(node));
+            let table = self.cluster.get_replica(node).unwrap().get_replicator().get_table();
+            table.list_active_streams().for_each(|state| println!("n{node} FINAL {state:?}"));
+        }
     }
 
     pub fn get_status(&self, node: NodeIndex) -> Status {

@@ -1,0 +1,204 @@
+//! Lets the survivors of two lost disks reach one frontier. `latchdb-stream` describes lost streams and markers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId, StreamId};
+use latchdb_stream::{Close, Descriptor, Entry, Reply, StreamState};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::Replicator;
+use crate::clock::{MILLISECOND, Micros};
+use crate::lost_streams::LostStreamFinder;
+use crate::message::Message;
+use crate::view::Random;
+
+const DURABLE_LENGTH_QUERY_INTERVAL: Micros = 500 * MILLISECOND;
+
+/// A state delta from a source that need not be ahead of this replica.
+pub struct RecoveryRequest {
+    pub source: ReplicaId,
+    pub region: RegionId,
+    /// What the source must have applied.
+    pub frontier: Frontier,
+}
+
+#[derive(Default)]
+pub(super) struct LossRecovery {
+    finder: LostStreamFinder,
+    /// The streams that the caller's frontiers name.
+    awaited_streams: Vec<StreamId>,
+    /// The regions of which the store has keys that neither the frontier nor a marker covers.
+    unmarked_regions: RegionSet,
+    /// The markers that this process has named in forced promises, and has not added to its table.
+    promised_markers: BTreeMap<RegionId, Descriptor>,
+    next_query_at: Micros,
+}
+
+impl Replicator {
+    /// Sets the streams for which the caller waits. One that no member knows gets a lossy `Close`.
+    pub fn set_awaited_streams(&mut self, streams: Vec<StreamId>) {
+        self.recovery.awaited_streams = streams;
+    }
+
+    /// Sets the regions of which the store has keys that neither the frontier nor a marker covers.
+    pub fn set_unmarked_regions(&mut self, regions: RegionSet) {
+        self.recovery.unmarked_regions = regions;
+    }
+
+    /// Returns the marker that a lossy `Close` of `stream` must admit, so that finality waits for this replica's keys.
+    pub(super) fn promise_marker(&mut self, stream: StreamId) -> Option<Descriptor> {
+        let region = self.view.membership.get_stream_region(stream);
+        let create_marker = || Descriptor::new_marker(&self.view.membership, region, self.random.random());
+        (self.recovery.unmarked_regions.contains(region))
+            .then(|| *self.recovery.promised_markers.entry(region).or_insert_with(create_marker))
+    }
+
+    /// Returns the regions in which a `Close` has admitted a promised marker of this process.
+    pub fn find_regions_with_due_marker(&self) -> RegionSet {
+        let markers = self.recovery.promised_markers.iter();
+        markers.filter(|(_, marker)| !self.view.table.is_unused_id(marker.stream)).map(|(&region, _)| region).collect()
+    }
+
+    /// Whether a marker would cover every key that this replica has downloaded.
+    pub fn can_add_marker(&self) -> bool {
+        self.inbox.get_snapshot_positions().is_empty()
+    }
+
+    /// Records in the table that the store has keys of lost batches of `region`.
+    pub fn add_marker(&mut self, region: RegionId) {
+        if self.can_report_surviving_streams {
+            let descriptor = (self.recovery.promised_markers.remove(&region))
+                .unwrap_or_else(|| Descriptor::new_marker(&self.view.membership, region, self.random.random()));
+            tracing::warn!(region = region.0, "offering the keys of lost batches to the other replicas");
+            let regions = RegionSet::from_iter([region]);
+            self.view.table.adopt_streams(&[StreamState::new_marker(descriptor, region)], regions);
+            self.redundancy.invalidate_regions(regions);
+        }
+    }
+
+    /// Returns the state delta that ends a deadlock, or brings a marker.
+    pub fn find_recovery_request(&self, random: &mut Random) -> Option<RecoveryRequest> {
+        self.find_merge_request().or_else(|| {
+            let mut sources = self.repairer.list_marker_sources(&self.view);
+            if sources.iter().any(|&(source, _)| self.view.is_local(source)) {
+                sources.retain(|&(source, _)| self.view.is_local(source));
+            }
+            let &(source, region) = sources.choose(random)?;
+            Some(RecoveryRequest { source, region, frontier: self.view.table.get_full_frontier() })
+        })
+    }
+
+    /// Whether this replica can apply, close or supply the first entry of `stream`, now or later.
+    fn is_known_stream(&self, stream: StreamId) -> bool {
+        let table = &self.view.table;
+        let is_open_placeholder =
+            table.get_stream(stream).is_some_and(|state| state.descriptor.is_placeholder() && state.close.is_none());
+        (!table.is_unused_id(stream) && !is_open_placeholder)
+            || self.recovery.promised_markers.values().any(|marker| marker.stream == stream)
+            || self.held.can_begin_or_close(stream, self.view.replica)
+            || self.inbox.get_entry(stream, 1).is_some()
+    }
+
+    pub(super) fn report_known_streams(&mut self, source: ReplicaId, round_id: u64, mut streams: Vec<StreamId>) {
+        streams.retain(|&stream| self.is_known_stream(stream));
+        let incarnation = self.view.status.incarnation;
+        self.outbox.send_message(source, Message::ReportKnownStreams { round_id, incarnation, streams });
+    }
+
+    pub(super) fn handle_known_streams(
+        &mut self,
+        source: ReplicaId,
+        round_id: u64,
+        incarnation: u64,
+        known: &[StreamId],
+    ) {
+        self.recovery.finder.handle_reply(self.view.now, source, round_id, incarnation, known);
+    }
+
+    pub(super) fn run_loss_recovery(&mut self) {
+        if self.can_report_surviving_streams {
+            self.close_lost_streams();
+            self.query_durable_lengths();
+            self.run_merge_timers();
+        }
+    }
+
+    fn close_lost_streams(&mut self) {
+        let awaited = (self.inbox.list_missing_dependencies())
+            .chain(self.view.table.list_open_placeholders())
+            .chain(self.held.list_streams())
+            .chain(self.recovery.awaited_streams.iter().copied());
+        let unknown = BTreeSet::from_iter(awaited.filter(|&stream| !self.is_known_stream(stream)));
+        for stream in self.recovery.finder.find_lost_streams(&self.view, &mut self.outbox, &mut self.random, unknown) {
+            tracing::warn!(origin = stream.get_origin().0, "closing a stream that no member knows");
+            self.receive_entry(self.view.replica, Entry::Close(Box::new(Close::new_lost_stream(stream))));
+        }
+    }
+
+    /// Asks every member for the batches on its disk, if a forced promise keeps this replica from applying them.
+    fn query_durable_lengths(&mut self) {
+        if self.view.now < self.recovery.next_query_at {
+            return;
+        }
+        let (view, paused_regions) = (&self.view, self.inbox.get_paused_regions());
+        let is_blocked = |&stream: &StreamId| {
+            self.held.find_batch_limit(&view.table, stream).is_some()
+                && (self.held.find_close(&view.table, stream).is_some()
+                    || paused_regions.contains(view.membership.get_stream_region(stream)))
+        };
+        let streams = Vec::from_iter(self.held.list_streams().filter(is_blocked));
+        if !streams.is_empty() {
+            self.recovery.next_query_at = view.now + DURABLE_LENGTH_QUERY_INTERVAL;
+            let peers = view.membership.list_members().filter(|&member| member != view.replica).collect();
+            self.outbox.multicast_message(peers, Message::QueryDurableLengths(streams));
+        }
+    }
+
+    pub(super) fn report_durable_lengths(&mut self, source: ReplicaId, streams: Vec<StreamId>) {
+        if !self.disk.is_log_working() {
+            return;
+        }
+        let table = &self.view.table;
+        let checkpoint = table.expand_frontier(self.disk.get_checkpoint(), streams.iter().copied());
+        let mut lengths = Vec::new();
+        for stream in streams {
+            let state = table.get_stream(stream);
+            let length = self.held.get_durable_length(stream, &checkpoint);
+            if length < state.map_or_else(|| table.get_sequence(stream), StreamState::get_batch_count) {
+                self.disk.request_checkpoint(&self.view);
+            }
+            let close = table.get_close(stream);
+            lengths.push((stream, close.map_or(length, |close| close.length.min(length))));
+            // The requester may have a longer `Close`, which this one has superseded.
+            if let Some(close) = close {
+                self.outbox.send_message(source, Message::Reply(Reply::Closed(Box::new(close.clone()))));
+            }
+        }
+        self.outbox.send_after_sync(source, Message::ReportDurableLengths(lengths));
+    }
+
+    pub(super) fn handle_durable_lengths(&mut self, lengths: Vec<(StreamId, u64)>) {
+        for (stream, length) in lengths {
+            self.held.raise_batch_limit(stream, length);
+            self.inbox.schedule_stream(stream);
+        }
+    }
+
+    /// Returns the regions in which the table `streams` of a snapshot has applied all that this replica has, or
+    /// may be merged with it, and has no batch that a forced close may discard.
+    pub fn find_dominating_regions(&self, streams: &[StreamState]) -> RegionSet {
+        let table = &self.view.table;
+        let may_be_discarded = |&stream: &StreamId| {
+            let state = streams.iter().find(|state| state.descriptor.stream == stream);
+            let promised_limit =
+                self.held.find_batch_limit(table, stream).map(|limit| limit.max(table.get_sequence(stream)));
+            let close = self.held.find_close(table, stream).filter(|close| close.loss.is_some());
+            let mut limits = promised_limit.into_iter().chain(close.map(|close| close.length));
+            state.is_some_and(|state| !state.is_marker() && limits.any(|limit| state.get_batch_count() > limit))
+        };
+        let excluded = self.held.list_streams().filter(may_be_discarded);
+        let excluded = excluded.map(|stream| self.view.membership.get_stream_region(stream)).collect();
+        table.find_dominating_regions(streams).union(self.find_mergeable_regions(streams)).difference(excluded)
+    }
+}

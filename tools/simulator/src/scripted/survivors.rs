@@ -1,0 +1,273 @@
+//! After two lost disks or a lost region, the survivors reach one state, and every operation works again.
+
+use std::cell::Cell;
+
+use latchdb_command::admin::{AdminRequest, AdminResponse, Redundancy};
+use latchdb_command::{
+    Answer, Condition, Dot, ErrorCode, Path, Query, RegionId, ResponseBody, StreamId, Threshold, WriterId,
+};
+use latchdb_replica::Settings;
+use latchdb_stream::{StreamState, StreamTable};
+
+use super::backups::download_backup;
+use super::counters::{commit_increment, create_counter_dot, submit_increment};
+use super::script::{Script, TIMEOUT, run_scripts};
+use super::two_copies::{count_loss_alarms, start_nodes, stop_nodes, wipe_disk, write_scores};
+use crate::cluster::{NodeIndex, Reply};
+use crate::time::{MILLISECOND, SECOND};
+
+fn get_table(script: &Script, node: NodeIndex) -> &StreamTable {
+    script.cluster.get_replica(node).unwrap().get_replicator().get_table()
+}
+
+fn has_lost_stream(script: &Script, node: NodeIndex) -> bool {
+    get_table(script, node).list_lossy_closes().any(|close| close.descriptor.is_placeholder())
+}
+
+fn lose_disks(script: &mut Script, nodes: &[NodeIndex]) {
+    stop_nodes(script, nodes);
+    script.cluster.suspend_region_checks(script.cluster.get_region(nodes[0]), true);
+    nodes.iter().for_each(|&node| wipe_disk(script, node));
+}
+
+fn destroy_region(script: &mut Script, region: usize) -> AdminRequest {
+    let nodes = script.cluster.list_region_nodes(region);
+    script.cluster.suspend_region_checks(region, true);
+    nodes.iter().for_each(|&node| script.destroy_node(node));
+    AdminRequest::DeclareDestroyed { names: nodes.iter().map(|node| format!("n{node}")).collect() }
+}
+
+/// Accepts the loss, and checks that the states are equal, and that seals, barriers and backups work.
+fn check_recovery(script: &mut Script) {
+    script.wait_until(|script| script.list_statuses().all(|status| status.is_serving));
+    script.run_for(6 * SECOND);
+    script.wait_until(|script| {
+        script.run_admin_request(0, AdminRequest::AcceptLoss).is_ok() && count_loss_alarms(script) == 0
+    });
+    script.wait_until(|script| script.list_statuses().all(|status| status.is_ready && !status.is_repairing));
+    script.time_seal(0);
+    let seal = AdminRequest::SealKeyspace { keyspace: "best".to_owned() };
+    script.wait_until(|script| script.run_admin_request(0, seal.clone()).is_ok());
+    download_backup(script, 1, false).unwrap();
+    script.run_for(SECOND);
+    script.key_count = 0;
+    script.wait_for_keys();
+    script.cluster.check_periodic_invariants().unwrap();
+}
+
+/// The sequence of seeds 930762 and 919181 of release 0.2.0.
+#[test]
+fn every_replica_joins_the_keys_of_a_state_delta_whose_batches_are_lost() {
+    let mut settings = Settings { checkpoint_interval_ms: 4_000, ..Settings::default() };
+    settings.replication.state_delta_threshold_bytes = Some(64 << 10);
+    settings.replication.cache_bytes_per_region = 0;
+    run_scripts(&[3], &settings, |script| {
+        (0..20).for_each(|_| write_scores(script, 0, 2_000));
+        let checkpoint_count = script.get_status(2).counters.checkpoints;
+        script.wait_until(|script| script.get_status(2).counters.checkpoints > checkpoint_count);
+        // Node 2 is the second mirror of one of these streams, and has that round in memory only.
+        for node in [0, 1] {
+            let update = script.submit_round(node);
+            script.wait_for_acknowledgement(update);
+        }
+        script.wait_until(|script| script.list_statuses().all(|status| status.closed_key_count == 0));
+        lose_disks(script, &[0, 1]);
+        start_nodes(script, &[0]);
+        let deadline = script.cluster.get_time() + TIMEOUT;
+        while script.cluster.get_replica(0).unwrap().is_at_frontier() {
+            assert!(script.cluster.get_time() < deadline, "n0 installed no key within {TIMEOUT} us");
+            script.run_for(20);
+        }
+        stop_nodes(script, &[2]);
+        script.cut(&[0], &[2]);
+        script.run_for(SECOND);
+        assert_eq!(script.get_status(0).counters.state_deltas, 0, "the download was not interrupted");
+        script.heal(&[0], &[2]);
+        start_nodes(script, &[1, 2]);
+
+        let key_count = script.key_count as u64;
+        script.wait_until(|script| count_loss_alarms(script) == 3);
+        check_recovery(script);
+        assert!(script.list_statuses().all(|status| status.key_count > key_count));
+        assert!(get_table(script, 2).get_streams().iter().any(StreamState::is_marker));
+    });
+}
+
+/// Whether a replay of the log of `node` stops at a batch that retires a stream of which its disk has nothing.
+fn has_unknown_dependency(script: &Script, node: NodeIndex) -> bool {
+    let held = script.cluster.get_replica(node).unwrap().get_replicator().get_held_streams();
+    let is_unknown = |retired: &StreamId| {
+        let mut checkpoints = script.cluster.get_node(node).contents.list_checkpoints();
+        held.list_streams().all(|stream| stream != *retired)
+            && checkpoints.all(|frontier| frontier.get_sequence(*retired) == 0)
+    };
+    held.list_streams().any(|stream| {
+        let logged =
+            held.list_batches(stream, 1..=u64::MAX).zip(1..).take_while(|(batch, index)| batch.sequence == *index);
+        logged.filter_map(|(batch, _)| batch.control.as_ref()).any(|control| control.retired.iter().any(is_unknown))
+    })
+}
+
+#[test]
+fn batch_that_retires_a_lost_stream_is_applied() {
+    let lost_stream_count = Cell::new(0);
+    run_scripts(&[4], &Settings::default(), |script| {
+        // Node 3 is in the failure group of node 0, and holds none of its streams.
+        script.wait_until(|script| script.get_status(3).counters.checkpoints > 0);
+        for node in [0, 0, 1, 0, 2].into_iter().cycle().take(50) {
+            script.restart_node(node);
+            script.run_for(2 * SECOND);
+            if has_unknown_dependency(script, 3) {
+                break;
+            }
+        }
+        script.wait_until(|script| script.get_status(3).is_ready);
+        write_scores(script, 3, 1);
+        stop_nodes(script, &[3]);
+        lose_disks(script, &[0, 1, 2]);
+        start_nodes(script, &[0, 1, 2, 3]);
+        check_recovery(script);
+        assert!(script.list_statuses().all(|status| status.key_count >= 2));
+        lost_stream_count.set(lost_stream_count.get() + u32::from(has_lost_stream(script, 0)));
+    });
+    assert!(lost_stream_count.get() > 0, "no cluster lost a retired stream");
+}
+
+#[test]
+fn keyspace_seal_that_names_a_lost_stream_takes_effect() {
+    run_scripts(&[3, 3], &Settings::default(), |script| {
+        script.wait_until(|script| script.list_statuses().all(|status| status.counters.checkpoints > 0));
+        script.restart_node(3);
+        script.wait_until(|script| script.get_status(3).is_ready);
+        script.run_for(SECOND);
+        write_scores(script, 3, 1);
+        let seal = AdminRequest::SealKeyspace { keyspace: "best".to_owned() };
+        script.wait_until(|script| script.run_admin_request(0, seal.clone()).is_ok());
+        script.run_for(300 * MILLISECOND);
+        // The logs of the first region have the catalog, and no disk there has the newest stream of node 3.
+        stop_nodes(script, &[0, 1, 2]);
+        let declaration = destroy_region(script, 1);
+        start_nodes(script, &[0, 1, 2]);
+        script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+        script.wait_until(|script| has_lost_stream(script, 0));
+        check_recovery(script);
+    });
+}
+
+#[test]
+fn region_starts_again_if_only_its_lost_founders_had_the_genesis_close() {
+    run_scripts(&[6], &Settings::default(), |script| {
+        // Node 5 does not hold the genesis stream, and writes its next checkpoint shortly after it has caught up.
+        stop_nodes(script, &[5]);
+        wipe_disk(script, 5);
+        start_nodes(script, &[5]);
+        script.wait_until(|script| script.get_status(5).is_ready);
+        write_scores(script, 5, 1);
+        stop_nodes(script, &[5]);
+        lose_disks(script, &[0, 1, 2, 3, 4]);
+        start_nodes(script, &[0, 1, 2, 3, 4, 5]);
+        assert!(script.cluster.get_replica(5).unwrap().get_replicator().find_open_genesis().is_some());
+        check_recovery(script);
+    });
+}
+
+fn create_dot(script: &mut Script, node: NodeIndex) -> Dot {
+    let id = script.cluster.submit_admin_request(node, AdminRequest::CreateWriter);
+    let Reply::Admin(Ok(AdminResponse::Writer { writer_id, .. })) = script.wait_for_reply(id) else {
+        panic!("node {node} issued no writer")
+    };
+    Dot { writer_id: WriterId(writer_id.parse().unwrap()), sequence: 1 }
+}
+
+fn has_hits(script: &mut Script, node: NodeIndex, count: i64) -> bool {
+    let condition = Condition::Threshold { key: b"hits:a", path: Path::ROOT, threshold: Threshold::AtLeast(count) };
+    script.run_query(node, &Query::Condition(condition)) == Ok(Answer::Yes)
+}
+
+/// The sequence of seed 604041 at `22bd2ca`: each survivor has batches that no other has, and that no cache holds.
+#[test]
+fn survivors_merge_states_that_differ_in_both_directions() {
+    for retained_stream_count in [0, 64] {
+        let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
+        settings.replication.cache_bytes_per_region = 0;
+        settings.replication.retained_stream_count = retained_stream_count;
+        run_scripts(&[3, 6], &settings, |script| {
+            create_counter_dot(script);
+            let sides: [&[NodeIndex]; 2] = [&[0, 3, 4], &[1, 2, 5, 6, 7, 8]];
+            script.cut(sides[0], sides[1]);
+            script.run_for(4 * SECOND);
+            for (node, increment_count) in [(3, 5), (6, 3)] {
+                write_scores(script, node, 10);
+                let dot = create_dot(script, node);
+                (1..=increment_count).for_each(|sequence| commit_increment(script, node, Dot { sequence, ..dot }));
+            }
+            script.run_for(8 * SECOND);
+            assert!(has_hits(script, 0, 5) && has_hits(script, 1, 3) && !has_hits(script, 1, 4));
+            let declaration = destroy_region(script, 1);
+            script.heal(sides[0], sides[1]);
+            // No survivor can catch up with the others before their states are merged.
+            (0..3).for_each(|node| script.restart_node(node));
+            script.wait_until(|script| script.run_admin_request(0, declaration.clone()).is_ok());
+
+            check_recovery(script);
+            assert!(script.list_statuses().all(|status| status.key_count >= 22));
+            assert!((0..3).all(|node| has_hits(script, node, 5) && !has_hits(script, node, 6)));
+        });
+    }
+}
+
+#[test]
+fn increment_of_a_merged_region_is_not_counted_again() {
+    let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
+    settings.replication.cache_bytes_per_region = 0;
+    run_scripts(&[3, 6], &settings, |script| {
+        create_counter_dot(script);
+        let dot = create_dot(script, 3);
+        let sides: [&[NodeIndex]; 2] = [&[0, 3, 4, 5], &[1, 2, 6, 7, 8]];
+        script.cut(sides[0], sides[1]);
+        script.run_for(4 * SECOND);
+        commit_increment(script, 3, dot);
+        write_scores(script, 6, 1);
+        script.run_for(3 * SECOND);
+        lose_disks(script, &[3, 4, 5, 6, 7, 8]);
+        script.heal(sides[0], sides[1]);
+        start_nodes(script, &[3, 4, 5, 6, 7, 8]);
+        script.run_for(10 * SECOND);
+        check_recovery(script);
+
+        let retry = submit_increment(script, 3, dot);
+        let ResponseBody::Updates { failures } = script.wait_for_response(retry).body else {
+            panic!("the retry failed")
+        };
+        assert_eq!(failures.first().map(|(_, error)| error.code), Some(ErrorCode::Expired));
+        assert!(has_hits(script, 3, 1) && !has_hits(script, 3, 2));
+    });
+}
+
+#[test]
+fn audit_without_a_majority_is_repeated_after_the_heal() {
+    run_scripts(&[9], &Settings::default(), |script| {
+        let nodes = Vec::from_iter(0..9);
+        let (minority, majority) = nodes.split_at(2);
+        script.cut(minority, majority);
+        script.run_for(3 * SECOND);
+        // Node 0 keeps running, so the heal shows it no new process.
+        script.restart_node(1);
+        script.run_for(8 * SECOND);
+        assert_eq!(script.get_status(0).redundancy, Redundancy::TwoCopies);
+
+        script.heal(minority, majority);
+        let deadline = script.cluster.get_time() + TIMEOUT;
+        let reaches_majority = |script: &Script| {
+            let replicator = script.cluster.get_replica(0).unwrap().get_replicator();
+            let is_reachable = |member| replicator.is_reachable(member) == Some(true);
+            replicator.get_membership().is_majority(RegionId(0), is_reachable)
+        };
+        while !reaches_majority(script) {
+            assert!(script.cluster.get_time() < deadline, "n0 reached no majority within {TIMEOUT} us");
+            script.run_for(40);
+        }
+        assert_eq!(script.get_status(0).redundancy, Redundancy::Unverified);
+        script.wait_until(|script| script.get_status(0).redundancy == Redundancy::TwoCopies);
+    });
+}
