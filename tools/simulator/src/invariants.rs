@@ -10,7 +10,7 @@ use latchdb_stream::{Batch, BatchOutcome, Close, Record, Scope, StreamBounds, St
 
 use crate::cluster::{Node, NodeIndex};
 use crate::coverage::Coverage;
-use crate::durability::{check_copies, get_stream_region, list_batches};
+use crate::durability::{check_copies, get_stream_region, has_removed, list_batches};
 use crate::time::Micros;
 use crate::violation::{Violation, ensure, violation};
 
@@ -49,6 +49,8 @@ struct StreamHistory {
     /// The length of the `Close` that was applied last. It is below `applied_count` if applied batches were lost.
     closed_length: Option<u64>,
     close: Option<Close>,
+    /// The shortest lossy `Close` since the last loss in its region.
+    lossy_close: Option<Close>,
 }
 
 fn get_history<'a>(
@@ -74,11 +76,55 @@ impl StreamHistory {
         ensure!(applied_count <= close.length, "applied_beyond_close", "batch {applied_count} follows {close:?}");
         Ok(())
     }
+
+    /// Only the loss of its batches lets another `Close` replace a lossy one.
+    fn check_lossy_close(&mut self, node: NodeIndex, close: &Close) -> Result<(), Violation> {
+        let first = self.lossy_close.get_or_insert_with(|| close.clone());
+        if close.supersedes(first) {
+            first.clone_from(close);
+        }
+        ensure!(
+            first == close || first.supersedes(close),
+            "two_closes",
+            "n{node} has {close:?}, but another replica has {first:?}"
+        );
+        Ok(())
+    }
+}
+
+/// Checks `state`, which `node` has just applied, against the processes and the checkpoints that have survived a loss.
+fn check_survivors(nodes: &[Node], node: NodeIndex, state: &StreamState) -> Result<(), Violation> {
+    let (stream, close) = (state.descriptor.stream, state.close.as_ref());
+    let replicas = nodes.iter().filter_map(|state| Some(&state.process.as_ref()?.replica));
+    let is_survivor =
+        |node: NodeIndex| !nodes[node].is_lost && !replicas.clone().any(|replica| has_removed(replica, node));
+    for (other, survivor) in nodes.iter().enumerate().filter(|&(other, _)| is_survivor(node) && is_survivor(other)) {
+        let table = survivor.process.as_ref().map(|process| process.replica.get_replicator().get_table());
+        let other_state = table.and_then(|table| table.get_stream(stream));
+        let other_close = other_state.and_then(|state| state.close.as_ref());
+        let is_same = close.zip(other_close).is_none_or(|(own, other)| own == other);
+        ensure!(is_same, "two_closes", "n{node} has {close:?}, but n{other} has {other_close:?}");
+        let checkpointed = survivor.contents.list_checkpoints().map(|checkpoint| checkpoint.get_sequence(stream));
+        let counts = checkpointed
+            .chain(other_state.map(StreamState::get_batch_count))
+            .filter(|&count| count < u64::from(u32::MAX));
+        let count = counts.fold(state.get_batch_count(), u64::max);
+        let close = close.or(other_close);
+        ensure!(
+            close.is_none_or(|close| count <= close.length),
+            "applied_beyond_close",
+            "n{node} or n{other} has batch {count}, which follows {close:?}"
+        );
+    }
+    Ok(())
 }
 
 pub struct Invariants {
     streams: BTreeMap<StreamId, StreamHistory>,
-    /// The first digest that was computed at each catalog version and frontier, with its node.
+    /// The positions of the batches with updates, in the order in which they were first logged.
+    update_batches: Vec<(StreamId, u64)>,
+    /// The first digest that was computed at each catalog version and session frontier, with its node. In such a frontier,
+    /// a lossy `Close` differs from the lost batch that had its sequence.
     digests: Vec<(Position, u128, NodeIndex)>,
     max_held_bytes: usize,
     max_inbox_bytes: usize,
@@ -93,6 +139,7 @@ impl Invariants {
     pub fn new(settings: &Settings) -> Invariants {
         Invariants {
             streams: BTreeMap::new(),
+            update_batches: Vec::new(),
             digests: Vec::new(),
             max_held_bytes: 2 * settings.replication.log_limit_bytes,
             max_inbox_bytes: 2 * settings.replication.inbox_bytes,
@@ -115,13 +162,17 @@ impl Invariants {
                 let history = get_history(&mut self.streams, nodes, close.descriptor.stream);
                 if self.lossy_region != Some(history.region) {
                     history.check_close(node, close)?;
+                } else if close.loss.is_some() {
+                    history.check_lossy_close(node, close)?;
                 }
             }
             for batch in list_batches(record) {
                 let history = get_history(&mut self.streams, nodes, batch.stream);
                 let first = &*history.batches.entry(batch.sequence).or_insert_with(|| batch.clone());
                 ensure!(first == batch, "forked_stream", "n{node} logs {batch:?}, but another log has {first:?}");
-                history.update_sequences.extend((!batch.payload.is_empty()).then_some(batch.sequence));
+                if !batch.payload.is_empty() && history.update_sequences.insert(batch.sequence) {
+                    self.update_batches.push((batch.stream, batch.sequence));
+                }
                 positions.push((batch.stream, batch.sequence));
                 self.max_entry_bytes = self.max_entry_bytes.max(batch.get_size());
             }
@@ -135,25 +186,37 @@ impl Invariants {
         streams.map(|(&stream, history)| (stream, history.find_last_update(history.applied_count))).collect()
     }
 
-    /// Returns the last batch with updates that `table` has of each stream.
-    pub fn get_updates_in_table(&self, table: &StreamTable) -> Frontier {
+    /// Returns the number of batches that `table` has of each stream.
+    pub fn get_batch_counts(&self, table: &StreamTable) -> Frontier {
         let streams = self.streams.iter().filter_map(|(&stream, history)| {
             let batch_count = if table.is_forgotten(stream) {
                 history.closed_length.unwrap_or(history.applied_count)
             } else {
                 table.get_stream(stream)?.get_batch_count()
             };
-            Some((stream, history.find_last_update(batch_count)))
+            Some((stream, batch_count))
         });
         streams.collect()
     }
 
-    /// Returns the streams of which some replica has applied an entry.
-    pub fn list_applied_streams(&self) -> impl Iterator<Item = &StreamId> {
-        let applied = self.streams.iter().filter(|(_, history)| history.applied_count > 0 || history.close.is_some());
-        applied.map(|(stream, _)| stream)
+    /// Lowers each position of a stream in `frontier` to its last batch with updates.
+    pub fn find_last_updates(&self, frontier: &Frontier) -> Frontier {
+        let lower_position = |&(stream, sequence): &(StreamId, u64)| {
+            (stream, self.streams.get(&stream).map_or(sequence, |history| history.find_last_update(sequence)))
+        };
+        frontier.get_positions().iter().map(lower_position).collect()
     }
 
+    /// Returns the last batch with updates that `table` has of each stream.
+    pub fn get_updates_in_table(&self, table: &StreamTable) -> Frontier {
+        self.find_last_updates(&self.get_batch_counts(table))
+    }
+
+    pub fn list_update_batches(&self) -> &[(StreamId, u64)] {
+        &self.update_batches
+    }
+
+    #[cfg(test)]
     pub fn get_batch(&self, (stream, sequence): (StreamId, u64)) -> Option<&Batch> {
         self.streams.get(&stream)?.batches.get(&sequence)
     }
@@ -177,6 +240,7 @@ impl Invariants {
             let state = tables.iter().filter_map(|table| table.get_stream(stream)).max_by_key(|state| state.sequence);
             history.applied_count = state.map_or(0, StreamState::get_batch_count);
             history.close = state.and_then(|state| state.close.clone());
+            history.lossy_close = None;
         }
     }
 
@@ -225,8 +289,9 @@ impl Invariants {
     fn check_stream(&mut self, nodes: &[Node], node: NodeIndex, state: &StreamState) -> Result<(), Violation> {
         let history = get_history(&mut self.streams, nodes, state.descriptor.stream);
         let batch_count = state.get_batch_count();
-        // The data of a restored backup counts as the one batch of a genesis stream, and is in no log.
-        let is_restored = state.descriptor.is_genesis() && batch_count == 1;
+        // The data of a restored backup counts as the one batch of a genesis stream, and is in no log. Neither is
+        // that of a marker.
+        let is_restored = (state.descriptor.is_genesis() && batch_count == 1) || state.is_marker();
         history.update_sequences.extend(is_restored.then_some(1));
         let has_new_update = history.find_last_update(batch_count) > history.applied_count;
         history.applied_count = history.applied_count.max(batch_count);
@@ -238,7 +303,7 @@ impl Invariants {
             "n{node} applied an unlogged batch: {state:?}"
         );
         if self.lossy_region == Some(history.region) {
-            return Ok(());
+            return check_survivors(nodes, node, state);
         }
         state.close.clone().or(history.close.clone()).map_or(Ok(()), |close| history.check_close(node, &close))?;
         if has_new_update { check_copies(nodes, &self.get_applied_updates(), None, "single_copy") } else { Ok(()) }
@@ -247,10 +312,6 @@ impl Invariants {
     /// Checks the deadlines, the limits and the digests of all processes.
     pub fn check_cluster(&mut self, nodes: &mut [Node], now: Micros, coverage: &mut Coverage) -> Result<(), Violation> {
         let (mut positions, slack) = (Vec::new(), LIMIT_SLACK_ENTRY_COUNT * self.max_entry_bytes);
-        if self.lossy_region.is_some() {
-            // A `Close` may take the position of a lost batch.
-            self.digests.clear();
-        }
         let remaining_nodes = nodes.iter_mut().enumerate().filter(|(_, state)| !state.is_lost);
         for (node, process) in remaining_nodes.filter_map(|(node, state)| Some((node, state.process.as_mut()?))) {
             let reading = process.clock.get_reading(now);
@@ -274,7 +335,8 @@ impl Invariants {
                 coverage.count_event("protocol.truncation");
             }
             if process.replica.is_at_frontier() {
-                positions.push((node, get_position(&process.replica)));
+                let frontier = replicator.get_table().get_session_frontier();
+                positions.push((node, (process.replica.get_catalog_version(), frontier)));
             }
         }
         for (node, position) in &positions {

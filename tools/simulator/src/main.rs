@@ -29,6 +29,9 @@ struct Arguments {
     /// Skips the schedules that do not time a seal after a failure, which are about 19 in 20.
     #[arg(long)]
     timed_only: bool,
+    /// Skips the schedules that lose neither two failure groups nor a region, which are about 14 in 15.
+    #[arg(long)]
+    double_loss_only: bool,
     /// Skips the schedules that start with more replicas. Those with more than 12 take most of the time.
     #[arg(long)]
     max_replicas: Option<usize>,
@@ -59,6 +62,7 @@ fn main() -> ExitCode {
     let options = CampaignOptions {
         seeds: first_seed..first_seed.saturating_add(count),
         is_timed_only: arguments.timed_only,
+        is_double_loss_only: arguments.double_loss_only,
         max_replica_count: arguments.max_replicas,
         thread_count: arguments.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get),
         max_failure_count: arguments.max_failures.get(),

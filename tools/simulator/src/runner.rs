@@ -42,6 +42,8 @@ pub struct CampaignOptions {
     pub seeds: Range<u64>,
     /// Whether to skip the schedules that do not time a seal after a failure.
     pub is_timed_only: bool,
+    /// Whether to skip the schedules that lose neither two failure groups nor a region.
+    pub is_double_loss_only: bool,
     /// The schedules that start with more replicas are skipped.
     pub max_replica_count: Option<usize>,
     pub thread_count: usize,
@@ -75,6 +77,7 @@ pub fn run_campaign(options: &CampaignOptions, report_outcome: impl Fn(u64, &Out
             }
             let scenario = Scenario::generate(seed);
             if (options.is_timed_only && !scenario.rounds.iter().any(Round::is_timed))
+                || (options.is_double_loss_only && !scenario.rounds.iter().any(Round::is_double_loss))
                 || options.max_replica_count.is_some_and(|limit| scenario.genesis.members.len() > limit)
             {
                 continue;

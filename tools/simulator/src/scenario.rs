@@ -49,6 +49,11 @@ impl Round {
     pub fn is_timed(&self) -> bool {
         matches!(self, Round::Outage { .. } | Round::Isolations)
     }
+
+    /// Whether disks of two failure groups of one region are lost at once.
+    pub fn is_double_loss(&self) -> bool {
+        matches!(self, Round::DoubleLoss | Round::Destruction(OutageExtent::TwoFailureGroups | OutageExtent::Region, _))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -54,6 +54,7 @@ fn quick_set_keeps_every_guarantee_and_reaches_every_counter() {
     let thread_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
     let options = CampaignOptions {
         is_timed_only: false,
+        is_double_loss_only: false,
         max_replica_count: None,
         seeds: 0..500,
         thread_count,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use latchdb_command::StreamId;
 use latchdb_command::admin::{MemberStatus, Redundancy};
 use latchdb_storage::MemoryFileSystem;
 
@@ -48,17 +49,25 @@ impl Cluster {
     }
 
     /// Call when `node` has acknowledged an update whose key no other update has, and that ends in `key_suffix`.
-    pub fn check_acknowledgement(&self, node: NodeIndex, sent_at: Micros, key_suffix: &str) -> Result<(), Violation> {
-        // The origin of a forwarded update may have acknowledged it before a loss that `node` has since learned of.
-        let has_later_loss = self.nodes.iter().flat_map(|state| &state.disk_losses).any(|loss| loss.time > sent_at);
-        let observer = self.get_replica(node).filter(|_| !has_later_loss);
+    /// `Invariants::list_update_batches` had `first_batch_index` items at `sent_at`.
+    pub fn check_acknowledgement(
+        &self,
+        node: NodeIndex,
+        sent_at: Micros,
+        first_batch_index: usize,
+        key_suffix: &str,
+    ) -> Result<(), Violation> {
         let positions = Vec::from_iter(self.invariants.list_batches_containing(key_suffix.as_bytes()));
-        let is_durable = positions.iter().any(|&position| is_batch_stored_twice(&self.nodes, position, observer));
-        // A state delta can preserve an update of a lost batch. Its copies are then in checkpoints that omit its position.
-        let table = self.get_replica(node).map(|replica| replica.get_replicator().get_table());
-        let is_lost = |&(stream, sequence): &_| table.is_some_and(|table| table.is_lost_position(stream, sequence));
+        let has_later_loss = self.nodes.iter().flat_map(|state| &state.disk_losses).any(|loss| loss.time > sent_at);
+        let is_durable = |&position: &(StreamId, u64)| {
+            // The origin of a forwarded update may have acknowledged it before a loss that `node` has since learned of.
+            let is_forwarded = NodeIndex::from(position.0.get_origin().0) != node
+                && self.invariants.list_update_batches()[first_batch_index..].contains(&position);
+            let observer = self.get_replica(node).filter(|_| !(is_forwarded && has_later_loss));
+            is_batch_stored_twice(&self.nodes, position, observer)
+        };
         ensure!(
-            is_durable || (!positions.is_empty() && positions.iter().all(is_lost)),
+            positions.iter().any(is_durable),
             "acknowledged_single_copy",
             "n{node} acknowledged {key_suffix}, which is only in {positions:?}"
         );

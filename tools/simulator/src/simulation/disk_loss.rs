@@ -4,11 +4,20 @@ use latchdb_checker::CONVERGENCE_LIMIT_US;
 use latchdb_command::admin::AdminRequest;
 
 use super::{POLL_INTERVAL, Simulation};
-use crate::cluster::StopKind;
+use crate::cluster::{NodeIndex, StopKind};
 use crate::faults::FaultKind;
 use crate::scenario::OutageExtent;
-use crate::time::SECOND;
+use crate::time::{Micros, SECOND};
 use crate::violation::{Violation, ensure};
+
+/// How long the operator watches for a further alarm. A stream that no member knows is found lost within this time.
+const ALARM_DELAY: Micros = 5 * SECOND;
+
+/// The commands that an alarm can ask for, each with its request and its coverage counter.
+const REMEDIES: [(&str, AdminRequest, &str); 2] = [
+    ("latchdb bootstrap", AdminRequest::StartRegion, "operator.region_restarted"),
+    ("accept-loss", AdminRequest::AcceptLoss, "operator.loss_accepted"),
+];
 
 impl Simulation {
     /// Splits a region, and loses its disks in succession while both halves write.
@@ -52,17 +61,51 @@ impl Simulation {
         self.faults.start_stopped_nodes(&mut self.cluster)?;
         self.run_for(after_loss)?;
         self.faults.end_phase(&mut self.cluster)?;
-        self.clients.forget_final_answers(0..=self.cluster.get_time());
+        let healed_at = self.cluster.get_time();
         self.clients.redeliver_updates(&mut self.cluster, after_heal);
         self.run_for(after_heal)?;
         self.end_fault_phase()?;
         self.clients.query_final_values(&mut self.cluster);
-        self.give_up_history(0)?;
+        self.wait_for_replies()?;
+        let history = self.clients.history.clone();
+        self.clients.forget_final_answers(0..=healed_at);
+        self.check_history()?;
+        self.clients.history = history;
         self.cluster.coverage.count_event("check.answers_after_double_loss");
-        // An acceptance covers only the losses that are known, so the operator lets the remaining streams close first.
-        self.run_for(CONVERGENCE_LIMIT_US)?;
-        self.accept_loss()?;
+        self.recover_from_loss()?;
+        self.forget_lost_replies()?;
         self.finish_round()
+    }
+
+    /// Follows the alarms of the runbook while clients work, until every stream of a lost process is closed.
+    pub(super) fn recover_from_loss(&mut self) -> Result<(), Violation> {
+        self.clients.start_workload(&mut self.cluster);
+        self.resender.is_running = true;
+        let mut quiet_since = self.cluster.get_time();
+        let deadline = quiet_since + 2 * CONVERGENCE_LIMIT_US;
+        while self.cluster.get_time() < quiet_since + ALARM_DELAY {
+            let has_alarm = |&(node, remedy): &(NodeIndex, usize)| {
+                let status = self.cluster.get_replica(node).map(|replica| replica.get_status(None));
+                status.is_some_and(|status| status.alarms.iter().any(|alarm| alarm.contains(REMEDIES[remedy].0)))
+            };
+            let candidates = self
+                .cluster
+                .list_running_nodes()
+                .flat_map(|node| (0..REMEDIES.len()).map(move |remedy| (node, remedy)));
+            let Some((node, remedy)) = self.random.choose_from(candidates.filter(has_alarm)) else {
+                self.run_for(POLL_INTERVAL)?;
+                continue;
+            };
+            let (command, request, counter) = REMEDIES[remedy].clone();
+            ensure!(self.cluster.get_time() < deadline, "accept_loss_failed", "n{node} still asks for `{command}`");
+            if self.run_admin_request(node, request)?.is_ok() {
+                self.cluster.coverage.count_event(counter);
+            }
+            quiet_since = self.cluster.get_time();
+        }
+        self.resender.is_running = false;
+        self.clients.stop_workload(&mut self.cluster);
+        Ok(())
     }
 
     /// Repeats `replica accept-loss` until it succeeds.
@@ -71,8 +114,7 @@ impl Simulation {
         loop {
             let node = self.choose_victims(OutageExtent::Replica)[0];
             let Err(error) = self.run_admin_request(node, AdminRequest::AcceptLoss)? else { break };
-            self.has_timed_out = self.cluster.get_time() >= deadline;
-            ensure!(!self.has_timed_out, "accept_loss_failed", "n{node} answers {error}");
+            ensure!(self.cluster.get_time() < deadline, "accept_loss_failed", "n{node} answers {error}");
             self.run_for(POLL_INTERVAL)?;
         }
         self.cluster.coverage.count_event("operator.loss_accepted");

@@ -1,7 +1,6 @@
 //! Runs the rounds of one schedule, and checks its history.
 
 mod disk_loss;
-mod known_stalls;
 mod outage;
 mod recovery;
 mod removal;
@@ -37,8 +36,6 @@ pub struct Simulation {
     faults: FaultInjector,
     /// The request that `run_admin_request` waits for, and its reply.
     admin_call: (RequestId, Option<Reply>),
-    /// Whether a liveness check has failed.
-    has_timed_out: bool,
     max_convergence_time: Micros,
     max_seal_delay: Micros,
 }
@@ -55,7 +52,6 @@ impl Simulation {
             random,
             scenario,
             admin_call: (0, None),
-            has_timed_out: false,
             max_convergence_time: 0,
             max_seal_delay: 0,
         }
@@ -99,12 +95,6 @@ impl Simulation {
                 Round::Isolations => self.run_isolation_round(),
                 Round::Idle => self.run_idle_round(),
             };
-            if self.has_timed_out
-                && let Some(stall) = result.as_ref().err().and_then(|violation| self.find_known_stall(violation.check))
-            {
-                self.cluster.coverage.count_event(stall);
-                return Ok(());
-            }
             result.map_err(|Violation { check, detail }| violation!(check, "in {round:?}: {detail}"))?;
         }
         Ok(())

@@ -37,7 +37,6 @@ impl Simulation {
         while let Some(obstacle) = find_obstacle(self) {
             let remaining = (started_at + timeout).saturating_sub(self.cluster.get_time());
             if remaining == 0 {
-                self.has_timed_out = true;
                 return Err(obstacle);
             }
             self.run_for(POLL_INTERVAL.min(remaining))?;
@@ -128,10 +127,23 @@ impl Simulation {
 
     /// Waits until every replica is ready and has the same state, in which every closed key is final.
     pub(super) fn wait_until_converged(&mut self) -> Result<(), Violation> {
+        self.wait_for_convergence(true)
+    }
+
+    /// Waits for convergence after a loss, and then keeps only the replies and the sessions whose batches have survived.
+    pub(super) fn forget_lost_replies(&mut self) -> Result<(), Violation> {
+        self.wait_for_convergence(false)?;
+        let replica = self.cluster.list_running_nodes().find_map(|node| self.cluster.get_replica(node));
+        let table = replica.expect("a converged cluster has a replica").get_replicator().get_table();
+        self.clients.forget_lost_replies(&self.cluster, table);
+        Ok(())
+    }
+
+    fn wait_for_convergence(&mut self, includes_sessions: bool) -> Result<(), Violation> {
         let duration = self.wait_until(CONVERGENCE_LIMIT_US, |simulation| {
             (simulation.find_open_request())
                 .or_else(|| simulation.find_lagging_replica())
-                .or_else(|| simulation.find_uncovered_session())
+                .or_else(|| simulation.find_uncovered_session().filter(|_| includes_sessions))
                 .or_else(|| simulation.find_unready_replica())
                 .or_else(|| simulation.find_undecided_batch())
                 .or_else(|| simulation.find_undecided_catalog_change())

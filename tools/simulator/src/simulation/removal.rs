@@ -109,27 +109,29 @@ impl Simulation {
         }
         self.run_for(before_declaration)?;
         self.end_fault_phase()?;
+        if may_lose_updates {
+            self.wait_for_replies()?;
+            let history = self.clients.history.clone();
+            victims.iter().for_each(|&node| self.clients.forget_rulings(self.cluster.get_name(node), lost_at));
+            self.check_history()?;
+            self.clients.history = history;
+        }
         self.resender.is_running = true;
         self.remove_nodes(&victims, true)?;
         self.cluster.network.restore_links(&links);
         self.faults.allow_disk_loss(&self.cluster, true);
         self.begin_fault_phase(after_declaration);
-        if may_lose_updates {
-            // Until the survivors have stored what they keep, an answer may still rest on an update that is then lost.
-            self.clients.stop_workload(&mut self.cluster);
-        }
         self.run_for(after_declaration)?;
         self.end_fault_phase()?;
         self.stop_removed_nodes(&victims)?;
-        if may_lose_updates {
-            victims.iter().for_each(|&node| self.clients.forget_rulings(self.cluster.get_name(node), lost_at));
-            self.give_up_history(0)?;
-        }
         if !is_survivable {
-            self.accept_loss()?;
+            self.recover_from_loss()?;
         }
         if extent != OutageExtent::Region {
             self.replace_nodes(&victims)?;
+        }
+        if may_lose_updates {
+            self.forget_lost_replies()?;
         }
         self.finish_round()
     }

@@ -8,11 +8,13 @@ use latchdb_checker::history::{self, Dot, Event, Operation, Outcome, SessionOrde
 use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::{Answer, CommandError, ErrorCode, Request, Response, ResponseBody, SessionToken};
 use latchdb_replica::RequestId;
+use latchdb_stream::StreamTable;
 
 use super::dots::interpret_outcome;
 use super::generator::{Generator, UpdateItem};
 use super::keyspaces::{ADDED_FEED_GROUP, FEED_GROUP, Keyspace, PROBE_KEYSPACE};
 use super::referee::{RefereeAction, choose_referee_action};
+use super::survival::{ReplyBases, is_position_lost};
 use super::translate::{convert_answer, pack_queries, pack_updates};
 use crate::cluster::{Cluster, NodeIndex, Reply, Timer};
 use crate::random::Random;
@@ -78,6 +80,8 @@ struct Attempt {
     node: NodeIndex,
     invoke_time: Micros,
     invoke_step: u64,
+    /// The number of batches with updates that were logged before the request.
+    first_batch_index: usize,
     purpose: Purpose,
 }
 
@@ -92,6 +96,7 @@ pub struct Clients {
     scan_count: u64,
     /// The number of generated updates that a final read has covered.
     verified_item_count: usize,
+    bases: ReplyBases,
     pub history: Vec<Event>,
 }
 
@@ -109,6 +114,7 @@ impl Clients {
             phase_number: 0,
             scan_count: 0,
             verified_item_count: 0,
+            bases: ReplyBases::default(),
             history: Vec::new(),
         }
     }
@@ -140,14 +146,17 @@ impl Clients {
 
     /// Gives each client a new session.
     pub fn end_sessions(&mut self) {
+        (0..self.clients.len()).for_each(|client| self.end_session(client));
+    }
+
+    fn end_session(&mut self, client: usize) {
         for event in &mut self.history {
-            match event {
-                Event::Update(update) => update.session = None,
-                Event::Query(query) => query.session = None,
-                _ => {}
+            if let Event::Update(history::Update { session, .. }) | Event::Query(history::Query { session, .. }) = event
+            {
+                session.take_if(|session| session.id == client as u64);
             }
         }
-        self.clients.iter_mut().for_each(|client| client.token = None);
+        self.clients[client].token = None;
     }
 
     /// Forgets the replies in `period` that may show a key as closed. An update that closed it may be lost, and a replica
@@ -178,44 +187,72 @@ impl Clients {
         }
     }
 
-    /// Forgets the answers since `time`, and makes the outcome of the updates since then unknown. Each client gets a
-    /// new session and a new writer.
+    /// Forgets the replies since `time`, and ends every session.
     pub fn give_up_history(&mut self, time: Micros) {
         self.end_sessions();
-        self.history.retain_mut(|event| match event {
-            // An overruled ruling may be in a batch, and wins if the earlier one is lost.
-            Event::Update(history::Update { complete_us, outcome, operation: Operation::Rule { .. }, .. })
-                if *complete_us >= time
-                    && matches!(&*outcome, Outcome::Refused(code) if code == ErrorCode::Sealed.as_str()) =>
-            {
-                *outcome = Outcome::Unknown("LOST".to_owned());
-                true
-            }
-            Event::Update(history::Update { complete_us, outcome, .. })
-            | Event::Retirement(history::Retirement { complete_us, outcome, .. })
-            | Event::KeyspaceSeal(history::KeyspaceSeal { complete_us, outcome, .. })
-                if *complete_us >= time =>
-            {
-                !matches!(std::mem::replace(outcome, Outcome::Unknown("LOST".to_owned())), Outcome::Refused(_))
-            }
-            Event::Query(query) => query.complete_us < time,
-            _ => true,
+        self.forget_replies(|event| match event {
+            Event::Query(history::Query { complete_us, .. })
+            | Event::Update(history::Update { complete_us, .. })
+            | Event::Retirement(history::Retirement { complete_us, .. })
+            | Event::KeyspaceSeal(history::KeyspaceSeal { complete_us, .. }) => *complete_us >= time,
+            _ => false,
         });
-        self.record_possible_winners(time);
-        self.clients.fill_with(Client::default);
+    }
+
+    /// Forgets the replies that may rest on a batch which the converged `table` lacks, and ends the sessions that saw one.
+    pub fn forget_lost_replies(&mut self, cluster: &Cluster, table: &StreamTable) {
+        let bases = std::mem::take(&mut self.bases);
+        self.forget_replies(|event| bases.is_lost(cluster, table, event));
+        self.bases = bases;
+        let is_lost = |&(stream, sequence): &_| is_position_lost(table, stream, sequence);
+        for client in 0..self.clients.len() {
+            if self.clients[client].token.take_if(|token| token.frontier.get_positions().iter().any(is_lost)).is_some()
+            {
+                self.end_session(client);
+            }
+        }
+    }
+
+    /// Forgets the answers that `is_lost` selects, and makes the outcome of such updates unknown. Each client gets a new writer.
+    fn forget_replies(&mut self, is_lost: impl Fn(&Event) -> bool) {
+        let mut lost_updates = Vec::new();
+        self.history.retain_mut(|event| {
+            if !is_lost(event) {
+                return true;
+            }
+            let may_have_effect = match event {
+                Event::Query(_) => false,
+                // An overruled ruling may be in a batch, and wins if the earlier one is lost.
+                Event::Update(history::Update { outcome, operation: Operation::Rule { .. }, .. })
+                    if matches!(&*outcome, Outcome::Refused(code) if code == ErrorCode::Sealed.as_str()) =>
+                {
+                    *outcome = Outcome::Unknown("LOST".to_owned());
+                    true
+                }
+                Event::Update(history::Update { outcome, .. })
+                | Event::Retirement(history::Retirement { outcome, .. })
+                | Event::KeyspaceSeal(history::KeyspaceSeal { outcome, .. }) => {
+                    !matches!(std::mem::replace(outcome, Outcome::Unknown("LOST".to_owned())), Outcome::Refused(_))
+                }
+                _ => true,
+            };
+            if let (Event::Update(update), true) = (event, may_have_effect) {
+                lost_updates.push(update.clone());
+            }
+            may_have_effect
+        });
+        self.record_possible_winners(&lost_updates);
+        self.clients.iter_mut().for_each(|client| client.next_dot = None);
         self.verified_item_count = 0;
     }
 
     /// A claim can survive the loss of its key's updates. The key then keeps its position, but has no event until they are
-    /// replayed. So each key of a race with an update since `time` counts as a winner that may have been acknowledged.
-    fn record_possible_winners(&mut self, time: Micros) {
+    /// replayed. So each key of a race with one of `lost_updates` counts as a winner that may have been acknowledged.
+    fn record_possible_winners(&mut self, lost_updates: &[history::Update]) {
         let mut acknowledgements = BTreeMap::new();
         for (keyspace, trigger) in self.list_triggers().into_iter().filter(|(keyspace, _)| keyspace.has_race()) {
-            for event in &self.history {
-                if let Event::Update(update) = event
-                    && update.complete_us >= time
-                    && update.key.split(':').next() == Some(keyspace.name)
-                {
+            for update in lost_updates {
+                if update.key.split(':').next() == Some(keyspace.name) {
                     for group in [FEED_GROUP, ADDED_FEED_GROUP] {
                         let operation = Operation::FeedAck { trigger: trigger.to_owned(), group: group.to_owned() };
                         let acknowledgement =
@@ -342,7 +379,9 @@ impl Clients {
     fn begin_attempt(&mut self, cluster: &Cluster, id: RequestId, client: usize, node: NodeIndex, purpose: Purpose) {
         self.clients[client].step += 1;
         let invoke_step = self.clients[client].step;
-        self.attempts.insert(id, Attempt { client, node, invoke_time: cluster.get_time(), invoke_step, purpose });
+        let (invoke_time, first_batch_index) =
+            (cluster.get_time(), cluster.get_invariants().list_update_batches().len());
+        self.attempts.insert(id, Attempt { client, node, invoke_time, invoke_step, first_batch_index, purpose });
     }
 
     fn send_updates(&mut self, cluster: &mut Cluster, client: usize, items: Vec<UpdateItem>, attempt_number: u32) {
@@ -468,6 +507,9 @@ impl Clients {
         client.step += 1;
         let session =
             SessionOrder { id: attempt.client as u64, invoke_step: attempt.invoke_step, complete_step: client.step };
+        if let Reply::Response(response) = &reply {
+            self.bases.record_reply(cluster, attempt.node, &response.token.frontier, attempt.first_batch_index);
+        }
         match (&attempt.purpose, reply) {
             (Purpose::CreateWriter, Reply::Admin(Ok(AdminResponse::Writer { writer_id, .. }))) => {
                 let writer_id =

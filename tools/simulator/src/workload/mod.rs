@@ -6,6 +6,7 @@ mod generator;
 pub mod keyspaces;
 mod referee;
 mod resender;
+mod survival;
 mod translate;
 
 pub use clients::{ClientOptions, ClientTimer, Clients};

@@ -20,8 +20,8 @@ pub struct Resender {
     random: Random,
     id: u32,
     key_count: u64,
-    /// The node, the time and the key suffix of each unanswered request.
-    attempts: BTreeMap<RequestId, (NodeIndex, Micros, String)>,
+    /// The node, the time, the number of earlier batches with updates and the key suffix of each unanswered request.
+    attempts: BTreeMap<RequestId, (NodeIndex, Micros, usize, String)>,
     pub is_running: bool,
 }
 
@@ -44,18 +44,19 @@ impl Resender {
         let item = UpdateItem { keyspace: RESENT_KEYSPACE, key, path: Vec::new(), operation: Operation::Max(1) };
         let id = cluster.submit_request(node, Request::Updates(pack_updates(&[item])));
         cluster.trace_event(node, || format!("request {id}: {key_suffix}"));
-        self.attempts.insert(id, (node, cluster.get_time(), key_suffix));
+        self.attempts
+            .insert(id, (node, cluster.get_time(), cluster.get_invariants().list_update_batches().len(), key_suffix));
     }
 
     /// Ignores the replies to the requests of others.
     pub fn handle_reply(&mut self, cluster: &mut Cluster, id: RequestId, reply: &Reply) -> Result<(), Violation> {
-        if let Some((node, sent_at, key_suffix)) = self.attempts.remove(&id)
+        if let Some((node, sent_at, first_batch_index, key_suffix)) = self.attempts.remove(&id)
             && let Reply::Response(Response { body: ResponseBody::Updates { failures }, .. }) = reply
             && failures.is_empty()
             && !cluster.get_node(node).is_lost
         {
             cluster.coverage.count_event("check.copies_at_acknowledgement");
-            cluster.check_acknowledgement(node, sent_at, &key_suffix)?;
+            cluster.check_acknowledgement(node, sent_at, first_batch_index, &key_suffix)?;
         }
         Ok(())
     }
