@@ -116,6 +116,8 @@ pub(crate) struct Checkpointer {
     checkpointed_flush_bytes: u64,
     /// Whether truncation or durability has asked for a checkpoint since the last complete one.
     is_awaited: bool,
+    /// Whether finality was held when a checkpoint could last have started.
+    has_seen_hold: bool,
     /// Whether an installation has cancelled a checkpoint since the last complete one.
     was_cancelled: bool,
     checkpoint_count: u64,
@@ -137,6 +139,7 @@ impl Checkpointer {
             log_growth: 0,
             checkpointed_flush_bytes: 0,
             is_awaited: false,
+            has_seen_hold: false,
             was_cancelled: false,
             checkpoint_count: 0,
             checkpoint_interval_ms: settings.checkpoint_interval_ms,
@@ -194,6 +197,11 @@ impl Checkpointer {
                 && !state.get_store().has_obsolete_cold_files())
         {
             return;
+        }
+        // The end of a hold rests on batches of other regions, which a restart during their outage would forget.
+        let is_held = state.get_store().get_hold_release_key().is_some();
+        if std::mem::replace(&mut self.has_seen_hold, is_held) && !is_held {
+            (self.due_at, self.is_awaited) = (Some(state.get_time()), true);
         }
         if self.due_at.is_none() {
             let interval_count = 1 + state.get_store().get_key_count() / KEYS_PER_INTERVAL;

@@ -6,12 +6,13 @@
 //! A *blocked* part depends on earlier updates of its request. It is validated once no other part is in progress, apart
 //! from those that wait for the finality of other keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{
-    CommandError, ErrorCode, Frontier, PackedUpdates, RefusalKind, ReplicaId, Response, ResponseBody, UpdatePacker,
+    CommandError, ErrorCode, Frontier, Operation, PackedUpdates, RefusalKind, ReplicaId, Response, ResponseBody,
+    Update, UpdatePacker,
 };
 use latchdb_replication::Micros;
 use serde::{Deserialize, Serialize};
@@ -62,7 +63,7 @@ impl Requester {
 
 struct OpenRequest {
     requester: Requester,
-    update_count: u32,
+    updates: PackedUpdates,
     failures: Vec<(u32, CommandError)>,
     open_part_count: u32,
     /// Whether an acknowledgement reveals that a ruling has won.
@@ -72,6 +73,20 @@ struct OpenRequest {
     /// The parts that wait for finality, and the number of their updates to each key.
     awaiting_part_count: u32,
     awaited_keys: BTreeMap<Vec<u8>, u32>,
+}
+
+impl OpenRequest {
+    /// Returns the keys with a `SEAL` or a `FILL` that has failed, and that the client may retry.
+    fn list_retried_keys(&self) -> BTreeSet<&[u8]> {
+        let failures = self.failures.iter().filter(|failure| failure.1.code.is_transient());
+        let indexes = BTreeSet::from_iter(failures.map(|failure| failure.0));
+        let updates = self.updates.iter().zip(0..indexes.last().map_or(0, |last| last + 1));
+        let is_closing = |update: &Update<'_>| matches!(update.operation, Operation::Seal | Operation::Fill { .. });
+        updates
+            .filter(|(update, index)| is_closing(update) && indexes.contains(index))
+            .map(|(update, _)| update.key)
+            .collect()
+    }
 }
 
 /// Updates of one request that share their fate.
@@ -163,7 +178,7 @@ impl OpenRequests {
         self.next_key += 1;
         let request = OpenRequest {
             requester,
-            update_count: updates.get_count(),
+            updates: updates.clone(),
             failures: Vec::new(),
             open_part_count: 1,
             has_ruling: false,
@@ -265,12 +280,12 @@ impl OpenRequests {
         }
     }
 
-    /// Unblocks the updates of the last blocked part that has any to keys for which no part of `request_key` waits.
-    fn unblock_independent_updates(&mut self, request_key: u64) {
+    /// Removes the updates of the last blocked part that has any to keys for which no part of `request_key` waits.
+    fn take_independent_updates(&mut self, request_key: u64) -> Option<Part> {
         let request = self.requests.get_mut(&request_key).expect("a request outlives its parts");
         let is_awaited = |key: &[u8]| request.awaited_keys.get(key).is_some_and(|&count| count > 0);
         let has_independent_update = |part: &Part| part.updates.iter().any(|update| !is_awaited(update.key));
-        let Some(index) = request.blocked_parts.iter().rposition(has_independent_update) else { return };
+        let index = request.blocked_parts.iter().rposition(has_independent_update)?;
         let (mut dependent_offsets, mut independent_offsets) = (Vec::new(), Vec::new());
         for (update, offset) in request.blocked_parts[index].updates.iter().zip(0..) {
             if is_awaited(update.key) { &mut dependent_offsets } else { &mut independent_offsets }.push(offset);
@@ -282,7 +297,31 @@ impl OpenRequests {
             self.get_request(&part).blocked_parts.insert(index, dependent);
             part = self.select_updates(&part, &independent_offsets);
         }
-        self.unblocked_parts.push(part);
+        Some(part)
+    }
+
+    /// Refuses the updates that would overtake the retry of an update that can close their key.
+    fn unblock_part(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, part: Part) {
+        let retried_keys = self.get_request(&part).list_retried_keys();
+        if retried_keys.is_empty() {
+            return self.unblocked_parts.push(part);
+        }
+        let (mut failures, mut offsets) = (Vec::new(), Vec::new());
+        for (update, offset) in part.updates.iter().zip(0..) {
+            match retried_keys.contains(update.key) {
+                true => failures.push((
+                    offset,
+                    CommandError::new(ErrorCode::Refused, "an earlier SEAL or FILL of the key has failed"),
+                )),
+                false => offsets.push(offset),
+            }
+        }
+        outbox.count_refusals(RefusalKind::UpdateQueue, failures.len() as _);
+        if !offsets.is_empty() {
+            let remaining = self.select_updates(&part, &offsets);
+            self.unblocked_parts.push(remaining);
+        }
+        self.resolve_part(state, outbox, &part, failures);
     }
 
     pub fn has_unblocked_parts(&self) -> bool {
@@ -309,10 +348,11 @@ impl OpenRequests {
             return;
         }
         if request.awaiting_part_count > 0 {
-            return self.unblock_independent_updates(part.request);
-        }
-        if let Some(blocked) = request.blocked_parts.pop() {
-            self.unblocked_parts.push(blocked);
+            if let Some(independent) = self.take_independent_updates(part.request) {
+                self.unblock_part(state, outbox, independent);
+            }
+        } else if let Some(blocked) = request.blocked_parts.pop() {
+            self.unblock_part(state, outbox, blocked);
         } else if let Some(request) = self.requests.remove(&part.request) {
             self.send_response(state, outbox, request);
         }
@@ -338,7 +378,8 @@ impl OpenRequests {
     }
 
     fn send_response(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox, request: OpenRequest) {
-        let OpenRequest { requester, update_count, mut failures, has_ruling, .. } = request;
+        let OpenRequest { requester, updates, mut failures, has_ruling, .. } = request;
+        let update_count = updates.get_count();
         failures.sort_by_key(|failure| failure.0);
         let reveals_state = has_ruling || failures.iter().any(|failure| failure.1.code.reveals_state());
         let token = if reveals_state { state.get_token() } else { state.get_acknowledgement_token() };

@@ -1,6 +1,6 @@
 //! Finality, and the work that is deferred so that no call stalls: freezing, backfilling, ranking and freeing.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::BitOr;
 
 use latchdb_command::Timestamp;
@@ -8,6 +8,7 @@ use latchdb_lattice::{Lattice, LatticeType, Releaser, Value};
 use latchdb_schema::Trigger;
 
 use crate::cell::{Cell, RELEASE_COST};
+use crate::decision::RaceWait;
 use crate::feed::Events;
 use crate::keyspace::{Keyspace, Keyspaces, get_cell_index};
 use crate::table::{EntryId, KeyTable, Slab};
@@ -44,7 +45,7 @@ pub struct Maintenance {
     freezes: VecDeque<Freeze>,
     backfills: VecDeque<Backfill>,
     /// The triggers that were evaluated on existing keys or on a snapshot, until a race among those keys is decided.
-    backfilled_triggers: BTreeSet<u32>,
+    backfilled_triggers: BTreeMap<u32, RaceWait>,
     /// The indexes of the retired keyspaces that still hold their keys, because a scan may need them.
     retired_keyspaces: Vec<usize>,
     garbage: Vec<Garbage>,
@@ -59,7 +60,7 @@ impl Maintenance {
 
     /// Records that existing keys may enter the race of the trigger, if it has one.
     pub fn await_race(&mut self, trigger_index: u32) {
-        self.backfilled_triggers.insert(trigger_index);
+        self.backfilled_triggers.insert(trigger_index, RaceWait::Evaluating);
     }
 
     pub fn release_value(&mut self, value: Value) {
@@ -71,7 +72,7 @@ impl Maintenance {
     }
 
     pub fn is_race_awaited(&self, trigger_index: u32) -> bool {
-        self.backfilled_triggers.contains(&trigger_index)
+        self.backfilled_triggers.contains_key(&trigger_index)
     }
 
     pub fn is_backfilling(&self, trigger_index: u32) -> bool {
@@ -132,14 +133,14 @@ impl Store {
 
     fn forget_decided_backfills(&mut self) {
         let mut trigger_indexes = std::mem::take(&mut self.maintenance.backfilled_triggers);
-        trigger_indexes.retain(|&index| {
+        trigger_indexes.retain(|&index, wait| {
             let trigger = &self.schema.get_triggers()[index as usize];
             let keyspace = &self.keyspaces[Keyspaces::convert_schema_index(trigger.keyspace_index)];
+            let is_evaluating = matches!(wait, RaceWait::Evaluating)
+                && (self.maintenance.is_backfilling(index) || keyspace.has_unevaluated_keys());
             trigger.winner_count.is_some()
                 && !keyspace.is_retired()
-                && (self.maintenance.is_backfilling(index)
-                    || keyspace.has_unevaluated_keys()
-                    || self.observers.decisions.has_undecided_positions(trigger))
+                && (is_evaluating || self.observers.decisions.advance_race_wait(trigger, keyspace.watermark, wait))
         });
         self.maintenance.backfilled_triggers = trigger_indexes;
     }

@@ -156,6 +156,10 @@ impl<'a> RequestOrder<'a> {
             *result = Err(Exception::Blocked);
         }
         match (*operation, &*result) {
+            // The client retries it, and a later increment could be accepted at another origin meanwhile.
+            (Operation::Seal, Err(Exception::Rejected(error))) if error.code.is_transient() => {
+                _ = self.closing_keys.insert(key)
+            }
             (_, Err(Exception::Rejected(_))) => {}
             // These updates go to the home region in one request, and keep their order there.
             (Operation::Seal, Err(Exception::Forward(_))) => _ = self.forwarded_seal_keys.insert(key),

@@ -11,9 +11,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::upload::RowBatch;
 
-/// The rows of a slot beyond either limit take several requests.
+/// The rows of a slot beyond either limit take several requests. Those within both fit behind a batch that is not full.
 const MAX_REQUEST_ROW_COUNT: usize = 32_768;
-const MAX_REQUEST_ROW_BYTES: usize = 2 << 20;
+const MAX_REQUEST_ROW_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 struct SlotRows {
@@ -21,6 +21,8 @@ struct SlotRows {
     rival_count: usize,
     rival_bytes: usize,
     batches: Vec<RowBatch>,
+    /// The keys and values in `batches` of an oversized slot. Without repetitions, its first request has the conflict.
+    distinct_rows: HashSet<(Vec<u8>, Vec<u8>)>,
 }
 
 impl SlotRows {
@@ -66,6 +68,9 @@ impl DisputedSlots {
             return Ok(false);
         }
         let rows = self.postponed_rows.entry(slot).or_default();
+        if rows.is_oversized() && !rows.distinct_rows.insert((update.key.to_vec(), value.to_vec())) {
+            return Ok(true);
+        }
         if rows.batches.last().is_none_or(|batch| rows.is_oversized() && batch.is_full()) {
             rows.batches.push(RowBatch::default());
         }

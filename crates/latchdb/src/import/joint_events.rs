@@ -5,7 +5,8 @@
 
 use std::collections::HashMap;
 
-use latchdb_command::{Operation, Update, get_keyspace};
+use anyhow::bail;
+use latchdb_command::{Operation, Update, get_keyspace, quote_bytes};
 use latchdb_lattice::{self as lattice, LatticeType, Value};
 use latchdb_schema::{Keyspace, Schema, Trigger, TriggerCondition};
 use xxhash_rust::xxh3::xxh3_64;
@@ -79,6 +80,25 @@ impl<'a> JointEvents<'a> {
         };
         let value = self.values.entry(update.key.to_vec()).or_default();
         value.apply_update(&keyspace.lattice_type, update.path.iter(), &lattice_update)?;
+        Ok(())
+    }
+
+    /// Fails if a round of the file fires `decided`. A rival value in the cluster would make that the event of a ruling,
+    /// which an acknowledgement in advance would discard.
+    pub fn validate_acknowledgements(&self) -> anyhow::Result<()> {
+        for (key, value) in &self.values {
+            let keyspace = self.get_keyspace(key);
+            let mut triggers =
+                self.iter_triggers(keyspace).filter(|trigger| trigger.condition == TriggerCondition::Decided);
+            if let Some(Trigger { name, .. }) = triggers.find(|trigger| is_fired(keyspace, trigger, value)) {
+                bail!(
+                    "--acknowledge-events does not cover trigger {name:?} of key {}, which a later ruling can fire too: \
+                     import into a keyspace without it, and add it with `schema apply --no-backfill`. That discards the \
+                     event of every final round, so applications must not write to the keyspace before",
+                    quote_bytes(key)
+                );
+            }
+        }
         Ok(())
     }
 

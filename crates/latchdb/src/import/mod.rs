@@ -89,6 +89,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             };
             converter.convert_row(row, record_update).with_context(|| format!("line {line_number}"))
         })
+        .and_then(|count| joint_events.validate_acknowledgements().map(|()| count))
         .and_then(|count| rulings.validate_updates(&schema).map(|()| count))
         .with_context(|| format!("nothing was imported from {input_file:?}"))?;
     ensure!(read_count > 0, "{input_file:?} has no rows");

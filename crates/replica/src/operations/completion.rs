@@ -106,7 +106,7 @@ impl Completion<'_> {
         }
         let changes = Vec::from_iter(keyspaces.into_iter().filter_map(|definition| {
             let keyspace = definition.name.clone();
-            Some(match store.find_complete_backlogs(definition.index)?.is_empty() {
+            Some(match store.check_backlogs_empty(definition.index)? {
                 true => SchemaChange::RetireKeyspace { keyspace },
                 false => SchemaChange::CancelRetirement { keyspace },
             })

@@ -20,35 +20,42 @@ pub(crate) fn is_report(request: &AdminRequest) -> bool {
 /// Reports get at most half of the engine's time.
 #[derive(Default)]
 pub(super) struct ReportQueue {
-    /// Each has its deadline. Those of monitoring endpoints have none, and are first.
-    requests: VecDeque<(RequestId, AdminRequest, Option<Instant>)>,
+    /// Each has its deadline.
+    requests: VecDeque<(RequestId, AdminRequest, Instant)>,
+    /// Those of the monitoring endpoints never expire, and run in addition to the others.
+    monitoring_requests: Vec<(RequestId, AdminRequest)>,
     paused_until: Option<Instant>,
 }
 
 impl ReportQueue {
     pub fn push_request(&mut self, id: RequestId, request: AdminRequest, submitted_at: Instant, is_monitoring: bool) {
         match is_monitoring {
-            true => self.requests.push_front((id, request, None)),
-            false => self.requests.push_back((id, request, Some(submitted_at + QUEUE_TIMEOUT))),
+            true => self.monitoring_requests.push((id, request)),
+            false => self.requests.push_back((id, request, submitted_at + QUEUE_TIMEOUT)),
         }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.requests.is_empty() && self.monitoring_requests.is_empty()
     }
 
     /// Returns when `run_requests` has work.
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        (!self.requests.is_empty()).then(|| self.paused_until.unwrap_or_else(Instant::now))
+        (!self.is_empty()).then(|| self.paused_until.unwrap_or_else(Instant::now))
     }
 
     /// Passes the requests of one turn to `handle_request`, or an error for each that has waited too long.
     pub fn run_requests(&mut self, mut handle_request: impl FnMut(RequestId, Result<AdminRequest, CommandError>)) {
-        if self.requests.is_empty() {
+        if self.is_empty() {
             return;
         }
         let start = Instant::now();
         if self.paused_until.is_some_and(|end| start < end) {
             return;
         }
+        self.monitoring_requests.drain(..).for_each(|(id, request)| handle_request(id, Ok(request)));
         while let Some((id, request, deadline)) = self.requests.pop_front() {
-            if deadline.is_some_and(|deadline| deadline < start) {
+            if deadline < start {
                 let message = format!("the request has waited {QUEUE_TIMEOUT:?} behind other admin requests");
                 handle_request(id, Err(CommandError::new(ErrorCode::Overloaded, message)));
                 continue;
@@ -81,12 +88,15 @@ mod tests {
     }
 
     #[test]
-    fn monitoring_request_is_first_and_never_expires() {
+    fn monitoring_request_never_expires_and_displaces_no_other() {
         let (mut queue, now) = (ReportQueue::default(), Instant::now());
-        queue.push_request(1, AdminRequest::GetSchema, now, false);
+        queue.push_request(1, AdminRequest::GetSchema, now + QUEUE_TIMEOUT, false);
         queue.push_request(2, AdminRequest::GetSchema, now - 2 * QUEUE_TIMEOUT, true);
         let mut handled = Vec::new();
-        queue.run_requests(|id, request| handled.push((id, request.is_ok())));
-        assert_eq!(handled[0], (2, true));
+        queue.run_requests(|id, request| {
+            std::thread::sleep(TURN_DURATION);
+            handled.push((id, request.is_ok()));
+        });
+        assert_eq!(handled, [(2, true), (1, true)]);
     }
 }

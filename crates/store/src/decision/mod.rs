@@ -60,6 +60,20 @@ impl<'a> Proposal<'a> {
 /// The index of a keyspace, and that of a race's trigger or `None` for the keyspace's rulings.
 type Subject = (u32, Option<u32>);
 
+/// What the keys that a replica has evaluated for a race still need. Later finishers do not prolong it.
+#[derive(Clone, Copy)]
+pub enum RaceWait {
+    Evaluating,
+    /// The claims of the candidates below `end_sequence`.
+    Claiming {
+        end_sequence: u64,
+    },
+    /// The finality of `timestamp`, which none of those claims exceeds.
+    Deciding {
+        timestamp: Timestamp,
+    },
+}
+
 #[derive(Default)]
 struct Contest {
     proposals: ProposalTable,
@@ -109,6 +123,20 @@ impl Decisions {
             contest.proposals.get_decided_count() < winner_count
                 && contest.proposals.get_undecided_count() + contest.candidates.get_key_count() > 0
         })
+    }
+
+    /// Advances `wait` once the keys are evaluated for the race of `trigger`. Returns whether any may lack its decision.
+    pub fn advance_race_wait(&self, trigger: &Trigger, watermark: Timestamp, wait: &mut RaceWait) -> bool {
+        let Some(contest) = self.contests.get(&races::get_subject(trigger)) else { return false };
+        let sequences = contest.candidates.get_sequence_range();
+        if matches!(wait, RaceWait::Evaluating) {
+            *wait = RaceWait::Claiming { end_sequence: sequences.end };
+        }
+        if matches!(*wait, RaceWait::Claiming { end_sequence } if sequences.start >= end_sequence) {
+            *wait = RaceWait::Deciding { timestamp: contest.proposals.find_awaited_timestamp().unwrap_or(0) };
+        }
+        self.has_undecided_positions(trigger)
+            && !matches!(*wait, RaceWait::Deciding { timestamp } if timestamp <= watermark)
     }
 
     /// Yields the keys of a keyspace that await a claim or a decision.

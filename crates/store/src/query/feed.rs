@@ -102,6 +102,15 @@ impl Store {
         keyspace.triggers.iter().all(is_complete).then(|| self.list_keyspace_backlogs(schema_index))
     }
 
+    /// Returns whether every event of the keyspace is acknowledged, or `None` if that depends on events that can still be
+    /// added. Those can wait for the acknowledgements of the pending ones, which therefore decide at once.
+    pub fn check_backlogs_empty(&self, schema_index: u32) -> Option<bool> {
+        Some(
+            self.list_keyspace_backlogs(schema_index).is_empty()
+                && self.find_complete_backlogs(schema_index)?.is_empty(),
+        )
+    }
+
     /// Returns the keyspaces between `BeginRetirement` and its completion.
     pub fn list_retiring_keyspaces(&self) -> Vec<&Definition> {
         let definitions = self.keyspaces.iter_resident().map(|keyspace| &keyspace.definition);
