@@ -289,9 +289,8 @@ impl Invariants {
     fn check_stream(&mut self, nodes: &[Node], node: NodeIndex, state: &StreamState) -> Result<(), Violation> {
         let history = get_history(&mut self.streams, nodes, state.descriptor.stream);
         let batch_count = state.get_batch_count();
-        // The data of a restored backup counts as the one batch of a genesis stream, and is in no log. Neither is
-        // that of a marker.
-        let is_restored = (state.descriptor.is_genesis() && batch_count == 1) || state.is_marker();
+        // The data of a restored backup counts as the one batch of a genesis stream, and is in no log.
+        let is_restored = state.descriptor.is_genesis() && batch_count == 1;
         history.update_sequences.extend(is_restored.then_some(1));
         let has_new_update = history.find_last_update(batch_count) > history.applied_count;
         history.applied_count = history.applied_count.max(batch_count);
