@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use latchdb_protocol::ReplicaIdentity;
 use latchdb_replica::{Input, Replica, StartError, StartOptions, describe_removal, write_removal_marker};
-use latchdb_storage::DataDirectory;
+use latchdb_storage::{DataDirectory, get_failed_sync_count};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinHandle;
@@ -29,6 +29,7 @@ const CLIENT_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 const PEER_DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 /// Each append verifies its own log segment. The other data files are verified at this interval.
 const FILE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const START_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Descriptors for files, listeners and members that are added later.
 const RESERVED_DESCRIPTOR_COUNT: usize = 256 + 2 * MAX_CONCURRENT_REJECTIONS;
 
@@ -59,7 +60,19 @@ pub fn run_server(config: &Config, options: ServeOptions) -> Result<(), ServerEr
             startup_signals.wait_for_termination().await;
             std::process::exit(0)
         });
-        let server = Server::start(config, peer_runtime.handle(), options.expected_repair_bytes)?;
+        let server = loop {
+            let failed_sync_count = get_failed_sync_count();
+            match Server::start(config, peer_runtime.handle(), options.expected_repair_bytes.clone()) {
+                // A start relies only on what it has synced, so it cannot continue. Another one is like a restart.
+                Err(error)
+                    if get_failed_sync_count() > failed_sync_count && !matches!(error, ServerError::Replica(_)) =>
+                {
+                    tracing::error!(%error, "a sync has failed: the start is repeated until the disk works");
+                    sleep(START_RETRY_INTERVAL).await;
+                }
+                result => break result?,
+            }
+        };
         exit_on_signal.abort();
         server.run_until_signal(config, signals).await
     });

@@ -4,6 +4,7 @@ use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use crate::{File, FileSystem};
@@ -74,19 +75,28 @@ pub fn create_durable_directory(path: &Path, mode: u32) -> io::Result<()> {
         create_durable_directory(parent, mode)?;
         fs::DirBuilder::new().recursive(true).mode(mode).create(&path)?;
     }
-    match fs::File::open(parent).and_then(|parent| parent.sync_all()) {
-        // A read-only file system can reject the sync as an invalid operation.
-        Err(error)
-            if !is_new
-                && matches!(
-                    error.kind(),
-                    ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem
-                ) =>
-        {
-            Ok(())
-        }
+    match fs::File::open(parent).and_then(|parent| count_failure(parent.sync_all())) {
+        Err(error) if !is_new && is_sync_unsupported(&error) => Ok(()),
         result => result,
     }
+}
+
+static FAILED_SYNC_COUNT: AtomicU64 = AtomicU64::new(0);
+
+/// Returns how many syncs of this process have failed, not counting those that a file system does not support.
+pub fn get_failed_sync_count() -> u64 {
+    FAILED_SYNC_COUNT.load(Ordering::Relaxed)
+}
+
+fn count_failure(sync_result: io::Result<()>) -> io::Result<()> {
+    let is_failure = sync_result.as_ref().is_err_and(|error| !is_sync_unsupported(error));
+    FAILED_SYNC_COUNT.fetch_add(is_failure.into(), Ordering::Relaxed);
+    sync_result
+}
+
+/// A read-only file system can reject a sync as an invalid operation.
+fn is_sync_unsupported(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem)
 }
 
 fn add_context(error: io::Error, operation: &str, path: &Path) -> io::Error {
@@ -135,7 +145,7 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        self.directory.sync_all().map_err(|error| add_context(error, "sync", &self.path))
+        count_failure(self.directory.sync_all()).map_err(|error| add_context(error, "sync", &self.path))
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
@@ -190,7 +200,7 @@ impl File for DiskFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.file.sync_data().map_err(|error| add_context(error, "sync", &self.path))
+        count_failure(self.file.sync_data()).map_err(|error| add_context(error, "sync", &self.path))
     }
 
     fn evict_cache(&self) -> io::Result<()> {

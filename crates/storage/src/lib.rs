@@ -28,7 +28,7 @@ pub use cold::{
     remove_other_cold_files,
 };
 pub use data_directory::DataDirectory;
-pub use disk::{DiskFileSystem, create_durable_directory};
+pub use disk::{DiskFileSystem, create_durable_directory, get_failed_sync_count};
 pub use file_system::{File, FileSystem};
 pub use label::{FORMAT_VERSION, LABEL_BYTES, Owner};
 pub use log::{Log, LogOptions};
