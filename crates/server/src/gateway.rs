@@ -49,6 +49,8 @@ pub(crate) struct Ticket {
     is_update: bool,
     /// The allowed queries, which are authorized again if the tokens are reloaded before the response.
     authorization: Option<Box<(Identity, PackedQueries)>>,
+    /// Whether one of them names a trigger that this replica did not know, and is therefore not authorized yet.
+    has_unknown_trigger: bool,
 }
 
 /// Cancels a request when its future is dropped.
@@ -133,7 +135,7 @@ impl Gateway {
     ) -> Result<Ticket, CommandError> {
         let identity = self.get_current_identity(identity)?;
         let rights = &identity.rights;
-        let mut denied_items = Vec::new();
+        let (mut denied_items, mut has_unknown_trigger) = (Vec::new(), false);
         let (is_update, allowed_count) = match &mut request {
             Request::Updates(updates) => {
                 if !rights.allows_all_updates(updates) {
@@ -149,6 +151,8 @@ impl Gateway {
             Request::Queries { queries, after, .. } => {
                 let version = after.as_ref().map_or(0, |token| token.catalog_version);
                 denied_items = self.list_denied_queries(rights, queries, version);
+                // Only the engine can wait until the schema is known to be the newest.
+                has_unknown_trigger = denied_items.extract_if(.., |item| item.1.code == ErrorCode::Lagging).count() > 0;
                 if !denied_items.is_empty() {
                     let mut packer = QueryPacker::default();
                     skip_denied_items(queries.iter(), &denied_items).try_for_each(|query| packer.push(&query))?;
@@ -170,7 +174,7 @@ impl Gateway {
             _ => None,
         };
         let id = self.engine.submit_request(request, sender, delivery)?;
-        Ok(Ticket { id, denied_items, allowed_count, is_update, authorization })
+        Ok(Ticket { id, denied_items, allowed_count, is_update, authorization, has_unknown_trigger })
     }
 
     /// `byte_count` is the size of `request` as the client sent it.
@@ -217,9 +221,17 @@ impl Gateway {
         if let Some((identity, queries)) = ticket.authorization.as_deref() {
             match (self.security.find_reloaded_identity(identity), &mut response.body) {
                 (Err(error), body) => *body = ResponseBody::Failed(error),
-                (Ok(Some(identity)), ResponseBody::Queries(results)) => {
-                    for (index, error) in self.list_denied_queries(&identity.rights, queries, 0) {
-                        results[index as usize] = Err(error);
+                (Ok(reloaded), ResponseBody::Queries(results)) if reloaded.is_some() || ticket.has_unknown_trigger => {
+                    let rights = &reloaded.as_ref().unwrap_or(identity).rights;
+                    for (index, mut error) in self.list_denied_queries(rights, queries, 0) {
+                        let result = &mut results[index as usize];
+                        match result.as_ref().err().map(|engine_error| engine_error.code) {
+                            // The engine rejects an unknown trigger only under the newest schema.
+                            Some(ErrorCode::Malformed) => error.code = ErrorCode::NoPerm,
+                            Some(ErrorCode::Lagging) if ticket.has_unknown_trigger => error.code = ErrorCode::Lagging,
+                            _ => {}
+                        }
+                        *result = Err(error);
                     }
                 }
                 _ => {}

@@ -267,3 +267,19 @@ async fn only_the_consume_right_of_a_group_acknowledges_its_events() {
         assert_contains(&run_latchdb(&get_replica_directory(&cluster), &arguments).unwrap_err(), "consume:GROUP");
     }
 }
+
+#[tokio::test]
+async fn learner_denies_the_feed_of_an_undefined_trigger() {
+    let options = ClusterOptions { is_secure: true, replicas_per_region: 7, ..build_options() };
+    let cluster = TestCluster::start(BINARY, &options).await;
+    let secret = create_token(&cluster, "--grant wins=read").await;
+    // A replica that restarts is a learner.
+    cluster.kill_replicas(&["eu-1"]).unwrap();
+    let has_successor =
+        async || cluster.get_status("eu-7", false).await.unwrap().is_origin.then_some(()).ok_or("learner");
+    wait_until("eu-7 is an origin", has_successor).await;
+    cluster.restart_replicas(&["eu-1"]).await.unwrap();
+    cluster.wait_until_converged(WAIT_TIMEOUT).await.unwrap();
+    assert!(!cluster.get_status("eu-1", false).await.unwrap().is_origin);
+    assert_replies(&cluster, &secret, &[("FEED undefined payer", "NOPERM"), ("FEED round_sealed brackets", "NOPERM")]);
+}
