@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use latchdb_client::{AdminRequest, ClientOptions, CommandError, ErrorCode};
 use latchdb_server::{ClusterDirectory, Permit};
 
@@ -26,7 +26,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let directory = ClusterDirectory::open(&arguments.cluster_directory)?;
     let (ca_path, token_path) = (directory.get_ca_path(), directory.get_token_path("admin"));
     let mut regions = BTreeMap::<_, Vec<_>>::new();
-    for permit in directory.list_permits()? {
+    for permit in directory.list_member_permits()? {
         let options = ClientOptions::new([&permit.resp_address])
             .load_credentials(ca_path.as_deref(), ca_path.is_some().then_some(&token_path))?;
         regions.entry(permit.region.clone()).or_default().push((permit, options));
@@ -36,12 +36,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             "Every region has been started before, and none starts twice. If its data is lost, use `latchdb restore`."
         );
     }
+    let mut failures = Vec::new();
     for (region, replicas) in regions {
-        retry_until_timeout(Duration::from_secs(arguments.timeout_seconds), || start_region(&replicas))
-            .with_context(|| format!("region {region} has not started: start its replicas, and repeat this command"))?;
+        if let Err(error) =
+            retry_until_timeout(Duration::from_secs(arguments.timeout_seconds), || start_region(&replicas))
+        {
+            failures
+                .push(format!("region {region} has not started: start its replicas, and repeat this command: {error}"));
+            continue;
+        }
         replicas.iter().try_for_each(|(permit, _)| permit.remove_file())?;
         println!("Region {region} has started.");
     }
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(ExitCode::SUCCESS)
 }
 
@@ -74,7 +81,7 @@ pub fn print_start_steps<'a>(cluster_directory: &Path, names: impl Iterator<Item
     let directory = ClusterDirectory::open(cluster_directory)?;
     println!("Move each directory to its machine, and run `latchdb serve --config DIRECTORY` there:");
     names.for_each(|name| println!("  {}", directory.get_replica_directory(name).display()));
-    if !directory.list_permits()?.is_empty() {
+    if !directory.list_member_permits()?.is_empty() {
         println!("Then run this once, here:\n  latchdb bootstrap --cluster-directory {}", cluster_directory.display());
     }
     Ok(())

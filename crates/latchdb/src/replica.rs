@@ -1,5 +1,6 @@
 //! `latchdb replica`: changes the members of a running cluster. Every action is safe to repeat.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -201,7 +202,7 @@ fn fetch_join_catalog(connection: &Connection) -> anyhow::Result<(Vec<u8>, Vec<S
 }
 
 fn write_join_catalog(directory: &ClusterDirectory, catalog: &[u8]) -> anyhow::Result<()> {
-    let path = directory.update_join_catalogs(catalog)?;
+    let path = directory.update_join_catalogs(&directory.extend_join_catalog(catalog)?)?;
     println!("Copy {} into the directory of every other replica. None needs a restart.", path.display());
     Ok(())
 }
@@ -214,6 +215,7 @@ fn remove_replicas(
     let directory = cluster_directory.map(|path| open_cluster_directory(connection, path)).transpose()?;
     requests.iter().try_for_each(|request| apply_change(connection, request))?;
     let Some(directory) = directory else { return Ok(()) };
+    let _lock = directory.lock_directory()?;
     let (catalog, founders) = fetch_join_catalog(connection)?;
     transfer_permits(connection, &directory, &founders)?;
     write_join_catalog(&directory, &catalog)
@@ -224,25 +226,43 @@ fn transfer_permits(connection: &Connection, directory: &ClusterDirectory, found
     Ok(directory.transfer_permits(&Vec::from_iter(members.iter().map(|member| member.name.as_str())), founders)?)
 }
 
-/// Validates the topology together with the current members, and only then changes the cluster.
+/// Waits until the replica has every change that `directory` records, whose members would otherwise count as removed.
+fn wait_for_recorded_changes(connection: &Connection, directory: &ClusterDirectory) -> anyhow::Result<()> {
+    let is_current = || -> anyhow::Result<bool> {
+        let (catalog, _) = fetch_join_catalog(connection)?;
+        Ok(directory.extend_join_catalog(&catalog)? == catalog)
+    };
+    let reason = "the replica at --address lacks a change that join-catalog.bin in --cluster-directory has";
+    let attempt = || match is_current() {
+        Ok(false) => Err(build_transient_error(reason.to_owned())),
+        result => Ok(result.map(drop)),
+    };
+    retry_until_timeout(connection.get_timeout(), attempt)?
+}
+
+/// Validates the topology together with the current members, and only then changes the cluster. Also returns the lock of
+/// the directory.
 fn apply_topology(
     connection: &Connection,
     change: &TopologyChange,
     build_request: fn(Vec<MemberDefinition>) -> AdminRequest,
-) -> anyhow::Result<(Topology, ClusterDirectory)> {
+) -> anyhow::Result<(Topology, ClusterDirectory, File)> {
     let topology = Topology::load(&InputFile::open(&change.topology)?.path)?;
     ensure!(!topology.replicas.is_empty(), "{:?} lists no replica", change.topology);
-    let (directory, status) =
-        (open_cluster_directory(connection, &change.cluster_directory)?, connection.get_status()?);
+    let directory = open_cluster_directory(connection, &change.cluster_directory)?;
+    let lock = directory.lock_directory()?;
+    wait_for_recorded_changes(connection, &directory)?;
+    let status = connection.get_status()?;
     let member_names = Vec::from_iter(status.members.iter().map(|member| member.name.as_str()));
     let members = directory.plan_members(&member_names, &topology)?;
     apply_change(connection, &build_request(topology.replicas.iter().map(TopologyReplica::to_member).collect()))?;
     directory.record_members(&members)?;
-    Ok((topology, directory))
+    Ok((topology, directory, lock))
 }
 
 fn set_addresses(connection: &Connection, change: &TopologyChange) -> anyhow::Result<()> {
-    let (topology, directory) = apply_topology(connection, change, |replicas| AdminRequest::SetAddresses { replicas })?;
+    let (topology, directory, _lock) =
+        apply_topology(connection, change, |replicas| AdminRequest::SetAddresses { replicas })?;
     for replica in &topology.replicas {
         let ListenConfig { resp, http, peer } = replica.get_listen_config()?;
         println!("Before you restart {}:", replica.name);
@@ -255,7 +275,7 @@ fn set_addresses(connection: &Connection, change: &TopologyChange) -> anyhow::Re
 }
 
 fn add_replicas(connection: &Connection, addition: &TopologyChange) -> anyhow::Result<Vec<TopologyReplica>> {
-    let (topology, directory) =
+    let (topology, directory, _lock) =
         apply_topology(connection, addition, |replicas| AdminRequest::AddReplicas { replicas })?;
     let (catalog, founders) = fetch_join_catalog(connection)?;
     for replica in topology.replicas.iter().filter(|replica| !directory.get_config_path(&replica.name).exists()) {

@@ -1,5 +1,7 @@
 //! What a replica with an empty disk knows about the members, besides the genesis.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
 
@@ -16,6 +18,13 @@ use crate::wire_version::WireVersions;
 pub fn encode_initial_catalog() -> Vec<u8> {
     let changes = vec![CatalogChange::ActivateWireVersion(WireVersions::SUPPORTED.newest)];
     encode_value(&(changes, Vec::<ReplicaId>::new())).into()
+}
+
+/// Returns a join catalog with the changes and the removals of both `left` and `right`, which are of one cluster.
+pub fn merge_join_catalogs(left: &[u8], right: &[u8]) -> Result<Vec<u8>, StartError> {
+    let (left, right) = (JoinCatalog::decode(left)?, JoinCatalog::decode(right)?);
+    let removed = Vec::from_iter(BTreeSet::from_iter(left.removed.into_iter().chain(right.removed)));
+    Ok(encode_value(&(std::cmp::max_by_key(left.changes, right.changes, Vec::len), removed)).into())
 }
 
 impl BackupHeader {
@@ -61,5 +70,13 @@ mod tests {
         assert_eq!(JoinCatalog::decode(&[1, 0]).unwrap(), build_expected(Vec::new()));
         assert_eq!(JoinCatalog::decode(&[1, 0, 1, 5]).unwrap(), build_expected(vec![ReplicaId(5)]));
         assert!(JoinCatalog::decode(&[1, 0, 2, 5]).is_err());
+    }
+
+    #[test]
+    fn merges_the_longer_catalog_with_the_removals_of_both() {
+        let (longer, shorter) = ([2, 0, 0, 1, 7], [1, 0, 2, 5, 7]);
+        for (left, right) in [(longer, shorter), (shorter, longer)] {
+            assert_eq!(merge_join_catalogs(&left, &right).unwrap(), [2, 0, 0, 2, 5, 7]);
+        }
     }
 }

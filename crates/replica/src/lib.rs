@@ -60,7 +60,7 @@ pub use genesis::{Genesis, StartError};
 pub use identity::{derive_owner, initialize_data_directory};
 pub use inspection::{read_checkpointed_batch_counts, read_log_records};
 pub use interface::{Input, Output, RequestId};
-pub use join_catalog::encode_initial_catalog;
+pub use join_catalog::{encode_initial_catalog, merge_join_catalogs};
 pub use latchdb_replication::{Lane, MILLISECOND, Micros, ReplicationSettings, SECOND};
 pub use latchdb_store::{ColdJob, ColdLane};
 pub use removal_marker::{describe_removal, write_removal_marker};

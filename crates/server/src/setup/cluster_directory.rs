@@ -10,20 +10,25 @@
 //!
 //! A replica needs only its own directory.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use latchdb_command::ClusterId;
-use latchdb_replica::{Genesis, Settings, encode_initial_catalog, initialize_data_directory, validate_genesis};
+use latchdb_replica::{
+    Genesis, Settings, encode_initial_catalog, initialize_data_directory, merge_join_catalogs, validate_genesis,
+};
 
 use super::restore::{restore_checkpoint, verify_backup};
 use super::{Permit, Topology, TopologyReplica, authority};
-use crate::cluster_files::{create_genesis_file, encode_join_catalog, read_genesis};
+use crate::cluster_files::{GenesisFile, create_genesis_file, encode_join_catalog, read_genesis};
 use crate::config::JOIN_CATALOG_FILE;
 use crate::files::{self, PUBLIC_MODE, SECRET_MODE};
 use crate::security::{ALL_GROUPS, ALL_KEYSPACES, Right, TokenEntry, TokensFile};
 use crate::{CONFIG_FILE_NAME, ClientTlsConfig, Config, Limits, PeerTlsConfig, ServerError};
 
 const GENESIS_FILE: &str = "genesis.json";
+/// The configuration of a replica directory that is not complete, and has therefore never been served.
+const PARTIAL_CONFIG_FILE: &str = "latchdb.toml.partial";
 const MEMBERS_FILE: &str = "members.toml";
 const CERTIFICATES_DIRECTORY: &str = "certificates";
 const CA_FILE: &str = "ca.pem";
@@ -126,6 +131,12 @@ impl ClusterDirectory {
     /// Opens a directory that `initialize_cluster` wrote.
     pub fn open(path: &Path) -> Result<ClusterDirectory, ServerError> {
         Ok(ClusterDirectory { path: path.to_owned(), genesis: read_genesis(&path.join(GENESIS_FILE))? })
+    }
+
+    /// Waits for other commands that change this directory, and excludes them until the result is dropped.
+    pub fn lock_directory(&self) -> Result<File, ServerError> {
+        let result = File::open(&self.path).and_then(|directory| directory.lock().map(|()| directory));
+        result.map_err(|error| ServerError::from_file(&self.path, error))
     }
 
     pub fn get_genesis(&self) -> &Genesis {
@@ -231,7 +242,12 @@ impl ClusterDirectory {
             settings: options.settings.clone(),
         };
 
+        let (config_path, partial_path) = (path.join(CONFIG_FILE_NAME), path.join(PARTIAL_CONFIG_FILE));
+        if partial_path.exists() && !config_path.exists() {
+            std::fs::remove_dir_all(&path).map_err(|error| ServerError::from_file(&path, error))?;
+        }
         files::create_empty_directory(&path)?;
+        files::create_toml_file(&partial_path, &config)?;
         if is_secure {
             self.create_credentials(replica, &path)?;
         }
@@ -248,11 +264,20 @@ impl ClusterDirectory {
         if options.is_region_founder {
             self.create_permit(replica)?;
         }
-        // The configuration is last, so that an incomplete directory cannot be served.
-        files::create_toml_file(&path.join(CONFIG_FILE_NAME), &config)?;
+        // The configuration gets its name last, so that an incomplete directory cannot be served.
+        std::fs::rename(&partial_path, &config_path).map_err(|error| ServerError::from_file(&config_path, error))?;
         files::sync_directory(&path)?;
         files::sync_directory(&self.path.join(REPLICAS_DIRECTORY))?;
         Ok(path)
+    }
+
+    /// Adds to `join_catalog` the changes and the removals that earlier commands have recorded here. The replica that has
+    /// sent it may be cut off, and lack them.
+    pub fn extend_join_catalog(&self, join_catalog: &[u8]) -> Result<Vec<u8>, ServerError> {
+        let genesis_file = GenesisFile::load(&self.path.join(GENESIS_FILE))?;
+        // The caller replaces a missing or damaged file.
+        let recorded = genesis_file.read_join_catalog(&self.path.join(JOIN_CATALOG_FILE)).unwrap_or_default();
+        Ok(merge_join_catalogs(&recorded, join_catalog)?)
     }
 
     /// Writes `join_catalog` into each replica directory that is still here, and next to them for the others. Returns
@@ -270,6 +295,13 @@ impl ClusterDirectory {
         let mut paths = files::list_directory(&self.path.join(PERMITS_DIRECTORY))?;
         paths.retain(|path| path.extension().is_some_and(|extension| extension == "toml"));
         paths.iter().filter_map(|path| Permit::find(path).transpose()).collect()
+    }
+
+    /// Returns `list_permits` without those of replicas that were removed before a later `replica add`.
+    pub fn list_member_permits(&self) -> Result<Vec<Permit>, ServerError> {
+        let (members, mut permits) = (self.load_members()?.replicas, self.list_permits()?);
+        permits.retain(|permit| members.is_empty() || members.iter().any(|member| member.name == permit.name));
+        Ok(permits)
     }
 
     /// Moves the permits of a region whose founders were all removed before its start to its members among `founder_names`.
