@@ -19,7 +19,8 @@ Option 3 keeps two to three checkpoint intervals of log instead of one.
 A rolled-back disk forgets the checkpoint that it reported. So a restarted replica reports nothing until it has caught
 up with a member of every majority that it could have joined. In a region of three that means both peers. With one of
 them down, truncation waits, and updates are refused at the log limit. I found no safe rule that avoids this: the
-replica that stayed up cannot prove that it is not the one that missed the truncation.
+replica that stayed up cannot prove that it is not the one that missed the truncation. A graceful stop
+[now leaves that proof](bugs/restart_with_replica_down_fills_log.md) with its peers.
 
 The first design has a minority refuse only increments when its backlog is large. Streams are applied in order, so
 every batch of the minority must be replayed, whatever it holds. The minority therefore refuses all updates.

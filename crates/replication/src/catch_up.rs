@@ -27,6 +27,10 @@ pub(crate) struct CatchUp {
     pub is_state_damaged: bool,
     /// Whether its state differs from that of a peer, and may be the wrong one. It then does not serve.
     pub is_suspended: bool,
+    /// Whether this process is stopping, and has left its vote to its successor.
+    pub has_deposited_vote: bool,
+    /// The frontier of the `Deposit` that has come back to this process.
+    pub predecessor_frontier: Option<Frontier>,
     started_at: Micros,
     next_request_at: Micros,
     /// The first and the latest frontier of each peer, until either is dominated. The first is lower, unless the peer has
@@ -46,6 +50,8 @@ impl CatchUp {
         CatchUp {
             is_state_damaged: false,
             is_suspended: false,
+            has_deposited_vote: false,
+            predecessor_frontier: None,
             started_at: now,
             next_request_at: now,
             targets: BTreeMap::new(),
@@ -68,7 +74,7 @@ impl CatchUp {
 
     /// Whether this replica counts toward the majorities of truncation.
     pub fn is_voter(&self) -> bool {
-        self.is_voter
+        self.is_voter && !self.has_deposited_vote
     }
 
     /// Whether this process has applied what `peer` had when it first answered.
@@ -145,7 +151,11 @@ impl CatchUp {
         }
         if let Some(caught_up_at) = self.caught_up_at {
             self.is_serving |= !is_lagging || view.now >= caught_up_at + CLOSE_TIMEOUT;
-            self.is_voter |= may_report_checkpoint(&view.membership, view.replica, |peer| self.matched.contains(&peer));
+            let is_predecessor_matched =
+                self.predecessor_frontier.as_ref().is_some_and(|last| view.table.dominates(last));
+            let is_matched =
+                |member| self.matched.contains(&member) || (member == view.replica && is_predecessor_matched);
+            self.is_voter |= may_report_checkpoint(&view.membership, view.replica, is_matched);
         }
     }
 }

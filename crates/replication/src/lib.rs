@@ -16,7 +16,7 @@
 //! | `inbox` | Orders received entries |
 //! | `gossip`, `repair`, `cache` | Finds gaps and fetches the missing entries |
 //! | `lag` | Decides when a state delta is cheaper than fetching |
-//! | `catch_up` | Decides when a restarted replica may answer |
+//! | `catch_up`, `deposit` | Decides when a restarted replica may answer and vote |
 //! | `disk`, `truncation` | Tracks this replica's log and checkpoint, and collects the checkpoint frontiers of its region |
 //! | `redundancy`, `refill` | Finds what has lost its second copy, and copies it |
 //! | `prober`, `detector`, `overload` | Probes peers, and lengthens intervals and timeouts when their replies are late |
@@ -28,6 +28,7 @@ mod catch_up;
 mod clock;
 mod closer;
 mod demotion;
+mod deposit;
 mod detector;
 mod disk;
 mod entry_list;

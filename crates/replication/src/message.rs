@@ -9,6 +9,7 @@ use latchdb_stream::{
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
+use crate::deposit::Deposit;
 use crate::detector::MemberReport;
 use crate::grid::HUB_COUNT;
 use crate::health::PeerStatus;
@@ -176,6 +177,17 @@ pub enum Message {
         survey_id: u64,
         report: Box<RegionReport>,
     },
+    /// Follows the `ProbeReply` of a stopping process to the process `incarnation`.
+    StoreDeposit {
+        incarnation: u64,
+        probed_at: Micros,
+        deposit: Deposit,
+    },
+    /// Precedes the gossip that the starting process `incarnation` has requested.
+    ReturnDeposit {
+        incarnation: u64,
+        deposit: Deposit,
+    },
 }
 
 impl Message {
@@ -232,6 +244,11 @@ impl Message {
             }
             Message::ReportRegion { report, .. } => report.state.0.iter().all(|state| are_in_range([state.sequence])),
             Message::ReportDisk { report, .. } => membership.is_valid_frontier(&report.checkpoint),
+            Message::StoreDeposit { deposit, .. } | Message::ReturnDeposit { deposit, .. } => {
+                membership.is_valid_frontier(&deposit.frontier)
+                    && deposit.reserved_incarnation != 0
+                    && !deposit.witnesses.is_empty()
+            }
             Message::RequestCopy(copy) => membership.is_valid_copy(copy),
             Message::ReadLog { descriptor, .. } => membership.is_valid_descriptor(descriptor),
             Message::LogChunk(LogChunk { descriptor, batches, .. }) => {

@@ -47,10 +47,13 @@ pub(crate) fn select_mirrors(view: &ClusterView) -> [Holder; 2] {
         let processes = candidates.filter_map(|&replica| {
             let status = view.get_live_status(replica).filter(|status| status.can_vote && !status.is_leaving)?;
             Some(Holder { replica, incarnation: status.incarnation })
+                .filter(|&process| !view.deposits.is_superseded(view.now, process))
         });
         // A replica that is only cut off returns as the same process, which then counts in a quorum of two.
         let replica = group[own_index % group.len()];
-        let unreachable = Holder { replica, incarnation: view.detector.get_last_incarnation(replica) };
+        let reservation = view.deposits.find_reservation(view.now, replica);
+        let unreachable =
+            Holder { replica, incarnation: reservation.unwrap_or(view.detector.get_last_incarnation(replica)) };
         // A process whose log is full still counts in a quorum of two, and mirrors again once it has truncated.
         let rank_process = |&process: &Holder| {
             (!can_mirror(view, process), is_overdue(process), !is_working_origin(view, process.replica))

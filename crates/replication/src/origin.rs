@@ -230,6 +230,14 @@ impl Origin {
             return None;
         }
         let current = self.get_descriptor().map(|own| [own.holders[1], own.holders[2]]);
+        if current
+            .into_iter()
+            .flatten()
+            .any(|mirror| view.is_running(mirror) && view.deposits.is_superseded(view.now, mirror))
+        {
+            self.open_stream(view, random, 0);
+            return None;
+        }
         let rating = current.map(|mirrors| rate_mirrors(view, mirrors)).unwrap_or_default();
         let replacements = (rating.working_count < 2).then(|| select_mirrors(view)).filter(|&mirrors| {
             let achievable = rate_mirrors(view, mirrors);

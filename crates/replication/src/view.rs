@@ -6,6 +6,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::clock::{MILLISECOND, Micros};
+use crate::deposit::HeldDeposits;
 use crate::detector::FailureDetector;
 use crate::grid::{Grid, HUB_COUNT};
 use crate::health::{Health, PeerStatus};
@@ -37,6 +38,7 @@ pub(crate) struct ClusterView {
     /// The number of open streams of this region at the last timer run.
     pub local_stream_count: usize,
     pub detector: FailureDetector,
+    pub deposits: HeldDeposits,
     pub overload: OverloadEstimate,
 }
 

@@ -24,7 +24,8 @@ use crate::table::StreamTable;
 
 /// Whether `replica`, whose disk may be old or empty, counts toward the majorities of truncation. `is_matched` selects
 /// the peers whose frontier it has read since its start, and then reached. They must include a member of every majority
-/// that one of its lost checkpoints could have been part of.
+/// that one of its lost checkpoints could have been part of. It selects `replica` itself if that has reached the final
+/// frontier of its last voting process.
 pub fn may_report_checkpoint(
     membership: &Membership,
     replica: ReplicaId,

@@ -4,6 +4,7 @@ use latchdb_command::{ReplicaId, StreamId};
 use latchdb_stream::{Batch, Close, CloseValue, Effect, Entry, Holder, HolderState, Reply, Request};
 
 use super::Replicator;
+use crate::deposit::DEPOSIT_WIRE_VERSION;
 use crate::message::Message;
 
 /// Larger batches of this replica take turns with other streams. With priority they would starve those streams under
@@ -18,6 +19,7 @@ const FORCED_PROMISE_WIRE_VERSION: u16 = 5;
 impl Replicator {
     /// Call with the active wire version, at the start and whenever it changes.
     pub fn set_wire_version(&mut self, wire_version: u16) {
+        self.deposits.is_enabled = wire_version >= DEPOSIT_WIRE_VERSION;
         self.can_report_surviving_streams = wire_version >= FORCED_PROMISE_WIRE_VERSION;
         self.held.enable_batch_limits(self.can_report_surviving_streams);
     }

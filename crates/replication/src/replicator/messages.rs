@@ -1,7 +1,7 @@
 //! Routes peer messages to the parts of the protocol.
 
 use latchdb_command::{Frontier, ReplicaId, StreamId};
-use latchdb_stream::{Entry, StreamState};
+use latchdb_stream::{Entry, Holder, StreamState};
 
 use super::Replicator;
 use crate::gossip::{build_gossip, build_gossip_reply};
@@ -53,6 +53,7 @@ impl Replicator {
                     outbox.send_message(source, Message::Gossip(build_gossip(view)));
                 }
                 self.members.handle_probe(view, source, incarnation);
+                self.send_deposit(Holder { replica: source, incarnation }, sent_at);
                 self.view.detector.handle_probe(source, incarnation, now);
                 if self.view.detector.poll_early_probe(source, now) {
                     self.multicast_probe(vec![source]);
@@ -61,6 +62,7 @@ impl Replicator {
             Message::ProbeReply { incarnation, sent_at, status, clock, members, unreachable } => {
                 if incarnation == view.status.incarnation {
                     self.view.detector.handle_reply(source, sent_at, status, now);
+                    self.view.deposits.observe_status(now, source, sent_at, &status);
                     members.inspect(|reports| self.view.detector.handle_reports(reports, sent_at));
                     self.members.handle_reply(source, unreachable);
                     self.prober.record_round_trip(&self.view, source);
@@ -114,6 +116,16 @@ impl Replicator {
             Message::ReportForgotten(streams) => self.forgetter.handle_report(view, streams),
             Message::QueryDisk { audit_id } => self.report_disk(source, audit_id),
             Message::ReportDisk { audit_id, report } => self.redundancy.handle_report(source, audit_id, report),
+            Message::StoreDeposit { incarnation, probed_at, deposit } => {
+                if incarnation == view.status.incarnation {
+                    self.store_deposit(source, probed_at, deposit);
+                }
+            }
+            Message::ReturnDeposit { incarnation, deposit } => {
+                if incarnation == view.status.incarnation {
+                    self.receive_deposit(source, deposit);
+                }
+            }
             Message::RequestCopy(copy) => self.write_copy(copy),
             Message::ReadLog { .. } if self.catch_up.is_suspended => {}
             Message::ReadLog { descriptor, sequences } => {
@@ -198,6 +210,9 @@ impl Replicator {
         }
         self.remove_members(&removed);
         self.catch_up.record_gossip(source);
+        if let Some(incarnation) = gossip.reply_request {
+            self.return_deposit(Holder { replica: source, incarnation });
+        }
         if gossip.reply_request.is_some() || gossip.is_blocked {
             // An empty replica then requests a state delta at once, instead of replaying until it meets such a stream.
             let table = &self.view.table;

@@ -6,6 +6,7 @@ mod append;
 mod apply;
 mod clock_setting;
 mod copies;
+mod deposits;
 mod durability;
 mod forgetting;
 mod history;
@@ -31,6 +32,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::append::Refusal;
+use self::deposits::DepositState;
 use self::losses::LossRecovery;
 use self::merging::MergeState;
 pub use self::signals::Impairment;
@@ -40,6 +42,7 @@ use crate::cache::BatchCache;
 use crate::catch_up::CatchUp;
 use crate::clock::{HybridClock, Micros};
 use crate::closer::Closer;
+use crate::deposit::HeldDeposits;
 use crate::detector::FailureDetector;
 use crate::disk::DiskState;
 use crate::forgetter::Forgetter;
@@ -99,6 +102,7 @@ pub struct Replicator {
     gossiper: Gossiper,
     repairer: Repairer,
     catch_up: CatchUp,
+    deposits: DepositState,
     truncator: Truncator,
     forgetter: Forgetter,
     redundancy: RedundancyMonitor,
@@ -156,6 +160,7 @@ impl Replicator {
             local_stream_count: 0,
             overload: OverloadEstimate::default(),
             detector: FailureDetector::default(),
+            deposits: HeldDeposits::default(),
         };
         view.update_grids();
         let mut broadcaster = Broadcaster::default();
@@ -176,6 +181,7 @@ impl Replicator {
             gossiper: Gossiper::default(),
             repairer: Repairer::default(),
             catch_up: CatchUp::new(now),
+            deposits: DepositState::default(),
             truncator: Truncator::default(),
             forgetter: Forgetter::default(),
             redundancy: RedundancyMonitor::default(),

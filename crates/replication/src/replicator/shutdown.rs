@@ -12,10 +12,33 @@ impl Replicator {
     pub fn begin_shutdown(&mut self) {
         self.view.status.is_leaving = true;
         self.view.status.can_mirror = false;
+        self.begin_deposit();
+    }
+
+    /// Whether this process must keep running, because streams or seals would otherwise wait for an absent replica.
+    pub fn is_handover_pending(&self) -> bool {
+        self.has_closable_own_stream() || self.is_deposit_pending() || self.is_mirror_replacement_pending()
+    }
+
+    /// Whether an origin is about to replace a stream whose `Close` needs this process, since the other mirror has failed.
+    fn is_mirror_replacement_pending(&self) -> bool {
+        let (view, identity) = (&self.view, self.view.get_identity());
+        let is_substitute = |peer, origin| {
+            !view.membership.is_same_failure_group(peer, origin)
+                && view.get_live_status(peer).is_some_and(|status| status.can_vote && status.can_mirror)
+        };
+        self.closer.list_open_streams().any(|&Descriptor { holders: [origin, mirrors @ ..], .. }| {
+            mirrors.contains(&identity)
+                && !mirrors.iter().any(|&mirror| mirror != identity && view.is_running(mirror))
+                && view.is_running(origin)
+                && view.get_live_status(origin.replica).is_some_and(|status| !status.is_leaving)
+                && (self.catch_up.has_deposited_vote
+                    || view.list_local_peers().any(|peer| is_substitute(peer, origin.replica)))
+        })
     }
 
     /// Whether a stream of this replica is open, and a mirror that is not leaving could close it now.
-    pub fn is_handover_pending(&self) -> bool {
+    fn has_closable_own_stream(&self) -> bool {
         let view = &self.view;
         let find_voter = |mirror: &Holder| view.get_live_status(mirror.replica).filter(|status| status.can_vote);
         let mut streams = self.closer.list_open_streams().copied().chain(self.origin.get_descriptor());

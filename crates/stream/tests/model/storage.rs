@@ -309,9 +309,7 @@ impl StorageModel {
             Input::Wipe { catch_up_targets } => {
                 let is_non_voter = |applied: &BatchSet| {
                     let is_matched = |peer: ReplicaId| {
-                        peer != to_replica(index)
-                            && membership.is_member(peer)
-                            && catch_up_targets[usize::from(peer.0)] & !applied == 0
+                        membership.is_member(peer) && catch_up_targets[usize::from(peer.0)] & !applied == 0
                     };
                     !may_report_checkpoint(membership, to_replica(index), is_matched)
                 };
@@ -432,8 +430,8 @@ impl Model for StorageModel {
                 && !awaits_removal
                 && knowledge == state.decided
             {
-                let mut catch_up_targets = applied;
-                catch_up_targets[index] = 0;
+                // The replica's own target is the frontier that a graceful stop has deposited with its peers.
+                let catch_up_targets = applied;
                 steps.push((
                     State { verified: 0, disk_loss_count: state.disk_loss_count + 1, ..*state },
                     index,

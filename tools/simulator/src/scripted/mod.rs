@@ -10,6 +10,7 @@ mod cold_data;
 mod corruption;
 mod counters;
 mod delta_shares;
+mod deposits;
 mod heavy_requests;
 mod history;
 mod loss_recovery;

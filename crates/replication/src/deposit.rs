@@ -1,0 +1,153 @@
+//! Lets a replica restart gracefully while its region needs it for a majority.
+//!
+//! A restarted replica may have an old disk. It therefore votes on truncation only after it has caught up with a majority
+//! of its peers, and is no part of a quorum of two on the `Close` of an older stream. A process that stops while its peers
+//! are no majority leaves a *deposit* with all that it reaches, its *witnesses*:
+//!
+//! - It reports no further checkpoint, and deposits its frontier. A successor that has reached it has forgotten nothing,
+//!   unless another process has voted in between. The witnesses are a majority with the replica, so such a process has
+//!   asked one of them for its frontier.
+//! - It reserves an unused incarnation. The witnesses replace their streams by ones that name it, while the stopping process
+//!   can still vote on the `Close`. Whatever its disk lacks, a successor has lost no record of that incarnation.
+//!
+//! Each witness returns the deposit only to the first process that asks, and the successor needs it from all of them.
+
+use std::collections::BTreeMap;
+
+use latchdb_command::{Frontier, ReplicaId};
+use latchdb_stream::{Holder, LogId};
+use serde::{Deserialize, Serialize};
+
+use crate::clock::{Micros, SECOND};
+use crate::health::PeerStatus;
+use crate::view::ClusterView;
+
+/// The wire version that introduces `Message::StoreDeposit` and `Message::ReturnDeposit`.
+pub(crate) const DEPOSIT_WIRE_VERSION: u16 = 5;
+/// A successor that has not taken the reserved incarnation by then has another log, or has lost a witness.
+const RESERVATION_TIMEOUT: Micros = 3 * SECOND;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    /// Covers every checkpoint that the stopping process or an earlier one has reported.
+    pub frontier: Frontier,
+    pub reserved_incarnation: u64,
+    pub witnesses: Vec<ReplicaId>,
+}
+
+impl Deposit {
+    /// Returns the deposit of this process, if its reachable peers are a majority only with it.
+    pub(crate) fn create_if_needed(view: &ClusterView, random_bits: u64) -> Option<Deposit> {
+        let deposit = Deposit {
+            frontier: view.table.get_frontier(),
+            reserved_incarnation: LogId::from_incarnation(view.status.incarnation).create_incarnation(random_bits),
+            witnesses: view.list_local_peers().filter(|&peer| view.is_live(peer)).collect(),
+        };
+        let is_needed = !view.membership.is_majority(view.region, |member| deposit.witnesses.contains(&member));
+        (is_needed && deposit.has_majority(view, view.replica)).then_some(deposit)
+    }
+
+    pub(crate) fn has_majority(&self, view: &ClusterView, depositor: ReplicaId) -> bool {
+        view.membership.is_majority(view.region, |member| member == depositor || self.witnesses.contains(&member))
+    }
+}
+
+struct HeldDeposit {
+    deposit: Deposit,
+    probed_at: Micros,
+    /// The incarnation that has asked first.
+    successor: Option<u64>,
+    /// When a later process first answered a probe.
+    restarted_at: Option<Micros>,
+}
+
+/// The deposits that this replica witnesses.
+#[derive(Default)]
+pub(crate) struct HeldDeposits {
+    deposits: BTreeMap<ReplicaId, HeldDeposit>,
+    /// When a process of each peer last asked for this replica's frontier.
+    requested_at: BTreeMap<ReplicaId, Micros>,
+}
+
+impl HeldDeposits {
+    /// `deposit` answers a probe from `probed_at`. It is dropped if a later process of `depositor` may have asked since.
+    pub fn store_deposit(&mut self, depositor: ReplicaId, probed_at: Micros, deposit: Deposit) {
+        if self.requested_at.get(&depositor).is_none_or(|&time| time < probed_at) {
+            self.deposits.insert(depositor, HeldDeposit { deposit, probed_at, successor: None, restarted_at: None });
+        }
+    }
+
+    /// Notes that the process `requester` is catching up. Returns the deposit that belongs to it, if any.
+    pub fn handle_catch_up(&mut self, now: Micros, requester: Holder) -> Option<Deposit> {
+        self.requested_at.insert(requester.replica, now);
+        let held = self.deposits.get_mut(&requester.replica)?;
+        (*held.successor.get_or_insert(requester.incarnation) == requester.incarnation).then(|| held.deposit.clone())
+    }
+
+    /// Notes that `peer` has answered a probe from `probed_at` with `status`.
+    pub fn observe_status(&mut self, now: Micros, peer: ReplicaId, probed_at: Micros, status: &PeerStatus) {
+        if let Some(held) = self.deposits.get_mut(&peer).filter(|held| probed_at > held.probed_at && !status.is_leaving)
+        {
+            held.restarted_at.get_or_insert(now);
+        }
+    }
+
+    /// Returns the incarnation by which a new stream must name `replica`, if it is restarting.
+    pub fn find_reservation(&self, now: Micros, replica: ReplicaId) -> Option<u64> {
+        let held = self.deposits.get(&replica)?;
+        let is_pending = held.restarted_at.is_none_or(|time| now < time + RESERVATION_TIMEOUT);
+        is_pending.then_some(held.deposit.reserved_incarnation)
+    }
+
+    /// Whether `process` has made a deposit, or is about to take the reserved incarnation.
+    pub fn is_superseded(&self, now: Micros, process: Holder) -> bool {
+        self.find_reservation(now, process.replica).is_some_and(|reserved| reserved != process.incarnation)
+    }
+
+    /// Call when the voters change, since a majority of the new ones may lack every witness.
+    pub fn drop_deposits(&mut self) {
+        self.deposits.clear();
+    }
+}
+
+/// The deposits that have come back to this process, by witness.
+#[derive(Default)]
+pub(crate) struct ReturnedDeposits(BTreeMap<ReplicaId, Deposit>);
+
+impl ReturnedDeposits {
+    /// Returns `deposit` once all of its witnesses have returned it.
+    pub fn insert_deposit(&mut self, witness: ReplicaId, deposit: Deposit) -> Option<Deposit> {
+        self.0.insert(witness, deposit.clone());
+        deposit.witnesses.iter().all(|witness| self.0.get(witness) == Some(&deposit)).then_some(deposit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEPOSITOR: ReplicaId = ReplicaId(1);
+
+    fn build_deposit(reserved_incarnation: u64) -> Deposit {
+        Deposit { frontier: Frontier::default(), reserved_incarnation, witnesses: vec![ReplicaId(0), ReplicaId(2)] }
+    }
+
+    #[test]
+    fn witness_returns_a_deposit_only_to_the_first_successor_even_if_it_arrives_again() {
+        let mut held = HeldDeposits::default();
+        held.store_deposit(DEPOSITOR, 10, build_deposit(7));
+        for (now, incarnation, is_returned) in [(20, 1, true), (30, 2, false), (40, 1, true), (50, 7, false)] {
+            let returned = held.handle_catch_up(now, Holder { replica: DEPOSITOR, incarnation });
+            assert_eq!(returned.is_some(), is_returned, "incarnation {incarnation} at {now}");
+            held.store_deposit(DEPOSITOR, 10, build_deposit(7));
+        }
+    }
+
+    #[test]
+    fn successor_needs_the_same_deposit_from_every_witness() {
+        let mut returned = ReturnedDeposits::default();
+        assert_eq!(returned.insert_deposit(ReplicaId(0), build_deposit(7)), None);
+        assert_eq!(returned.insert_deposit(ReplicaId(2), build_deposit(8)), None);
+        assert_eq!(returned.insert_deposit(ReplicaId(2), build_deposit(7)), Some(build_deposit(7)));
+    }
+}

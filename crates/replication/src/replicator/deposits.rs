@@ -1,0 +1,76 @@
+//! Routes the messages of a `Deposit`.
+
+use latchdb_command::ReplicaId;
+use latchdb_stream::{Holder, LogId};
+use rand::RngExt;
+
+use super::Replicator;
+use crate::clock::Micros;
+use crate::deposit::{Deposit, ReturnedDeposits};
+use crate::message::Message;
+
+#[derive(Default)]
+pub(super) struct DepositState {
+    /// Whether the active wire version has deposits.
+    pub is_enabled: bool,
+    /// The deposit of this process, which is stopping, and the witnesses that have not been sent it.
+    outgoing: Option<(Deposit, Vec<ReplicaId>)>,
+    returned: ReturnedDeposits,
+}
+
+impl Replicator {
+    pub(super) fn begin_deposit(&mut self) {
+        if self.deposits.is_enabled
+            && self.catch_up.is_voter()
+            && let Some(deposit) = Deposit::create_if_needed(&self.view, self.random.random())
+        {
+            self.catch_up.has_deposited_vote = true;
+            self.outbox.multicast_message(deposit.witnesses.clone(), Message::RequestProbe);
+            self.deposits.outgoing = Some((deposit.clone(), deposit.witnesses));
+        }
+    }
+
+    /// Whether a reachable witness has not been sent the deposit of this process.
+    pub(super) fn is_deposit_pending(&self) -> bool {
+        self.deposits.outgoing.iter().flat_map(|(_, unsent)| unsent).any(|&witness| self.view.is_live(witness))
+    }
+
+    /// Answers the probe that the process `prober` has sent at `probed_at`.
+    pub(super) fn send_deposit(&mut self, prober: Holder, probed_at: Micros) {
+        if let Some((deposit, unsent)) = &mut self.deposits.outgoing
+            && deposit.witnesses.contains(&prober.replica)
+        {
+            unsent.retain(|&witness| witness != prober.replica);
+            let message =
+                Message::StoreDeposit { incarnation: prober.incarnation, probed_at, deposit: deposit.clone() };
+            self.outbox.send_message(prober.replica, message);
+        }
+    }
+
+    pub(super) fn store_deposit(&mut self, depositor: ReplicaId, probed_at: Micros, deposit: Deposit) {
+        if self.view.is_local(depositor) && deposit.has_majority(&self.view, depositor) {
+            self.view.deposits.store_deposit(depositor, probed_at, deposit);
+        }
+    }
+
+    /// Call for each request of a process for this replica's frontier.
+    pub(super) fn return_deposit(&mut self, requester: Holder) {
+        if let Some(deposit) = self.view.deposits.handle_catch_up(self.view.now, requester) {
+            let message = Message::ReturnDeposit { incarnation: requester.incarnation, deposit };
+            self.outbox.send_message(requester.replica, message);
+        }
+    }
+
+    /// A witness returns a deposit to one incarnation, so no second process takes the reserved one, and none takes it twice.
+    pub(super) fn receive_deposit(&mut self, witness: ReplicaId, deposit: Deposit) {
+        let Some(deposit) = self.deposits.returned.insert_deposit(witness, deposit) else { return };
+        self.catch_up.predecessor_frontier = Some(deposit.frontier);
+        let [own_log, reserved_log] =
+            [self.view.status.incarnation, deposit.reserved_incarnation].map(LogId::from_incarnation);
+        // A stream of this process names its present incarnation.
+        if own_log == reserved_log && self.view.status.can_vote && self.origin.get_active_generation() == 0 {
+            self.view.status.incarnation = deposit.reserved_incarnation;
+            self.outbox.multicast_message(self.view.list_local_peers().collect(), Message::RequestProbe);
+        }
+    }
+}

@@ -1,0 +1,12 @@
+# K27: a region that restarts just after another is cut off refuses global rounds
+
+- **Found** in the work on [outages](../slow-is-failed.md). It is open.
+- **Symptom:** every replica of a region restarts within about 12 s of a silent loss of another region. Until that returns, the region refuses updates to
+  sealable keys without a home region. Other updates and [home rounds](home_updates_refused_during_region_cut.md) continue.
+- **Cause:** its streams have announced a watermark past batches of the other region that it had only in memory.
+- **Why it must refuse:** with that watermark, the other region may have made any key final, and paid. The restarted region cannot tell which. An
+  acknowledged `FILL` of such a key would be missing from its final value.
+- **Considered, and not built:** the only way out is not to forget, so two failure groups of every region would have to sync each sealable batch of
+  every other region before its origins pass it. That adds a sync to every seal, and multiplies the logs by the number of regions. An earlier checkpoint
+  only narrows the window, and made short cuts write checkpoints when it was tried.
+- **Script:** `hang/region_restart_in_cut_refuses_rounds`, which is expected to fail.

@@ -1,0 +1,81 @@
+//! Graceful restarts while another replica of the region is down.
+
+use std::sync::Arc;
+
+use latchdb_replica::Settings;
+
+use super::script::{Script, run_scripts};
+use super::two_copies::{start_nodes, stop_nodes, write_scores};
+use crate::cluster::{NodeIndex, Notice, StopKind};
+use crate::time::SECOND;
+
+/// Without a cache, only a log can supply a batch.
+fn build_settings() -> Settings {
+    let mut settings = Settings { checkpoint_interval_ms: 500, ..Settings::default() };
+    settings.replication.cache_bytes_per_region = 0;
+    settings
+}
+
+fn stop_gracefully(script: &mut Script, node: NodeIndex) {
+    script.cluster.begin_shutdown(node);
+    let deadline = script.cluster.get_time() + 2 * SECOND;
+    let mut notices = std::iter::from_fn(|| script.cluster.advance_to_notice(deadline).unwrap());
+    assert!(notices.any(|notice| matches!(notice, Notice::ShutdownReady { .. })), "node {node} did not stop");
+    script.cluster.stop_process(node, StopKind::Kill).unwrap();
+}
+
+/// Writes at `node`, and waits for as long as a truncation takes. Returns whether its log has then lost the batch.
+fn write_and_truncate(script: &mut Script, node: NodeIndex) -> bool {
+    script.wait_until(|script| script.get_status(node).refusal_reason.is_none());
+    script.run_for(SECOND);
+    write_scores(script, node, 500);
+    script.run_for(6 * SECOND);
+    script.cluster.get_replica(node).unwrap().get_replicator().get_held_bytes() < 5000
+}
+
+#[test]
+fn seals_and_truncation_continue_after_graceful_restarts_with_a_failure_group_down() {
+    for (region_size, failed_nodes, restarted_nodes) in [(3, &[2][..], [1, 0, 1]), (6, &[2, 5], [1, 0, 4])] {
+        run_scripts(&[region_size], &build_settings(), |script| {
+            stop_nodes(script, failed_nodes);
+            script.run_for(4 * SECOND);
+            for node in restarted_nodes {
+                stop_gracefully(script, node);
+                script.run_for(SECOND);
+                start_nodes(script, &[node]);
+                script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+                script.time_seal(node);
+                assert!(write_and_truncate(script, 0), "after the restart of node {node}");
+            }
+            start_nodes(script, failed_nodes);
+            script.wait_for_keys();
+        });
+    }
+}
+
+#[test]
+fn deposit_does_not_return_to_an_old_disk_whose_replica_has_voted_meanwhile() {
+    run_scripts(&[3], &build_settings(), |script| {
+        script.cut(&[2], &[0, 1]);
+        script.run_for(4 * SECOND);
+        stop_gracefully(script, 1);
+        let old_disk = script.cluster.get_node(1).disk.clone_disk();
+        start_nodes(script, &[1]);
+        script.wait_until(|script| script.get_status(1).is_ready);
+        script.time_seal(1);
+
+        script.cut(&[0], &[1]);
+        script.heal(&[2], &[1]);
+        script.run_for(8 * SECOND);
+        assert!(write_and_truncate(script, 2));
+        stop_nodes(script, &[1]);
+        script.cluster.damage_disk(1, |disk| *disk = Arc::new(old_disk));
+        script.cut(&[2], &[1]);
+        script.heal(&[0], &[1]);
+        start_nodes(script, &[1]);
+        assert!(!write_and_truncate(script, 0));
+
+        script.heal(&[2], &[0, 1]);
+        script.wait_for_keys();
+    });
+}
