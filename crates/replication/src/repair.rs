@@ -103,6 +103,8 @@ struct Gap {
     evictions: Evictions,
     is_relayed_here: bool,
     has_asked_contact: bool,
+    /// Whether a reply has filled a chunk. The gap is then a backlog by its size, however few entries it has.
+    has_full_chunk: bool,
     /// The addressee of the last fetch.
     last_supplier: ReplicaId,
     /// The time and the sequence of the last entry that a frame carried, even if it was known.
@@ -273,6 +275,7 @@ impl Repairer {
         let max_bytes = self.get_fetch_size();
         let Some(gap) = self.gaps.get_mut(&reply.stream) else { return };
         gap.descriptor = gap.descriptor.or(reply.descriptor);
+        gap.has_full_chunk |= reply.byte_count >= CHUNK_BYTES;
         gap.committed = gap.committed.max(reply.applied);
         gap.target = gap.target.max(reply.applied);
         held.raise_committed(reply.stream, gap.committed);
@@ -378,6 +381,10 @@ impl Gap {
 
     /// Returns how long the next chunk of `range` may take. A backlog gets the time in which it can have been written.
     fn get_timeout(&self, view: &ClusterView, range: FetchRange) -> Micros {
+        // One retransmission between regions takes longer than `FETCH_TIMEOUT`, and a second fetch would repeat megabytes.
+        if self.has_full_chunk && !view.is_local(self.stream.get_origin()) && may_answer(view, self.last_supplier) {
+            return BACKLOG_FETCH_TIMEOUT;
+        }
         let entry_count = range.last.min(self.target).saturating_sub(range.first);
         let limit =
             if matches!(self.route, Route::Tree | Route::Import) { BACKLOG_FETCH_TIMEOUT } else { FETCH_TIMEOUT };

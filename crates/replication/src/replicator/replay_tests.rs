@@ -8,7 +8,7 @@ use super::testing::{build_batch, build_replicator};
 use crate::Output;
 use crate::clock::{MILLISECOND, SECOND};
 use crate::message::Message;
-use crate::repair::{FetchRange, FetchReply};
+use crate::repair::{CHUNK_BYTES, FetchRange, FetchReply};
 
 const BACKLOG_LENGTH: u64 = 10_000;
 
@@ -39,6 +39,39 @@ fn only_the_first_unanswered_fetch_of_each_route_is_large() {
     let fetches = advertise_backlog(&mut build_replicator(&[3, 3]), 20_000);
     let large_count = fetches.iter().filter(|&&(_, max_bytes)| max_bytes > 64 << 10).count();
     assert!(fetches.len() > 10 && large_count == 2, "{fetches:?}");
+}
+
+#[test]
+fn fetch_of_a_few_large_batches_is_not_repeated_during_a_retransmission() {
+    let Replicator { view, outbox, inbox, held, repairer, .. } = &mut build_replicator(&[3, 3]);
+    let source = view.membership.get_region_members(RegionId(1))[0];
+    let stream = StreamId::new(source, 1);
+    let (mut fetch_count, mut end) = (0, 5 * SECOND);
+    while view.now < end {
+        view.now += MILLISECOND;
+        repairer.record_supplier(view, stream, 10, source);
+        repairer.run_timers(view, outbox, inbox, held);
+        let outputs = std::iter::from_fn(|| outbox.pop_output());
+        let count =
+            outputs.filter(|output| matches!(output, Output::Send { message: Message::Fetch { .. }, .. })).count();
+        if fetch_count == 0 && count > 0 {
+            let descriptor = Descriptor { stream, ..view.membership.get_genesis_descriptor(RegionId(1)) };
+            inbox.insert_entry(view, Entry::Batch(build_batch(descriptor, 1)));
+            let reply = FetchReply {
+                source,
+                stream,
+                first: 1,
+                entry_count: 1,
+                byte_count: CHUNK_BYTES,
+                applied: 10,
+                descriptor: None,
+            };
+            repairer.handle_fetched(view, outbox, inbox, held, reply);
+            end = view.now + SECOND;
+        }
+        fetch_count += count;
+    }
+    assert_eq!(fetch_count, 1);
 }
 
 #[test]
