@@ -72,8 +72,8 @@ fn replica_that_lacks_only_a_forgotten_close_takes_a_state_delta() {
         script.cut(&[5], &[0, 1, 2, 3, 4]);
         forget_stream(script, get_own_stream(script, 0));
         script.heal(&[5], &[0, 1, 2, 3, 4]);
+        script.wait_until(|script| script.get_status(5).counters.state_deltas > 0);
         script.wait_for_keys();
-        assert!(script.get_status(5).counters.state_deltas > 0);
     });
 }
 
