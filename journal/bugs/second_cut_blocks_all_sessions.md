@@ -14,7 +14,7 @@ that region is cut off, it abandons the delta after 10 s.
 **Cost.** The installation waits for the replay of the small backlogs, and for a concurrent download whose keys it has too.
 
 **Open.** A delta of over `inbox_bytes` must be installed before it is complete, so a second cut during its download still blocks sessions.
-Leaving its positions out of tokens would let reads move backward. Giving such a token an issuer would too: a client would take it to
+`hang/second_cut_during_large_delta_blocks_sessions` shows that, and is expected to fail. Leaving its positions out of tokens would let reads move backward. Giving such a token an issuer would too: a client would take it to
 cover the token of a replica that has applied those batches completely.
 
 **Tests.** `hang/second_cut_blocks_all_sessions` and `second_cut_after_a_delta_with_keys_of_a_third_region_blocks_no_session`.

@@ -6,6 +6,7 @@ use latchdb_command::ReplicaId;
 use latchdb_replication::{Micros, SECOND};
 use latchdb_store::SnapshotSection;
 
+use crate::base::is_base_wasteful;
 use crate::host::Host;
 use crate::installation::InstallQueue;
 use crate::message::{ChunkGroup, DeltaId, DeltaMessage, DeltaOffer, ShardAssignment};
@@ -192,6 +193,15 @@ impl Download {
             .find(|pair| replicator.is_reachable(pair.1) != Some(false) && replicator.may_copy_from(pair.1))?;
         let offset = number * self.offer.assistants.len() + shard_index;
         Some((number, DeltaId { source, number: self.offer.id.number.wrapping_add(offset as u64) }))
+    }
+
+    /// Whether `group` is the first of an assistant whose shard the source could send with far fewer keys.
+    pub fn is_share_wasteful(&self, host: &impl Host, id: DeltaId, group: &ChunkGroup) -> bool {
+        let is_wasteful = |base| is_base_wasteful(host, base, &self.offer.position);
+        self.shares.get(&id).is_some_and(|share| share.scan_id.is_none() && share.replacement_number == 0)
+            && is_wasteful(&group.bounds.base)
+            && !is_wasteful(&self.offer.base)
+            && self.find_replacement(host, id).is_some()
     }
 
     /// Downloads the shard of `id` from another replica, and keeps the other shares. The counters of the source belong to

@@ -75,6 +75,12 @@ impl DeltaExchange {
                 tracing::warn!("dropped an invalid state delta message")
             }
             DeltaMessage::Request(request) => self.source.handle_request(host, sender, request),
+            DeltaMessage::RequestWithForgottenStreams { mut request, forgotten_sets } => {
+                let mut forgotten = host.get_table().get_full_frontier();
+                forgotten.retain(|stream, _| forgotten_sets.iter().any(|set| set.contains(stream)));
+                request.frontier.join(&forgotten);
+                self.source.handle_request(host, sender, request)
+            }
             DeltaMessage::Delegate { requester, request } => {
                 self.source.accept_request(host, requester, sender, request)
             }

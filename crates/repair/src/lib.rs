@@ -12,6 +12,7 @@
 //! A source offers its snapshot to the whole region of a remote requester, so the first replica that notices a heal
 //! starts the download for all. Each chunk crosses to the region once, through the replica that owns its stripe.
 
+mod base;
 mod download;
 mod exchange;
 mod forecast;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use latchdb_command::{Frontier, RegionId, RegionSet, ReplicaId};
 use latchdb_store::SnapshotSection;
-use latchdb_stream::Membership;
+use latchdb_stream::{Membership, StreamIdSet};
 use serde::{Deserialize, Serialize};
 
 use crate::position::SnapshotPosition;
@@ -163,7 +163,15 @@ pub enum DeltaMessage {
     Keepalive {
         is_bulk: bool,
     },
+    /// A `Request` with the streams that its frontier omits, because the requester has applied and forgotten them.
+    RequestWithForgottenStreams {
+        request: DeltaRequest,
+        forgotten_sets: Vec<StreamIdSet>,
+    },
 }
+
+/// The wire version that introduces `DeltaMessage::RequestWithForgottenStreams`.
+pub(crate) const FORGOTTEN_STREAMS_WIRE_VERSION: u16 = 5;
 
 impl DeltaMessage {
     pub fn is_bulk(&self) -> bool {
@@ -177,7 +185,9 @@ impl DeltaMessage {
 
     pub(crate) fn is_valid(&self, membership: &Membership) -> bool {
         match self {
-            DeltaMessage::Request(request) => membership.is_valid_frontier(&request.frontier),
+            DeltaMessage::Request(request) | DeltaMessage::RequestWithForgottenStreams { request, .. } => {
+                membership.is_valid_frontier(&request.frontier)
+            }
             DeltaMessage::Delegate { requester, request } => {
                 membership.is_member(*requester) && membership.is_valid_frontier(&request.frontier)
             }

@@ -9,12 +9,13 @@ use latchdb_replication::{Health, MILLISECOND, Micros, Pause, SECOND, StateDelta
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use crate::base::is_base_wasteful;
 use crate::download::{ChunkRequests, Download};
 use crate::gate::{GateState, InstallGate, count_missing_entries};
 use crate::host::Host;
-use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest};
+use crate::message::{ChunkContent, DeltaId, DeltaMessage, DeltaOffer, DeltaRequest, FORGOTTEN_STREAMS_WIRE_VERSION};
 use crate::selection::{ATTEMPTS_PER_REGION, select_owners, select_source};
-use crate::timing::{RESPONSE_TIMEOUT, ROUND_TRIP};
+use crate::timing::{EVENT_SPREAD, RESPONSE_TIMEOUT, ROUND_TRIP};
 
 /// How long the size of an installed delta predicts that of the next. The backlog of its transfer is replayed by then.
 const PREDICTION_PERIOD: Micros = 60 * SECOND;
@@ -101,6 +102,8 @@ pub(crate) struct DeltaReceiver {
     /// The downloads that have failed since this replica was last current, and the replicas whose shares did.
     failed_download_count: u32,
     failed_sources: BTreeSet<ReplicaId>,
+    /// When an offer with a wasteful base was first rejected. They are accepted `EVENT_SPREAD` later, since all may be so.
+    first_rejected_at: Option<Micros>,
     counters: DeltaCounters,
     random: ChaCha8Rng,
 }
@@ -115,6 +118,7 @@ impl DeltaReceiver {
             last_installation: None,
             failed_download_count: 0,
             failed_sources: BTreeSet::new(),
+            first_rejected_at: None,
             counters: DeltaCounters::default(),
             random,
         }
@@ -208,7 +212,7 @@ impl DeltaReceiver {
     }
 
     fn forget_failures(&mut self) {
-        self.failed_download_count = 0;
+        (self.failed_download_count, self.first_rejected_at) = (0, None);
         self.failed_sources.clear();
     }
 
@@ -230,7 +234,12 @@ impl DeltaReceiver {
         tracing::info!(source = host.get_member_name(source), regions = lagging.0, "requesting a state delta");
         let owners = select_owners(host, lagging);
         let request = DeltaRequest { frontier, region, regions: lagging, owners, assistant_candidates };
-        host.send_message(source, DeltaMessage::Request(request));
+        let forgotten_sets = Vec::from_iter(host.get_table().list_forgotten_sets().cloned());
+        let message = match forgotten_sets.is_empty() || host.get_wire_version() < FORGOTTEN_STREAMS_WIRE_VERSION {
+            true => DeltaMessage::Request(request),
+            false => DeltaMessage::RequestWithForgottenStreams { request, forgotten_sets },
+        };
+        host.send_message(source, message);
         // Between regions, the request and the offer may each open a connection.
         let deadline = host.get_time() + RESPONSE_TIMEOUT * if host.is_local(source) { 1 } else { 2 };
         let regions = lagging.union(host.get_absent_regions()).difference(self.collect_regions(|_| true));
@@ -262,8 +271,12 @@ impl DeltaReceiver {
     }
 
     pub fn handle_decline(&mut self, host: &mut impl Host, addressee: ReplicaId) {
+        self.abort_request(host, addressee, "declined");
+    }
+
+    fn abort_request(&mut self, host: &mut impl Host, addressee: ReplicaId, reason: &'static str) {
         self.abort_transfers(host, |phase| {
-            matches!(phase, Phase::Requested { source, .. } if *source == addressee).then_some("declined")
+            matches!(phase, Phase::Requested { source, .. } if *source == addressee).then_some(reason)
         });
     }
 
@@ -283,6 +296,13 @@ impl DeltaReceiver {
         let lagging = adoptable.intersection(offer.regions).union(requested).intersection(available);
         if lagging.is_empty() || (!downloading.is_empty() && !host.get_replicator().is_serving()) {
             return;
+        }
+        let now = host.get_time();
+        if is_base_wasteful(host, &offer.base, &offer.position)
+            && now < *self.first_rejected_at.get_or_insert(now) + EVENT_SPREAD
+        {
+            self.failed_sources.insert(offer.id.source);
+            return self.abort_request(host, addressee, "the offer repeats most of the state");
         }
         // This snapshot replaces the requests that it answers in part. Their other regions are requested again.
         let is_replaced = |transfer: &Transfer| !transfer.regions.intersection(lagging).is_empty();
@@ -336,6 +356,9 @@ impl DeltaReceiver {
             ChunkContent::End { chunk_count } => download.handle_end(supplier, id, chunk_count),
             ChunkContent::Data(group) if !host.has_base(&group.bounds.base) => {
                 return download.fail_share(host, id, "a share omits keys that this replica lacks");
+            }
+            ChunkContent::Data(group) if download.is_share_wasteful(host, id, &group) => {
+                return download.fail_share(host, id, "a share repeats most of the state");
             }
             ChunkContent::Data(group) => {
                 self.counters.downloaded_bytes += download.handle_data(host.get_time(), id, index, group)

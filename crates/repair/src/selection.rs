@@ -51,9 +51,9 @@ pub(crate) fn select_source(
     } else if !local.is_empty() && attempt < SHARED_SOURCE_COUNT {
         local
     } else if region != host.get_region()
-        && attempt < SHARED_SOURCE_COUNT
-        && let Some(shared) = find_shared_source(membership, region, host.get_region(), attempt)
-        && !failed_sources.contains(&shared)
+        && let Some(shared) = (attempt..SHARED_SOURCE_COUNT)
+            .filter_map(|attempt| find_shared_source(membership, region, host.get_region(), attempt))
+            .find(|shared| !failed_sources.contains(shared))
     {
         // Right after a heal, no probe has returned yet.
         Vec::from_iter(Some(shared).filter(|&source| failure_count == 0 || is_usable(source)))

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use latchdb_command::{RegionId, StreamId};
 
-use super::forgotten::ForgottenStreams;
+use super::forgotten::{ForgottenStreams, StreamIdSet};
 use super::{StreamState, StreamTable};
 use crate::entry::Loss;
 use crate::stream_map::StreamMap;
@@ -38,6 +38,11 @@ impl StreamTable {
 
     pub fn is_forgotten(&self, stream: StreamId) -> bool {
         !self.indexes.contains_key(&stream) && self.find_forgotten_region(stream).is_some()
+    }
+
+    /// Returns the forgotten streams of each region that has any.
+    pub fn list_forgotten_sets(&self) -> impl Iterator<Item = &StreamIdSet> {
+        self.list_regions().filter_map(|region| Some(&self.get_forgotten_streams(region)?.ids))
     }
 
     /// Returns a forgotten stream of `region`. In `expand_frontier`, it stands for all of them.
