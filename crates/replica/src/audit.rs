@@ -83,15 +83,21 @@ impl Auditor {
             .map_or(!self.queued_requests.is_empty(), |running| !state.get_store().is_scan_waiting(running.scan))
     }
 
-    /// Returns a finished digest and the requests for it.
-    pub fn run_turn(&mut self, state: &mut ReplicatedState) -> Option<(u128, Vec<RequestId>)> {
+    /// Returns a finished digest and the requests for it. While a cold file is damaged, they get no digest.
+    pub fn run_turn(&mut self, state: &mut ReplicatedState) -> Option<(Option<u128>, Vec<RequestId>)> {
+        let is_needed = self.running.is_some() || !self.queued_requests.is_empty();
+        if is_needed && state.get_store().get_cold_damage().is_some() {
+            let cancelled = self.running.take().inspect(|running| state.cancel_scan(running.scan));
+            let requests = cancelled.into_iter().flat_map(|running| running.requests);
+            return Some((None, requests.chain(self.queued_requests.drain(..)).collect()));
+        }
         if self.running.is_none() && !self.queued_requests.is_empty() {
             self.begin_scan(state);
         }
         let digest = state.poll_digest(self.running.as_ref()?.scan)?;
         let finished = self.running.take()?;
         self.digest = Some((finished.store_version, digest));
-        Some((digest, finished.requests))
+        Some((Some(digest), finished.requests))
     }
 
     fn is_idle(&self, state: &ReplicatedState) -> bool {
@@ -108,7 +114,12 @@ impl Auditor {
         if !may_scan || !self.is_idle(state) || self.running.is_some() || state.get_time() < self.next_report_at {
             return;
         }
-        let Some(digest) = self.get_current_digest(state) else { return self.begin_scan(state) };
+        let Some(digest) = self.get_current_digest(state) else {
+            if state.get_store().get_cold_damage().is_none() {
+                self.begin_scan(state);
+            }
+            return;
+        };
         self.next_report_at = draw_deadline(&mut self.random, state.get_time(), REPORT_INTERVAL);
         let regions = state.get_membership().list_regions();
         let peers: Vec<ReplicaId> = regions

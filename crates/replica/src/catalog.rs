@@ -278,6 +278,10 @@ impl Catalog {
         self.activated_wire_version >= DRAINED_CLOSE_WIRE_VERSION && self.is_drained(replica)
     }
 
+    pub fn get_deferred_activations(&self) -> &[(Frontier, Vec<SchemaChange>)] {
+        &self.deferred_activations
+    }
+
     pub fn has_deferred_activations(&self) -> bool {
         !self.deferred_activations.is_empty()
     }

@@ -11,19 +11,21 @@ use crate::settings::Settings;
 use crate::state::ReplicatedState;
 
 const DISK_ALARM: &str = "cold_disk";
+const DAMAGE_ALARM: &str = "cold_file_damaged";
 const DISCARD_RETRY_INTERVAL: Micros = SECOND;
 
 pub(crate) struct ColdMonitor {
     directory: Arc<DataDirectory>,
     discard_job: Option<ColdJob>,
-    next_discard_at: Micros,
+    /// `None` until the first attempt, which can stop the process at any later time.
+    next_discard_at: Option<Micros>,
     /// Since when this replica has reported that its state is damaged.
     damaged_since: Option<Micros>,
 }
 
 impl ColdMonitor {
     pub fn new(directory: Arc<DataDirectory>) -> ColdMonitor {
-        ColdMonitor { directory, discard_job: None, next_discard_at: 0, damaged_since: None }
+        ColdMonitor { directory, discard_job: None, next_discard_at: None, damaged_since: None }
     }
 
     pub fn take_job(&mut self) -> Option<ColdJob> {
@@ -33,14 +35,20 @@ impl ColdMonitor {
     /// Discarding a damaged file stops the process. The next start quarantines the checkpoint, and copies a peer's state.
     pub fn run_timers(&mut self, state: &mut ReplicatedState, alarms: &mut Alarms, settings: &Settings) {
         check_disk(state, alarms, settings.get_disk_reserve());
-        let Some(damage) = state.get_store().get_cold_damage() else { return };
-        state.mark_state_damaged();
+        let Some(damage) = state.get_store().get_cold_damage() else {
+            if self.next_discard_at.is_none() && self.damaged_since.take().is_some() {
+                state.set_state_damaged(false);
+                alarms.clear_alarm(DAMAGE_ALARM);
+            }
+            return;
+        };
+        state.set_state_damaged(true);
         let damaged_since = *self.damaged_since.get_or_insert(state.get_time());
         let consequence = "the keys in that block are unavailable here. Once every other replica of the region is \
                            running, caught up and undamaged, this one stops, and its next start repairs it";
-        alarms.raise_alarm("cold_file_damaged", format!("{}: {consequence}", damage.description));
-        if state.get_time() >= self.next_discard_at && can_discard_state(state, damaged_since) {
-            self.next_discard_at = state.get_time() + DISCARD_RETRY_INTERVAL;
+        alarms.raise_alarm(DAMAGE_ALARM, format!("{}: {consequence}", damage.description));
+        if self.next_discard_at.is_none_or(|time| state.get_time() >= time) && can_discard_state(state, damaged_since) {
+            self.next_discard_at = Some(state.get_time() + DISCARD_RETRY_INTERVAL);
             let (directory, name) = (self.directory.clone(), damage.file_name);
             self.discard_job = Some(ColdJob::new(ColdLane::Background, move || {
                 if let Err(error) = directory.discard_damaged_file(&name) {

@@ -573,7 +573,7 @@ impl Replica {
         self.checkpointer.run_turn(state, outbox);
         self.backups.run_turn(state, outbox);
         if let Some((digest, requests)) = self.auditor.run_turn(state) {
-            requests.into_iter().for_each(|id| self.send_status(id, Some(digest)));
+            requests.into_iter().for_each(|id| self.send_status(id, digest));
         }
         self.outbox.collect_outputs(&mut self.state);
     }

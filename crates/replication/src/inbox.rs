@@ -79,6 +79,8 @@ pub(crate) struct Inbox {
     blocked: BTreeMap<StreamId, StreamId>,
     queued_bytes: QueuedBytes,
     pause: Pause,
+    /// The regions whose streams wait for eviction.
+    throttled_regions: RegionSet,
     /// By how many bytes broadcast has outpaced applying. Fetched entries do not raise it, and applying them lowers it,
     /// so it returns to 0 while a backlog shrinks.
     deficit_bytes: usize,
@@ -102,7 +104,7 @@ impl Inbox {
 
     /// Whether a fetch can help `region`. While it is paused, that takes a chosen snapshot, and room for the reply.
     pub fn accepts_fetches(&self, view: &ClusterView, region: RegionId) -> bool {
-        !self.pause.regions.contains(region)
+        !self.pause.regions.union(self.throttled_regions).contains(region)
             || (!self.pause.awaiting_snapshot.contains(region) && self.has_room_in_order(view, region))
     }
 
@@ -111,6 +113,12 @@ impl Inbox {
             self.queues.entry(stream).and_modify(|queue| queue.contiguous = 0);
         }
         self.schedule_all_streams(held);
+    }
+
+    pub fn set_throttled_regions(&mut self, regions: RegionSet, held: &HeldStreams) {
+        if std::mem::replace(&mut self.throttled_regions, regions) != regions {
+            self.schedule_all_streams(held);
+        }
     }
 
     pub fn schedule_all_streams(&mut self, held: &HeldStreams) {
@@ -285,7 +293,7 @@ impl Inbox {
             self.queues.remove(&stream);
             return None;
         }
-        if self.pause.regions.contains(region) || held.is_frozen(stream) {
+        if self.pause.regions.union(self.throttled_regions).contains(region) || held.is_frozen(stream) {
             return None;
         }
         // The log comes first: after a forced close it holds the `Close` at a sequence that a lost batch also had.

@@ -136,9 +136,14 @@ impl Store {
         keyspace.definition.seal_state == SealState::Open && watermark.is_some_and(|limit| !cell.is_final(limit))
     }
 
-    pub(crate) fn release_hold_if_final(&mut self) {
+    /// Whether the hold ends once global finality reaches `global_watermark`.
+    pub(crate) fn is_hold_final(&self, global_watermark: Timestamp) -> bool {
         let end_timestamp = self.get_hold_end().or_else(|| self.get_release_timestamp());
-        if end_timestamp.is_some_and(|timestamp| timestamp <= self.global_watermark) {
+        end_timestamp.is_some_and(|timestamp| timestamp <= global_watermark)
+    }
+
+    pub(crate) fn release_hold_if_final(&mut self) {
+        if self.is_hold_final(self.global_watermark) {
             self.hold = None;
         }
     }

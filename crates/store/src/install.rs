@@ -73,6 +73,7 @@ impl Store {
         deferred_table: Option<TableId>,
         deferred: &mut ChunkWriter,
     ) -> Result<(), DecodeError> {
+        self.cold.installation.adopted = adopted;
         let (is_deferred, mut buffer) = (|table| Some(table) == deferred_table, Vec::new());
         self.run_with_scratch(|store, scratch| {
             visit_record_groups(chunk, &mut scratch.names, is_deferred, deferred, |records, names| {
@@ -83,6 +84,7 @@ impl Store {
 
     /// Call it after the last chunk of a snapshot, in the step that adopts its stream positions.
     pub fn finish_install(&mut self, adopted: RegionSet) {
+        self.cold.installation = Default::default();
         self.writers.adopt_staged_tables(adopted);
         self.observers.watches.trigger_deferred_tables();
         let triggers = self.keyspaces.iter_resident().flat_map(|keyspace| &keyspace.triggers);

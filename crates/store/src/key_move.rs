@@ -42,6 +42,7 @@ impl MoveCursor {
         let decode_cells = |series: &Series, records: Vec<Record>| {
             records.into_iter().map(|record| series.decode_cell(&record).map(|cell| (record, cell))).collect()
         };
+        self.cold_keys.take_if(|scan| scan.has_failed() && jobs.get_damage().is_none());
         self.cold_keys.get_or_insert_with(|| ColdScan::new([Series::new(keyspace)], 0, decode_cells)).poll_item(jobs)
     }
 

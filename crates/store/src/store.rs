@@ -74,6 +74,26 @@ pub fn build_key_error(code: ErrorCode, key: &[u8], problem: &str) -> CommandErr
     CommandError::new(code, format!("key {} {problem}", quote_bytes(key)))
 }
 
+/// Returns the finality watermark of `keyspace`, or `None` if it is the destination of a move and may lack keys.
+pub(crate) fn compute_watermark(
+    keyspace: &Keyspace,
+    (global, regional): (Timestamp, &[Timestamp]),
+    restored_timestamp: Timestamp,
+    hold: Option<&FinalityHold>,
+) -> Option<Timestamp> {
+    // The copy is in globally counted streams, so it is applied once their watermark has passed it.
+    if keyspace.definition.moved_from.is_some_and(|source| global.max(restored_timestamp) < source.copy_timestamp) {
+        return None;
+    }
+    let regional = keyspace.home_region.and_then(|region| regional.get(usize::from(region.0)));
+    let watermark = match keyspace.definition.home_region {
+        _ if keyspace.index == CATALOG_INDEX => global,
+        Some(_) => regional.copied().unwrap_or(0).max(restored_timestamp),
+        None => global.max(restored_timestamp),
+    };
+    Some(hold.map_or(watermark, |hold| watermark.min(hold.get_watermark_limit(keyspace))))
+}
+
 impl Store {
     /// `cluster_id` seeds the public hash of names. `event_seed` seeds event hashes and feed event IDs, and survives a
     /// restore.
@@ -147,21 +167,10 @@ impl Store {
 
     fn assign_watermarks_from(&mut self, first_index: usize) {
         self.keyspaces.modify_resident_from(first_index, |keyspace| {
-            let regional = keyspace.home_region.and_then(|region| self.regional_watermarks.get(usize::from(region.0)));
-            // The copy is in globally counted streams, so it is applied once their watermark has passed it.
-            keyspace.lacks_keys = keyspace.definition.moved_from.is_some_and(|source| {
-                self.global_watermark < source.copy_timestamp && self.restored_timestamp < source.copy_timestamp
-            });
+            let watermarks = (self.global_watermark, &self.regional_watermarks[..]);
+            let watermark = compute_watermark(keyspace, watermarks, self.restored_timestamp, self.hold.as_ref());
+            (keyspace.lacks_keys, keyspace.watermark) = (watermark.is_none(), watermark.unwrap_or(0));
             keyspace.is_moving = keyspace.lacks_keys || keyspace.definition.moved_to.is_some();
-            keyspace.watermark = match keyspace.definition.home_region {
-                _ if keyspace.lacks_keys => 0,
-                _ if keyspace.index == CATALOG_INDEX => self.global_watermark,
-                Some(_) => regional.copied().unwrap_or(0).max(self.restored_timestamp),
-                None => self.global_watermark.max(self.restored_timestamp),
-            };
-            if let Some(hold) = &self.hold {
-                keyspace.watermark = keyspace.watermark.min(hold.get_watermark_limit(keyspace));
-            }
         });
     }
 

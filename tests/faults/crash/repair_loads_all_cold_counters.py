@@ -1,4 +1,4 @@
-"""A replica with an empty disk takes all cold keys with counters into memory, whatever its memory limit.
+"""A replica with an empty disk evicts final keys with counters while it installs them.
 
 Steps: a region with a memory limit of 16 MiB has 160 MB of final `map(counter)` boards in cold files. eu-3 returns with
 an empty disk. The script samples the size of its store until it is ready.
@@ -6,8 +6,6 @@ Promises: G9 (a replica with an empty disk repairs itself), docs/operations.md#c
 store past 88% of the limit is installed only as fast as data is evicted"), and docs/architecture.md#cold-data ("A
 receiver queues `inbox_bytes` of one state delta").
 Expected: the store stays below three times the limit.
-Cause: `examine_entry` in crates/store/src/cold/eviction.rs evicts a key with counters only once it is final, and no key
-is final before `finish_install`. Before that, crates/repair/src/download.rs queues every chunk with counters.
 With CONTROL=1, the boards are of type `map(max)`.
 """
 

@@ -1,9 +1,9 @@
 //! Moves the stream table, the store and the catalog forward together.
 
-use latchdb_command::{Frontier, RegionId, RegionSet};
+use latchdb_command::{Frontier, RegionId, RegionSet, Timestamp};
 use latchdb_repair::SnapshotPosition;
 use latchdb_store::{DecodeError, Epoch, ScanId, SnapshotSection, SnapshotShare};
-use latchdb_stream::Scope;
+use latchdb_stream::{Scope, StreamTable};
 
 use super::ReplicatedState;
 use crate::catalog::{
@@ -14,6 +14,7 @@ impl ReplicatedState {
     /// Starts the installation of the snapshot at `position`.
     pub fn begin_install(&mut self, position: &SnapshotPosition) {
         assert!(!std::mem::replace(&mut self.is_installing, true), "two snapshots are being installed at once");
+        self.preview_install(position);
         self.cover_positions(&position.visible);
     }
 
@@ -114,20 +115,19 @@ impl ReplicatedState {
     }
 
     /// The restored keys count as the batch of each genesis stream. That of the first region also has the counters.
-    fn check_restored_keys(&mut self) {
-        if self.store.get_hold_release_key().is_some()
-            && let stream = self.get_membership().get_genesis_descriptor(RegionId(0)).stream
-            && let Some(genesis) = self.get_table().get_stream(stream).filter(|genesis| genesis.get_batch_count() > 0)
-        {
-            self.store.confirm_restored_keys(genesis.get_timestamp());
-        }
+    pub(super) fn find_restored_timestamp(&self, table: &StreamTable) -> Option<Timestamp> {
+        self.store.get_hold_release_key()?;
+        let genesis = table.get_stream(self.get_membership().get_genesis_descriptor(RegionId(0)).stream)?;
+        (genesis.get_batch_count() > 0).then(|| genesis.get_timestamp())
     }
 
     /// Updates everything that is derived from the stream table.
     pub(super) fn propagate_frontier(&mut self) {
         self.update_accepted_losses();
         self.replicator.await_finality(self.store.get_awaited_timestamp());
-        self.check_restored_keys();
+        if let Some(timestamp) = self.find_restored_timestamp(self.get_table()) {
+            self.store.confirm_restored_keys(timestamp);
+        }
         let (global, regional) = self.get_finality_watermarks();
         self.store.advance_finality(global, &regional);
         self.bulk.claim_sections(&self.unapplied_positions);

@@ -2,8 +2,12 @@
 
 use std::sync::Arc;
 
+use latchdb_command::{RegionSet, Timestamp};
+use latchdb_repair::SnapshotPosition;
+use latchdb_schema::SchemaChange;
 use latchdb_storage::{ColdError, FileSystem};
-use latchdb_store::{ColdJob, ColdManifest, Epoch};
+use latchdb_store::{ColdJob, ColdManifest, Epoch, InstallPreview};
+use latchdb_stream::{BatchOutcome, Scope, StreamTable};
 
 use super::ReplicatedState;
 use crate::memory::MAX_INSTALL_PERCENT;
@@ -22,6 +26,56 @@ impl ReplicatedState {
         self.store.defer_eviction(is_repairing);
         let is_replaying = !self.replicator.is_caught_up() || self.replicator.is_replaying();
         self.store.track_recovery(is_replaying || self.is_installing || !self.unapplied_positions.is_empty());
+    }
+
+    /// Makes a replay wait for eviction. A replica that serves keeps applying the entries of its own region.
+    pub(super) fn throttle_replay(&mut self) {
+        let regions = match self.replicator.is_caught_up() {
+            false => RegionSet::ALL,
+            true if self.is_in_replay_period() => RegionSet::ALL.difference(RegionSet::from_iter([self.region])),
+            true => RegionSet::EMPTY,
+        };
+        // A replay can add tens of megabytes between two runs of the timers.
+        if !regions.is_empty() && self.replicator.has_applicable_entries() {
+            self.measure_memory();
+        }
+        self.replicator.set_throttled_regions(if self.store.must_replay_wait() { regions } else { RegionSet::EMPTY });
+    }
+
+    /// See `Store::preview_install`. A loss that is not accepted here can reopen keys, so it limits finality.
+    pub(super) fn preview_install(&mut self, position: &SnapshotPosition) {
+        let (own_table, membership) = (self.get_table(), self.get_membership());
+        let table = own_table.build_peer_table(membership, &position.streams);
+        let lossy_streams = table.list_lossy_closes().map(|close| close.descriptor.stream);
+        let lossy_streams = Vec::from_iter(lossy_streams.filter(|stream| !self.accepted_losses.contains(stream)));
+        let compute_watermark = |scope, region| {
+            let limits = lossy_streams.iter().filter_map(|&stream| table.get_last_counted_bounds(stream, scope));
+            limits.map(|bounds| bounds.watermark).fold(table.get_finality_watermark(scope, region), Timestamp::min)
+        };
+        let can_seal = lossy_streams.is_empty() && self.bulk.is_empty();
+        let preview = InstallPreview {
+            lagging_regions: RegionSet::ALL.difference(table.find_dominating_regions(own_table.get_streams())),
+            global_watermark: compute_watermark(Scope::Global, self.region),
+            regional_watermarks: membership
+                .list_regions()
+                .map(|region| compute_watermark(Scope::Regional, region))
+                .collect(),
+            restored_timestamp: self.find_restored_timestamp(&table).unwrap_or(0),
+            sealed_keyspaces: if can_seal { self.list_sealed_keyspaces(&table) } else { Vec::new() },
+        };
+        self.store.preview_install(preview);
+    }
+
+    /// Returns the names of the keyspaces whose deferred `FinishSeal` takes effect at the frontier of `table`.
+    fn list_sealed_keyspaces(&self, table: &StreamTable) -> Vec<String> {
+        let is_decided = |&(stream, sequence): &_| table.get_batch_outcome(stream, sequence) != BatchOutcome::Undecided;
+        let activations = self.catalog.get_deferred_activations().iter();
+        let due = activations.filter(|(frontier, _)| frontier.get_positions().iter().all(is_decided));
+        let get_name = |change: &SchemaChange| match change {
+            SchemaChange::FinishSeal { keyspace } => Some(keyspace.clone()),
+            _ => None,
+        };
+        due.flat_map(|(_, changes)| changes).filter_map(get_name).collect()
     }
 
     pub fn open_cold_files(&mut self, manifest: &ColdManifest) -> Result<(), ColdError> {

@@ -37,8 +37,8 @@ impl ReplicatedState {
         self.replicator.handle_checkpoint(frontier);
     }
 
-    pub fn mark_state_damaged(&mut self) {
-        self.replicator.mark_state_damaged();
+    pub fn set_state_damaged(&mut self, is_damaged: bool) {
+        self.replicator.set_state_damaged(is_damaged);
     }
 
     pub fn set_suspended(&mut self, is_suspended: bool) {

@@ -66,6 +66,7 @@ impl ReplicatedState {
     /// Joins the next committed batches into the store. Unless `is_yielding`, a replica that is falling behind joins more
     /// at once, and so spends less of its time on other work.
     pub fn apply_entries(&mut self, is_yielding: bool) {
+        self.throttle_replay();
         self.track_unmarked_values();
         let version = self.get_version();
         let is_behind = self.replicator.is_falling_behind() || self.bulk.has_unclaimed_sections();
@@ -187,7 +188,7 @@ impl ReplicatedState {
             Selection::All
         } else if self.deferral.is_paused {
             Selection::None
-        } else if self.replicator.is_replaying() {
+        } else if self.replicator.is_replaying() || self.is_in_replay_period() && self.store.must_replay_wait() {
             Selection::LocalOrClaimed
         } else {
             Selection::All

@@ -86,10 +86,10 @@ impl Replicator {
         self.outbox.multicast_message(proposers, Message::Request(request));
     }
 
-    /// Stops reporting two copies, and offering this replica's disk as one of them, for the rest of this process.
-    pub fn mark_state_damaged(&mut self) {
-        self.catch_up.is_state_damaged = true;
-        self.view.status.has_two_copies = false;
+    /// While `is_damaged`, this replica does not report two copies, or offer its disk as one of them.
+    pub fn set_state_damaged(&mut self, is_damaged: bool) {
+        self.catch_up.is_state_damaged = is_damaged;
+        self.view.status.has_two_copies &= !is_damaged;
     }
 
     /// While `is_suspended`, this replica does not serve, as if it were catching up.

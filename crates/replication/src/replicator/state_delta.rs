@@ -63,6 +63,11 @@ impl Replicator {
         self.inbox.set_pause(pause, &self.held);
     }
 
+    /// Applies no entry of `regions` until the next call. Unlike `set_pause`, it announces no state delta.
+    pub fn set_throttled_regions(&mut self, regions: RegionSet) {
+        self.inbox.set_throttled_regions(regions, &self.held);
+    }
+
     /// Takes over the positions in `regions` from the table of a snapshot that is fully installed. Returns those in
     /// which it did not dominate this one, and was merged with it.
     pub fn adopt_streams(&mut self, streams: &[StreamState], regions: RegionSet) -> RegionSet {

@@ -1,7 +1,8 @@
 //! Reads a cold file. Any number of threads can share one.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use super::index::Index;
 use super::{ColdBlock, ColdError, ColdFileId, ColdRecord, MAGIC, build_damage_error, format_file_name};
@@ -14,6 +15,8 @@ pub struct ColdFile {
     pub(super) id: ColdFileId,
     pub(super) reader: CheckpointReader,
     pub(super) index: Index,
+    /// Why the read of a block has failed, by its index, or `None` if it has succeeded since.
+    pub(super) block_errors: Mutex<BTreeMap<usize, Option<String>>>,
 }
 
 fn convert_error(id: ColdFileId, error: CheckpointError) -> ColdError {
@@ -41,7 +44,7 @@ impl ColdFile {
             bytes.extend(chunk);
         }
         let index = Index::decode(bytes).ok_or_else(|| build_damage_error(id.number, "its index is malformed"))?;
-        Ok(ColdFile { id, reader, index })
+        Ok(ColdFile { id, reader, index, block_errors: Mutex::default() })
     }
 
     pub fn get_id(&self) -> ColdFileId {
@@ -78,8 +81,18 @@ impl ColdFile {
         build_damage_error(self.id.number, reason)
     }
 
-    /// A failed read is repeated, because the repair of a damaged file is expensive. Every error is `Damaged`.
+    /// Every error is `Damaged`. A read can take a minute to fail, so that block then fails at once until `retry_blocks`.
     pub fn read_block(&self, block_index: usize) -> Result<ColdBlock, ColdError> {
+        let known_error = self.block_errors.lock().unwrap().get(&block_index).cloned().flatten();
+        known_error.map_or_else(|| self.read_with_retries(block_index), Err).map_err(|reason| {
+            let error = self.build_damage_error(&reason);
+            self.block_errors.lock().unwrap().insert(block_index, Some(reason));
+            error
+        })
+    }
+
+    /// A failed read is repeated, because the repair of a damaged file is expensive.
+    fn read_with_retries(&self, block_index: usize) -> Result<ColdBlock, String> {
         let read_chunk = || self.reader.read_chunk_at(&mut { self.index.blocks[block_index][1] });
         let mut result = read_chunk().or_else(|_| read_chunk());
         for _ in 2..OUTAGE_ATTEMPT_COUNT {
@@ -87,8 +100,20 @@ impl ColdFile {
                 result = read_chunk();
             }
         }
-        let chunk = result.map_err(|error| build_damage_error(self.id.number, error))?;
-        chunk.and_then(ColdBlock::decode).ok_or_else(|| self.build_damage_error("a block is malformed"))
+        let chunk = result.map_err(|error| error.to_string())?;
+        chunk.and_then(ColdBlock::decode).ok_or_else(|| "a block is malformed".to_owned())
+    }
+
+    /// Reads the blocks that have failed again. Returns whether any has ever failed, and all are readable now.
+    pub fn retry_blocks(&self) -> bool {
+        let block_errors = self.block_errors.lock().unwrap().clone();
+        for (&index, _) in block_errors.iter().filter(|(_, error)| error.is_some()) {
+            if self.read_with_retries(index).is_err() {
+                return false;
+            }
+            self.block_errors.lock().unwrap().insert(index, None);
+        }
+        !block_errors.is_empty()
     }
 
     pub fn remove_file(self, file_system: &dyn FileSystem) -> io::Result<()> {
@@ -100,8 +125,7 @@ impl ColdFile {
 /// Finds records in a series of files. It keeps the last block of each, so lookups in hash order read no block twice.
 pub struct ColdLookup<'a> {
     files: &'a [Arc<ColdFile>],
-    /// For each file, the index of the last block, and that block unless it was unreadable.
-    blocks: Vec<(Option<usize>, Option<ColdBlock>)>,
+    blocks: Vec<(Option<usize>, ColdBlock)>,
 }
 
 impl<'a> ColdLookup<'a> {
@@ -115,10 +139,8 @@ impl<'a> ColdLookup<'a> {
         for (file, (cached_index, block)) in self.files.iter().zip(&mut self.blocks).rev() {
             let Some(block_index) = file.index.find_block(hash) else { continue };
             if *cached_index != Some(block_index) {
-                (*block, *cached_index) = (None, Some(block_index));
-                *block = Some(file.read_block(block_index)?);
+                (*block, *cached_index) = (file.read_block(block_index)?, Some(block_index));
             }
-            let block = block.as_ref().ok_or_else(|| file.build_damage_error("a block is unreadable"))?;
             if let Some(record) = block.iter_records().find(|record| record.get_key() == (hash, name)) {
                 return Ok(Some(record));
             }

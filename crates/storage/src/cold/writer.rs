@@ -62,6 +62,11 @@ impl ColdWriter {
         self.index.write_chunks(&mut self.chunks)?;
         self.chunks.finish()?;
         let id = ColdFileId { number: self.number, salt, index_offset };
-        Ok(ColdFile { id, reader: open_reader(&*self.file_system, id)?, index: self.index })
+        Ok(ColdFile {
+            id,
+            reader: open_reader(&*self.file_system, id)?,
+            index: self.index,
+            block_errors: Default::default(),
+        })
     }
 }

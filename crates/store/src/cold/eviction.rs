@@ -94,6 +94,7 @@ impl Store {
     fn can_open_keys_leave(&self, keyspace: &Keyspace) -> bool {
         let is_sealed = match keyspace.definition.seal_state {
             SealState::Open => false,
+            SealState::Sealing if self.is_sealed_in_snapshot(keyspace) => true,
             SealState::Sealing => self.cold.pacing.is_recovering() && !keyspace.get_type().has_counter(),
             SealState::Sealed => true,
         };
@@ -202,7 +203,10 @@ impl Store {
         let (can_have_stub, can_leave) = match keyspace.get_type() {
             _ if residency == Residency::Unknown => (false, false),
             // An increment is not a join, so it needs the whole value.
-            lattice_type if is_closed => [keyspace.is_final(cell) || !lattice_type.has_counter(); 2].into(),
+            lattice_type if is_closed => {
+                [!lattice_type.has_counter() || keyspace.is_final(cell) || self.is_final_in_snapshot(keyspace, cell); 2]
+                    .into()
+            }
             // A key that had to be loaded first would enter the race later than the others.
             _ if !keyspace.is_final(cell) && self.has_undecided_race(keyspace, entry.name) => (false, false),
             // As a stub, a key costs no read in a digest or at a start.

@@ -52,6 +52,9 @@ struct Scrub {
     next_step_at: Timestamp,
     /// Returns the free space of the disk.
     task: Option<Task<u64>>,
+    /// Returns the damaged files that are readable again.
+    retry_task: Option<Task<Vec<Arc<ColdFile>>>>,
+    next_retry_at: Timestamp,
 }
 
 #[derive(Default)]
@@ -135,6 +138,7 @@ impl Store {
             return None;
         }
         self.scrub_files();
+        self.retry_failed_reads();
         self.delete_obsolete_files();
         let position = self.cold.files.merges.iter().position(|merge| merge.task.is_finished())?;
         let mut merge = self.cold.files.merges.remove(position);
@@ -171,6 +175,25 @@ impl Store {
             let file_system = disk.file_system.clone();
             self.cold.jobs.spawn_job(ColdLane::Background, move || Ok(file.remove_file(&*file_system)?));
         }
+    }
+
+    /// An outage of the disk can end. Damage stays reported for at least one interval, so that its scans are cancelled.
+    fn retry_failed_reads(&mut self) {
+        let FileUpkeep { scrub, obsolete_files, .. } = &mut self.cold.files;
+        if self.wall_clock < scrub.next_retry_at || scrub.retry_task.as_ref().is_some_and(|task| !task.is_finished()) {
+            return;
+        }
+        scrub.next_retry_at = self.wall_clock.saturating_add(SCRUB_INTERVAL);
+        let recovered_files = scrub.retry_task.take().and_then(|task| task.take_result()?.ok());
+        recovered_files.iter().flatten().for_each(|file| self.cold.jobs.clear_damage(file));
+        if self.cold.jobs.get_damage().is_some() {
+            let files =
+                self.keyspaces.iter_resident().flat_map(|keyspace| &keyspace.cold.files).chain(&*obsolete_files);
+            let files = Vec::from_iter(files.filter(|file| self.cold.jobs.is_file_damaged(file)).cloned());
+            let retry_files = move || Ok(files.into_iter().filter(|file| file.retry_blocks()).collect());
+            scrub.retry_task = Some(self.cold.jobs.spawn_job(ColdLane::Background, retry_files));
+        }
+        self.retry_failed_loads();
     }
 
     /// Finds damage while other replicas can still repair it, even in blocks that nobody reads.

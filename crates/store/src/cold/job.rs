@@ -95,6 +95,11 @@ impl Jobs {
         self.damage.add_error(error);
     }
 
+    /// Call it once every block of `file` that has failed is readable again.
+    pub fn clear_damage(&self, file: &ColdFile) {
+        self.damage.0.lock().unwrap().remove(&file.get_name());
+    }
+
     pub fn get_damage(&self) -> Option<ColdDamage> {
         self.damage.0.lock().unwrap().values().next().cloned()
     }

@@ -30,7 +30,7 @@ pub enum LoadPriority {
 /// The keys of one keyspace that are to be loaded.
 #[derive(Default)]
 pub struct LoadRequests {
-    /// The names that are queued or being read. One whose block is damaged stays here, and is not read again.
+    /// The names that are queued or being read. One whose block is damaged stays here.
     requests: BTreeMap<Vec<u8>, LoadRequest>,
     /// By priority.
     queues: [VecDeque<Vec<u8>>; 2],
@@ -108,6 +108,8 @@ type LoadedKey = Option<(Cell, Vec<u32>)>;
 #[derive(Default)]
 pub struct Loads {
     running: Vec<Load>,
+    /// The keyspace index, the priority and the name of each load that has found damage.
+    failed: BTreeSet<(usize, LoadPriority, Vec<u8>)>,
     /// What background loads may add while memory is short. It is half of what eviction frees, so neither starves.
     background_allowance: i64,
 }
@@ -152,6 +154,12 @@ impl Store {
                     }
                 }
             }
+        }
+    }
+
+    pub(super) fn retry_failed_loads(&mut self) {
+        for (keyspace_index, priority, name) in std::mem::take(&mut self.cold.loads.failed) {
+            self.keyspaces[keyspace_index].cold.requests.get_mut().queues[priority as usize].push_back(name);
         }
     }
 
@@ -214,7 +222,9 @@ impl Store {
                     self.spawn_load(keyspace_index, priority, outdated_names);
                 }
             }
-            Err(_) if names.len() == 1 => {}
+            Err(_) if names.len() == 1 => {
+                self.cold.loads.failed.extend(names.into_iter().map(|name| (keyspace_index, priority, name)))
+            }
             Err(_) => names.into_iter().for_each(|name| self.spawn_load(keyspace_index, priority, vec![name])),
         }
         Some(cost)

@@ -15,6 +15,7 @@
 //! | `files` | Merges, verifies and deletes files |
 //! | `manifest` | What a checkpoint records |
 //! | `pacing` | Whether a repair waits for eviction, or eviction for the repair |
+//! | `install_preview` | Which keys of a snapshot are final before its end |
 //! | `scan` | The resumable scan of the files |
 //! | `sweep` | Evaluates cold keys for a new consumer group |
 //!
@@ -23,6 +24,7 @@
 mod eviction;
 mod files;
 mod flush;
+mod install_preview;
 mod job;
 mod load;
 mod manifest;
@@ -36,6 +38,8 @@ use std::sync::Arc;
 
 use eviction::Eviction;
 use files::FileUpkeep;
+pub use install_preview::InstallPreview;
+use install_preview::Installation;
 pub use job::{ColdDamage, ColdJob, ColdLane, Jobs, Task};
 use latchdb_storage::{ColdFile, FileSystem};
 use load::Loads;
@@ -85,6 +89,7 @@ pub struct ColdTier {
     /// See `enable_sealed_keyspace_eviction`.
     can_evict_sealed_keyspaces: bool,
     pub jobs: Jobs,
+    pub installation: Installation,
     stamps: StampMap,
     eviction: Eviction,
     pacing: Pacing,

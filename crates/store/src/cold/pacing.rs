@@ -82,6 +82,11 @@ impl Store {
         self.cold.would_reach_ceiling(0) && (self.is_evicting() || self.cold.loads.is_busy(LoadPriority::Background))
     }
 
+    /// Whether a replay should wait, because the store has reached the install ceiling and memory is being freed.
+    pub fn must_replay_wait(&self) -> bool {
+        (1..=self.cold.memory_bytes).contains(&self.cold.pacing.max_install_bytes) && self.is_evicting()
+    }
+
     /// Whether the chunks of one turn could exceed the ceiling, so that the caller should install them one at a time.
     pub fn is_near_install_ceiling(&self) -> bool {
         self.cold.would_reach_ceiling(TURN_BYTES)

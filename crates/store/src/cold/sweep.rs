@@ -189,7 +189,12 @@ impl Store {
             self.maintenance.await_race(trigger.index);
             Sweep::new(keyspace, trigger.clone(), group_index)
         });
-        let Poll::Ready(name) = sweep.names.poll_item(&self.cold.jobs) else { return None };
+        let Poll::Ready(name) = sweep.names.poll_item(&self.cold.jobs) else {
+            if sweep.names.has_failed() && self.cold.jobs.get_damage().is_none() {
+                self.cold.sweeps.running.remove(&group_index);
+            }
+            return None;
+        };
         if let Some(name) = name {
             if !self.observers.decisions.has_lost_race(trigger, &name) {
                 keyspace.request_load(&name, LoadPriority::Background);

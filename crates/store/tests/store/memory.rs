@@ -6,7 +6,7 @@ use std::sync::Arc;
 use latchdb_command::{Answer, ErrorCode, Operation, Query, QueryPacker, RegionId, RegionSet, StandingsQuery};
 use latchdb_schema::SchemaChange;
 use latchdb_storage::{FileSystem, MemoryFileSystem};
-use latchdb_store::{MemoryPressure, MoveCursor, PayloadBuilder};
+use latchdb_store::{InstallPreview, MemoryPressure, MoveCursor, PayloadBuilder};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -330,6 +330,55 @@ fn damaged_block_keeps_only_its_own_keys_in_memory_and_stops_no_merge() {
     }
     assert!(replica.get_cold_damage().is_some());
     assert!(replica.get_cold_statistics().file_count < file_count + 20);
+}
+
+#[test]
+fn loads_and_sweeps_resume_once_their_block_is_readable_again() {
+    let (mut replica, disk) = create_replica(0);
+    fill_rounds(&mut replica, 0..3, "ada");
+    replica.finalize_keys(1);
+    update_keys(&mut replica, "rounds", 0..3, &[ACKNOWLEDGEMENT]);
+    replica.finish_eviction();
+    let toggle_damage = || disk.list_files().unwrap().iter().for_each(|name| assert!(disk.flip_bit(name, 70, 0)));
+    toggle_damage();
+    replica.extend_schema(LATE_SCHEMA, Some(true));
+    for is_damaged in [true, false] {
+        (0..4).for_each(|_| replica.finish_eviction());
+        assert_eq!(replica.get_cold_damage().is_some(), is_damaged);
+        assert_eq!(replica.run_query(&create_final_query("rounds:0")).is_err(), is_damaged);
+        if is_damaged {
+            toggle_damage();
+        }
+    }
+    assert_eq!(replica.read_feed("any_result", "late").len(), 3);
+}
+
+#[test]
+fn key_with_counters_leaves_during_an_installation_only_if_no_increment_can_follow() {
+    let lagging_regions = RegionSet::from_iter([RegionId(0), RegionId(1)]);
+    for (adopted, is_sealed, expected_key_count) in
+        [(lagging_regions, false, 2), (lagging_regions, true, 0), (RegionSet::from_iter([RegionId(1)]), true, 3)]
+    {
+        let ((mut replica, _), mut source) = (create_replica(0), Replica::new(1));
+        for (sequence, key) in (1..).zip(["spend:final", "spend:closed", "spend:open"]) {
+            source.commit_update(key, create_increment(1, sequence, 5), 1);
+        }
+        source.commit_update("spend:final", Operation::Seal, 2);
+        source.commit_update("spend:closed", Operation::Seal, 3);
+        replica.apply_schema_change(&SchemaChange::BeginSeal { keyspace: "spend".to_owned() }).unwrap();
+        replica.preview_install(InstallPreview {
+            lagging_regions,
+            global_watermark: 2,
+            regional_watermarks: Vec::new(),
+            restored_timestamp: 0,
+            sealed_keyspaces: Vec::from_iter(is_sealed.then(|| "spend".to_owned())),
+        });
+        source.take_snapshot(0).iter().for_each(|chunk| replica.install_chunk(chunk, adopted).unwrap());
+        replica.finish_eviction();
+        assert_eq!(replica.get_key_count(), expected_key_count);
+        replica.finish_install(adopted);
+        assert_eq!(replica.compute_digest(), source.compute_digest());
+    }
 }
 
 #[test]

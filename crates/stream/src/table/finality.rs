@@ -1,9 +1,10 @@
 //! The watermarks of the table, and the counted streams that determine them.
 
-use latchdb_command::{RegionId, ReplicaId, StreamId, Timestamp};
+use latchdb_command::{RegionId, RegionSet, ReplicaId, StreamId, Timestamp};
 
 use super::{StreamState, StreamTable};
 use crate::entry::Descriptor;
+use crate::membership::Membership;
 use crate::watermark::{Scope, StreamBounds};
 
 /// A counted stream that holds a finality watermark back.
@@ -20,6 +21,13 @@ impl BlockingStream {
 }
 
 impl StreamTable {
+    /// Returns the table of another replica with this `membership`, which has `streams`.
+    pub fn build_peer_table(&self, membership: &Membership, streams: &[StreamState]) -> StreamTable {
+        let mut table = StreamTable::new(membership, self.initial_region_count);
+        table.adopt_streams(streams, RegionSet::ALL);
+        table
+    }
+
     pub fn refresh_watermarks(&mut self) {
         if std::mem::replace(&mut self.refreshed_version, self.version) == self.version {
             return;

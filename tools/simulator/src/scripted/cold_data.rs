@@ -2,13 +2,13 @@
 
 use std::cell::Cell;
 
-use latchdb_command::admin::AdminRequest;
+use latchdb_command::admin::{AdminRequest, AdminResponse};
 use latchdb_command::{Answer, Condition, Operation, Path, Query, QueryPacker, Request, ResponseBody, Threshold};
 use latchdb_replica::Settings;
 use latchdb_storage::{COLD_FILE_PREFIX, FileSystem, LABEL_BYTES};
 
 use super::script::{Script, run_scripts};
-use crate::cluster::{NodeIndex, StopKind};
+use crate::cluster::{NodeIndex, Reply, StopKind};
 use crate::time::{MILLISECOND, SECOND};
 
 fn build_settings() -> Settings {
@@ -33,10 +33,15 @@ fn has_discarded_file(script: &Script, node: NodeIndex) -> bool {
     script.cluster.get_node(node).process.as_ref().unwrap().checkpoint_worker.get_directory().verify_files().is_err()
 }
 
-fn damage_cold_files(script: &mut Script, node: NodeIndex) {
+/// A second call undoes the first.
+fn flip_cold_bits(script: &mut Script, node: NodeIndex) {
     let disk = script.cluster.get_node(node).disk.clone();
     let mut names = disk.list_files().unwrap().into_iter().filter(|name| name.starts_with(COLD_FILE_PREFIX));
     assert!(names.all(|name| disk.flip_bit(&name, LABEL_BYTES + 62, 0)));
+}
+
+fn damage_cold_files(script: &mut Script, node: NodeIndex) {
+    flip_cold_bits(script, node);
     script.wait_until(|script| has_alarm(script, node, "is damaged"));
 }
 
@@ -92,6 +97,46 @@ fn damaged_cold_file_is_discarded_only_while_the_region_is_healthy() {
         assert!(has_alarm(script, 0, "quarantined a corrupt checkpoint"));
         script.wait_for_keys();
         wait_for_eviction(script);
+    });
+}
+
+#[test]
+fn status_answers_during_an_outage_of_cold_reads_and_the_replicas_recover_without_a_restart() {
+    run_scripts(&[3], &build_settings(), |script| {
+        let schema = "keyspaces.wins.type = 'tally'".to_owned();
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+        let submit_events = |script: &mut Script, event_ids: std::ops::Range<u8>| {
+            for event_id in event_ids {
+                script.submit_update(0, "wins:ada", Operation::Tally { event_id: &[event_id], amount: 1 });
+            }
+            script.run_for(5 * SECOND);
+        };
+        submit_events(script, 0..100);
+        script.cut(&[2], &[0, 1]);
+        script.run_for(3 * SECOND);
+        (0..2).for_each(|node| damage_cold_files(script, node));
+        script.run_for(3 * SECOND);
+        script.heal(&[2], &[0, 1]);
+        // The digest and this query now need the damaged record.
+        submit_events(script, 100..101);
+        let threshold = Threshold::AtLeast(101);
+        let query = Query::Condition(Condition::Threshold { key: b"wins:ada", path: Path::ROOT, threshold });
+        for is_damaged in [true, false] {
+            let id = script.cluster.submit_admin_request(0, AdminRequest::GetStatus { include_digest: true });
+            assert!(
+                matches!(script.wait_for_reply(id), Reply::Admin(Ok(AdminResponse::Status(status))) if status.digest.is_none() == is_damaged)
+            );
+            assert_eq!(script.run_query(0, &query).ok(), (!is_damaged).then_some(Answer::Yes));
+            if is_damaged {
+                script.cut(&[2], &[0, 1]);
+                script.run_for(3 * SECOND);
+                (0..2).for_each(|node| flip_cold_bits(script, node));
+                script.wait_until(|script| (0..2).all(|node| !has_alarm(script, node, "is damaged")));
+                script.heal(&[2], &[0, 1]);
+                script.wait_until(|script| script.list_statuses().all(|status| status.restart_blocker.is_none()));
+            }
+        }
+        assert!((0..3).all(|node| !has_discarded_file(script, node)));
     });
 }
 

@@ -1,0 +1,60 @@
+//! Lets the final keys of a snapshot leave memory while it is installed.
+//!
+//! An increment is not a join, so a key with counters may leave only once no increment can follow. No key is final before
+//! the end of an installation. But if the store then has everything that the source had, it gets no further update to a key
+//! that was final at the source.
+
+use latchdb_command::{RegionSet, Timestamp};
+
+use crate::Store;
+use crate::cell::Cell;
+use crate::keyspace::Keyspace;
+use crate::store::compute_watermark;
+
+/// The finality at the position of a snapshot.
+pub struct InstallPreview {
+    /// The regions in which the store lacks a part of that position. The preview applies only if they are adopted.
+    pub lagging_regions: RegionSet,
+    /// See `Store::advance_finality` and `Store::confirm_restored_keys`.
+    pub global_watermark: Timestamp,
+    pub regional_watermarks: Vec<Timestamp>,
+    pub restored_timestamp: Timestamp,
+    /// The names of the keyspaces whose `FinishSeal` takes effect at that position.
+    pub sealed_keyspaces: Vec<String>,
+}
+
+#[derive(Default)]
+pub struct Installation {
+    preview: Option<InstallPreview>,
+    /// The regions that the last chunk has adopted.
+    pub adopted: RegionSet,
+}
+
+impl Installation {
+    fn get_preview(&self) -> Option<&InstallPreview> {
+        self.preview.as_ref().filter(|preview| preview.lagging_regions.difference(self.adopted).is_empty())
+    }
+}
+
+impl Store {
+    /// Call it once the snapshot is certain to be installed. It lasts until `finish_install`, and changes no answer.
+    pub fn preview_install(&mut self, preview: InstallPreview) {
+        self.cold.installation = Installation { preview: Some(preview), adopted: RegionSet::EMPTY };
+    }
+
+    pub(super) fn is_sealed_in_snapshot(&self, keyspace: &Keyspace) -> bool {
+        self.cold
+            .installation
+            .get_preview()
+            .is_some_and(|preview| preview.sealed_keyspaces.contains(&keyspace.definition.name))
+    }
+
+    pub(super) fn is_final_in_snapshot(&self, keyspace: &Keyspace, cell: &Cell) -> bool {
+        let Some(preview) = self.cold.installation.get_preview() else { return false };
+        let InstallPreview { global_watermark, regional_watermarks, restored_timestamp, .. } = preview;
+        let hold = self.hold.as_ref().filter(|_| !self.is_hold_final(*global_watermark));
+        let watermark =
+            compute_watermark(keyspace, (*global_watermark, regional_watermarks), *restored_timestamp, hold);
+        watermark.is_some_and(|watermark| cell.is_final(watermark)) || self.is_sealed_in_snapshot(keyspace)
+    }
+}
