@@ -91,7 +91,10 @@ async fn removal_leaves_two_copies() {
 async fn split_region_heals_after_both_disks_of_its_minority_were_replaced_in_turn() {
     let config_overrides =
         vec!["settings.checkpoint_interval_ms = 200".to_owned(), "settings.log_segment_bytes = 1".to_owned()];
-    let options = ClusterOptions { replicas_per_region: 6, config_overrides, ..ClusterOptions::new(&["eu"], SCHEMA) };
+    // Region us tells an empty replica that its minority has not been declared destroyed. It is down in the end, so that
+    // it supplies no update.
+    let options =
+        ClusterOptions { replicas_per_region: 6, config_overrides, ..ClusterOptions::new(&["eu", "us"], SCHEMA) };
     let cluster = TestCluster::start(BINARY, &options).await;
     cluster.partition_network(&["eu-1,eu-2", "eu-3,eu-4,eu-5,eu-6"]).await.unwrap();
     write_wins(&cluster, "eu-1", "ada").await;
@@ -105,7 +108,7 @@ async fn split_region_heals_after_both_disks_of_its_minority_were_replaced_in_tu
     let names = cluster.list_names().unwrap();
     cluster.kill_replicas(&names).unwrap();
     cluster.heal_network().await.unwrap();
-    cluster.spawn_replicas(&names).await.unwrap();
+    cluster.spawn_replicas(&["eu"]).await.unwrap();
     wait_for_wins(&cluster, "ada").await;
     wait_for_wins(&cluster, "bob").await;
 }
