@@ -29,7 +29,7 @@ impl Store {
             name,
             value: &cell.value,
             outcome: keyspace.find_outcome(cell),
-            winning_ruling: decisions.find_winning_ruling(keyspace, name),
+            winning_ruling: decisions.find_winning_ruling(keyspace, name, cell),
             positions: positions.collect(),
         }
     }

@@ -87,7 +87,8 @@ impl Keyspace {
         match trigger.condition.as_threshold() {
             Some(_) => is_firing_when_final(self.get_type(), trigger, cell),
             None => {
-                self.meets_round_condition(trigger, name, (self.find_outcome(cell), cell.has_conflict()), decisions)
+                let has_winning_ruling = || decisions.find_winning_ruling(self, name, cell).is_some();
+                self.meets_round_condition(trigger, (self.find_outcome(cell), cell.has_conflict()), has_winning_ruling)
             }
         }
     }
@@ -96,14 +97,13 @@ impl Keyspace {
     pub fn meets_round_condition(
         &self,
         trigger: &Trigger,
-        name: &[u8],
         (outcome, has_conflict): (Option<RoundOutcome>, bool),
-        decisions: &Decisions,
+        has_winning_ruling: impl FnOnce() -> bool,
     ) -> bool {
         match (&trigger.condition, outcome) {
             (TriggerCondition::Disputed, _) => has_conflict,
             (_, None | Some(RoundOutcome::Incomplete)) => false,
-            (TriggerCondition::Decided, _) if has_conflict => decisions.find_winning_ruling(self, name).is_some(),
+            (TriggerCondition::Decided, _) if has_conflict => has_winning_ruling(),
             (condition, _) => can_fire_for_round(condition, has_conflict),
         }
     }

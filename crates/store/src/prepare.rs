@@ -11,7 +11,7 @@ use latchdb_schema::SealState;
 
 use crate::cell::Cell;
 use crate::codec::payload::{Change, PayloadBuilder};
-use crate::decision::Proposal;
+use crate::decision::{Proposal, includes_ruling};
 use crate::feed::EventState;
 use crate::keyspace::{Access, Keyspace, Layout, Requirement, Target, get_inline_number};
 use crate::request_order::{AcknowledgementOrder, FinisherOrder, RequestOrder};
@@ -620,9 +620,10 @@ impl<'a> Preparation<'a> {
             return Err(reject_update(ErrorCode::WrongType, update.key, &problem));
         }
         self.check_home_region(keyspace)?;
-        keyspace.check_ruling(update.key, &keyspace.read_key(target), ruling)?;
+        let cell = keyspace.read_key(target);
+        keyspace.check_ruling(update.key, &cell, ruling)?;
         let decisions = &self.store.observers.decisions;
-        let lowest_timestamp = decisions.find_ruling_timestamp(keyspace, target.key.name);
+        let lowest_timestamp = decisions.find_ruling_timestamp(keyspace, target.key.name, &cell);
         let exception = match lowest_timestamp {
             None => {
                 check_keyspace_writable(update, keyspace)?;
@@ -632,8 +633,8 @@ impl<'a> Preparation<'a> {
                 Exception::AwaitsRuling
             }
             Some(_) if self.context.is_state_durable => return Err(Exception::AwaitsRuling),
-            Some(timestamp) => match decisions.find_winning_ruling(keyspace, target.key.name) {
-                Some(winner) if winner.iter().eq(ruling.iter()) => Exception::RepeatsRuling,
+            Some(timestamp) => match decisions.find_winning_ruling(keyspace, target.key.name, &cell) {
+                Some(winner) if includes_ruling(winner, ruling) => Exception::RepeatsRuling,
                 Some(_) => return Err(Exception::AwaitsRuling),
                 None => {
                     let has_home_region = keyspace.home_region.is_some();
@@ -642,7 +643,8 @@ impl<'a> Preparation<'a> {
             },
         };
         self.is_admitted(keyspace).then_some(()).ok_or(Exception::Deferred)?;
-        let timestamp = lowest_timestamp.unwrap_or(0);
+        let (timestamp, mut buffer) = (lowest_timestamp.unwrap_or(0), Vec::new());
+        let ruling = decisions.extend_ruling(keyspace, target.key.name, &cell, ruling, &mut buffer);
         let change = Change::Proposal(Proposal { trigger_index: None, timestamp, content: ruling.as_bytes() });
         self.builder.mark_sealable();
         self.put_marks_once(keyspace, target.key.name);

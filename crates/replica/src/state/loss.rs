@@ -83,6 +83,7 @@ impl ReplicatedState {
                     break;
                 }
             }
+            self.store.enable_ruling_replacement();
             self.store.set_loss_watermarks(self.compute_loss_watermarks());
         }
         self.accepted_losses.extend(acceptances.into_keys());

@@ -21,6 +21,7 @@ use latchdb_schema::Trigger;
 use self::finish::BackfillStage;
 pub use self::finish::UnappliedGains;
 use self::races::Candidates;
+pub use self::rulings::includes_ruling;
 use self::table::{ProposalTable, StoredProposal};
 pub use self::transfer::ProposalScan;
 use crate::Store;
@@ -85,6 +86,7 @@ struct Contest {
 pub struct Decisions {
     contests: BTreeMap<Subject, Contest>,
     decision_count: u64,
+    can_replace_rulings: bool,
     /// By trigger index.
     race_backfills: BTreeMap<u32, BackfillStage>,
 }
@@ -156,7 +158,9 @@ impl Keyspace {
             None => Ruling::parse(content).and(self.definition.get_slot_count()).and(Some(0))?,
         };
         let contest = observers.decisions.contests.entry((self.index, trigger_index)).or_default();
-        let stored = StoredProposal { timestamp, content: content.into(), name: name.into() };
+        let ruling = trigger_index.is_none().then(|| Ruling::parse(content)).flatten();
+        let slot_count = ruling.map_or(0, |ruling| ruling.iter().count() as u32);
+        let stored = StoredProposal { timestamp, content: content.into(), name: name.into(), slot_count };
         observers.version += u64::from(contest.proposals.join_proposal(stored, observers.epoch));
         contest.remove_candidate(name, winner_count);
         Some(())

@@ -1,12 +1,18 @@
 //! Rulings, which give one value to each disputed slot of a round that is final in conflict.
+//!
+//! A ruling can outlive the lost results of its round, whose replay may then dispute other slots. Such a ruling is
+//! *stale*, and decides nothing. The next one names its slots too, and replaces it because it has more.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use latchdb_command::{CommandError, ErrorCode, Operation, Path, Ruling, Timestamp, Update};
+use latchdb_lattice::Slots;
 
 use crate::Store;
 use crate::cell::Cell;
 use crate::codec::payload::{Change, PayloadBuilder};
 use crate::keyspace::Keyspace;
-use crate::outcome::{RoundOutcome, build_incomplete_round_error, iter_disputed_indexes};
+use crate::outcome::{RoundOutcome, build_incomplete_round_error, get_slots, iter_disputed_indexes};
 use crate::store::build_key_error;
 
 use super::{Decisions, Proposal};
@@ -15,15 +21,54 @@ use super::{Decisions, Proposal};
 const MAX_LISTED_INDEX_COUNT: usize = 16;
 
 impl Decisions {
-    /// Returns the timestamp of the lowest ruling of the key `name`, decided or not.
-    pub fn find_ruling_timestamp(&self, keyspace: &Keyspace, name: &[u8]) -> Option<Timestamp> {
-        Some(self.contests.get(&(keyspace.index, None))?.proposals.find_proposal(name)?.timestamp)
+    /// Returns the lowest ruling of the key `name`, decided or not, with its timestamp.
+    fn find_lowest_ruling(&self, keyspace: &Keyspace, name: &[u8]) -> Option<(Timestamp, Ruling<'_>)> {
+        let lowest = self.contests.get(&(keyspace.index, None))?.proposals.find_proposal(name)?;
+        Some((lowest.timestamp, Ruling::parse(&lowest.content)?))
     }
 
-    pub fn find_winning_ruling(&self, keyspace: &Keyspace, name: &[u8]) -> Option<Ruling<'_>> {
-        let lowest = self.contests.get(&(keyspace.index, None))?.proposals.find_proposal(name)?;
-        (lowest.timestamp <= keyspace.watermark).then(|| Ruling::parse(&lowest.content))?
+    /// Whether the key `name` has a ruling, which may be stale or undecided.
+    pub fn has_ruling(&self, keyspace: &Keyspace, name: &[u8]) -> bool {
+        self.find_lowest_ruling(keyspace, name).is_some()
     }
+
+    /// Returns the timestamp of the lowest ruling of the key `name` with the value `cell`, unless that is stale.
+    pub fn find_ruling_timestamp(&self, keyspace: &Keyspace, name: &[u8], cell: &Cell) -> Option<Timestamp> {
+        let (timestamp, ruling) = self.find_lowest_ruling(keyspace, name)?;
+        (!is_stale(ruling, cell)).then_some(timestamp)
+    }
+
+    pub fn find_winning_ruling(&self, keyspace: &Keyspace, name: &[u8], cell: &Cell) -> Option<Ruling<'_>> {
+        let (timestamp, ruling) = self.find_lowest_ruling(keyspace, name)?;
+        (timestamp <= keyspace.watermark && !is_stale(ruling, cell)).then_some(ruling)
+    }
+
+    /// Adds to `ruling` the undisputed slots of `cell` that the lowest ruling of the key `name` names, with their values.
+    pub fn extend_ruling<'a>(
+        &self,
+        keyspace: &Keyspace,
+        name: &[u8],
+        cell: &Cell,
+        ruling: Ruling<'_>,
+        buffer: &'a mut Vec<u8>,
+    ) -> Ruling<'a> {
+        let lowest = self.find_lowest_ruling(keyspace, name).filter(|_| self.can_replace_rulings);
+        let indexes = BTreeSet::from_iter(lowest.iter().flat_map(|(_, lowest)| lowest.iter()).map(|(index, _)| index));
+        let values = get_slots(cell).filter(|_| !indexes.is_empty()).into_iter().flat_map(Slots::iter_slot_values);
+        let slots = BTreeMap::from_iter(values.filter(|(index, _)| indexes.contains(index)).chain(ruling.iter()));
+        Ruling::pack(slots, buffer)
+    }
+}
+
+fn is_stale(ruling: Ruling<'_>, cell: &Cell) -> bool {
+    let mut named = ruling.iter();
+    !iter_disputed_indexes(cell).all(|disputed| named.any(|(index, _)| index == disputed))
+}
+
+/// Whether `winner` gives each slot of `ruling` the same value.
+pub fn includes_ruling(winner: Ruling<'_>, ruling: Ruling<'_>) -> bool {
+    let mut slots = winner.iter();
+    ruling.iter().all(|slot| slots.any(|other| other == slot))
 }
 
 fn format_indexes(mut indexes: impl Iterator<Item = u32>) -> String {
@@ -54,6 +99,11 @@ impl Keyspace {
 }
 
 impl Store {
+    /// Call once wire version 5 is active. An earlier release would keep a stale ruling instead of its replacement.
+    pub fn enable_ruling_replacement(&mut self) {
+        self.observers.decisions.can_replace_rulings = true;
+    }
+
     /// Adds to `builder` the lowest ruling of `key`, with its own timestamp.
     pub fn prepare_ruling_copy(&self, key: &[u8], builder: &mut PayloadBuilder) {
         let Some(target) = self.keyspaces.locate_key(key, false) else { return };
@@ -70,8 +120,9 @@ impl Store {
         let Operation::Rule(ruling) = update.operation else { return None };
         let target = self.keyspaces.locate_key(update.key, false)?;
         let keyspace = &self.keyspaces[target.keyspace_index as usize];
-        let winner = self.observers.decisions.find_winning_ruling(keyspace, target.key.name)?;
-        Some(match winner.iter().eq(ruling.iter()) {
+        let cell = keyspace.read_key(&target);
+        let winner = self.observers.decisions.find_winning_ruling(keyspace, target.key.name, &cell)?;
+        Some(match includes_ruling(winner, ruling) {
             true => Ok(()),
             false => Err(build_key_error(ErrorCode::Sealed, update.key, "is decided by another ruling: use OUTCOME")),
         })

@@ -19,6 +19,8 @@ pub struct StoredProposal {
     pub timestamp: Timestamp,
     pub content: Arc<[u8]>,
     pub name: Arc<[u8]>,
+    /// The number of slots that a ruling names, or 0 for a claim.
+    pub slot_count: u32,
 }
 
 impl StoredProposal {
@@ -102,18 +104,18 @@ impl ProposalTable {
         self.undecided.iter().map(|proposal| &*proposal.name)
     }
 
-    /// Keeps `proposal` if it is the lowest of its key, and returns whether it is.
+    /// Keeps `proposal` if it is the lowest of those of its key with the most slots, and returns whether it is.
     pub fn join_proposal(&mut self, proposal: StoredProposal, epoch: Epoch) -> bool {
         match self.locations.get(&proposal.name) {
             Some(&Location { index, .. }) => {
                 let block = &mut self.blocks[index / BLOCK_LENGTH];
                 let (_, old) = &block[index % BLOCK_LENGTH];
-                if *old <= proposal {
+                if old.slot_count > proposal.slot_count || (old.slot_count == proposal.slot_count && *old <= proposal) {
                     return false;
                 }
                 self.hash_sum = self.hash_sum.wrapping_sub(old.compute_hash());
                 self.memory_bytes -= old.get_memory_bytes();
-                if self.undecided.remove(old) {
+                if self.undecided.remove(old) || old.slot_count < proposal.slot_count {
                     self.undecided.insert(proposal.clone());
                 }
                 Arc::make_mut(block)[index % BLOCK_LENGTH] = (epoch, proposal.clone());

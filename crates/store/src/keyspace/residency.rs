@@ -210,7 +210,9 @@ impl Keyspace {
             (_, None) => {
                 let has_conflict = summary == Summary::Closed { has_conflict: true };
                 let outcome = self.is_final(cell).then(|| RoundOutcome::from_conflict(has_conflict));
-                Some(self.meets_round_condition(trigger, name, (outcome, has_conflict), decisions))
+                let is_met = |has_winner| self.meets_round_condition(trigger, (outcome, has_conflict), || has_winner);
+                // Only the value shows whether a ruling names every disputed slot.
+                (is_met(false) == is_met(decisions.has_ruling(self, name))).then(|| is_met(false))
             }
             (Summary::Tally { total }, Some(Threshold::AtLeast(bound))) => {
                 let (lowest, highest) = self.compute_total_range(cell, total).into_inner();

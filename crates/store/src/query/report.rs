@@ -109,7 +109,7 @@ impl Store {
             }
         };
         let progress = cell.value.get_progress(keyspace.get_type(), keyspace.definition.progress_cap);
-        let ruling = self.observers.decisions.find_winning_ruling(keyspace, target.key.name);
+        let ruling = self.observers.decisions.find_winning_ruling(keyspace, target.key.name, &cell);
         KeySummary {
             lattice_type: keyspace.definition.get_declared_type().to_string(),
             has_updates: !cell.is_bottom(),

@@ -44,7 +44,8 @@ impl Evaluation<'_> {
                 return Err(build_key_error(ErrorCode::Conflict, key, "has a slot with two values: use CONFLICTS"));
             }
             Some(RoundOutcome::Conflict)
-                if let Some(ruling) = self.store.observers.decisions.find_winning_ruling(keyspace, target.key.name) =>
+                if let Some(ruling) =
+                    self.store.observers.decisions.find_winning_ruling(keyspace, target.key.name, &cell) =>
             {
                 Some(ruling)
             }

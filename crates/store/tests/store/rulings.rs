@@ -200,3 +200,34 @@ fn repeated_ruling_is_logged_again_once_it_has_won() {
     restarted.finalize_keys(8);
     assert_eq!(restarted.run_query(&OUTCOME), create_list_answer(&["ada", "bob"]));
 }
+
+#[test]
+fn ruling_that_outlives_its_results_decides_no_other_dispute() {
+    let mut lost = create_disputed_replica(0);
+    lost.finalize_keys(5);
+    let stale = prepare_ruling(&mut lost, "cy", 6);
+    let [mut origin, mut peer] = [0, 1].map(create_replica);
+    for replica in [&mut origin, &mut peer] {
+        replica.enable_ruling_replacement();
+        replica.apply_batches([&stale]);
+        for operation in [create_fill(0, "ada"), create_fill(0, "eve"), create_fill(1, "bob"), Operation::Seal] {
+            replica.commit_update(KEY, operation, 7);
+        }
+        replica.finalize_keys(7);
+        assert_eq!(replica.run_query(&OUTCOME), Ok(Answer::Pending));
+        assert_eq!(replica.read_feed("result", "brackets"), [""; 0]);
+    }
+    let batches = [(&mut origin, "eve", 8), (&mut peer, "ada", 9)].map(|(replica, value, timestamp)| {
+        replica.prepare_batch(&[create_update(KEY, create_ruling(&[(0, value)]))], timestamp).0
+    });
+    origin.apply_batches(&batches);
+    peer.apply_batches(batches.iter().rev());
+    for replica in [&mut origin, &mut peer] {
+        assert_eq!(replica.run_query(&OUTCOME), Ok(Answer::Pending));
+        replica.finalize_keys(9);
+        assert_eq!(replica.run_query(&OUTCOME), create_list_answer(&["eve", "bob"]));
+        assert_eq!(replica.read_feed("result", "brackets"), [KEY]);
+    }
+    let update = Update { key: KEY.as_bytes(), path: Path::ROOT, operation: create_ruling(&[(0, "eve")]) };
+    assert_eq!(origin.find_ruling_result(&update), Some(Ok(())));
+}
