@@ -12,8 +12,9 @@
   replica finalizes a key without those updates. A replica withholds its promise while it downloads a snapshot that is ahead in that stream.
 - **Cost:** it needs wire version 5. Every replica takes one state delta for each marker. A marker is never retired, since two replicas
   with different markers must apply each other's batches, so it stays in every session token.
-- **Attempt that failed:** giving a marker a huge size, so that the rules for lagging regions would fetch it. Its owner then seemed
-  ahead of everyone, and found no source for the batches that it lacked.
+- **Attempts that failed:** giving a marker a huge size, so that the rules for lagging regions would fetch it. Its owner then seemed
+  ahead of everyone, and found no source for the batches that it lacked. Fetching it with an ordinary state delta stalled too, since a
+  lagging owner never dominated the requester. The delta for a marker now adopts no region, and pauses none.
 - **Not covered** (by reading): a replica that restarts between its promise and the `Close` adds a marker that no `Close` has admitted.
   The promised one is then closed as a [lost stream](lost_stream_blocks_survivors.md), which holds finality only until `accept-loss`.
 - **Tests:** `double/partial_delta_outlives_loss`, `every_replica_joins_the_keys_of_a_state_delta_whose_batches_are_lost`.

@@ -55,7 +55,7 @@ pub(crate) fn count_missing_entries<'a>(
     let table = host.get_table();
     let count_entries = |&(id, last): &(StreamId, u64)| {
         let applied = table.get_sequence(id);
-        if applied >= last || table.is_lost_position(id, last) {
+        if applied >= last || table.is_lost_position(id, last) || table.is_foreign_marker(id, last) {
             return 0;
         }
         let Some(snapshot) = find_snapshot(host.get_membership().get_stream_region(id)) else { return last - applied };

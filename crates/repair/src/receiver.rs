@@ -186,10 +186,8 @@ impl DeltaReceiver {
         let is_delayed = |region: &RegionId| now < self.attempts[usize::from(region.0)].next_request_at;
         let delayed: RegionSet = host.get_membership().list_regions().filter(is_delayed).collect();
         let excluded = self.collect_regions(|_| true).union(delayed);
-        // Such a source may be behind, and wait for this replica, so every other attempt goes to one that is ahead.
         if let Some(request) = host.get_replicator().find_recovery_request(&mut self.random)
             && !excluded.contains(request.region)
-            && self.attempts[usize::from(request.region.0)].failure_count.is_multiple_of(2)
         {
             let regions = RegionSet::from_iter([request.region]);
             return self.send_request(host, (request.source, Vec::new()), regions, request.region, request.frontier);
@@ -289,8 +287,11 @@ impl DeltaReceiver {
         let downloading = self.collect_regions(|transfer| transfer.get_offer().is_some());
         let dominating = host.get_replicator().find_dominating_regions(&offer.position.streams);
         let available = dominating.intersection(offer.complete_regions).difference(downloading);
+        // A request for an absent region is one for the markers of its source, whose keys an assistant may lack.
+        let answered =
+            if offer.assistants.is_empty() { available } else { available.difference(host.get_absent_regions()) };
         let requested = self.collect_regions(|transfer| {
-            matches!(transfer.phase, Phase::Requested { source, region, .. } if source == addressee && available.contains(region))
+            matches!(transfer.phase, Phase::Requested { source, region, .. } if source == addressee && answered.contains(region))
         });
         let adoptable = host.get_replicator().find_adoptable_regions(self.estimate_cost(host), &offer.position.streams);
         let lagging = adoptable.intersection(offer.regions).union(requested).intersection(available);

@@ -295,8 +295,10 @@ fn compute_backoff_factor(round: u64) -> u64 {
 
 /// Whether the stream has no `Close`, or an unapplied one whose batches may be lost with the logs of two holders.
 fn needs_close(view: &ClusterView, held: &HeldStreams, descriptor: &Descriptor) -> bool {
+    // The stream of a region with one failure group has one holder.
+    let may_be_lost = || count_missing_logs(view, descriptor) >= descriptor.list_known_holders().count().clamp(1, 2);
     !view.table.is_closed(descriptor.stream)
-        && (held.find_close(&view.table, descriptor.stream).is_none() || are_two_logs_missing(view, descriptor))
+        && (held.find_close(&view.table, descriptor.stream).is_none() || may_be_lost())
 }
 
 /// Whether this replica may propose the `Close` of `genesis`, which starts a history. No acceptor checks that for a forced
@@ -325,11 +327,15 @@ fn has_region_started(view: &ClusterView, genesis: &Descriptor) -> bool {
 
 /// Whether two holders are removed, or answer probes with other logs than `descriptor` names.
 fn are_two_logs_missing(view: &ClusterView, descriptor: &Descriptor) -> bool {
+    count_missing_logs(view, descriptor) >= 2
+}
+
+fn count_missing_logs(view: &ClusterView, descriptor: &Descriptor) -> usize {
     let is_log_missing = |&Holder { replica, .. }: &Holder| {
         let process = view.get_live_status(replica).map(|status| Holder { replica, incarnation: status.incarnation });
         !view.membership.is_member(replica) || process.is_some_and(|process| descriptor.has_lost_log(process))
     };
-    descriptor.list_known_holders().filter(is_log_missing).count() >= 2
+    descriptor.list_known_holders().filter(is_log_missing).count()
 }
 
 fn is_known_learner(view: &ClusterView, replica: ReplicaId) -> bool {

@@ -218,19 +218,14 @@ impl Repairer {
 
     /// Returns the regions with a missing entry that only a state delta can replace.
     pub fn find_evicted_regions(&self, view: &ClusterView) -> RegionSet {
-        let evicted = self.gaps.iter().filter(|(_, gap)| gap.is_evicted(view));
+        let evicted = self.gaps.iter().filter(|(_, gap)| gap.is_evicted(view) && !gap.is_marker());
         evicted.map(|(&stream, _)| view.membership.get_stream_region(stream)).collect()
     }
 
-    /// Returns each peer that has a marker which this replica lacks, with the region of that marker.
-    pub fn list_marker_sources(&self, view: &ClusterView) -> Vec<(ReplicaId, RegionId)> {
-        let gaps = self
-            .gaps
-            .values()
-            .filter(|gap| view.table.is_foreign_marker(gap.stream, gap.target) && gap.is_evicted(view));
-        let sources = gaps.flat_map(|gap| {
-            gap.evictions.peers.iter().map(|&peer| (peer, view.membership.get_stream_region(gap.stream)))
-        });
+    /// Returns each peer that has a marker which this replica lacks, with that marker.
+    pub fn list_marker_sources(&self, view: &ClusterView) -> Vec<(ReplicaId, StreamId)> {
+        let gaps = self.gaps.values().filter(|gap| gap.is_marker());
+        let sources = gaps.flat_map(|gap| gap.evictions.peers.iter().map(|&peer| (peer, gap.stream)));
         sources.filter(|&(peer, _)| may_answer(view, peer)).collect()
     }
 
@@ -366,6 +361,10 @@ fn get_grace(view: &ClusterView) -> Micros {
 impl Gap {
     fn is_fetching(&self) -> bool {
         self.attempt_count > 0 || self.requested.is_some()
+    }
+
+    fn is_marker(&self) -> bool {
+        self.descriptor.is_some_and(|descriptor| descriptor.is_placeholder())
     }
 
     fn has_unheard_holder(&self, view: &ClusterView) -> bool {

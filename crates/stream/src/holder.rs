@@ -127,7 +127,8 @@ impl HeldStreams {
 
     /// Returns the other streams of the region of `stream` that this replica holds or has in `table`. A lost entry of
     /// `stream` may have made any of them counted. That includes closed ones, which another replica may not have applied,
-    /// and counted ones, whose remaining admission may have higher bounds than the lost one.
+    /// and counted ones, whose remaining admission may have higher bounds than the lost one. It also includes the genesis
+    /// streams of the regions that were added later, which any region may have admitted.
     pub fn list_surviving_streams(
         &self,
         table: &StreamTable,
@@ -143,6 +144,7 @@ impl HeldStreams {
             .filter(|other| {
                 other.stream != stream && !other.is_genesis() && membership.get_stream_region(other.stream) == region
             })
+            .chain(table.list_added_regions().filter(|genesis| genesis.stream != stream))
             .collect()
     }
 

@@ -252,6 +252,12 @@ impl StreamTable {
         genesis.close.is_none().then_some(genesis.descriptor)
     }
 
+    /// Returns the genesis streams of the regions that have started, and that count only through an admission.
+    pub(crate) fn list_added_regions(&self) -> impl Iterator<Item = Descriptor> {
+        let added = self.genesis_indexes.iter().skip(self.initial_region_count).map(|&index| &self.streams[index]);
+        added.filter(|genesis| genesis.close.is_some()).map(|genesis| genesis.descriptor)
+    }
+
     /// Returns the regions of which this table has streams.
     pub fn list_regions(&self) -> impl Iterator<Item = RegionId> + use<> {
         (0..self.genesis_indexes.len() as u8).map(RegionId)

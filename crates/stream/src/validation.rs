@@ -50,12 +50,13 @@ impl Membership {
             && self.are_in_stream_region(close.descriptor.stream, &close.admitted)
     }
 
-    /// Whether `descriptors` are valid, and belong to the region of `stream`.
+    /// Whether `descriptors` are valid, and are genesis streams or belong to the region of `stream`.
     fn are_in_stream_region(&self, stream: StreamId, descriptors: &[Descriptor]) -> bool {
         descriptors.iter().all(|descriptor| {
             self.is_valid_stream(stream)
                 && self.is_valid_descriptor(descriptor)
-                && self.get_stream_region(descriptor.stream) == self.get_stream_region(stream)
+                && (self.get_stream_region(descriptor.stream) == self.get_stream_region(stream)
+                    || *descriptor == self.get_genesis_descriptor(self.get_stream_region(descriptor.stream)))
         })
     }
 

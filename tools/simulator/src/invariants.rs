@@ -93,7 +93,8 @@ impl StreamHistory {
 }
 
 /// Checks `state`, which `node` has just applied, against the processes and the checkpoints that have survived a loss.
-fn check_survivors(nodes: &[Node], node: NodeIndex, state: &StreamState) -> Result<(), Violation> {
+/// Its `Close` must also keep the next of the `applied_count` batches that were ever applied, if a survivor has logged that.
+fn check_survivors(nodes: &[Node], node: NodeIndex, state: &StreamState, applied_count: u64) -> Result<(), Violation> {
     let (stream, close) = (state.descriptor.stream, state.close.as_ref());
     let replicas = nodes.iter().filter_map(|state| Some(&state.process.as_ref()?.replica));
     let is_survivor =
@@ -104,6 +105,9 @@ fn check_survivors(nodes: &[Node], node: NodeIndex, state: &StreamState) -> Resu
         let other_close = other_state.and_then(|state| state.close.as_ref());
         let is_same = close.zip(other_close).is_none_or(|(own, other)| own == other);
         ensure!(is_same, "two_closes", "n{node} has {close:?}, but n{other} has {other_close:?}");
+        let next = close.filter(|close| close.length < applied_count).map(|close| (stream, close.length + 1));
+        let is_logged = next.is_some_and(|next| survivor.contents.list_logged_batches().any(|logged| logged == next));
+        ensure!(!is_logged, "applied_beyond_close", "n{other} has logged the batch that follows {close:?}");
         let checkpointed = survivor.contents.list_checkpoints().map(|checkpoint| checkpoint.get_sequence(stream));
         let counts = checkpointed
             .chain(other_state.map(StreamState::get_batch_count))
@@ -302,7 +306,7 @@ impl Invariants {
             "n{node} applied an unlogged batch: {state:?}"
         );
         if self.lossy_region == Some(history.region) {
-            return check_survivors(nodes, node, state);
+            return check_survivors(nodes, node, state, history.applied_count);
         }
         state.close.clone().or(history.close.clone()).map_or(Ok(()), |close| history.check_close(node, &close))?;
         if has_new_update { check_copies(nodes, &self.get_applied_updates(), None, "single_copy") } else { Ok(()) }

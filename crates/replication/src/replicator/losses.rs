@@ -77,6 +77,13 @@ impl Replicator {
         }
     }
 
+    /// Adopts the markers of the table `streams`, after the installation of a whole state delta of one source.
+    pub(super) fn adopt_markers(&mut self, streams: &[StreamState]) {
+        let markers = Vec::from_iter(streams.iter().filter(|state| state.is_marker()).cloned());
+        self.view.table.adopt_streams(&markers, RegionSet::ALL);
+        self.redundancy.invalidate_regions(markers.iter().map(|state| state.region).collect());
+    }
+
     /// Returns the state delta that ends a deadlock, or brings a marker.
     pub fn find_recovery_request(&self, random: &mut Random) -> Option<RecoveryRequest> {
         self.find_merge_request().or_else(|| {
@@ -84,7 +91,10 @@ impl Replicator {
             if sources.iter().any(|&(source, _)| self.view.is_local(source)) {
                 sources.retain(|&(source, _)| self.view.is_local(source));
             }
-            let &(source, region) = sources.choose(random)?;
+            let (&(source, marker), membership) = (sources.choose(random)?, &self.view.membership);
+            // A marker needs only the keys of its source, which may be behind. Every source dominates in an absent region.
+            let absent_regions = RegionSet::ALL.difference(membership.list_regions().collect());
+            let region = absent_regions.iter().next().unwrap_or(membership.get_stream_region(marker));
             Some(RecoveryRequest { source, region, frontier: self.view.table.get_full_frontier() })
         })
     }

@@ -156,11 +156,8 @@ impl Replicator {
     /// Joins the table `streams` of a snapshot into this one in `region`, and reports that as a loss.
     pub(super) fn merge_streams(&mut self, streams: &[StreamState], region: RegionId) {
         tracing::warn!(region = region.0, "merged two states that each had batches which no log has");
-        let mut merged = self.view.table.merge_streams(streams, region);
-        // The marker makes the peers choose this replica as their source.
-        let [marker, lost] =
-            [(); 2].map(|()| Descriptor::new_marker(&self.view.membership, region, self.random.random()));
-        merged.push(StreamState::new_marker(marker, region));
+        let merged = self.view.table.merge_streams(streams, region);
+        let lost = Descriptor::new_marker(&self.view.membership, region, self.random.random());
         self.view.table.adopt_streams(&merged, RegionSet::from_iter([region]));
         self.view
             .table

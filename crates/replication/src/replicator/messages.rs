@@ -399,6 +399,21 @@ mod tests {
     }
 
     #[test]
+    fn close_of_an_unmirrored_stream_may_be_superseded_once_its_only_log_is_lost() {
+        let (mut replicator, genesis) = build_holder();
+        let mut descriptor = Descriptor { stream: StreamId::new(ReplicaId(0), 1), generation: 1, ..genesis };
+        descriptor.holders[0].incarnation = 1;
+        let close = latchdb_stream::Close { descriptor, length: 3, successor: None, loss: None, admitted: Vec::new() };
+        assert!(replicator.replay_record(Record::Close(close.into())));
+        for (now, removed) in [(crate::SECOND, vec![]), (2 * crate::SECOND, vec![ReplicaId(0)])] {
+            replicator.remove_members(&removed);
+            replicator.set_time(now);
+            replicator.run_timers();
+            assert_eq!(replicator.closer.list_open_streams().any(|open| *open == descriptor), !removed.is_empty());
+        }
+    }
+
+    #[test]
     fn fetches_a_forced_close_whose_sequence_a_queued_batch_has() {
         let (mut replicator, descriptor) = build_holder();
         replicator.handle_message(PEER, build_prepare(descriptor, vec![ReplicaId(0)], false));

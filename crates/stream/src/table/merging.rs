@@ -178,6 +178,10 @@ impl RegionSurvey {
     }
 }
 
+fn count_region_bytes<'a>(streams: impl IntoIterator<Item = &'a StreamState>, region: RegionId) -> u64 {
+    streams.into_iter().filter(|state| state.region == region).map(|state| state.byte_count).sum()
+}
+
 impl StreamTable {
     /// Returns the table `streams` of a snapshot, in which `region` has every entry of this table too.
     pub fn merge_streams(&self, streams: &[StreamState], region: RegionId) -> Vec<StreamState> {
@@ -208,9 +212,13 @@ impl StreamTable {
                 .extend(later.find(|&stream| !forgotten.ids.contains(stream)).map(|exit| (successor, exit)));
         }
         let genesis_stream = self.streams[self.genesis_indexes[usize::from(region.0)]].descriptor.stream;
+        // The result must be larger than both inputs, whatever they have forgotten, so that peers select it as their source.
+        let input_bytes = [streams, &self.streams].map(|streams| count_region_bytes(streams, region));
+        let missing_bytes =
+            input_bytes[0].max(input_bytes[1]).saturating_sub(count_region_bytes(merged.values(), region));
         merged.entry(genesis_stream).and_modify(|genesis| {
+            genesis.byte_count += missing_bytes + 1;
             for state in inputs.iter().filter_map(|input| input.find_stream(genesis_stream)) {
-                genesis.byte_count = genesis.byte_count.max(state.byte_count);
                 genesis.update_timestamp = genesis.update_timestamp.max(state.update_timestamp);
                 genesis.sealable_timestamp = genesis.sealable_timestamp.max(state.sealable_timestamp);
             }

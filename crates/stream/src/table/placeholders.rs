@@ -68,7 +68,7 @@ impl StreamTable {
     }
 
     /// Whether a position of a peer's frontier has the form of a marker, and this table has no entry of that stream. The
-    /// result may only select the source of a state delta, since one stream in 65,536 has such an ID by chance.
+    /// result may only affect the timing of a state delta, since one stream in 65,536 has such an ID by chance.
     pub fn is_foreign_marker(&self, stream: StreamId, sequence: u64) -> bool {
         sequence == MARKER_SEQUENCE
             && stream.0.is_multiple_of(MARKER_ID_ALIGNMENT)

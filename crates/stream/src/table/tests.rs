@@ -335,3 +335,25 @@ fn table_without_a_history_is_bound_to_the_first_that_it_meets() {
         assert_eq!(table.bind_histories(&first), Ok(()));
     }
 }
+
+#[test]
+fn lossy_close_counts_an_added_region_whose_admission_is_lost() {
+    let membership = build_three_regions();
+    let mut table = StreamTable::new(&membership, 1);
+    let [first, added] = [0, 1].map(|region| {
+        let descriptor = membership.get_genesis_descriptor(RegionId(region));
+        let next = Descriptor { stream: StreamId::new(descriptor.stream.get_origin(), 1), generation: 1, ..descriptor };
+        let close = Close { descriptor, length: 0, successor: Some(next), loss: None, admitted: Vec::new() };
+        table.apply_entry(&Entry::Close(close.into()), &membership);
+        next
+    });
+    assert!(!table.is_counted(added.stream, Scope::Global));
+
+    let admitted = HeldStreams::new(false).list_surviving_streams(&table, &membership, first.stream);
+    let close = Close { descriptor: first, length: 0, successor: None, loss: Some(crate::Loss::Detected), admitted };
+    assert!(membership.is_valid_close(&close));
+    table.apply_entry(&Entry::Close(close.into()), &membership);
+    assert!(table.is_counted(added.stream, Scope::Global));
+    // The third region has not started, so seals must not wait for it.
+    assert!(!table.is_counted(membership.get_genesis_descriptor(RegionId(2)).stream, Scope::Global));
+}

@@ -6,9 +6,10 @@ use latchdb_command::admin::AdminRequest;
 use super::{POLL_INTERVAL, Simulation};
 use crate::cluster::{NodeIndex, StopKind};
 use crate::faults::FaultKind;
+use crate::operator::OperationKind;
 use crate::scenario::OutageExtent;
 use crate::time::{Micros, SECOND};
-use crate::violation::{Violation, ensure};
+use crate::violation::{Violation, ensure, violation};
 
 /// How long the operator watches for a further alarm. A stream that no member knows is found lost within this time.
 const ALARM_DELAY: Micros = 5 * SECOND;
@@ -73,8 +74,19 @@ impl Simulation {
         self.clients.history = history;
         self.cluster.coverage.count_event("check.answers_after_double_loss");
         self.recover_from_loss()?;
+        self.finish_loss_round()
+    }
+
+    /// Checks what has survived, and in some schedules that a backup, a barrier or truncation works again.
+    pub(super) fn finish_loss_round(&mut self) -> Result<(), Violation> {
         self.forget_lost_replies()?;
-        self.finish_round()
+        self.finish_round()?;
+        match self.random.draw_index(6) {
+            0 => self.take_backup()?.map(drop).map_err(|reason| violation!("backup_failed", "after a loss: {reason}")),
+            1 => self.run_fault_round(SECOND, &[OperationKind::AddFeedGroup]),
+            2 => self.run_idle_round(),
+            _ => Ok(()),
+        }
     }
 
     /// Follows the alarms of the runbook while clients work, until every stream of a lost process is closed.

@@ -5,6 +5,7 @@ use latchdb_replica::Replica;
 
 use super::{POLL_INTERVAL, Simulation};
 use crate::cluster::{Cluster, Node};
+use crate::durability::has_removed;
 use crate::invariants::get_position;
 use crate::time::{MILLISECOND, Micros, SECOND};
 use crate::violation::{Violation, violation};
@@ -55,8 +56,14 @@ impl Simulation {
         self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_unready_replica()).map(drop)
     }
 
+    /// Whether every node that is lost is also removed.
+    fn has_all_members(&self) -> bool {
+        let mut lost = (0..self.cluster.get_node_count()).filter(|&node| self.cluster.get_node(node).is_lost);
+        lost.all(|node| self.list_replicas().all(|replica| has_removed(replica, node)))
+    }
+
     fn find_unready_replica(&self) -> Obstacle {
-        let has_all_members = self.cluster.list_nodes().count() == self.cluster.get_node_count();
+        let has_all_members = self.has_all_members();
         self.list_replicas().find_map(|replica| {
             let status = replica.get_status(None);
             let (name, closed_key_count) = (&status.name, status.closed_key_count);
@@ -78,7 +85,9 @@ impl Simulation {
             } else if status.is_repairing {
                 Some(violation!("still_repairing", "{name} is repairing"))
             } else {
-                let blocker = status.restart_blocker.filter(|_| has_all_members)?;
+                // After a removal, two successive changes of the voters can take longer than convergence.
+                let has_all_nodes = self.cluster.list_nodes().count() == self.cluster.get_node_count();
+                let blocker = status.restart_blocker.filter(|_| has_all_nodes)?;
                 Some(violation!("streams_not_replaced", "{name}: {blocker}"))
             }
         })
@@ -163,7 +172,7 @@ impl Simulation {
 
     /// A catalog change that was answered with `UNKNOWN` shows in no schema until its proposal is final.
     fn find_undecided_catalog_change(&self) -> Obstacle {
-        let has_all_members = self.cluster.list_nodes().count() == self.cluster.get_node_count();
+        let has_all_members = self.has_all_members();
         (has_all_members && !self.list_replicas().any(Replica::is_schema_current))
             .then(|| violation!("schema_change_stalled", "no replica knows that its schema is current"))
     }
@@ -233,8 +242,10 @@ impl Simulation {
         let retained_count = self.scenario.settings.replication.retained_stream_count;
         self.list_replicas().find_map(|replica| {
             let table = replica.get_replicator().get_table();
-            let mut forgettable =
-                table.list_regions().map(|region| table.list_forgettable_streams(region, retained_count));
+            // Only the members of a region can tell that its streams have passed truncation.
+            let membership = replica.get_replicator().get_membership();
+            let regions = table.list_regions().filter(|&region| !membership.get_region_members(region).is_empty());
+            let mut forgettable = regions.map(|region| table.list_forgettable_streams(region, retained_count));
             let streams = forgettable.find(|streams| streams.len() > retained_count)?;
             Some(violation!("streams_not_forgotten", "{:?} still has {streams:?}", replica.get_id()))
         })
@@ -242,7 +253,7 @@ impl Simulation {
 
     /// Checks that an idle cluster stops writing and repairing, reaches one frontier, and empties its logs.
     pub(super) fn run_idle_round(&mut self) -> Result<(), Violation> {
-        let has_all_members = self.cluster.list_nodes().count() == self.cluster.get_node_count();
+        let has_all_members = self.has_all_members();
         if has_all_members && self.random.draw_percent(50) {
             self.check_quiet_partition()?;
         }

@@ -130,10 +130,7 @@ impl Simulation {
         if extent != OutageExtent::Region {
             self.replace_nodes(&victims)?;
         }
-        if may_lose_updates {
-            self.forget_lost_replies()?;
-        }
-        self.finish_round()
+        if may_lose_updates { self.finish_loss_round() } else { self.finish_round() }
     }
 
     /// Does for those of the removed `nodes` that still run what the server does once a peer's handshake reports the

@@ -51,7 +51,7 @@ impl Simulation {
     }
 
     /// Returns the reason instead if the backup fails.
-    fn take_backup(&mut self) -> Result<Result<Backup, String>, Violation> {
+    pub(super) fn take_backup(&mut self) -> Result<Result<Backup, String>, Violation> {
         let (node, requested_at) = (self.choose_victims(OutageExtent::Replica)[0], self.cluster.get_time());
         Backup::download(requested_at, false, |request| self.run_admin_request(node, request))
     }
