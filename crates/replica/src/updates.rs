@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use latchdb_command::{
     CommandError, ErrorCode, Frontier, NOT_FINAL, PackedUpdates, RefusalKind, RegionId, ReplicaId, StreamId, Timestamp,
+    get_keyspace,
 };
 use latchdb_replication::{MILLISECOND, Micros, Refusal, SECOND};
 use latchdb_store::{Exception, MemoryPressure, WriterOwner};
@@ -98,6 +99,19 @@ fn compute_retry_version(state: &ReplicatedState) -> u64 {
     // The end of a backfill that finds no key changes no version.
     let polling_time = if state.get_store().has_race_backfills() { state.get_time() } else { 0 };
     state.get_table().get_version() + state.get_store().get_load_count() + polling_time
+}
+
+/// Divides the sorted `offsets` of `part` by whether their keyspace has a home region, whose finality is independent.
+fn split_by_scope(state: &ReplicatedState, part: &Part, offsets: Vec<u32>) -> [Vec<u32>; 2] {
+    let (mut offsets, mut offsets_by_scope) = (offsets.into_iter(), [Vec::new(), Vec::new()]);
+    let mut updates = part.updates.iter().zip(0..);
+    while let Some(offset) = offsets.next()
+        && let Some((update, _)) = updates.find(|item| item.1 == offset)
+    {
+        let keyspace = state.get_store().get_schema().find_keyspace(get_keyspace(update.key));
+        offsets_by_scope[usize::from(keyspace.is_some_and(|keyspace| keyspace.home_region.is_some()))].push(offset);
+    }
+    offsets_by_scope
 }
 
 impl UpdatePipeline {
@@ -414,9 +428,9 @@ impl UpdatePipeline {
                 Exception::Forward(home) => offsets_by_home.entry(Some(home)).or_default().push(offset),
             }
         }
-        if !ruling_offsets.is_empty() {
+        for offsets in split_by_scope(state, part, ruling_offsets).into_iter().filter(|offsets| !offsets.is_empty()) {
             self.open.record_ruling(part);
-            let selected = self.open.select_updates(part, &ruling_offsets);
+            let selected = self.open.select_updates(part, &offsets);
             self.rulings.add_part(self.open.begin_finality_wait(selected));
         }
         if !repeated_offsets.is_empty() {

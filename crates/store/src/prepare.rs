@@ -212,7 +212,9 @@ impl<'a> Preparation<'a> {
         let keyspace = &self.store.keyspaces[target.keyspace_index as usize];
         let is_sealable = keyspace.definition.is_sealable;
         let is_blocked = is_sealable && self.order.is_blocked(target, &update.operation)
-            || self.acknowledgement_order.is_blocked(update.key, &update.operation);
+            || self
+                .acknowledgement_order
+                .is_blocked(update.key, target, &update.operation, || self.store.has_open_race(keyspace));
         let mut result = match is_blocked {
             true => Err(Exception::Blocked),
             false if keyspace.cold.has_files() && !keyspace.is_moving && !self.is_forwarded(update, keyspace) => {
@@ -420,7 +422,7 @@ impl<'a> Preparation<'a> {
         Ok(())
     }
 
-    /// Records `update` in `finisher_order`. An update other than an increment competes with one only by adding a member.
+    /// Records `update` in `finisher_order`. An update other than an increment counts only if it adds a member, or finishes.
     fn is_finisher_blocked(
         &mut self,
         update: &Update<'a>,
@@ -430,14 +432,15 @@ impl<'a> Preparation<'a> {
     ) -> bool {
         let missing_member_count = self.store.count_missing_members(target, update.path, lattice_update);
         let is_forwarded = self.is_forwarded(update, keyspace);
+        let is_finishing = || self.store.would_finish_race(target, update.path, lattice_update);
         let (amount, route) = match update.operation {
             Operation::Increment { amount, dot } => (Some(amount), self.dots.find_route(dot, is_forwarded)),
-            _ if missing_member_count.is_none() => return false,
+            _ if missing_member_count.is_none() && !is_finishing() => return false,
             _ => (None, (!is_forwarded).then_some(WriterOwner::Stream(self.context.stream))),
         };
         let would_finish = |total| {
             let increment = lattice::Update::Increment { column: self.context.region.0, amount: total };
-            amount.is_some() && self.store.would_finish_race(target, update.path, &increment)
+            amount.map_or_else(is_finishing, |_| self.store.would_finish_race(target, update.path, &increment))
         };
         let key_path = (target, update.path);
         self.finisher_order.record_update(key_path, amount.unwrap_or(0), route, missing_member_count, would_finish)

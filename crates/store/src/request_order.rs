@@ -94,19 +94,38 @@ pub struct AcknowledgementOrder<'a> {
     first_change_indexes: Option<HashMap<&'a [u8], u32>>,
     /// The keys with an earlier `FEEDACK` that may be validated again.
     undecided_keys: HashSet<&'a [u8]>,
+    /// The indexes of the keyspaces with an open race in which such a key's update is blocked.
+    blocked_races: HashSet<u32>,
 }
 
 impl<'a> AcknowledgementOrder<'a> {
     pub fn new(updates: &'a PackedUpdates) -> AcknowledgementOrder<'a> {
-        AcknowledgementOrder { updates, first_change_indexes: None, undecided_keys: HashSet::new() }
+        AcknowledgementOrder {
+            updates,
+            first_change_indexes: None,
+            undecided_keys: HashSet::new(),
+            blocked_races: HashSet::new(),
+        }
     }
 
-    /// Whether `operation` has to wait for the outcome of an earlier `FEEDACK` of `key`.
+    /// Whether `operation` has to wait for the outcome of an earlier `FEEDACK` of `key`, or could overtake an update that
+    /// does in a race.
     #[inline]
-    pub fn is_blocked(&self, key: &[u8], operation: &Operation<'_>) -> bool {
-        !self.undecided_keys.is_empty()
-            && !matches!(operation, Operation::FeedAck { .. })
-            && self.undecided_keys.contains(key)
+    pub fn is_blocked(
+        &mut self,
+        key: &[u8],
+        target: &Target<'_>,
+        operation: &Operation<'_>,
+        has_open_race: impl FnOnce() -> bool,
+    ) -> bool {
+        if self.undecided_keys.is_empty() || matches!(operation, Operation::FeedAck { .. }) {
+            return false;
+        }
+        let is_key_blocked = self.undecided_keys.contains(key);
+        if is_key_blocked && has_open_race() {
+            self.blocked_races.insert(target.keyspace_index);
+        }
+        is_key_blocked || self.blocked_races.contains(&target.keyspace_index)
     }
 
     /// Returns the exception of the `FEEDACK` at `index`, for which the validation has found `exception`.

@@ -24,7 +24,7 @@ use latchdb_replica::{Input, RequestId};
 use super::context::Context;
 use super::group::{Group, GroupIndex, GroupState};
 use super::read_set::ReadSet;
-use super::update_order::{PendingWriters, UpdatesInFlight};
+use super::update_order::{PendingKinds, PendingWriters, UpdatesInFlight};
 use crate::engine::{Event, RequestKind};
 
 /// Bounds the memory of a response whose answers may each be a page.
@@ -83,6 +83,7 @@ pub(super) struct Pipeline {
     open_updates: Option<UpdateGroup>,
     updates_in_flight: UpdatesInFlight,
     writers: PendingWriters,
+    kinds: PendingKinds,
     /// When the first and the last of the latest consecutive groups of updates were refused.
     refusal_period: Option<(Instant, Instant)>,
     queries: QueryPacker,
@@ -184,11 +185,12 @@ impl Pipeline {
         self.updates.push(update)?;
         let writers = self.writers.include_update(update);
         self.writers = writers.unwrap_or(self.writers);
+        let follows_other_kind = self.kinds.record_update(update);
         let open = self.open_updates.as_mut().expect("open_update_group has opened a group");
         open.is_order_sensitive |= update.operation.is_order_sensitive();
         // An increment of another writer may take another route, and overtake one that finishes a race.
         let may_overtake_finisher = || {
-            writers == Some(PendingWriters::Multiple)
+            (writers == Some(PendingWriters::Multiple) || follows_other_kind)
                 && context.gateway.engine.triggers.read().unwrap().race_keyspaces.contains(get_keyspace(update.key))
         };
         open.is_held = open.is_held
@@ -389,7 +391,7 @@ impl Pipeline {
             _ => {
                 self.submit_updates(context);
                 if self.updates_in_flight.is_empty() {
-                    self.writers = PendingWriters::None;
+                    (self.writers, self.kinds) = Default::default();
                 }
                 let index = self.create_group(None);
                 self.open_updates = Some(UpdateGroup { index, is_order_sensitive: false, is_held: false });

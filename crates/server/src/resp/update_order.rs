@@ -34,6 +34,38 @@ impl PendingWriters {
     }
 }
 
+/// The other kinds of a pipeline's unanswered updates that a later finisher of a race could overtake.
+#[derive(Default)]
+pub(super) struct PendingKinds {
+    /// An increment and another update can add the same member of a map, and take different routes.
+    has_nested_increment: bool,
+    has_other_nested_update: bool,
+    /// A `FEEDACK` can postpone the later updates of its key.
+    has_acknowledgement: bool,
+}
+
+impl PendingKinds {
+    /// Returns whether `update` could overtake one of the earlier updates.
+    #[inline]
+    pub fn record_update(&mut self, update: &Update<'_>) -> bool {
+        match update.operation {
+            Operation::FeedAck { .. } => {
+                self.has_acknowledgement = true;
+                false
+            }
+            _ if update.path.is_root() => self.has_acknowledgement,
+            Operation::Increment { .. } => {
+                self.has_nested_increment = true;
+                self.has_acknowledgement || self.has_other_nested_update
+            }
+            _ => {
+                self.has_other_nested_update = true;
+                self.has_acknowledgement || self.has_nested_increment
+            }
+        }
+    }
+}
+
 /// The groups of updates that are submitted and not answered.
 #[derive(Default)]
 pub(super) struct UpdatesInFlight {
