@@ -154,8 +154,11 @@ pub struct Status {
     pub failure_group: String,
     /// Whether the replica has caught up since it started, and answers queries.
     pub is_serving: bool,
-    /// Whether the replica serves, keeps up with the cluster, and accepts updates to every keyspace, sealable ones included.
+    /// Whether the replica serves, keeps up with the cluster, and can append or forward updates, sealable ones included.
     pub is_ready: bool,
+    /// Whether it refuses some updates although it may be ready: a home region is unreachable, or the memory limit is reached.
+    #[serde(default)]
+    pub is_refusing_some_updates: bool,
     /// Whether a load balancer should send traffic here. An impaired replica stays routable unless others can replace it.
     pub is_routable: bool,
     pub impairment: Option<ImpairmentReport>,

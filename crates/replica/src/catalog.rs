@@ -26,7 +26,7 @@ const PAGE_BYTES: usize = 4 << 20;
 /// A keyspace that is added after the activation of this version hashes event IDs with SipHash.
 const KEYED_EVENT_HASH_WIRE_VERSION: u16 = 5;
 /// From this wire version on, the catalog names the voters of each region.
-const VOTERS_WIRE_VERSION: u16 = 5;
+pub(crate) const VOTERS_WIRE_VERSION: u16 = 5;
 /// From this wire version on, a drained region closes its streams itself.
 const DRAINED_CLOSE_WIRE_VERSION: u16 = 5;
 
@@ -63,6 +63,9 @@ pub(crate) enum CatalogChange {
     FinishVoterChange(RegionId),
     /// See `Store::set_hold_end`.
     SetHoldEnd(Timestamp),
+    /// Follows the activation of `VOTERS_WIRE_VERSION`. Every member knew before it that these replicas are removed, so they
+    /// had no share in any majority.
+    DropInitialVoters(Vec<ReplicaId>),
 }
 
 /// A `CatalogChange` as the history keeps it. In postcard, both have the same encoding.
@@ -392,6 +395,9 @@ impl Catalog {
                 let mut replicas = self.list_region_replicas(*region);
                 replicas.retain(|replica| next.contains(replica));
                 self.voters.entry(*region).and_modify(|voters| voters.begin_change(replicas));
+            }
+            CatalogChange::DropInitialVoters(removed) => {
+                self.voters.values_mut().for_each(|voters| voters.current.retain(|voter| !removed.contains(voter)));
             }
             CatalogChange::FinishVoterChange(region) => {
                 self.voters.entry(*region).and_modify(Voters::finish_change);

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use latchdb_command::admin::AdminResponse;
 use latchdb_command::{CommandError, ErrorCode, Frontier, ReplicaId};
-use latchdb_replication::Micros;
+use latchdb_replication::{Micros, SECOND};
 use rand_chacha::ChaCha8Rng;
 
 use crate::departure::{checkpoint_drained_updates, find_other_region, find_unclosed_drained_stream};
@@ -23,6 +23,11 @@ use crate::peer_reports::ReportCollector;
 use crate::state::ReplicatedState;
 use crate::timing::REQUEST_TIMEOUT;
 use crate::wire::{PeerMessage, PeerReport};
+
+/// Seals count as stuck once one catalog proposal has been undecided for this long, which is within `REQUEST_TIMEOUT`.
+const STUCK_PROPOSAL_TIMEOUT: Micros = 3 * SECOND;
+/// Before this wire version, a peer may be of a release whose probe replies do not name the members that it cannot reach.
+const UNREACHABLE_REPORT_WIRE_VERSION: u16 = 5;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -50,6 +55,8 @@ struct PendingRemoval {
     losses: BTreeSet<UnverifiedLoss>,
     /// The members that have answered at all. Of another region, only a few are probed.
     responders: BTreeSet<ReplicaId>,
+    /// The catalog version whose successor is undecided, and since when.
+    undecided_since: Option<(u32, Micros)>,
 }
 
 pub(crate) struct Removals {
@@ -102,8 +109,18 @@ impl Removals {
         };
         let deadline = state.get_time() + REQUEST_TIMEOUT;
         let logged = state.get_replicator().get_held_streams().get_lengths();
-        let (losses, responders) = Default::default();
-        self.pending.push(PendingRemoval { id, replicas, phase, deadline, collector, logged, losses, responders });
+        let (losses, responders, undecided_since) = Default::default();
+        self.pending.push(PendingRemoval {
+            id,
+            replicas,
+            phase,
+            deadline,
+            collector,
+            logged,
+            losses,
+            responders,
+            undecided_since,
+        });
     }
 
     pub fn send_report(
@@ -172,7 +189,11 @@ impl Removals {
                         return true;
                     }
                     let describe = |&replica| format!("removed replica {}", state.get_member_name(replica));
-                    Ok(AdminResponse::Done(removal.replicas.iter().map(describe).collect()))
+                    let mut lines = Vec::from_iter(removal.replicas.iter().map(describe));
+                    if removal.phase == Phase::VoterChange && state.get_replicator().is_awaiting_voter_change() {
+                        lines.push("seals are stuck, so it counts as a failed replica until they resume".to_owned());
+                    }
+                    Ok(AdminResponse::Done(lines))
                 }
                 Err(_) if state.get_time() < removal.deadline => {
                     removal.collector.send_requests(state, outbox);
@@ -198,6 +219,9 @@ fn create_collector(random: &mut ChaCha8Rng) -> ReportCollector {
 impl PendingRemoval {
     /// Fails with what the removal waits for.
     fn advance(&mut self, state: &mut ReplicatedState, random: &mut ChaCha8Rng) -> Result<(), String> {
+        let version = state.get_catalog().get_version();
+        let unchanged = self.undecided_since.filter(|&(previous_version, _)| previous_version == version);
+        self.undecided_since = state.has_catalog_proposal().then(|| unchanged.unwrap_or((version, state.get_time())));
         if self.phase == Phase::VoterChange {
             return self.check_votes(state);
         }
@@ -220,6 +244,7 @@ impl PendingRemoval {
         if self.phase == Phase::FirstCheck {
             self.check_copies(state)?;
             self.check_losses(state)?;
+            self.check_stopped(state)?;
             // Another removal may have taken effect meanwhile.
             self.replicas.iter().try_for_each(|&replica| check_removable(state, replica, false))?;
             state.remove_members(&self.replicas);
@@ -236,9 +261,21 @@ impl PendingRemoval {
     /// A voter change needs seals, and a removal must succeed without them.
     fn check_votes(&self, state: &mut ReplicatedState) -> Result<(), String> {
         let may_seals_be_stuck = state.list_unaccepted_losses().next().is_some()
-            || (state.get_time() >= self.deadline && state.has_catalog_proposal());
+            || self.undecided_since.is_some_and(|(_, since)| state.get_time() >= since + STUCK_PROPOSAL_TIMEOUT);
         if state.get_replicator().is_awaiting_voter_change() && !may_seals_be_stuck {
             return Err("the remaining replicas have not yet checkpointed, and taken over its vote".to_owned());
+        }
+        Ok(())
+    }
+
+    /// This replica's own link to the one that leaves may be broken.
+    fn check_stopped(&self, state: &ReplicatedState) -> Result<(), String> {
+        let members = self.replicas.iter().filter(|&&replica| state.get_membership().is_member(replica));
+        for &replica in members.filter(|_| state.get_wire_version() >= UNREACHABLE_REPORT_WIRE_VERSION) {
+            if let Some(peer) = state.get_replicator().find_peer_that_may_reach(replica) {
+                let [name, peer_name] = [replica, peer].map(|member| state.get_member_name(member));
+                return Err(format!("replica {name:?} is running, according to {peer_name}; stop it first"));
+            }
         }
         Ok(())
     }

@@ -75,6 +75,14 @@ fn describe_restart_blocker(state: &ReplicatedState) -> Option<String> {
     }
 }
 
+fn is_home_region_unreachable(state: &ReplicatedState) -> bool {
+    let keyspaces = state.get_store().get_schema().get_keyspaces();
+    state.get_membership().list_regions().zip(state.get_catalog().get_regions()).any(|(region, name)| {
+        state.list_reachable_members(region).is_empty()
+            && keyspaces.iter().any(|keyspace| !keyspace.is_retired && keyspace.home_region.as_ref() == Some(name))
+    })
+}
+
 fn list_member_statuses(state: &ReplicatedState, arrivals: &ArrivalTimes) -> Vec<MemberStatus> {
     let describe = |replica: ReplicaId| {
         let member = state.get_catalog().get_member(replica);
@@ -113,6 +121,7 @@ pub(crate) fn build_status(state: &ReplicatedState, arrivals: &ArrivalTimes, dig
             && replicator.accepts_sealable_updates()
             && !replicator.is_backlogged()
             && !replicator.is_lagging(),
+        is_refusing_some_updates: replicator.has_reached_memory_limit() || is_home_region_unreachable(state),
         is_routable: replicator.is_routable(),
         impairment: replicator.find_impairment().map(|impairment| ImpairmentReport {
             reason: impairment.get_name().to_owned(),

@@ -119,7 +119,11 @@ fn build_status_registry(status: &Status, gateway: &Gateway) -> Registry {
     let unanswered_bytes: usize = RequestKind::ALL.into_iter().map(|kind| engine.get_unanswered_bytes(kind)).sum();
     let gauges = [
         ("serving", "1 if the replica answers queries", status.is_serving.into()),
-        ("ready", "1 if the replica accepts updates to every keyspace", status.is_ready.into()),
+        (
+            "ready",
+            "1 if the replica accepts updates to every keyspace",
+            (status.is_ready && !status.is_refusing_some_updates).into(),
+        ),
         ("routable", "1 if /ready answers 200", status.is_routable.into()),
         ("refusing_updates", "1 if the replica refuses updates", status.refusal_reason.is_some().into()),
         ("safe_to_restart", "1 if a restart would stall nothing", status.restart_blocker.is_none().into()),

@@ -169,6 +169,7 @@ impl BackupHeader {
             | CatalogChange::SetAddresses(_)
             | CatalogChange::BeginVoterChange { .. }
             | CatalogChange::FinishVoterChange(_)
+            | CatalogChange::DropInitialVoters(_)
             | CatalogChange::BeginDrain(_)
             | CatalogChange::FinishDrain { .. } => CatalogChange::Void,
             CatalogChange::Activate { changes, .. } => defer_changes(changes),

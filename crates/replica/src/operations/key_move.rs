@@ -8,6 +8,7 @@ use std::ops::ControlFlow;
 
 use latchdb_command::limits::MAX_KEY_BYTES;
 use latchdb_command::{CommandError, ErrorCode, PackedUpdates, ReplicaId, Timestamp, quote_bytes};
+use latchdb_replication::Micros;
 use latchdb_schema::SchemaChange;
 use latchdb_store::MoveCursor;
 use rand_chacha::ChaCha8Rng;
@@ -92,10 +93,18 @@ impl CatalogOperation {
     }
 }
 
-pub(super) fn plan_move_cancellation(state: &ReplicatedState, source: &str) -> Result<Step, CommandError> {
+pub(super) fn plan_move_cancellation(
+    state: &ReplicatedState,
+    source: &str,
+    received_at: Micros,
+) -> Result<Step, CommandError> {
     let schema = state.get_store().get_schema();
     if schema.find_keyspace(source.as_bytes()).is_some_and(|keyspace| keyspace.moved_to.is_none()) {
-        return Ok(Step::Done);
+        if state.get_store().is_schema_current() || state.get_replicator().is_schema_confirmed_since(received_at) {
+            return Ok(Step::Done);
+        }
+        let message = "a catalog change that is not final here may begin a move; repeat the request";
+        return Ok(Step::Wait(CommandError::new(ErrorCode::Unknown, message)));
     }
     if schema.find_move_destination(source).is_none() {
         return Err(CommandError::new_malformed(format!("keyspace {source:?} has no unfinished move")));

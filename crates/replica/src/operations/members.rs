@@ -94,6 +94,15 @@ pub(super) fn plan_voter_change(state: &ReplicatedState) -> Option<CatalogChange
     })
 }
 
+/// Whether a removed replica still has a vote in a region that has members.
+pub(super) fn has_removed_voter(state: &ReplicatedState) -> bool {
+    let membership = state.get_membership();
+    state.get_catalog().list_voters().any(|(region, voters)| {
+        !membership.get_region_members(region).is_empty()
+            && voters.current.iter().any(|&voter| !membership.is_member(voter))
+    })
+}
+
 impl CatalogOperation {
     /// A barrier also precedes `BeginDrain`, so that a drain that cannot finish refuses no update.
     pub(super) fn plan_drain(

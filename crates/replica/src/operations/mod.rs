@@ -24,11 +24,11 @@ use self::completion::Completion;
 use self::key_move::{KeyMover, plan_move_cancellation};
 use self::keyspace_seal::is_finality_held;
 pub(crate) use self::keyspace_seal::resolve_deferred_seals;
-use self::members::{plan_additions, plan_address_changes};
+use self::members::{has_removed_voter, plan_additions, plan_address_changes};
 use self::report_requests::RequestRelay;
 use self::task::Task;
 use self::upgrade::VersionActivation;
-use crate::catalog::CatalogChange;
+use crate::catalog::{CatalogChange, VOTERS_WIRE_VERSION};
 use crate::departure::check_home_regions;
 use crate::interface::RequestId;
 use crate::join_catalog::JoinCatalog;
@@ -42,6 +42,8 @@ use crate::wire::{OldEventCheck, PeerReport, StreamReport};
 const OPERATION_TIMEOUT: Micros = 4 * SECOND;
 /// How long a final schema change waits for the other members to confirm it, within `OPERATION_TIMEOUT`.
 const CONFIRMATION_TIMEOUT: Micros = 2 * SECOND;
+/// While a voter change is due, a schema change starts this late, so that a series of them leaves it the catalog in between.
+const VOTER_CHANGE_DELAY: Micros = SECOND;
 const MAX_OPERATION_COUNT: usize = 16;
 const NOT_FINAL: CommandError = CommandError {
     code: ErrorCode::Unknown,
@@ -79,6 +81,8 @@ pub(crate) struct Operations {
     completion_task: Task,
     key_mover: KeyMover,
     pub relay: RequestRelay,
+    /// `VersionActivation::removed`, for the repetition of a request that has timed out.
+    removed_before_voters: Vec<ReplicaId>,
     memory_limit_bytes: Option<u64>,
     random: ChaCha8Rng,
 }
@@ -90,6 +94,7 @@ impl Operations {
             completion_task: Task::new(&mut random),
             key_mover: KeyMover::new(&mut random),
             relay: RequestRelay::default(),
+            removed_before_voters: Vec::new(),
             memory_limit_bytes,
             random,
         }
@@ -97,7 +102,7 @@ impl Operations {
 
     pub fn submit_request(
         &mut self,
-        state: &ReplicatedState,
+        state: &mut ReplicatedState,
         outbox: &mut Outbox,
         id: RequestId,
         request: AdminRequest,
@@ -110,16 +115,23 @@ impl Operations {
         }
         let version_activation = match request {
             AdminRequest::ActivateWireVersion { version, is_dry_run } => {
-                Some(VersionActivation::new(version, is_dry_run, &mut self.random))
+                if !is_dry_run && state.get_wire_version() < VOTERS_WIRE_VERSION && !state.has_catalog_proposal() {
+                    self.removed_before_voters = state.get_membership().list_removed();
+                }
+                Some(VersionActivation::new(version, is_dry_run, self.removed_before_voters.clone(), &mut self.random))
             }
             _ => None,
         };
+        let mut task = Task::new(&mut self.random);
+        if matches!(request, AdminRequest::ApplySchema { .. }) && has_removed_voter(state) {
+            task.delay_next_step(state.get_time() + VOTER_CHANGE_DELAY);
+        }
         self.running.push(CatalogOperation {
             id,
             request,
             deadline: state.get_time() + OPERATION_TIMEOUT,
             timeout_error: NOT_FINAL,
-            task: Task::new(&mut self.random),
+            task,
             awaited_changes: Vec::new(),
             collector: None,
             move_cursor: MoveCursor::default(),
@@ -303,7 +315,9 @@ impl CatalogOperation {
                 self.plan_move(state, outbox, [&source, &destination], &schema)
             }
             AdminRequest::SealKeyspace { keyspace } => self.plan_seal(state, outbox, keyspace.clone()),
-            AdminRequest::CancelMove { source } => plan_move_cancellation(state, source),
+            AdminRequest::CancelMove { source } => {
+                plan_move_cancellation(state, source, self.deadline - OPERATION_TIMEOUT)
+            }
             AdminRequest::AcceptLoss => self.plan_loss_acceptance(state),
             _ => Ok(Step::Done),
         }

@@ -85,6 +85,10 @@ impl Task {
         self.proposal = Some((state.get_catalog().get_version() + 1, change, description));
     }
 
+    pub fn delay_next_step(&mut self, time: Micros) {
+        self.next_step_at = time;
+    }
+
     pub fn draw_id(&mut self) -> u64 {
         self.random.random()
     }

@@ -20,12 +20,14 @@ pub(super) struct VersionActivation {
     collector: ReportCollector,
     /// The newest wire version of each member that has reported.
     newest_versions: BTreeMap<ReplicaId, u16>,
+    /// The replicas that were removed before the catalog named voters. Each report confirms that its member has logged them.
+    removed: Vec<ReplicaId>,
 }
 
 impl VersionActivation {
-    pub fn new(version: u16, is_dry_run: bool, random: &mut ChaCha8Rng) -> VersionActivation {
-        let collector = ReportCollector::new(random, |_| true);
-        VersionActivation { version, is_dry_run, collector, newest_versions: BTreeMap::new() }
+    pub fn new(version: u16, is_dry_run: bool, removed: Vec<ReplicaId>, random: &mut ChaCha8Rng) -> VersionActivation {
+        let collector = ReportCollector::new(random, |report| report.are_removals_durable);
+        VersionActivation { version, is_dry_run, collector, newest_versions: BTreeMap::new(), removed }
     }
 
     pub fn handle_report(&mut self, source: ReplicaId, collector_id: u64, report: &PeerReport) {
@@ -49,6 +51,10 @@ impl VersionActivation {
             )));
         }
         if version == active_version {
+            let mut voters = state.get_catalog().list_voters().flat_map(|(_, voters)| &voters.current);
+            if !self.is_dry_run && voters.any(|voter| self.removed.contains(voter)) {
+                return Ok(Step::Propose(CatalogChange::DropInitialVoters(self.removed.clone()), Vec::new()));
+            }
             report.extend(report.is_empty().then(|| format!("wire version {version} is active")));
             return Ok(Step::Done);
         }

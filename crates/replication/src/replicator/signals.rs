@@ -1,6 +1,7 @@
 //! What this replica tells load balancers and operators about itself and its peers.
 
 use latchdb_command::{RefusalKind, ReplicaId, Timestamp};
+use latchdb_stream::Scope;
 
 use super::{Refusal, Replicator};
 use crate::readiness::ServiceLevel;
@@ -63,6 +64,10 @@ impl Replicator {
         self.reached_limit = limit;
     }
 
+    pub fn has_reached_memory_limit(&self) -> bool {
+        self.reached_limit == Some(Impairment::MemoryLimit)
+    }
+
     /// Returns the worst current impairment.
     pub fn find_impairment(&self) -> Option<Impairment> {
         let is_sync_blocked = self.roles.sync_meter.get_current_delay() > self.view.get_failure_timeout();
@@ -78,6 +83,10 @@ impl Replicator {
     fn get_service_level(&self) -> ServiceLevel {
         match self.find_impairment() {
             _ if !self.is_serving() || self.view.status.is_leaving || self.find_open_genesis().is_some() => {
+                ServiceLevel::Unavailable
+            }
+            // The members of an added region catch up with each other, even if none has copied anything yet.
+            _ if self.view.table.list_counted_streams(self.view.region, Scope::Global).next().is_none() => {
                 ServiceLevel::Unavailable
             }
             Some(Impairment::Refusing(Refusal::Draining)) => ServiceLevel::Unavailable,
@@ -104,6 +113,18 @@ impl Replicator {
         }
         Some(self.members.is_reported_reachable(&self.view, member))
             .filter(|&is_reachable| is_reachable || self.has_probed_peers())
+    }
+
+    /// Returns a reachable peer in this region that has not just reported `member` as unreachable.
+    pub fn find_peer_that_may_reach(&self, member: ReplicaId) -> Option<ReplicaId> {
+        let (view, since) = (&self.view, self.view.now.saturating_sub(self.view.get_failure_timeout()));
+        let peers = view.list_local_peers().filter(|&peer| peer != member && view.is_live(peer));
+        // Each call of `is_confirmed_since` also schedules the probe of its peer, so none is skipped.
+        peers
+            .filter(|&peer| {
+                !(view.detector.is_confirmed_since(peer, since) && self.members.is_reported_unreachable(peer, member))
+            })
+            .min()
     }
 
     /// Returns a member of which two processes are running.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use latchdb_command::ReplicaId;
 use latchdb_command::admin::Redundancy;
+use latchdb_stream::StreamState;
 
 use super::Replicator;
 use crate::clock::{MILLISECOND, Micros};
@@ -102,8 +103,24 @@ impl Replicator {
         self.view.status.can_mirror =
             !self.view.status.is_leaving && held_bytes <= limit_bytes && !self.is_empty_in_minority();
         let has_majority = self.view.membership.is_majority(self.view.region, |member| self.view.is_live(member));
-        self.majority_bytes = (!has_majority && self.catch_up.is_serving())
-            .then(|| self.majority_bytes.unwrap_or(self.get_own_region_bytes()));
+        self.majority_bytes = (!has_majority && self.catch_up.is_serving()).then(|| {
+            self.majority_bytes
+                .unwrap_or_else(|| self.get_own_region_bytes().saturating_sub(self.count_minority_bytes()))
+        });
+    }
+
+    /// Returns the size of the logged batches of this region that are newer than all that its unreachable members have
+    /// committed. Those answer every update with a heartbeat, so these batches follow the cut, even if this process does too.
+    fn count_minority_bytes(&self) -> u64 {
+        let view = &self.view;
+        let local_streams = view.table.get_streams().iter().filter(|state| state.region == view.region);
+        let unreachable = local_streams.clone().filter(|state| !view.is_live(state.descriptor.stream.get_origin()));
+        let cut_timestamp = unreachable.map(|state| state.get_timestamp()).max().unwrap_or(0);
+        let count_bytes = |state: &StreamState| -> u64 {
+            let batches = self.held.list_batches(state.descriptor.stream, 1..=state.get_batch_count()).rev();
+            batches.take_while(|batch| batch.timestamp > cut_timestamp).map(|batch| batch.get_size() as u64).sum()
+        };
+        local_streams.map(count_bytes).sum()
     }
 
     fn send_probes(&mut self, relays: &[ReplicaId]) {

@@ -8,7 +8,7 @@ use latchdb_replication::Replicator;
 use super::loss_recovery::accept_loss;
 use super::script::{Script, run_scripts};
 use super::two_copies::{start_nodes, stop_nodes, write_scores};
-use crate::cluster::NodeIndex;
+use crate::cluster::{NodeIndex, Reply};
 use crate::scenario::define_member;
 use crate::time::{MILLISECOND, SECOND};
 
@@ -287,5 +287,27 @@ fn removal_succeeds_while_seals_are_stuck() {
         script.run_admin_request(1, AdminRequest::RemoveReplica { name: "n0".to_owned() }).unwrap();
         script.heal(&[0, 1, 2, 3], &[4, 5, 6]);
         wait_for_voters(script);
+    });
+}
+
+#[test]
+fn removal_waits_for_the_voter_change_during_a_series_of_schema_changes() {
+    run_scripts(&[4, 3], &build_settings(), |script| {
+        let delays = &mut script.cluster.network.region_delays;
+        (delays[0][1], delays[1][0]) = (100 * MILLISECOND, 100 * MILLISECOND);
+        stop_nodes(script, &[0]);
+        script.run_for(5 * SECOND);
+        let removal = AdminRequest::RemoveReplica { name: "n0".to_owned() };
+        let mut keyspace_indexes = 0..;
+        let is_removed = (0..10).any(|_| {
+            let id = script.cluster.submit_admin_request(1, removal.clone());
+            let deadline = script.cluster.get_time() + 3600 * MILLISECOND;
+            while script.cluster.get_time() < deadline {
+                let schema = format!("keyspaces.daily_{}.type = 'max'", keyspace_indexes.next().unwrap());
+                script.run_admin_request(4, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+            }
+            matches!(script.wait_for_reply(id), Reply::Admin(Ok(_)))
+        });
+        assert!(is_removed && !get_replicator(script, 1).is_awaiting_voter_change());
     });
 }

@@ -264,3 +264,19 @@ fn seal_and_move_finish_although_no_member_reaches_all_others() {
         wait_for_keyspace(script, 3, "best", |source| source.is_retired);
     });
 }
+
+#[test]
+fn cancellation_of_a_move_does_not_succeed_at_a_replica_that_lacks_its_start() {
+    run_scripts(&[3, 4], &Settings::default(), |script| {
+        let cancellation = AdminRequest::CancelMove { source: "best".to_owned() };
+        script.run_admin_request(0, cancellation.clone()).unwrap();
+        script.cluster.submit_admin_request(0, build_move("best", "max"));
+        while script.get_status(0).closed_key_count == 0 {
+            script.run_for(MILLISECOND);
+        }
+        script.cut(&FIRST_REGION, &[3, 4, 5, 6]);
+        script.run_for(5 * SECOND);
+        assert!(script.cluster.get_replica(0).unwrap().get_schema().find_keyspace(b"moved").is_none());
+        assert_eq!(script.run_admin_request(0, cancellation).unwrap_err().code, ErrorCode::Unknown);
+    });
+}
