@@ -26,6 +26,8 @@ const MAX_BACKOFF_EXPONENT: u32 = 6;
 const WINDOW_PER_SUPPLIER: usize = 128;
 /// Keeps the groups that one supplier queues for this replica below the transport's limit of 64 MiB.
 const MAX_BYTES_PER_SUPPLIER: usize = 48 << 20;
+/// The last chunk of a group can exceed `GROUP_BYTES`.
+const EXPECTED_GROUP_BYTES: usize = GROUP_BYTES * 3 / 2;
 const MIN_INDEX_RANGE: usize = 4;
 /// A receiver that installs nothing for this long lets its shares expire, because a scan keeps its source from evicting.
 const MAX_KEEPALIVE_DURATION: Micros = 60 * SECOND;
@@ -116,6 +118,7 @@ pub(crate) struct Download {
     /// Why the download cannot be completed.
     failure_reason: Option<&'static str>,
     backoff_exponent: u32,
+    /// The size of the largest recent group. It decays, so that one large value does not slow the rest of the download.
     max_group_bytes: usize,
     /// When the installation last had room for more chunks.
     unblocked_at: Micros,
@@ -148,8 +151,7 @@ impl Download {
             failed_sources: BTreeSet::new(),
             failure_reason: None,
             backoff_exponent: failure_count.min(MAX_BACKOFF_EXPONENT),
-            // The last chunk of a group can exceed `GROUP_BYTES` by about this much.
-            max_group_bytes: GROUP_BYTES * 3 / 2,
+            max_group_bytes: EXPECTED_GROUP_BYTES,
             unblocked_at: host.get_time(),
             source_keepalive_at: host.get_time(),
             owner_keepalive_at: host.get_time(),
@@ -356,7 +358,7 @@ impl Download {
         }
         let byte_count = group.get_size() as u64;
         (self.byte_count, share.progressed_at, share.stall_count) = (self.byte_count + byte_count, now, 0);
-        self.max_group_bytes = self.max_group_bytes.max(byte_count as usize);
+        self.max_group_bytes = (self.max_group_bytes / 8 * 7).max(byte_count as usize).max(EXPECTED_GROUP_BYTES);
         if group.is_last {
             share.record_end(index + 1, &self.owners);
         }
