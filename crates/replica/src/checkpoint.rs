@@ -106,9 +106,9 @@ pub(crate) struct Checkpointer {
     /// When the shutdown began, and what was applied when this replica stopped serving.
     shutdown: Option<(Micros, Option<Frontier>)>,
     checkpointed_version: u64,
-    /// The number of keyspaces that were retired when the last checkpoint began.
-    retired_keyspace_count: usize,
-    /// Batches up to this timestamp may have keys of those keyspaces.
+    /// The result of `Store::get_retirement_version` when the last checkpoint began.
+    retirement_version: usize,
+    /// Batches up to this timestamp may have keys of retired keyspaces.
     retirement_timestamp: Timestamp,
     /// The size of the log records written since the last checkpoint began.
     log_growth: u64,
@@ -134,7 +134,7 @@ impl Checkpointer {
             retry_at: 0,
             shutdown: None,
             checkpointed_version: 0,
-            retired_keyspace_count: 0,
+            retirement_version: 0,
             retirement_timestamp: 0,
             log_growth: 0,
             checkpointed_flush_bytes: 0,
@@ -193,7 +193,7 @@ impl Checkpointer {
         if self.running.is_some()
             || state.get_time() < self.retry_at
             || (self.checkpointed_version == state.get_table().get_version()
-                && self.retired_keyspace_count == state.get_store().get_schema().count_retired_keyspaces()
+                && self.retirement_version == state.get_store().get_retirement_version()
                 && !state.get_store().has_obsolete_cold_files())
         {
             return;
@@ -230,8 +230,8 @@ impl Checkpointer {
         self.due_at = None;
         self.log_growth = 0;
         self.checkpointed_flush_bytes = state.get_store().get_cold_statistics().flushed_bytes;
-        let retired_keyspace_count = state.get_store().get_schema().count_retired_keyspaces();
-        if std::mem::replace(&mut self.retired_keyspace_count, retired_keyspace_count) != retired_keyspace_count {
+        let retirement_version = state.get_store().get_retirement_version();
+        if std::mem::replace(&mut self.retirement_version, retirement_version) != retirement_version {
             // The last checkpoint and the log have retired keys, and an idle log would never fill its segment.
             self.checkpointed_version = 0;
             self.retirement_timestamp = state.get_table().get_max_timestamp();

@@ -51,6 +51,7 @@ pub struct Store {
     /// The schema index of the first keyspace that was added after `enable_keyed_event_hash`.
     pub(crate) first_keyed_index: Option<u32>,
     pub(crate) applied_update_count: u64,
+    pub(crate) retired_record_count: usize,
     pub(crate) wall_clock: Timestamp,
     pub(crate) global_watermark: Timestamp,
     /// Indexed by region.
@@ -113,6 +114,7 @@ impl Store {
             event_seed,
             first_keyed_index: None,
             applied_update_count: 0,
+            retired_record_count: 0,
             wall_clock: 0,
             global_watermark: 0,
             regional_watermarks: Vec::new(),
@@ -361,6 +363,11 @@ impl Store {
     /// gained an event.
     pub fn take_triggered_watches(&mut self) -> Vec<WatchId> {
         self.observers.watches.take_triggered()
+    }
+
+    /// Returns a number that increases when a keyspace is retired, and when a batch with a record of such a one is joined.
+    pub fn get_retirement_version(&self) -> usize {
+        self.schema.count_retired_keyspaces() + self.retired_record_count
     }
 
     /// Returns a number that increases whenever the digest may have changed.

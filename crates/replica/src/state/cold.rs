@@ -20,6 +20,11 @@ impl ReplicatedState {
     pub fn enable_eviction(&mut self, file_system: Arc<dyn FileSystem>, settings: &Settings) {
         self.store.enable_eviction(file_system, settings.get_eviction_threshold(), settings.get_disk_reserve());
         self.store.set_max_install_bytes(settings.memory_limit_bytes.unwrap_or(0) / 100 * MAX_INSTALL_PERCENT);
+        if settings.memory_limit_bytes.is_some() {
+            // The default threshold follows the machine's memory, and says nothing of how large a small store will be.
+            let is_default = settings.eviction_threshold_bytes.is_none();
+            self.store.enable_early_disk_check(if is_default { settings.get_eviction_threshold() / 2 } else { 0 });
+        }
     }
 
     pub fn defer_eviction(&mut self, is_repairing: bool) {

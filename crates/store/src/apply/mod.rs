@@ -140,7 +140,7 @@ impl Store {
                 }
             }
             match keyspace.layout {
-                _ if keyspace.is_retired() => {}
+                _ if keyspace.is_retired() => self.retired_record_count += records.len(),
                 Layout::Counter => {
                     if has_duplicates {
                         records
@@ -192,7 +192,10 @@ impl Store {
                 scratch.dots.set_fingerprint(record.dot_index, compute_fingerprint(target, record.path, amount));
             }
             let outcome = match record.change {
-                _ if keyspace.is_retired() => continue,
+                _ if keyspace.is_retired() => {
+                    self.retired_record_count += 1;
+                    continue;
+                }
                 Change::Update(ref update) => keyspace.join_cell_update(target, record.path, update, observers),
                 Change::Seal { timestamp } => keyspace.join_seal(target, timestamp, observers),
                 Change::FeedAck { group_index } => (observers.feeds.find_feed(group_index))

@@ -98,7 +98,7 @@ fn sum_sizes(files: &[Arc<ColdFile>]) -> u64 {
 }
 
 impl Store {
-    /// Returns the free space of the disk, once the store has tried to evict.
+    /// Returns the free space of the disk, once the store has measured it.
     pub fn get_available_disk_bytes(&self) -> Option<u64> {
         self.cold.files.available_bytes
     }
@@ -197,7 +197,7 @@ impl Store {
     }
 
     /// Finds damage while other replicas can still repair it, even in blocks that nobody reads.
-    fn scrub_files(&mut self) {
+    pub(super) fn scrub_files(&mut self) {
         let FileUpkeep { scrub, available_bytes, .. } = &mut self.cold.files;
         if let Some(result) = scrub.task.as_ref().and_then(Task::take_result) {
             (scrub.task, *available_bytes) = (None, result.ok().or(*available_bytes));

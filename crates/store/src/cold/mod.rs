@@ -84,6 +84,8 @@ pub struct ColdTier {
     /// `None` in a store that evicts nothing.
     disk: Option<ColdDisk>,
     threshold_bytes: u64,
+    /// See `enable_early_disk_check`.
+    disk_check_bytes: Option<u64>,
     /// The result of the last `measure_memory`.
     memory_bytes: u64,
     /// See `enable_sealed_keyspace_eviction`.
@@ -131,6 +133,11 @@ impl Store {
         (self.cold.disk, self.cold.threshold_bytes) = (Some(ColdDisk { file_system, reserve_bytes }), threshold_bytes);
     }
 
+    /// Makes the store measure the free space of its disk once it has `memory_bytes`, and not only after its first eviction.
+    pub fn enable_early_disk_check(&mut self, memory_bytes: u64) {
+        self.cold.disk_check_bytes = Some(memory_bytes);
+    }
+
     /// Lets the keys of a sealed keyspace leave memory although they are not closed. Release 0.2.0 would compute a wrong
     /// digest from their records.
     pub fn enable_sealed_keyspace_eviction(&mut self) {
@@ -146,6 +153,9 @@ impl Store {
     /// Does one step of each kind of work on cold data. Returns the cost, or `None` if all of them wait.
     pub(crate) fn advance_cold_tier(&mut self) -> Option<usize> {
         if !self.cold.is_in_use() {
+            if self.cold.disk_check_bytes.is_some_and(|byte_count| self.cold.memory_bytes >= byte_count) {
+                self.scrub_files();
+            }
             return self.advance_eviction();
         }
         let tasks = [Store::finish_loads, Store::advance_eviction, Store::advance_sweeps, Store::maintain_files];

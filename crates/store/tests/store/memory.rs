@@ -218,6 +218,30 @@ proptest! {
 }
 
 #[test]
+fn acknowledgement_of_a_tally_in_a_sealed_keyspace_counts_once_in_the_digest() {
+    let ((mut replica, _), mut reference) = (create_replica(0), Replica::new(0));
+    for replica in [&mut replica, &mut reference] {
+        replica.extend_schema(
+            "keyspaces.laps = { type = 'tally', triggers.far = { at_least = 9, groups = ['a', 'b'] } }",
+            None,
+        );
+        update_keys(replica, "laps", 0..1, &Vec::from_iter((0..30).map(|lap| create_tally(lap.to_string().leak()))));
+        replica.apply_schema_change(&SchemaChange::BeginSeal { keyspace: "laps".to_owned() }).unwrap();
+        replica.apply_schema_change(&SchemaChange::FinishSeal { keyspace: "laps".to_owned() }).unwrap();
+    }
+    reference.context.is_state_durable = false;
+    for (group, expected_key_count) in [("a", 1), ("b", 0), ("a", 0)] {
+        replica.apply_batches([&reference.commit_update("laps:0", Operation::FeedAck { trigger: "far", group }, 2)]);
+        assert_eq!(replica.compute_digest(), reference.compute_digest());
+        (0..2).for_each(|_| replica.finish_eviction());
+        assert_eq!(
+            (replica.get_key_count(), replica.compute_digest()),
+            (expected_key_count, reference.compute_digest())
+        );
+    }
+}
+
+#[test]
 fn open_key_of_a_sealed_keyspace_stays_in_memory_until_that_eviction_is_enabled() {
     let mut replica = Replica::new(0);
     replica.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 0);
@@ -427,6 +451,19 @@ fn only_a_small_ruling_is_accepted_at_the_memory_limit() {
         replica.context.memory_pressure = memory_pressure;
         let ruling = create_ruling(&[(0, "v".repeat(value_length).leak())]);
         assert_eq!(replica.validate_update(create_update("rounds:0", ruling)), expected);
+    }
+}
+
+#[test]
+fn record_of_a_retired_keyspace_raises_the_retirement_version() {
+    for (keyspace, operation) in [("best", Operation::Max(1)), ("rounds", create_fill(0, "ada"))] {
+        let (mut replica, mut origin) = (Replica::new(0), Replica::new(1));
+        replica.retire_keyspace(keyspace);
+        let version = replica.get_retirement_version();
+        replica.apply_batches([&origin.commit_update("fastest:ada", Operation::Min(1), 1)]);
+        assert_eq!(replica.get_retirement_version(), version);
+        replica.apply_batches([&origin.commit_update(&format!("{keyspace}:ada"), operation, 1)]);
+        assert!(replica.get_retirement_version() > version);
     }
 }
 
