@@ -12,4 +12,4 @@
 - **Not covered** (by reading): three states of which each has a part of both others, and none all that it shares with them. Whichever two are
   merged, the third may have a greater column than the result, so none are, and the region stays stuck. A member that applies a blocked
   increment between the survey and its adoption can end with a greater column too, which the comparison of digests reports.
-- **Tests:** `survivors_merge_states_that_differ_in_both_directions`, `increment_of_a_merged_region_is_not_counted_again`.
+- **Tests:** `double/concurrent_states_never_converge`, `survivors_merge_states_that_differ_in_both_directions`, `increment_of_a_merged_region_is_not_counted_again`.

@@ -242,7 +242,7 @@ impl Message {
             Message::ReportDurableLengths(entries) | Message::QueryRegion { entries, .. } => {
                 entries.iter().all(|&(stream, _)| membership.is_valid_stream(stream))
             }
-            Message::ReportRegion { report, .. } => report.state.0.iter().all(|state| are_in_range([state.sequence])),
+            Message::ReportRegion { report, .. } => report.state.is_valid(),
             Message::ReportDisk { report, .. } => membership.is_valid_frontier(&report.checkpoint),
             Message::StoreDeposit { deposit, .. } | Message::ReturnDeposit { deposit, .. } => {
                 membership.is_valid_frontier(&deposit.frontier)

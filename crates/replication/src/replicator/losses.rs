@@ -62,7 +62,7 @@ impl Replicator {
 
     /// Whether a marker would cover every key that this replica has downloaded.
     pub fn can_add_marker(&self) -> bool {
-        self.inbox.get_snapshot_positions().is_empty()
+        self.inbox.get_paused_regions() == self.inbox.get_regions_awaiting_snapshot()
     }
 
     /// Records in the table that the store has keys of lost batches of `region`.

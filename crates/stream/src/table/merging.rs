@@ -13,13 +13,21 @@ use serde::{Deserialize, Serialize};
 
 use super::forgotten::ForgottenStreams;
 use super::{StreamIdSet, StreamState, StreamTable};
+use crate::validation::are_in_range;
 use crate::watermark::StreamBounds;
+
+/// Of the streams that one state has forgotten and another has never known, this many stand for all.
+const MAX_SAMPLE_SIZE: usize = 256;
 
 type Position = (StreamId, u64);
 
 /// The streams of one region in one table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RegionState(pub Vec<StreamState>);
+pub struct RegionState {
+    /// Sorted by stream.
+    states: Vec<StreamState>,
+    genesis_index: usize,
+}
 
 impl RegionState {
     /// Omits the markers, which no other entry depends on.
@@ -27,15 +35,23 @@ impl RegionState {
         let is_included = |state: &&StreamState| {
             state.region == region && !state.is_marker() && (state.sequence > 0 || state.descriptor.is_genesis())
         };
-        RegionState(streams.iter().filter(is_included).cloned().collect())
+        let mut states = Vec::from_iter(streams.iter().filter(is_included).cloned());
+        states.sort_unstable_by_key(|state| state.descriptor.stream);
+        let genesis_index = states.iter().position(|state| state.descriptor.is_genesis()).unwrap_or(0);
+        RegionState { states, genesis_index }
+    }
+
+    /// Whether no sequence could overflow.
+    pub fn is_valid(&self) -> bool {
+        self.states.iter().all(|state| are_in_range([state.sequence]))
     }
 
     fn find_stream(&self, stream: StreamId) -> Option<&StreamState> {
-        self.0.iter().find(|state| state.descriptor.stream == stream)
+        self.states.get(self.states.binary_search_by_key(&stream, |state| state.descriptor.stream).ok()?)
     }
 
     fn find_forgotten(&self) -> Option<&ForgottenStreams> {
-        self.0.iter().find_map(|state| state.forgotten.as_deref())
+        self.states.get(self.genesis_index)?.forgotten.as_deref()
     }
 
     fn is_forgotten(&self, stream: StreamId) -> bool {
@@ -76,9 +92,11 @@ impl RegionState {
 fn list_streams(states: &[&RegionState]) -> BTreeSet<StreamId> {
     let empty = StreamIdSet::default();
     let forgotten = Vec::from_iter(states.iter().map(|state| state.find_forgotten().map_or(&empty, |own| &own.ids)));
-    let differences =
-        forgotten.iter().flat_map(|ids| ids.list_difference(forgotten[0]).chain(forgotten[0].list_difference(ids)));
-    states.iter().flat_map(|state| &state.0).map(|state| state.descriptor.stream).chain(differences).collect()
+    let differences = forgotten
+        .iter()
+        .flat_map(|ids| [(ids, &forgotten[0]), (&forgotten[0], ids)])
+        .flat_map(|(left, right)| left.list_difference(right).take(MAX_SAMPLE_SIZE));
+    states.iter().flat_map(|state| &state.states).map(|state| state.descriptor.stream).chain(differences).collect()
 }
 
 /// Returns for each of `states` a number that increases exactly with the updates that it has of `stream`.
@@ -148,7 +166,7 @@ impl RegionSurvey {
 
     /// Returns a member whose state `replica` may join with its own, if the region `is_deadlocked`.
     pub fn select_source(&self, replica: ReplicaId) -> Option<ReplicaId> {
-        let states = self.list_states();
+        let states = self.is_deadlocked().then(|| self.list_states())?;
         let timestamps: BTreeMap<StreamId, Vec<Timestamp>> =
             list_streams(&states).into_iter().map(|stream| (stream, list_update_timestamps(&states, stream))).collect();
         let next_entries = self.list_next_entries();
@@ -159,7 +177,7 @@ impl RegionSurvey {
                 has_every_update || self.is_unavailable((stream, sequence)) || report.blocked.contains(&stream)
             })
         };
-        if !self.is_deadlocked() || !self.reports.values().enumerate().all(is_settled) {
+        if !self.reports.values().enumerate().all(is_settled) {
             return None;
         }
         let own = self.reports.keys().position(|&member| member == replica)?;
