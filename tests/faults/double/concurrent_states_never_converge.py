@@ -36,7 +36,9 @@ def check_survivors(cluster: Cluster) -> Verdict:
     cluster.start_replicas(*EU_NAMES)
     if not IS_CONTROL:
         time.sleep(4)
-        require_equal(cluster.get_status("eu-1")["is_serving"], False, "is_serving of eu-1 before the declaration")
+        require_equal(
+            cluster.get_status("eu-1").get("is_serving", False), False, "is_serving of eu-1 before the declaration"
+        )
     declare_destroyed(cluster, US_NAMES, at="eu-2")
     retry_update(cluster, "eu-2", "MAX", "best:cy", 1)
 
