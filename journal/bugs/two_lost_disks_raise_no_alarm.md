@@ -6,7 +6,8 @@
 
 **Cause.** Only the streams that a surviving disk names were judged. The others saw both log IDs change, but used that only for `replica remove`.
 
-**Fix.** A replica that sees the log of a peer change before an earlier loss in another failure group is repaired builds a *substitute*: an empty stream
+**Fix.** A replica notes each two peers of different failure groups that are unreachable at once, until one of them reports two copies. If both
+return with new logs instead, it builds a *substitute*: an empty stream
 that names both lost logs. The two replicas close it like any other. The `Close` is marked unless one has [copied](second_disk_lost_before_copy.md) the
 other's old log, so the alarm, `accept-loss`, seals of keyspaces and backups need no new rule.
 
@@ -14,8 +15,11 @@ The substitute is not counted, and holds no key back. An unknown stream was not 
 
 A replica with a new log joins no barrier in its first 1.5 s, so that a waiting `schema seal` does not finish before its peers notice.
 
+**Failed attempts.** Pairing every two log IDs that changed before a repair was confirmed, and then only those that a replica had known at the same time. A witness that
+restarts often misses changes, and paired logs that had never run together. The simulator now checks for such a `false_loss_alarm`.
+
 **Cost.** The alarm also comes if the pair wrote nothing, which no survivor can know. It needs wire version 5.
 
-**Limit.** The barrier's wait is a timeout. If no replica that knew both old logs reaches the pair by then, a waiting seal can finish before the alarm.
+**Limit.** Two learners that write while all other failure groups are down are missed. The barrier's wait is a timeout. If no replica that knew both old logs reaches the pair by then, a waiting seal can finish before the alarm.
 
 **Tests.** `double/two_lost_disks_raise_no_alarm`, `two_lost_disks_raise_the_alarm_although_no_survivor_knows_their_stream`.

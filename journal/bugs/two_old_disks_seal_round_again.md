@@ -9,6 +9,9 @@
 **Fix.** Each start adds a random tag to the file `log_id`, and only then uses it as its incarnation. A holder that is asked to close a stream which names
 a tag that its file lacks reports a lost log. Twelve check bits tell tags from the incarnations of 0.2.0, and of a start that could not write the file.
 
+A snapshot of the last process has its tag. If a peer's gossip then shows more of a stream than its `Close` has, the alarm `disks_rolled_back` follows. That comes
+too late to prevent other answers, and the two sides do not converge, so it asks for a restore.
+
 **Rejected.** A counter of starts: the restarted copy reuses the lost process's number, and a second restart hides the gap.
 
 **Failed attempt.** The record of [copied logs](second_disk_lost_before_copy.md) first named log IDs. The two old disks then copied each other before the
@@ -23,5 +26,5 @@ and are then rolled back. All three then start, with the same disks in both runs
 In run 1 no update is lost, and the cluster must resume without an operator, so it accepts x, y and seals. It therefore does so in run 2. Only a session token
 from after t shows the loss, as `LAGGING`.
 
-**Tests.** `double/two_old_disks_seal_round_again`, `two_rolled_back_disks_raise_the_alarm`, `log_is_lost_if_its_history_lacks_the_named_process`.
+**Tests.** `double/two_old_disks_seal_round_again`, `double/other_region_reveals_rollback`, `two_rolled_back_disks_raise_the_alarm`, `log_is_lost_if_its_history_lacks_the_named_process`.
 `double/two_snapshots_seal_round_again` is run 2, and is expected to fail.

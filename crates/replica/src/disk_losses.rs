@@ -43,7 +43,7 @@ pub(crate) struct UnverifiedLoss {
 pub(crate) struct PeerLogs {
     log_ids: Vec<PeerLog>,
     losses: Vec<UnverifiedLoss>,
-    lost_logs: Vec<PeerLog>,
+    exposed_pairs: Vec<[PeerLog; 2]>,
     lost_pairs: Vec<[PeerLog; 2]>,
     /// The log of this replica, and what it has copied.
     copies: Option<(LogId, Vec<CopiedLog>)>,
@@ -55,8 +55,9 @@ pub(crate) struct DiskLossTracker {
     log_ids: BTreeMap<ReplicaId, Option<LogId>>,
     /// Each loss ends with a report of its survivor from after this time.
     losses: BTreeMap<UnverifiedLoss, Micros>,
-    /// The replaced logs of the members that are `lost` in `losses`.
-    lost_logs: Vec<PeerLog>,
+    /// The logs of two failure groups that were unreachable at once, and when last. A pair ends once the replica of one
+    /// of these logs reports two copies after that time.
+    exposed_pairs: BTreeMap<[PeerLog; 2], Micros>,
     /// The logs that were lost together, as far as this replica knows, and whose substitute is not closed yet.
     lost_pairs: Vec<[PeerLog; 2]>,
     next_close_request_at: Micros,
@@ -86,11 +87,13 @@ impl DiskLossTracker {
         let is_known = |replica| state.get_membership().is_known(replica);
         let log_ids = contents.log_ids.iter().filter(|(peer, _)| is_known(*peer));
         let losses = contents.losses.iter().filter(|loss| is_known(loss.lost) && is_known(loss.survivor));
-        contents.lost_pairs.retain(|logs| logs.iter().all(|&(peer, _)| is_known(peer)));
+        for pairs in [&mut contents.exposed_pairs, &mut contents.lost_pairs] {
+            pairs.retain(|logs| logs.iter().all(|&(peer, _)| is_known(peer)));
+        }
         Ok(DiskLossTracker {
             log_ids: log_ids.map(|&(peer, log_id)| (peer, Some(log_id))).collect(),
             losses: losses.map(|&loss| (loss, state.get_time())).collect(),
-            lost_logs: contents.lost_logs,
+            exposed_pairs: contents.exposed_pairs.iter().map(|&logs| (logs, state.get_time())).collect(),
             lost_pairs: contents.lost_pairs,
             next_close_request_at: 0,
             copied_processes: BTreeSet::new(),
@@ -105,12 +108,13 @@ impl DiskLossTracker {
     pub fn run_timers(&mut self, state: &mut ReplicatedState) {
         self.observe_members(state);
         self.record_copies(state);
+        self.update_pairs(state);
         self.close_substitutes(state);
         let copies = state.get_replicator().get_copied_logs();
         let contents = PeerLogs {
             log_ids: self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?))).collect(),
             losses: self.list_losses(),
-            lost_logs: self.lost_logs.clone(),
+            exposed_pairs: self.exposed_pairs.keys().copied().collect(),
             lost_pairs: self.lost_pairs.clone(),
             copies: (!copies.is_empty()).then(|| (get_own_log_id(state), copies.to_vec())),
         };
@@ -149,6 +153,28 @@ impl DiskLossTracker {
         }
     }
 
+    /// A stream stays unknown only if the others close the earlier streams of its holders, and so find both unreachable.
+    fn update_pairs(&mut self, state: &ReplicatedState) {
+        let (membership, replicator) = (state.get_membership(), state.get_replicator());
+        let is_reachable = |peer| replicator.find_incarnation(peer).is_some();
+        let known_logs = self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?)));
+        let unreachable = Vec::from_iter(known_logs.filter(|&(peer, _)| !is_reachable(peer)));
+        if replicator.is_serving() && membership.spans_failure_groups(state.get_id(), is_reachable) {
+            for (index, &first) in unreachable.iter().enumerate() {
+                let seconds =
+                    unreachable[index..].iter().filter(|second| !membership.is_same_failure_group(first.0, second.0));
+                self.exposed_pairs.extend(seconds.map(|&second| ([first, second], state.get_time())));
+            }
+        }
+        let is_current = |&(peer, log_id): &PeerLog| self.log_ids.get(&peer) == Some(&Some(log_id));
+        self.exposed_pairs.retain(|logs, time| {
+            logs.iter().all(|&(peer, _)| membership.is_member(peer))
+                && !logs.iter().any(|log| is_current(log) && replicator.has_reported_two_copies_since(log.0, *time))
+        });
+        let lost = self.exposed_pairs.extract_if(.., |logs, _| !logs.iter().any(is_current));
+        self.lost_pairs.extend(lost.map(|(logs, _)| logs));
+    }
+
     /// One lossy `Close` is enough to raise the alarm, so substitutes are closed one at a time, and only while there is none.
     fn close_substitutes(&mut self, state: &mut ReplicatedState) {
         if self.lost_pairs.is_empty() || !state.get_replicator().is_caught_up() {
@@ -185,28 +211,23 @@ impl DiskLossTracker {
         let (membership, replicator) = (state.get_membership(), state.get_replicator());
         let members = membership.get_region_members(state.get_region());
         let peers = members.iter().copied().filter(|&member| member != state.get_id());
-        let record_loss = |losses: &mut BTreeMap<_, _>, lost, time| {
+        let mut record_loss = |lost, time| {
             let survivors = peers.clone().filter(|&peer| !membership.is_same_failure_group(peer, lost));
-            losses.extend(survivors.map(|survivor| (UnverifiedLoss { lost, survivor }, time)));
+            self.losses.extend(survivors.map(|survivor| (UnverifiedLoss { lost, survivor }, time)));
         };
         for (removed, log_id) in self.log_ids.extract_if(.., |&peer, _| !membership.is_member(peer)) {
             // A replica that is catching up also learns of the removals of members that it has never seen. The delay lets
             // the survivors learn of a new removal.
             if replicator.is_serving() || log_id.is_some() {
-                record_loss(&mut self.losses, removed, state.get_time() + REQUEST_TIMEOUT);
+                record_loss(removed, state.get_time() + REQUEST_TIMEOUT);
             }
         }
         for peer in peers.clone() {
             let last_log_id = self.log_ids.entry(peer).or_default();
             if let Some(log_id) = replicator.find_incarnation(peer).map(LogId::from_incarnation)
-                && let Some(lost_log_id) = last_log_id.replace(log_id).filter(|&last| last != log_id)
+                && last_log_id.replace(log_id).is_some_and(|last| last != log_id)
             {
-                let is_unverified =
-                    |&&(lost, _): &&PeerLog| self.losses.contains_key(&UnverifiedLoss { lost, survivor: peer });
-                let partners = self.lost_logs.iter().filter(is_unverified);
-                self.lost_pairs.extend(partners.map(|&partner| [partner, (peer, lost_log_id)]));
-                self.lost_logs.push((peer, lost_log_id));
-                record_loss(&mut self.losses, peer, state.get_time());
+                record_loss(peer, state.get_time());
             }
         }
         let is_region_verified = !self.losses.is_empty() && replicator.find_unverified_member().is_none();
@@ -214,7 +235,6 @@ impl DiskLossTracker {
             membership.is_member(loss.survivor)
                 && !(is_region_verified && replicator.has_reported_two_copies_since(loss.survivor, *time))
         });
-        self.lost_logs.retain(|&(peer, _)| self.losses.keys().any(|loss| loss.lost == peer));
     }
 
     /// Notes that the removal of `replicas` has passed its second check, which covers every survivor's log.

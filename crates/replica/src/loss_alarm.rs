@@ -48,6 +48,17 @@ pub(crate) fn check_lost_logs(state: &ReplicatedState, alarms: &mut Alarms) {
     alarms.raise_alarm(ALARM, description);
 }
 
+pub(crate) fn check_rollback(state: &ReplicatedState, alarms: &mut Alarms) {
+    if let Some((peer, stream)) = state.get_rollback_evidence() {
+        let [peer, origin] = [peer, stream.get_origin()].map(|replica| state.get_member_name(replica));
+        let description = format!(
+            "{peer} has updates of {origin} that the holders of their stream have dropped: two disks were rolled back. \
+             The two sides cannot converge. Stop the clients, back up at {peer} with --allow-incomplete, and restore that"
+        );
+        alarms.raise_alarm("disks_rolled_back", description);
+    }
+}
+
 pub(crate) fn check_restore_hold(state: &ReplicatedState, alarms: &mut Alarms) {
     const RESTORE_ALARM: &str = "restore_not_accepted";
     let description = "this cluster was restored, so updates since its backup may be lost. No further key becomes final: \

@@ -28,7 +28,7 @@ use crate::genesis::StartError;
 use crate::genesis_confirmation::GenesisConfirmation;
 use crate::interface::{Input, Output, RequestId};
 use crate::join_catalog::JoinCatalog;
-use crate::loss_alarm::{LossReporter, check_lost_logs, check_restore_hold};
+use crate::loss_alarm::{LossReporter, check_lost_logs, check_restore_hold, check_rollback};
 use crate::memory::check_memory;
 use crate::open_requests::Requester;
 use crate::operations::{Operations, describe_join};
@@ -611,6 +611,7 @@ impl Replica {
         }
         self.loss_reporter.run_timers(state, outbox);
         check_lost_logs(state, alarms);
+        check_rollback(state, alarms);
         check_restore_hold(state, alarms);
         check_replication(state, alarms);
         if self.is_shutting_down

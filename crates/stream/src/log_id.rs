@@ -10,7 +10,7 @@ const CHECK_BITS: u32 = 12;
 const EMPTY_DIRECTORY_BIT: u32 = 1;
 
 /// Chosen at random when a log starts empty, and again whenever it is found to have lost records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogId(u32);
 
 impl LogId {

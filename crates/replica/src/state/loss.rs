@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use latchdb_command::{RegionId, StreamId, Timestamp};
+use latchdb_command::{Frontier, RegionId, ReplicaId, StreamId, Timestamp};
 use latchdb_replication::{Micros, SECOND};
 use latchdb_store::{CATALOG_KEYSPACE, LossWatermarks};
 use latchdb_stream::{BlockingStream, Close, Descriptor, Loss, Scope};
@@ -53,6 +53,21 @@ impl ReplicatedState {
         self.reported_losses.retain(|_, expires_at| self.now < *expires_at);
         streams.retain(|&stream| self.get_membership().is_valid_stream(stream));
         self.reported_losses.extend(streams.into_iter().map(|stream| (stream, self.now + LOSS_REPORT_LIFETIME)));
+    }
+
+    /// Notes if `peer` has applied `frontier` beyond a `Close` without a loss. Two holders then had old disks.
+    pub(super) fn check_closed_streams(&mut self, peer: ReplicaId, frontier: &Frontier) {
+        let is_beyond_close = |&&(stream, sequence): &&(StreamId, u64)| {
+            self.get_table().get_close(stream).is_some_and(|close| close.loss.is_none() && sequence > close.length + 1)
+        };
+        if let Some(&(stream, _)) = frontier.get_positions().iter().find(is_beyond_close) {
+            self.rollback_evidence.get_or_insert((peer, stream));
+        }
+    }
+
+    /// Returns a peer that has applied more of a stream than its `Close` here includes, and that stream.
+    pub fn get_rollback_evidence(&self) -> Option<(ReplicaId, StreamId)> {
+        self.rollback_evidence
     }
 
     fn find_acceptance_timestamp(&self, stream: StreamId) -> Option<Timestamp> {

@@ -70,6 +70,7 @@ pub(crate) struct ReplicatedState {
     accepted_losses: BTreeSet<StreamId>,
     /// The open streams whose logs are lost according to a peer, each with the time at which that report expires.
     reported_losses: BTreeMap<StreamId, Micros>,
+    rollback_evidence: Option<(ReplicaId, StreamId)>,
     /// Outside `append_batch`, it holds only the dots of the own batches that are not decided.
     payload: PayloadBuilder,
     /// The position of this replica's last batch with claims.
@@ -118,6 +119,7 @@ impl ReplicatedState {
             is_installing: false,
             accepted_losses: BTreeSet::new(),
             reported_losses: BTreeMap::new(),
+            rollback_evidence: None,
             payload: PayloadBuilder::default(),
             last_claim_batch: None,
             ruling_copies: RulingCopies::new(),

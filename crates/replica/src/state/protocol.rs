@@ -14,6 +14,9 @@ impl ReplicatedState {
     }
 
     pub fn handle_message(&mut self, source: ReplicaId, message: Message) {
+        if let Message::Gossip(gossip) = &message {
+            self.check_closed_streams(source, &gossip.frontier);
+        }
         self.replicator.handle_message(source, message);
     }
 

@@ -196,7 +196,12 @@ impl Simulation {
         self.wait_for_replies()?;
         self.wait_until(CONVERGENCE_LIMIT_US, |simulation| simulation.find_unrepaired_node())?;
         self.cluster.resume_region_checks();
-        Ok(())
+        // A round that may lose updates has accepted that by now.
+        let mut alarms = self.list_replicas().flat_map(|replica| replica.get_status(None).alarms);
+        match alarms.find(|alarm| alarm.contains("lost their logs")) {
+            Some(alarm) => Err(violation!("false_loss_alarm", "{alarm}")),
+            None => Ok(()),
+        }
     }
 
     fn get_checkpoint_interval(&self) -> Option<Micros> {
