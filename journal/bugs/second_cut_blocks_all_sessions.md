@@ -11,6 +11,9 @@ off again before it had fetched the smaller backlog of another.
 a snapshot that is in its region, or queued. If those entries stop arriving for 5 s while the source's region answers, it installs as before. If
 that region is cut off, it abandons the delta after 10 s.
 
+A first version also waited while the inbox was full or another delta had no source. Regions then waited for each other, and one simulated
+schedule of five regions did not converge in 10 s. In those two cases the delta is now installed at once, and a second cut can still block sessions.
+
 **Cost.** The installation waits for the replay of the small backlogs, and for a concurrent download whose keys it has too.
 
 **Open.** A delta of over `inbox_bytes` must be installed before it is complete, so a second cut during its download still blocks sessions.

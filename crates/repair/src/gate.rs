@@ -28,14 +28,26 @@ pub(crate) struct InstallGate {
 }
 
 impl InstallGate {
-    pub fn poll_state(&mut self, host: &impl Host, source: ReplicaId, missing_count: u64) -> GateState {
+    /// `has_open_request` says that another delta has no source yet.
+    pub fn poll_state(
+        &mut self,
+        host: &impl Host,
+        source: ReplicaId,
+        missing_count: u64,
+        has_open_request: bool,
+    ) -> GateState {
         let now = host.get_time();
         let progress = self.progress.filter(|&(count, _)| count <= missing_count);
         let (_, progressed_at) = *self.progress.insert(progress.unwrap_or((missing_count, now)));
         let is_reachable =
             |&peer: &ReplicaId| peer != host.get_id() && host.get_replicator().is_reachable(peer) == Some(true);
         let members = host.get_membership().get_region_members(host.get_membership().get_region(source));
-        if missing_count == 0 || (now >= progressed_at + FETCH_TIMEOUT && members.iter().any(is_reachable)) {
+        // Waiting would then delay the entries too: the paused regions fill the inbox, and the addressee of the request
+        // may wait at a gate of its own.
+        let replicator = host.get_replicator();
+        let is_contended = has_open_request || replicator.get_inbox_bytes() >= replicator.get_delta_buffer_bytes();
+        let is_futile = is_contended || now >= progressed_at + FETCH_TIMEOUT;
+        if missing_count == 0 || (is_futile && members.iter().any(is_reachable)) {
             GateState::Open
         } else if now >= progressed_at + REPAIR_PERIOD {
             GateState::Expired

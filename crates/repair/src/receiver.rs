@@ -386,7 +386,8 @@ impl DeltaReceiver {
             let adopting = self.transfers.iter().find(|other| other.regions.contains(region) && other.is_in_region());
             Some(&adopting?.get_offer()?.position)
         });
-        self.transfers[position].gate.poll_state(host, source, missing_count)
+        let has_open_request = self.transfers.iter().any(|other| other.get_offer().is_none());
+        self.transfers[position].gate.poll_state(host, source, missing_count, has_open_request)
     }
 
     /// Permits the installation of the transfer at `position`, and ends its download, as soon as each is due.
