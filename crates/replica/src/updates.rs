@@ -43,6 +43,8 @@ const MAX_BATCH_UPDATE_COUNT: u32 = 16_384;
 /// waits in the queue, where it can still be refused, and not in every replica's log.
 const MAX_UNAPPLIED_UPDATE_COUNT: u32 = MAX_BATCH_UPDATE_COUNT;
 const MAX_BATCH_BYTES: usize = 1 << 20;
+/// The same limit for large updates.
+const MAX_UNAPPLIED_BYTES: usize = MAX_BATCH_BYTES;
 /// How long sealable updates wait for a replica that is behind the watermark that it has advertised.
 const WATERMARK_WAIT_TIMEOUT: Micros = 200 * MILLISECOND;
 const DEFERRAL_RETRY_INTERVAL: Micros = 5 * MILLISECOND;
@@ -60,6 +62,7 @@ struct PendingBatch {
     stream: StreamId,
     sequence: u64,
     update_count: u32,
+    byte_count: usize,
     parts: Vec<Part>,
 }
 
@@ -296,7 +299,8 @@ impl UpdatePipeline {
 
     fn get_append_time(&self, state: &ReplicatedState) -> Option<Micros> {
         let is_throttled = state.get_replicator().has_applicable_entries()
-            && self.pending.iter().map(|batch| batch.update_count).sum::<u32>() >= MAX_UNAPPLIED_UPDATE_COUNT;
+            && (self.pending.iter().map(|batch| batch.update_count).sum::<u32>() >= MAX_UNAPPLIED_UPDATE_COUNT
+                || self.pending.iter().map(|batch| batch.byte_count).sum::<usize>() >= MAX_UNAPPLIED_BYTES);
         state.get_replicator().get_append_time().filter(|_| self.needs_batch(state) && !is_throttled)
     }
 
@@ -349,6 +353,7 @@ impl UpdatePipeline {
 
     fn append_batch(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         let (mut validated, mut update_count, mut writer_ids) = (Vec::new(), 0, Vec::new());
+        let mut byte_count = 0;
         let part_count = self.limit_next_batch(state, outbox);
         let max_bytes = MAX_BATCH_BYTES.min(state.get_replicator().get_window_bytes());
         let position = state.append_batch(|batch| {
@@ -367,6 +372,7 @@ impl UpdatePipeline {
                 };
                 validated.push((batch.add_updates(&part.updates, permissions, part.after.as_deref()), part));
             }
+            byte_count = batch.get_size();
         });
         self.validated_update_count += u64::from(update_count);
         let mut parts = Vec::new();
@@ -382,7 +388,7 @@ impl UpdatePipeline {
         }
         if let Some((stream, sequence)) = position {
             self.writer_issuer.record_append(writer_ids, (stream, sequence), state.get_time());
-            self.pending.push(PendingBatch { stream, sequence, update_count, parts });
+            self.pending.push(PendingBatch { stream, sequence, update_count, byte_count, parts });
         }
     }
 

@@ -10,8 +10,8 @@ use latchdb_command::{
 use latchdb_replica::{RequestId, Settings};
 
 use super::script::{Script, TIMEOUT, run_scripts};
-use crate::cluster::Notice;
-use crate::time::SECOND;
+use crate::cluster::{Notice, ProcessorModel};
+use crate::time::{MILLISECOND, SECOND};
 
 const WAIT_MS: u32 = 60_000;
 const REQUEST_COUNT: usize = 10_000;
@@ -187,5 +187,39 @@ fn divided_request_keeps_the_order_of_each_key() {
         assert_eq!(failures, [(8006, ErrorCode::Sealed), (8007, ErrorCode::Sealed)]);
         let query = Query::Final { key: b"rounds:disputed", path: Path::ROOT, cursor: None, count: None };
         assert_eq!(script.run_query(0, &query).unwrap_err().code, ErrorCode::Conflict);
+    });
+}
+
+/// Offers three replicas 75 MB a second in updates of 1 KB, which is six times what each can join.
+#[test]
+fn seals_continue_under_an_overload_of_large_updates() {
+    let settings = Settings { checkpoint_interval_ms: 3_600_000, ..Settings::default() };
+    run_scripts(&[3], &settings, |script| {
+        let schema = "keyspaces.badges.type = 'set'".to_owned();
+        script.run_admin_request(0, AdminRequest::ApplySchema { schema, backfill: None }).unwrap();
+        script.cluster.processor_model = Some(ProcessorModel {
+            cost_percent: 100,
+            cost_spread_percent: 0,
+            join_cost_factor: 4,
+            packet_bytes: 9000,
+            are_cores_shared: false,
+        });
+        (0..3).for_each(|node| script.restart_node(node));
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        let mut members = (0..).map(|index| format!("{index:01000}"));
+        for step in 0..150 {
+            for node in 0..3 {
+                let mut packer = UpdatePacker::default();
+                for member in members.by_ref().take(500) {
+                    let operation = Operation::Add { member: member.as_bytes() };
+                    packer.push(&Update { key: b"badges:a", path: Path::ROOT, operation }).unwrap();
+                }
+                script.cluster.submit_request(node, Request::Updates(packer.finish()));
+            }
+            script.submit_round(step % 3);
+            script.run_for(20 * MILLISECOND);
+            let wait_ms = script.list_statuses().map(|status| status.seal_wait_ms).max().unwrap();
+            assert!(wait_ms < 2500, "a seal has waited for {wait_ms} ms");
+        }
     });
 }
