@@ -40,6 +40,7 @@ mod removal_marker;
 mod repair_host;
 mod replica;
 mod replication_alarms;
+mod reserved_tag;
 mod settings;
 mod shedding;
 mod startup;

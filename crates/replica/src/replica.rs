@@ -39,6 +39,7 @@ use crate::region_start::{check_region_start, start_region};
 use crate::removal::Removals;
 use crate::repair_host::RepairHost;
 use crate::replication_alarms::check_replication;
+use crate::reserved_tag::ReservedTagWriter;
 use crate::settings::Settings;
 use crate::startup::{StartOptions, load_state};
 use crate::state::ReplicatedState;
@@ -74,6 +75,7 @@ pub struct Replica {
     cold_monitor: ColdMonitor,
     quarantine_cleaner: QuarantineCleaner,
     genesis_confirmation: GenesisConfirmation,
+    reserved_tag: ReservedTagWriter,
     deltas: DeltaExchange,
     auditor: Auditor,
     arrivals: ArrivalTimes,
@@ -119,6 +121,7 @@ impl Replica {
             cold_monitor: ColdMonitor::new(directory.clone()),
             quarantine_cleaner: QuarantineCleaner::new(directory.clone())?,
             genesis_confirmation: GenesisConfirmation::load(directory.clone())?,
+            reserved_tag: ReservedTagWriter::new(directory.clone()),
             deltas: DeltaExchange::new(now, history, &mut random),
             auditor: Auditor::new(
                 DivergenceMonitor::load(directory.clone(), &mut state)?,
@@ -605,6 +608,7 @@ impl Replica {
             tracing::info!("caught up");
             self.checkpointer.request_checkpoint(state.get_time());
         }
+        self.reserved_tag.run_timers(state);
         self.genesis_confirmation.run_timers(state);
         if self.genesis_confirmation.is_confirmed() {
             self.checkpointer.run_timers(state, outbox, &self.deltas);
@@ -641,6 +645,7 @@ impl Replica {
             self.cold_monitor.take_job(),
             self.quarantine_cleaner.take_job(),
             self.genesis_confirmation.take_job(),
+            self.reserved_tag.take_job(),
             self.auditor.divergence.take_job(),
             self.removals.loss_tracker.take_job(),
         ];

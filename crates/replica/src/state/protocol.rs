@@ -100,6 +100,10 @@ impl ReplicatedState {
         self.replicator.permit_genesis_vote();
     }
 
+    pub fn handle_tag_write(&mut self, is_stored: bool) {
+        self.replicator.handle_tag_write(is_stored);
+    }
+
     pub fn begin_shutdown(&mut self) {
         self.replicator.begin_shutdown();
     }

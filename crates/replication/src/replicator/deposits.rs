@@ -1,7 +1,7 @@
 //! Routes the messages of a `Deposit`.
 
 use latchdb_command::ReplicaId;
-use latchdb_stream::{Holder, LogId};
+use latchdb_stream::{Holder, LogId, ProcessTag};
 use rand::RngExt;
 
 use super::Replicator;
@@ -15,6 +15,8 @@ pub(super) struct DepositState {
     pub is_enabled: bool,
     /// The deposit of this process, which is stopping, and the witnesses that have not been sent it.
     outgoing: Option<(Deposit, Vec<ReplicaId>)>,
+    /// The tag for the reserved incarnation, until the caller has tried to store it. The deposit is not sent before.
+    unstored_tag: Option<ProcessTag>,
     returned: ReturnedDeposits,
 }
 
@@ -25,9 +27,32 @@ impl Replicator {
             && let Some(deposit) = Deposit::create_if_needed(&self.view, self.random.random())
         {
             self.catch_up.has_deposited_vote = true;
-            self.outbox.multicast_message(deposit.witnesses.clone(), Message::RequestProbe);
             self.deposits.outgoing = Some((deposit.clone(), deposit.witnesses));
+            self.deposits.unstored_tag = Some(ProcessTag::from_random_bits(self.random.random()));
+            // Such a process has failed to write that file or its log.
+            if ProcessTag::from_incarnation(self.view.status.incarnation).is_none() {
+                self.handle_tag_write(false);
+            }
         }
+    }
+
+    /// Returns the contents for the file of the log ID, if a deposit waits for them. Then call `handle_tag_write`.
+    pub fn find_unstored_tags(&self) -> Option<(LogId, Vec<ProcessTag>)> {
+        let tags = self.deposits.unstored_tag.map(|tag| [&self.disk.history.process_tags[..], &[tag]].concat());
+        tags.map(|tags| (LogId::from_incarnation(self.view.status.incarnation), tags))
+    }
+
+    /// If the tag `is_stored`, the reserved incarnation has it, so that its streams reveal an older copy of this disk.
+    pub fn handle_tag_write(&mut self, is_stored: bool) {
+        let (Some(tag), Some((deposit, _))) = (self.deposits.unstored_tag.take(), &mut self.deposits.outgoing) else {
+            return;
+        };
+        if is_stored {
+            self.disk.history.add_process(tag);
+            deposit.reserved_incarnation =
+                LogId::from_incarnation(deposit.reserved_incarnation).create_tagged_incarnation(tag);
+        }
+        self.outbox.multicast_message(deposit.witnesses.clone(), Message::RequestProbe);
     }
 
     /// Whether a reachable witness has not been sent the deposit of this process.
@@ -39,6 +64,7 @@ impl Replicator {
     pub(super) fn send_deposit(&mut self, prober: Holder, probed_at: Micros) {
         if let Some((deposit, unsent)) = &mut self.deposits.outgoing
             && deposit.witnesses.contains(&prober.replica)
+            && self.deposits.unstored_tag.is_none()
         {
             unsent.retain(|&witness| witness != prober.replica);
             let message =
@@ -67,8 +93,11 @@ impl Replicator {
         self.catch_up.predecessor_frontier = Some(deposit.frontier);
         let [own_log, reserved_log] =
             [self.view.status.incarnation, deposit.reserved_incarnation].map(LogId::from_incarnation);
+        let is_same_log = own_log == reserved_log
+            && ProcessTag::from_incarnation(deposit.reserved_incarnation)
+                .is_none_or(|tag| self.disk.history.process_tags.contains(&tag));
         // A stream of this process names its present incarnation.
-        if own_log == reserved_log && self.view.status.can_vote && self.origin.get_active_generation() == 0 {
+        if is_same_log && self.view.status.can_vote && self.origin.get_active_generation() == 0 {
             self.view.status.incarnation = deposit.reserved_incarnation;
             self.outbox.multicast_message(self.view.list_local_peers().collect(), Message::RequestProbe);
         }
