@@ -7,11 +7,10 @@
 **Cause.** Eviction selected only tallies and keys with a close timestamp. The seal of a keyspace gives its keys none.
 
 **Fix.** An open key of a sealed keyspace leaves with its acknowledgements, once no group needs its events. Its record has no close timestamp, so its
-digest and its outcome stay what they were: an incomplete round fires only `disputed`. It has no stub, unless it is a tally. A repair brings such keys
+digest and its outcome stay what they were: an incomplete round fires only `disputed`. A repair brings such keys
 before the seal takes effect, so they also leave during one.
 
-**Cost.** It needs wire version 5, since 0.2.0 would compute a wrong digest from these records. A key with an unacknowledged event keeps its whole
-value in memory. A `counter`, `max` or `min` keyspace that is not `sealable` keeps its numbers in the key table, which has no cold form: those stay.
+**Cost.** It needs wire version 5, since 0.2.0 would compute a wrong digest from these records. A `counter`, `max` or `min` keyspace that is not `sealable` keeps its numbers in the key table, which has no cold form: those stay.
 
 **Rejected.** Giving the keys a close timestamp. That changes the digest, and a stub would then fire `sealed` for an incomplete round.
 

@@ -47,14 +47,17 @@ fn compute_outcome(definition: &Definition, cell: &Cell) -> RoundOutcome {
     }
 }
 
+/// Whether `cell` is an open round that the seal of its keyspace leaves with an empty slot.
+pub fn is_round_incomplete(definition: &Definition, cell: &Cell) -> bool {
+    cell.get_close_timestamp().is_none() && compute_outcome(definition, cell) == RoundOutcome::Incomplete
+}
+
 /// Does what `is_firing_when_final` does, also for a round that only the seal of its keyspace makes final.
 pub fn is_firing_when_sealed(definition: &Definition, trigger: &Trigger, cell: &Cell) -> bool {
-    let is_incomplete =
-        || cell.get_close_timestamp().is_none() && compute_outcome(definition, cell) == RoundOutcome::Incomplete;
     is_firing_when_final(&definition.lattice_type, trigger, cell)
         && (trigger.condition.as_threshold().is_some()
             || trigger.condition == TriggerCondition::Disputed
-            || !is_incomplete())
+            || !is_round_incomplete(definition, cell))
 }
 
 pub fn get_slots(cell: &Cell) -> Option<&Slots> {

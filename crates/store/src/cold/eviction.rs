@@ -2,7 +2,7 @@
 //!
 //! A cursor rotates through the keyspaces while the store is over its threshold. A closed key leaves with its entry once
 //! no group needs its events, and until then keeps a stub. An open tally keeps a stub. In a sealed keyspace, an open key
-//! leaves like a closed one, but has no stub unless it is a tally. The tables are compacted at the end of their keyspace.
+//! leaves like a closed one. The tables are compacted at the end of their keyspace.
 //!
 //! A scan reads the files that existed at its start, so whatever its walk has yet to report stays in memory. That excludes
 //! all later growth, so even scans that never pause cannot make memory fill.
@@ -17,7 +17,7 @@ use latchdb_storage::ColdError;
 use super::flush::{Flush, FlushResult, FlushedKey, Victim, are_events_acknowledged};
 use super::{ColdLane, Series, Task};
 use crate::keyspace::{CATALOG_INDEX, Keyspace, Layout, Residency, Summary, get_cell_index};
-use crate::outcome::{can_fire_for_round, is_firing_when_sealed};
+use crate::outcome::{can_fire_for_round, is_firing_when_sealed, is_round_incomplete};
 use crate::scan::KeyHasher;
 use crate::table::{Entry, EntryId};
 use crate::{Epoch, STEP_BUDGET, Store};
@@ -214,7 +214,8 @@ impl Store {
                 let min_bytes = if self.cold.eviction.is_thorough { 1 } else { MIN_TALLY_BYTES };
                 (residency == Residency::Stored || freed_bytes >= min_bytes, self.can_open_keys_leave(keyspace))
             }
-            _ => (false, self.can_open_keys_leave(keyspace)),
+            _ if !self.can_open_keys_leave(keyspace) => (false, false),
+            _ => (freed_bytes > 0 && !is_round_incomplete(&keyspace.definition, cell), true),
         };
         // A new record would make the load of the key start again.
         let is_eligible = (can_have_stub || can_leave)

@@ -9,7 +9,7 @@ use latchdb_storage::{ColdError, ColdFile, ColdLookup, ColdRecord, ColdWriter, M
 use super::{ColdDisk, Record, Series};
 use crate::cell::Cell;
 use crate::keyspace::Summary;
-use crate::outcome::is_firing_when_sealed;
+use crate::outcome::{is_firing_when_sealed, is_round_incomplete};
 use crate::scan::KeyHasher;
 
 /// What memory has of a selected key.
@@ -28,7 +28,7 @@ pub struct Victim {
 /// A key whose newest record contains its `Victim`.
 pub struct FlushedKey {
     pub name: Vec<u8>,
-    /// `None` if the key cannot have a stub.
+    /// `None` for an incomplete round, whose outcome no stub can express.
     pub summary: Option<Summary>,
     pub group_indexes: Vec<u32>,
     /// Whether the key may lose its entry, and every event that it has fired or will fire is acknowledged by every group that
@@ -107,11 +107,11 @@ impl Flush {
     fn summarize_key(&self, record: Record, cell: &Cell, can_leave: bool, lost_trigger_indexes: &[u32]) -> FlushedKey {
         let definition = &self.series.definition;
         let summary = match &definition.lattice_type {
-            _ if cell.get_close_timestamp().is_some() => Some(Summary::Closed { has_conflict: cell.has_conflict() }),
-            lattice_type @ LatticeType::Tally { .. } => Some(Summary::Tally {
+            lattice_type @ LatticeType::Tally { .. } if cell.get_close_timestamp().is_none() => Some(Summary::Tally {
                 total: cell.value.get_number(lattice_type).unwrap_or(0).try_into().unwrap_or(u32::MAX),
             }),
-            _ => None,
+            _ if is_round_incomplete(definition, cell) => None,
+            _ => Some(Summary::Closed { has_conflict: cell.has_conflict() }),
         };
         let is_fired = |trigger: &Trigger| {
             !lost_trigger_indexes.contains(&trigger.index) && is_firing_when_sealed(definition, trigger, cell)

@@ -24,12 +24,17 @@ pub struct Pacing {
     deferral: Deferral,
     /// Lasts from the start of a repair or a replay until its keys have fired their events, and the store is below the ceiling.
     is_recovering: bool,
+    is_catching_up: bool,
 }
 
 impl Pacing {
     /// Returns 0 in a store without a memory limit.
     pub fn get_max_install_bytes(&self) -> u64 {
         self.max_install_bytes
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.is_catching_up
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -73,6 +78,7 @@ impl Store {
 
     /// Call it in every turn. While `is_catching_up`, keys arrive whose finality and acknowledgements may lag behind them.
     pub fn track_recovery(&mut self, is_catching_up: bool) {
+        self.cold.pacing.is_catching_up = is_catching_up;
         self.cold.pacing.is_recovering = is_catching_up
             || self.cold.pacing.is_recovering && (self.cold.would_reach_ceiling(0) || self.has_many_unfired_keys());
     }

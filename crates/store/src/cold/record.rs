@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use latchdb_encoding::{Reader, put_varint};
-use latchdb_lattice::{Counter, Value};
+use latchdb_lattice::{Counter, LatticeType, Value};
 use latchdb_schema::Keyspace as Definition;
 use latchdb_storage::{ColdError, ColdFile, ColdLookup, ColdRecord};
 
@@ -85,12 +85,13 @@ pub fn encode_stub(cell: &Cell, summary: Summary, output: &mut Vec<u8>) {
 }
 
 /// Returns `None` for the payload of an ordinary cell.
-pub fn decode_stub(payload: &[u8]) -> Option<(Cell, Summary)> {
+pub fn decode_stub(payload: &[u8], definition: &Definition) -> Option<(Cell, Summary)> {
     let (mut reader, mut cell) = (Reader::new(payload), Cell::default());
     let is_closed = cell.close_at(Cell::read_header(&mut reader)?);
+    let is_open_tally = !is_closed && matches!(definition.lattice_type, LatticeType::Tally { .. });
     let number = reader.read_byte().filter(|&value_tag| value_tag == 0).and_then(|_| reader.read_u32())?;
     Some((
         cell,
-        if is_closed { Summary::Closed { has_conflict: number != 0 } } else { Summary::Tally { total: number } },
+        if is_open_tally { Summary::Tally { total: number } } else { Summary::Closed { has_conflict: number != 0 } },
     ))
 }

@@ -101,10 +101,11 @@ impl Store {
         self.keyspaces.iter_resident().any(|keyspace| keyspace.count_unfired_keys() >= WINDOW_KEY_COUNT as u64)
     }
 
-    /// Returns the number of keys that pace the group's sweep. Those of a repair are not final before its end.
+    /// Returns the number of keys that pace the group's sweep. Those of a repair are not final before its end. Later, a
+    /// partition can keep any number of keys from being final, and no acknowledgement would lower it.
     fn count_swept_keys(&self, group_index: u32) -> u64 {
         let keyspace = &self.keyspaces[self.observers.feeds.get_feed(group_index).keyspace_index];
-        let unfired_count = if self.cold.pacing.is_recovering() { keyspace.count_unfired_keys() } else { 0 };
+        let unfired_count = if self.cold.pacing.is_catching_up() { keyspace.count_unfired_keys() } else { 0 };
         self.count_swept_events(group_index).max(unfired_count)
     }
 

@@ -22,7 +22,7 @@ use crate::table::{Entry, HashedName, IndexAllocator, Slab};
 pub enum Summary {
     /// An open tally, whose cell has the later events. Those may repeat cold ones. `u32::MAX` means that or more.
     Tally { total: u32 },
-    /// A closed key that has not changed. Its cell has only the close timestamp.
+    /// A closed key, or one of a sealed keyspace, that has not changed. Its cell has at most a close timestamp.
     Closed { has_conflict: bool },
 }
 

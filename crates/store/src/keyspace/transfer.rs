@@ -1,6 +1,6 @@
 //! Moves keys into and out of memory. No function here changes the value of a key.
 
-use latchdb_lattice::Value;
+use latchdb_lattice::{LatticeType, Value};
 use latchdb_schema::{Keyspace as Definition, SealState};
 
 use super::{Keyspace, Observers, Residency, Summary, Target, get_cell_index};
@@ -59,7 +59,9 @@ impl Keyspace {
         cell_index: u32,
         repeat_change: impl FnOnce(&mut Cell, &Definition) -> bool,
     ) {
-        if self.cells[cell_index].get_close_timestamp().is_some() {
+        if !matches!(self.get_type(), LatticeType::Tally { .. })
+            || self.cells[cell_index].get_close_timestamp().is_some()
+        {
             self.cold.selected.remove(&cell_index);
             if matches!(self.cold.get_residency(cell_index), Residency::Stub(_)) {
                 self.cold.set_residency(cell_index, Residency::Unknown);
@@ -72,7 +74,7 @@ impl Keyspace {
 
     /// Returns whether `payload` is a stub of this replica's checkpoint, and if so installs it.
     pub(super) fn install_stub(&mut self, target: &Target<'_>, payload: &[u8], observers: &mut Observers) -> bool {
-        let Some((cell, summary)) = decode_stub(payload) else { return false };
+        let Some((cell, summary)) = decode_stub(payload, &self.definition) else { return false };
         // An acknowledgement that preceded the stub has requested the key.
         if self.find_entry(target).is_none() {
             let (id, _) = self.insert_overlapping_entry(target.key, observers);

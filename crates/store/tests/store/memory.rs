@@ -242,6 +242,50 @@ fn acknowledgement_of_a_tally_in_a_sealed_keyspace_counts_once_in_the_digest() {
 }
 
 #[test]
+fn open_key_of_a_sealed_keyspace_keeps_only_a_stub_for_its_pending_event() {
+    let add_schema = |replica: &mut Replica| {
+        let trigger = "triggers.done = { outcome = 'sealed', groups = ['archive'] }";
+        replica.extend_schema(&format!("keyspaces.season = {{ type = 'set', sealable = true, {trigger} }}"), None);
+    };
+    let seal_season = |replica: &mut Replica| {
+        replica.apply_schema_change(&SchemaChange::BeginSeal { keyspace: "season".to_owned() }).unwrap();
+        replica.apply_schema_change(&SchemaChange::FinishSeal { keyspace: "season".to_owned() }).unwrap();
+    };
+    let ((mut replica, disk), (mut restarted, _)) = (create_replica(0), create_replica(0));
+    [&mut replica, &mut restarted].into_iter().for_each(add_schema);
+    update_keys(&mut replica, "season", 0..1000, &[Operation::Add { member: &[b'm'; 1000] }]);
+    [&mut replica, &mut restarted].into_iter().for_each(seal_season);
+    let (digest, answer) = (replica.compute_digest(), replica.run_query(&create_final_query("season:7")));
+    replica.finish_eviction();
+    restarted.load_checkpoint(&disk, &replica.take_checkpoint(Vec::new())).unwrap();
+    for replica in [&mut replica, &mut restarted] {
+        replica.finish_maintenance();
+        assert!(replica.measure_memory() < 400_000, "the store has {} bytes", replica.measure_memory());
+        assert_eq!((replica.read_feed("done", "archive").len(), replica.get_load_count()), (1000, 0));
+        assert_eq!((replica.compute_digest(), &replica.run_query(&create_final_query("season:7"))), (digest, &answer));
+    }
+}
+
+#[test]
+fn keys_that_are_not_final_stop_no_sweep_after_a_restart() {
+    let (mut replica, _) = create_replica(0);
+    fill_rounds(&mut replica, 0..10, "ada");
+    replica.finalize_keys(1);
+    update_keys(&mut replica, "rounds", 0..10, &[ACKNOWLEDGEMENT]);
+    replica.finish_eviction();
+    for index in 0..2 {
+        replica.commit_updates(
+            &Vec::from_iter((10..5000).map(|name| create_update(format!("rounds:{name}"), create_fill(index, "ada")))),
+            2,
+        );
+    }
+    [true, false].into_iter().for_each(|is_catching_up| replica.track_recovery(is_catching_up));
+    replica.extend_schema(LATE_SCHEMA, Some(true));
+    (0..3).for_each(|_| replica.finish_eviction());
+    assert_eq!(replica.read_feed("any_result", "late").len(), 10);
+}
+
+#[test]
 fn open_key_of_a_sealed_keyspace_stays_in_memory_until_that_eviction_is_enabled() {
     let mut replica = Replica::new(0);
     replica.enable_eviction(Arc::new(MemoryFileSystem::new(0)), 0, 0);
