@@ -357,3 +357,18 @@ fn lossy_close_counts_an_added_region_whose_admission_is_lost() {
     // The third region has not started, so seals must not wait for it.
     assert!(!table.is_counted(membership.get_genesis_descriptor(RegionId(2)).stream, Scope::Global));
 }
+
+#[test]
+fn restored_region_has_no_finality_without_the_counters_of_the_first_region() {
+    let (membership, home_region) = (build_three_regions(), RegionId(1));
+    let build_stream = |region| StreamState {
+        bounds: [StreamBounds { timestamp: 9, watermark: 7 }; 2],
+        ..StreamState::new_restored(&membership, region, 9)
+    };
+    let streams = Vec::from_iter(membership.list_regions().map(build_stream));
+    let mut table = StreamTable::new(&membership, 3);
+    for (adopted_region, expected_watermark) in [(home_region, 0), (RegionId(0), 7)] {
+        table.adopt_streams(&streams, RegionSet::from_iter([adopted_region]));
+        assert_eq!(table.get_finality_watermark(Scope::Regional, home_region), expected_watermark);
+    }
+}
