@@ -36,12 +36,15 @@ pub struct Deposit {
 }
 
 impl Deposit {
-    /// Returns the deposit of this process, if its reachable peers are a majority only with it.
+    /// Returns the deposit of this process, if the reachable peers that are not stopping are a majority only with it.
     pub(crate) fn create_if_needed(view: &ClusterView, random_bits: u64) -> Option<Deposit> {
         let deposit = Deposit {
             frontier: view.table.get_frontier(),
             reserved_incarnation: LogId::from_incarnation(view.status.incarnation).create_incarnation(random_bits),
-            witnesses: view.list_local_peers().filter(|&peer| view.is_live(peer)).collect(),
+            witnesses: view
+                .list_local_peers()
+                .filter(|&peer| view.get_live_status(peer).is_some_and(|status| !status.is_leaving))
+                .collect(),
         };
         let is_needed = !view.membership.is_majority(view.region, |member| deposit.witnesses.contains(&member));
         (is_needed && deposit.has_majority(view, view.replica)).then_some(deposit)

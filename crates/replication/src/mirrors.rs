@@ -51,14 +51,15 @@ pub(crate) fn select_mirrors(view: &ClusterView) -> [Holder; 2] {
         });
         // A replica that is only cut off returns as the same process, which then counts in a quorum of two.
         let replica = group[own_index % group.len()];
-        let reservation = view.deposits.find_reservation(view.now, replica);
-        let unreachable =
-            Holder { replica, incarnation: reservation.unwrap_or(view.detector.get_last_incarnation(replica)) };
+        let unreachable = Holder { replica, incarnation: view.detector.get_last_incarnation(replica) };
+        let find_reservation = |&replica: &ReplicaId| {
+            Some(Holder { replica, incarnation: view.deposits.find_reservation(view.now, replica)? })
+        };
         // A process whose log is full still counts in a quorum of two, and mirrors again once it has truncated.
         let rank_process = |&process: &Holder| {
             (!can_mirror(view, process), is_overdue(process), !is_working_origin(view, process.replica))
         };
-        processes.min_by_key(rank_process).unwrap_or(unreachable)
+        processes.min_by_key(rank_process).or_else(|| group.iter().find_map(find_reservation)).unwrap_or(unreachable)
     };
     let mut mirrors: Vec<Holder> = groups.iter().skip(1).map(select_from_group).collect();
     mirrors.sort_by_key(|&mirror| (!can_mirror(view, mirror), !view.is_running(mirror), is_overdue(mirror)));

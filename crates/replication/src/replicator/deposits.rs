@@ -21,8 +21,10 @@ pub(super) struct DepositState {
 }
 
 impl Replicator {
+    /// Call it at each timer run, since a peer may fail or begin to stop during the handover.
     pub(super) fn begin_deposit(&mut self) {
-        if self.deposits.is_enabled
+        if self.view.status.is_leaving
+            && self.deposits.is_enabled
             && self.catch_up.is_voter()
             && let Some(deposit) = Deposit::create_if_needed(&self.view, self.random.random())
         {

@@ -5,6 +5,7 @@ use latchdb_stream::{Descriptor, Holder};
 
 use super::Replicator;
 use crate::clock::Micros;
+use crate::message::Message;
 use crate::mirrors::can_mirror;
 
 impl Replicator {
@@ -12,6 +13,8 @@ impl Replicator {
     pub fn begin_shutdown(&mut self) {
         self.view.status.is_leaving = true;
         self.view.status.can_mirror = false;
+        // A peer that stops next must know that this process is no witness.
+        self.outbox.multicast_message(self.view.list_local_peers().collect(), Message::RequestProbe);
         self.begin_deposit();
     }
 
@@ -20,18 +23,20 @@ impl Replicator {
         self.has_closable_own_stream() || self.is_deposit_pending() || self.is_mirror_replacement_pending()
     }
 
-    /// Whether an origin is about to replace a stream whose `Close` needs this process, since the other mirror has failed.
+    /// Whether an origin is about to replace a stream whose `Close` needs this process, since the other mirror is gone or stopping.
     fn is_mirror_replacement_pending(&self) -> bool {
         let (view, identity) = (&self.view, self.view.get_identity());
         let is_substitute = |peer, origin| {
             !view.membership.is_same_failure_group(peer, origin)
                 && view.get_live_status(peer).is_some_and(|status| status.can_vote && status.can_mirror)
         };
+        let is_staying = |process: Holder| {
+            view.is_running(process) && view.get_live_status(process.replica).is_some_and(|status| !status.is_leaving)
+        };
         self.closer.list_open_streams().any(|&Descriptor { holders: [origin, mirrors @ ..], .. }| {
             mirrors.contains(&identity)
-                && !mirrors.iter().any(|&mirror| mirror != identity && view.is_running(mirror))
-                && view.is_running(origin)
-                && view.get_live_status(origin.replica).is_some_and(|status| !status.is_leaving)
+                && !mirrors.into_iter().any(is_staying)
+                && is_staying(origin)
                 && (self.catch_up.has_deposited_vote
                     || view.list_local_peers().any(|peer| is_substitute(peer, origin.replica)))
         })

@@ -79,3 +79,29 @@ fn deposit_does_not_return_to_an_old_disk_whose_replica_has_voted_meanwhile() {
         script.wait_for_keys();
     });
 }
+
+#[test]
+fn seals_continue_after_a_graceful_restart_that_directly_follows_the_stop_of_a_peer() {
+    run_scripts(&[3], &build_settings(), |script| {
+        stop_gracefully(script, 2);
+        stop_gracefully(script, 1);
+        start_nodes(script, &[1]);
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        script.time_seal(1);
+    });
+}
+
+#[test]
+fn seals_resume_after_a_second_failure_group_has_stopped_member_by_member() {
+    run_scripts(&[6], &build_settings(), |script| {
+        stop_nodes(script, &[2, 5]);
+        script.run_for(4 * SECOND);
+        for node in [1, 4] {
+            stop_gracefully(script, node);
+            script.run_for(3 * SECOND);
+        }
+        start_nodes(script, &[1, 4]);
+        script.wait_until(|script| script.list_statuses().all(|status| status.is_ready));
+        script.time_seal(0);
+    });
+}
