@@ -7,7 +7,7 @@ use latchdb_command::{
     Answer, Condition, Dot, ErrorCode, Path, Query, RegionId, ResponseBody, StreamId, Threshold, WriterId,
 };
 use latchdb_replica::Settings;
-use latchdb_stream::{StreamState, StreamTable};
+use latchdb_stream::{Scope, StreamState, StreamTable};
 
 use super::backups::download_backup;
 use super::counters::{commit_increment, create_counter_dot, submit_increment};
@@ -89,7 +89,13 @@ fn every_replica_joins_the_keys_of_a_state_delta_whose_batches_are_lost() {
         script.wait_until(|script| count_loss_alarms(script) == 3);
         check_recovery(script);
         assert!(script.list_statuses().all(|status| status.key_count > key_count));
-        assert!(get_table(script, 2).get_streams().iter().any(StreamState::is_marker));
+        let table = get_table(script, 2);
+        let is_counted =
+            |state: &StreamState| table.get_last_counted_bounds(state.descriptor.stream, Scope::Global).is_some();
+        assert!(
+            table.get_streams().iter().any(|state| state.is_marker() && is_counted(state)),
+            "finality has awaited no marker"
+        );
     });
 }
 
