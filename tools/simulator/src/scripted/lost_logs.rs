@@ -217,5 +217,7 @@ fn second_mirror_closes_a_stream_whose_first_batch_it_has_not_logged() {
         [0, 1].into_iter().for_each(|node| wipe_disk(script, node));
         start_nodes(script, &[0, 1, 2]);
         script.wait_until(|script| get_table(script, 2).is_closed(stream));
+        let close = get_table(script, 2).get_close(stream).unwrap();
+        assert!(!close.descriptor.is_placeholder(), "no log had the descriptor of {stream:?}");
     });
 }
