@@ -3,7 +3,7 @@
 //! Two members of different failure groups can commit to a stream that no other replica knows. If one of them then loses
 //! its log or is removed, no audit elsewhere can find those batches. Only the other one, the *survivor*, can.
 //!
-//! If the survivor loses its log too, such a stream is gone without a trace. A *substitute* that names both lost logs is
+//! If the survivor loses its log or is removed too, such a stream is gone without a trace. A *substitute* that names both lost logs is
 //! then closed in its place, with a loss unless one of the two replicas has copied the other's log in between. Two removed
 //! replicas that still accept updates get a substitute too.
 //!
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::encode_value;
-use crate::state::{LOSS_WIRE_VERSION, ReplicatedState};
+use crate::state::{LOSS_WIRE_VERSION, PairStatus, ReplicatedState};
 use crate::stored_value::StoredValue;
 use crate::timing::REQUEST_TIMEOUT;
 
@@ -110,6 +110,11 @@ impl DiskLossTracker {
         self.record_copies(state);
         self.update_pairs(state);
         self.close_substitutes(state);
+        let is_active = state.get_wire_version() >= LOSS_WIRE_VERSION;
+        state.set_pair_status(PairStatus {
+            is_exposed: is_active && !self.exposed_pairs.is_empty(),
+            is_lost: is_active && !self.lost_pairs.is_empty(),
+        });
         let copies = state.get_replicator().get_copied_logs();
         let contents = PeerLogs {
             log_ids: self.log_ids.iter().filter_map(|(&peer, &log_id)| Some((peer, log_id?))).collect(),
@@ -168,8 +173,7 @@ impl DiskLossTracker {
         }
         let is_current = |&(peer, log_id): &PeerLog| self.log_ids.get(&peer) == Some(&Some(log_id));
         self.exposed_pairs.retain(|logs, time| {
-            logs.iter().all(|&(peer, _)| membership.is_member(peer))
-                && !logs.iter().any(|log| is_current(log) && replicator.has_reported_two_copies_since(log.0, *time))
+            !logs.iter().any(|log| is_current(log) && replicator.has_reported_two_copies_since(log.0, *time))
         });
         let lost = self.exposed_pairs.extract_if(.., |logs, _| !logs.iter().any(is_current));
         self.lost_pairs.extend(lost.map(|(logs, _)| logs));
@@ -180,7 +184,7 @@ impl DiskLossTracker {
         if self.lost_pairs.is_empty() || !state.get_replicator().is_caught_up() {
             return;
         }
-        let (table, is_member) = (state.get_table(), |&(peer, _): &PeerLog| state.get_membership().is_member(peer));
+        let table = state.get_table();
         let is_reported = |log: &PeerLog| {
             let mut holders = table.list_lossy_closes().flat_map(|close| close.descriptor.list_known_holders());
             holders.any(|holder| (holder.replica, LogId::from_incarnation(holder.incarnation)) == *log)
@@ -189,14 +193,11 @@ impl DiskLossTracker {
             && state.get_replicator().find_open_genesis().is_none()
             && state.list_unaccepted_losses().next().is_none();
         self.lost_pairs.retain(|logs| {
-            is_needed
-                && is_member(&logs[0]) == is_member(&logs[1])
-                && !logs.iter().all(is_reported)
-                && !table.is_closed(build_substitute(*logs).stream)
+            is_needed && !logs.iter().all(is_reported) && !table.is_closed(build_substitute(*logs).stream)
         });
         if let Some(&logs) = self.lost_pairs.first()
             && state.get_time() >= self.next_close_request_at
-            && !state.is_loss_suspected()
+            && !state.has_unclosed_loss()
         {
             self.next_close_request_at = state.get_time() + CLOSE_REQUEST_INTERVAL;
             state.request_close(build_substitute(logs));
@@ -242,5 +243,6 @@ impl DiskLossTracker {
         state.remove_members(replicas);
         self.observe_members(state);
         self.losses.retain(|loss, _| !replicas.contains(&loss.lost));
+        self.exposed_pairs.retain(|logs, _| !logs.iter().any(|(peer, _)| replicas.contains(peer)));
     }
 }

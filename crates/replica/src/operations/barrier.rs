@@ -124,7 +124,7 @@ fn is_log_loss_recent(state: &ReplicatedState) -> bool {
 
 /// Returns `None`, and logs the catalog, while that is not on disk.
 fn build_report(state: &ReplicatedState, outbox: &mut Outbox) -> Option<StreamReport> {
-    (outbox.sync_catalog(state.get_catalog()) && !is_log_loss_recent(state)).then(|| {
+    (outbox.sync_catalog(state.get_catalog()) && !is_log_loss_recent(state) && !state.may_miss_stream()).then(|| {
         let held_streams = state.get_replicator().get_held_streams().list_streams();
         StreamReport {
             frontier: state.get_visible_frontier(),

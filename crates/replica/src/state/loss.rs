@@ -21,6 +21,15 @@ pub(crate) const LOSS_WIRE_VERSION: u16 = 5;
 /// A peer repeats its report of an unclosed loss several times within this period.
 pub(crate) const LOSS_REPORT_LIFETIME: Micros = 3 * SECOND;
 
+/// What `DiskLossTracker` knows of two peers that may have had a stream which no other replica knows.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PairStatus {
+    /// Both were unreachable, and neither has reported two copies since.
+    pub is_exposed: bool,
+    /// Both logs are gone, and their substitute is not closed yet.
+    pub is_lost: bool,
+}
+
 fn format_acceptance_key(stream: StreamId) -> Vec<u8> {
     format!("{CATALOG_KEYSPACE}:loss-{:x}", stream.0).into_bytes()
 }
@@ -46,6 +55,20 @@ impl ReplicatedState {
 
     /// Whether a stream may be about to close with a loss.
     pub fn is_loss_suspected(&self) -> bool {
+        self.pair_status.is_lost || self.has_unclosed_loss()
+    }
+
+    /// Whether a lost stream may never be reported. A barrier must then wait for its holders, or for their substitute.
+    pub fn may_miss_stream(&self) -> bool {
+        self.pair_status.is_exposed || self.pair_status.is_lost
+    }
+
+    pub fn set_pair_status(&mut self, status: PairStatus) {
+        self.pair_status = status;
+    }
+
+    /// Whether a known stream may be about to close with a loss.
+    pub fn has_unclosed_loss(&self) -> bool {
         self.replicator.is_loss_suspected() || self.list_unclosed_losses().next().is_some()
     }
 

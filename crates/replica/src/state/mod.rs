@@ -40,7 +40,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::append::{OpenBatch, UpdatePermissions};
 use self::bulk_queue::BulkQueue;
-pub(crate) use self::loss::{LOSS_REPORT_LIFETIME, LOSS_WIRE_VERSION};
+pub(crate) use self::loss::{LOSS_REPORT_LIFETIME, LOSS_WIRE_VERSION, PairStatus};
 use self::orphans::OrphanState;
 use self::ruling_copies::RulingCopies;
 use self::sections::DeferralState;
@@ -71,6 +71,7 @@ pub(crate) struct ReplicatedState {
     /// The open streams whose logs are lost according to a peer, each with the time at which that report expires.
     reported_losses: BTreeMap<StreamId, Micros>,
     rollback_evidence: Option<(ReplicaId, StreamId)>,
+    pair_status: PairStatus,
     /// Outside `append_batch`, it holds only the dots of the own batches that are not decided.
     payload: PayloadBuilder,
     /// The position of this replica's last batch with claims.
@@ -120,6 +121,7 @@ impl ReplicatedState {
             accepted_losses: BTreeSet::new(),
             reported_losses: BTreeMap::new(),
             rollback_evidence: None,
+            pair_status: PairStatus::default(),
             payload: PayloadBuilder::default(),
             last_claim_batch: None,
             ruling_copies: RulingCopies::new(),

@@ -74,11 +74,22 @@ impl Replicator {
             .then_some(CopiedLog { process: Holder { replica: peer, incarnation: status.incarnation }, generation })
     }
 
+    /// Returns until when the last answer of another failure group shows that this replica can commit updates, or 0 if it
+    /// refuses them. Unlike the leases of its peers, that time does not move while this process is paused.
+    pub fn get_commit_deadline(&self) -> Micros {
+        let view = &self.view;
+        let mirrors =
+            view.list_local_peers().filter(|&peer| !view.membership.is_same_failure_group(peer, view.replica));
+        let last_answer_time = mirrors.map(|peer| view.detector.get_status_time(peer)).max();
+        last_answer_time.filter(|_| self.find_refusal().is_none()).map_or(0, |time| time + view.get_failure_timeout())
+    }
+
     /// Tells the replicas that can close the stream `descriptor` of it. The ballot is below all of theirs.
     pub fn request_close(&mut self, descriptor: Descriptor) {
         let membership = &self.view.membership;
         let mut proposers = descriptor.list_replicas();
-        if !proposers.iter().any(|&holder| membership.is_member(holder)) {
+        proposers.retain(|&holder| membership.is_member(holder));
+        if proposers.is_empty() {
             let members = membership.get_region_members(membership.get_stream_region(descriptor.stream));
             proposers = if members.is_empty() { vec![self.view.replica] } else { members.to_vec() };
         }

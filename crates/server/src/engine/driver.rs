@@ -26,6 +26,8 @@ use crate::{Permit, ServerError};
 const SLOW_TURN_DURATION: Duration = Duration::from_millis(100);
 /// About a millisecond of work. A closed connection can cancel any number of requests at once.
 const CANCELLATIONS_PER_TURN: usize = 512;
+/// How often `EngineHandle::commit_deadline` is updated.
+const DEADLINE_REFRESH_INTERVAL: Micros = 20_000;
 
 pub(super) struct Driver {
     replica: Replica,
@@ -46,6 +48,7 @@ pub(super) struct Driver {
     /// The catalog version of the published triggers, and whether it was current.
     published_catalog: Option<(u32, bool)>,
     is_stale: bool,
+    next_deadline_refresh_at: Micros,
     /// Its file is deleted once the region has started.
     permit: Option<Permit>,
     /// When the engine thread will run its next turn at the latest.
@@ -81,6 +84,7 @@ pub(crate) fn start_engine(
         completions: Vec::new(),
         published_catalog: None,
         is_stale: false,
+        next_deadline_refresh_at: 0,
         permit,
         wake_time: 0,
     };
@@ -125,7 +129,10 @@ impl Driver {
         }
         self.cancel_requests(now);
         self.shorten_waits(now);
-        self.handle.accepts_updates.store(self.replica.get_replicator().find_refusal().is_none(), Ordering::Relaxed);
+        if now >= self.next_deadline_refresh_at {
+            self.next_deadline_refresh_at = now + DEADLINE_REFRESH_INTERVAL;
+            self.handle.commit_deadline.store(self.replica.get_replicator().get_commit_deadline(), Ordering::Relaxed);
+        }
         // Frames and commits leave before the joins of this turn, which take most of its time.
         if has_events {
             self.replica.send_due_messages();

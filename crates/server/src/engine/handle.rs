@@ -1,6 +1,6 @@
 //! How other threads reach the engine.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock, RwLock};
 use std::time::Instant;
 
@@ -124,8 +124,8 @@ pub(crate) struct EngineHandle {
     pub(super) budgets: [ByteBudget; RequestKind::COUNT],
     next_request_id: AtomicU64,
     pub triggers: RwLock<Arc<TriggerIndex>>,
-    /// Whether the replica had no reason to refuse updates in its last turn.
-    pub accepts_updates: AtomicBool,
+    /// A recent result of `Replicator::get_commit_deadline`.
+    pub(super) commit_deadline: AtomicU64,
     /// Cancelled when the replica has handed over its streams.
     pub shutdown_ready: CancellationToken,
     /// Receives the reason why the replica cannot continue.
@@ -143,7 +143,7 @@ impl EngineHandle {
             budgets: REQUEST_BUDGET_BYTES.map(ByteBudget::new),
             next_request_id: AtomicU64::new(1),
             triggers: RwLock::default(),
-            accepts_updates: AtomicBool::new(false),
+            commit_deadline: AtomicU64::new(0),
             shutdown_ready: CancellationToken::new(),
             failure: SetOnce::new(),
         }
@@ -152,6 +152,11 @@ impl EngineHandle {
     /// Returns the reading of the replica's clock at `instant`.
     pub fn convert_instant(&self, instant: Instant) -> Micros {
         (instant - self.epoch).as_micros() as Micros
+    }
+
+    /// Whether the replica accepts updates, and has recently heard from a peer that can commit them.
+    pub fn accepts_updates(&self) -> bool {
+        self.convert_instant(Instant::now()) < self.commit_deadline.load(Ordering::Relaxed)
     }
 
     /// Until the engine has started, it is a router that passes nothing on.

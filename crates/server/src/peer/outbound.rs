@@ -190,7 +190,7 @@ async fn run_connection(link: &Link, transport: &Transport) -> io::Result<()> {
         lane: link.lane,
         connection_index: link.connection_index,
         requests_acknowledgements: true,
-        accepts_updates: transport.engine.accepts_updates.load(Ordering::Relaxed),
+        accepts_updates: transport.engine.accepts_updates(),
         cluster_id: transport.cluster_id,
     };
     let stream = timeout(HANDSHAKE_TIMEOUT, initiate_handshake(socket, transport, preamble, &link.peer_name)).await??;

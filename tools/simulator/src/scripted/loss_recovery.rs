@@ -83,6 +83,8 @@ fn repetition_of_a_lost_update_does_not_change_a_final_value() {
         updates.into_iter().for_each(|update| drop(script.wait_for_acknowledgement(update)));
         script.heal(&FIRST_REGION, &SECOND_REGION);
         script.wait_until(|script| query_final_value(script, 0, "rounds:1") == Err(ErrorCode::Conflict));
+        // The heartbeats end, which would record the commit of the repetition.
+        script.run_for(3 * SECOND);
         script.cut(&FIRST_REGION, &[6, 7, 8]);
         destroy_second_region(script);
         assert_eq!(fill_round(script, 6, "rounds:1", b"bob"), None);
