@@ -111,8 +111,9 @@ impl DiskLossTracker {
         self.update_pairs(state);
         self.close_substitutes(state);
         let is_active = state.get_wire_version() >= LOSS_WIRE_VERSION;
+        let pair = self.lost_pairs.first().or(self.exposed_pairs.keys().next()).filter(|_| is_active);
         state.set_pair_status(PairStatus {
-            is_exposed: is_active && !self.exposed_pairs.is_empty(),
+            substitute: pair.map(|&logs| build_substitute(logs).stream),
             is_lost: is_active && !self.lost_pairs.is_empty(),
         });
         let copies = state.get_replicator().get_copied_logs();

@@ -24,8 +24,8 @@ pub(crate) const LOSS_REPORT_LIFETIME: Micros = 3 * SECOND;
 /// What `DiskLossTracker` knows of two peers that may have had a stream which no other replica knows.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PairStatus {
-    /// Both were unreachable, and neither has reported two copies since.
-    pub is_exposed: bool,
+    /// The substitute of a pair that is lost, or that was unreachable and has not reported two copies since.
+    pub substitute: Option<StreamId>,
     /// Both logs are gone, and their substitute is not closed yet.
     pub is_lost: bool,
 }
@@ -58,9 +58,9 @@ impl ReplicatedState {
         self.pair_status.is_lost || self.has_unclosed_loss()
     }
 
-    /// Whether a lost stream may never be reported. A barrier must then wait for its holders, or for their substitute.
-    pub fn may_miss_stream(&self) -> bool {
-        self.pair_status.is_exposed || self.pair_status.is_lost
+    /// Returns a stream for which a barrier waits in place of one that may never be reported.
+    pub fn get_pending_substitute(&self) -> Option<StreamId> {
+        self.pair_status.substitute
     }
 
     pub fn set_pair_status(&mut self, status: PairStatus) {
