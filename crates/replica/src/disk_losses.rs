@@ -21,12 +21,14 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::encode_value;
+use crate::outbox::Outbox;
 use crate::state::{LOSS_WIRE_VERSION, PairStatus, ReplicatedState};
 use crate::stored_value::StoredValue;
 use crate::timing::REQUEST_TIMEOUT;
+use crate::wire::PeerMessage;
 
 pub(crate) const PEER_LOGS_FILE: &str = "peer_logs";
-const CLOSE_REQUEST_INTERVAL: Micros = 100 * MILLISECOND;
+const REQUEST_INTERVAL: Micros = 100 * MILLISECOND;
 
 /// A replica, and one of the logs that it has had.
 type PeerLog = (ReplicaId, LogId);
@@ -61,6 +63,10 @@ pub(crate) struct DiskLossTracker {
     /// The logs that were lost together, as far as this replica knows, and whose substitute is not closed yet.
     lost_pairs: Vec<[PeerLog; 2]>,
     next_close_request_at: Micros,
+    /// The last known process of each peer. That of a peer in `exposed_pairs` is replaced only once its successor has said
+    /// whether its disk has that process, since a rollback keeps the log ID.
+    incarnations: BTreeMap<ReplicaId, u64>,
+    next_query_at: Micros,
     /// The incarnations of the peers whose logs this process has copied.
     copied_processes: BTreeSet<Holder>,
 }
@@ -96,6 +102,8 @@ impl DiskLossTracker {
             exposed_pairs: contents.exposed_pairs.iter().map(|&logs| (logs, state.get_time())).collect(),
             lost_pairs: contents.lost_pairs,
             next_close_request_at: 0,
+            incarnations: BTreeMap::new(),
+            next_query_at: 0,
             copied_processes: BTreeSet::new(),
             file,
         })
@@ -105,9 +113,10 @@ impl DiskLossTracker {
         self.file.take_job()
     }
 
-    pub fn run_timers(&mut self, state: &mut ReplicatedState) {
+    pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
         self.observe_members(state);
         self.record_copies(state);
+        self.query_restarted_peers(state, outbox);
         self.update_pairs(state);
         self.close_substitutes(state);
         let is_active = state.get_wire_version() >= LOSS_WIRE_VERSION;
@@ -159,6 +168,39 @@ impl DiskLossTracker {
         }
     }
 
+    fn query_restarted_peers(&mut self, state: &ReplicatedState, outbox: &mut Outbox) {
+        let is_due = state.get_time() >= self.next_query_at;
+        for &peer in self.log_ids.keys() {
+            let Some(incarnation) = state.get_replicator().find_incarnation(peer) else { continue };
+            let previous = self.incarnations.entry(peer).or_insert(incarnation);
+            let log = (peer, LogId::from_incarnation(incarnation));
+            if *previous == incarnation
+                || state.get_wire_version() < LOSS_WIRE_VERSION
+                || !self.exposed_pairs.keys().any(|logs| logs.contains(&log))
+            {
+                *previous = incarnation;
+            } else if is_due {
+                self.next_query_at = state.get_time() + REQUEST_INTERVAL;
+                outbox.send_message(state, peer, PeerMessage::QueryProcess { incarnation: *previous });
+            }
+        }
+    }
+
+    /// Handles the answer to `PeerMessage::QueryProcess`. A log that was rolled back is renamed in its pairs, so that it
+    /// counts as lost.
+    pub fn handle_process_report(&mut self, peer: ReplicaId, incarnation: u64, is_rolled_back: bool) {
+        if self.incarnations.get(&peer) != Some(&incarnation) {
+            return;
+        }
+        self.incarnations.remove(&peer);
+        if is_rolled_back {
+            let log = (peer, LogId::from_incarnation(incarnation));
+            let renamed = (peer, LogId::from_random_bits(xxh3_64(&incarnation.to_le_bytes())));
+            let rename = |logs: [PeerLog; 2]| logs.map(|other| if other == log { renamed } else { other });
+            self.exposed_pairs = self.exposed_pairs.iter().map(|(&logs, &time)| (rename(logs), time)).collect();
+        }
+    }
+
     /// A stream stays unknown only if the others close the earlier streams of its holders, and so find both unreachable.
     fn update_pairs(&mut self, state: &ReplicatedState) {
         let (membership, replicator) = (state.get_membership(), state.get_replicator());
@@ -173,8 +215,11 @@ impl DiskLossTracker {
             }
         }
         let is_current = |&(peer, log_id): &PeerLog| self.log_ids.get(&peer) == Some(&Some(log_id));
+        let is_known_process = |peer| self.incarnations.get(&peer).copied() == replicator.find_incarnation(peer);
         self.exposed_pairs.retain(|logs, time| {
-            !logs.iter().any(|log| is_current(log) && replicator.has_reported_two_copies_since(log.0, *time))
+            !logs.iter().any(|log| {
+                is_current(log) && is_known_process(log.0) && replicator.has_reported_two_copies_since(log.0, *time)
+            })
         });
         let lost = self.exposed_pairs.extract_if(.., |logs, _| !logs.iter().any(is_current));
         self.lost_pairs.extend(lost.map(|(logs, _)| logs));
@@ -200,7 +245,7 @@ impl DiskLossTracker {
             && state.get_time() >= self.next_close_request_at
             && !state.has_unclosed_loss()
         {
-            self.next_close_request_at = state.get_time() + CLOSE_REQUEST_INTERVAL;
+            self.next_close_request_at = state.get_time() + REQUEST_INTERVAL;
             state.request_close(build_substitute(logs));
         }
     }

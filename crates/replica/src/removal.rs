@@ -175,7 +175,7 @@ impl Removals {
     }
 
     pub fn run_timers(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) {
-        self.loss_tracker.run_timers(state);
+        self.loss_tracker.run_timers(state, outbox);
         self.pending.retain_mut(|removal| {
             removal.losses.extend(self.loss_tracker.list_losses());
             let response = match removal.advance(state, &mut self.random) {

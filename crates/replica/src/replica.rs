@@ -476,6 +476,13 @@ impl Replica {
                 self.removals.send_report(state, outbox, source, id, &removed)
             }
             PeerMessage::ReportUnclosedLosses(streams) => state.handle_loss_report(streams),
+            PeerMessage::QueryProcess { incarnation } => {
+                let is_rolled_back = state.get_replicator().is_rolled_back(incarnation);
+                outbox.send_message(state, source, PeerMessage::ReportProcess { incarnation, is_rolled_back })
+            }
+            PeerMessage::ReportProcess { incarnation, is_rolled_back } => {
+                self.removals.loss_tracker.handle_process_report(source, incarnation, is_rolled_back)
+            }
             PeerMessage::ConfirmRemoval(replicas) => self.removals.loss_tracker.confirm_removal(state, &replicas),
             PeerMessage::Report { id, report } => {
                 self.operations.handle_report(source, id, &report);

@@ -150,6 +150,14 @@ pub(crate) enum PeerMessage {
     },
     /// Open streams whose logs two holders have lost. Since wire version 5.
     ReportUnclosedLosses(Vec<StreamId>),
+    /// Asks whether the receiver's log is an older copy than that of its earlier process `incarnation`. Since wire version 5.
+    QueryProcess {
+        incarnation: u64,
+    },
+    ReportProcess {
+        incarnation: u64,
+        is_rolled_back: bool,
+    },
 }
 
 /// A replica passes once it has applied `frontier`, and knows of no unacknowledged old event of these groups.

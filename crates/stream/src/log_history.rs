@@ -48,9 +48,13 @@ impl LogHistory {
     /// Whether `descriptor` names a process that has written to the log of `process`, and that this history lacks. The log
     /// is then an older copy.
     pub(crate) fn is_rolled_back(&self, process: Holder, descriptor: &Descriptor) -> bool {
-        let own = descriptor.list_known_holders().filter(|&holder| get_log(holder) == get_log(process));
-        own.filter_map(|holder| ProcessTag::from_incarnation(holder.incarnation))
-            .any(|tag| !self.process_tags.contains(&tag))
+        descriptor.list_known_holders().any(|holder| self.lacks_process(process, holder))
+    }
+
+    /// Whether `earlier` has recorded its start in the log of `process`, and this history lacks it.
+    pub fn lacks_process(&self, process: Holder, earlier: Holder) -> bool {
+        get_log(earlier) == get_log(process)
+            && ProcessTag::from_incarnation(earlier.incarnation).is_some_and(|tag| !self.process_tags.contains(&tag))
     }
 
     /// Whether this replica has copied the log of `holder` since a stream with `generation` was opened. Another process

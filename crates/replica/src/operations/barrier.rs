@@ -125,7 +125,8 @@ fn is_log_loss_recent(state: &ReplicatedState) -> bool {
 /// Returns `None`, and logs the catalog, while that is not on disk.
 fn build_report(state: &ReplicatedState, outbox: &mut Outbox) -> Option<StreamReport> {
     (outbox.sync_catalog(state.get_catalog()) && !is_log_loss_recent(state)).then(|| {
-        let held_streams = state.get_replicator().get_held_streams().list_streams().chain(state.get_pending_substitute());
+        let held_streams =
+            state.get_replicator().get_held_streams().list_streams().chain(state.get_pending_substitute());
         StreamReport {
             frontier: state.get_visible_frontier(),
             held_streams: held_streams.filter(|&stream| !state.get_table().is_closed(stream)).collect(),

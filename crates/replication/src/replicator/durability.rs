@@ -1,7 +1,7 @@
 //! Routes the results of log and checkpoint I/O.
 
 use latchdb_command::Frontier;
-use latchdb_stream::{CopiedLog, HeldStreams, LogId, ProcessTag, Record};
+use latchdb_stream::{CopiedLog, HeldStreams, Holder, LogId, ProcessTag, Record};
 use rand::RngExt;
 
 use super::Replicator;
@@ -35,6 +35,11 @@ impl Replicator {
             let log_id = LogId::from_incarnation(self.view.status.incarnation);
             self.view.status.incarnation = log_id.create_tagged_incarnation(tag);
         }
+    }
+
+    /// Whether the process `incarnation` has written to this log, and the disk is a copy from before that.
+    pub fn is_rolled_back(&self, incarnation: u64) -> bool {
+        self.disk.history.lacks_process(self.view.get_identity(), Holder { replica: self.view.replica, incarnation })
     }
 
     pub fn get_copied_logs(&self) -> &[CopiedLog] {
