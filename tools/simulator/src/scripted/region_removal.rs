@@ -37,6 +37,9 @@ fn updates_of_a_region_survive_a_power_loss_and_a_disk_loss_at_its_removal() {
         script.run_for(3 * SECOND);
         for node in 3..11 {
             assert_eq!(script.run_update(node, "best:late", Operation::Max(1)), Some(ErrorCode::Refused));
+            // A drained replica has no stream, which alone would refuse the update too.
+            let reason = script.get_status(node).refusal_reason.unwrap();
+            assert!(reason.contains("being removed"), "{reason}");
         }
         script.time_seal(0);
         let key_count = script.get_status(0).key_count;
