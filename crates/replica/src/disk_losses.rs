@@ -186,6 +186,17 @@ impl DiskLossTracker {
         }
     }
 
+    /// Returns whether this replica's disk is older than its process `incarnation`. What that disk records as copied has
+    /// then changed since.
+    pub fn check_rollback(&mut self, state: &mut ReplicatedState, incarnation: u64) -> bool {
+        let is_rolled_back = state.get_replicator().is_rolled_back(incarnation);
+        if is_rolled_back {
+            self.copied_processes.clear();
+            state.clear_copied_logs();
+        }
+        is_rolled_back
+    }
+
     /// Handles the answer to `PeerMessage::QueryProcess`. A log that was rolled back is renamed in its pairs, so that it
     /// counts as lost.
     pub fn handle_process_report(&mut self, peer: ReplicaId, incarnation: u64, is_rolled_back: bool) {

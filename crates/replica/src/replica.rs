@@ -477,7 +477,7 @@ impl Replica {
             }
             PeerMessage::ReportUnclosedLosses(streams) => state.handle_loss_report(streams),
             PeerMessage::QueryProcess { incarnation } => {
-                let is_rolled_back = state.get_replicator().is_rolled_back(incarnation);
+                let is_rolled_back = self.removals.loss_tracker.check_rollback(state, incarnation);
                 outbox.send_message(state, source, PeerMessage::ReportProcess { incarnation, is_rolled_back })
             }
             PeerMessage::ReportProcess { incarnation, is_rolled_back } => {

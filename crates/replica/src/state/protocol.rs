@@ -60,6 +60,10 @@ impl ReplicatedState {
         self.replicator.add_copied_log(copy);
     }
 
+    pub fn clear_copied_logs(&mut self) {
+        self.replicator.clear_copied_logs();
+    }
+
     pub fn request_close(&mut self, descriptor: Descriptor) {
         self.replicator.request_close(descriptor);
     }

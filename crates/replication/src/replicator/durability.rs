@@ -46,6 +46,10 @@ impl Replicator {
         &self.disk.history.copies
     }
 
+    pub fn clear_copied_logs(&mut self) {
+        self.disk.history.copies.clear();
+    }
+
     pub fn add_copied_log(&mut self, copy: CopiedLog) {
         self.disk.history.add_copy(copy);
     }
