@@ -11,9 +11,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::upload::RowBatch;
 
-/// The rows of a slot beyond either limit take several requests. Those within both fit behind a batch that is not full.
-const MAX_REQUEST_ROW_COUNT: usize = 32_768;
-const MAX_REQUEST_ROW_BYTES: usize = 1 << 20;
+/// The rows of a slot beyond either limit may need several requests.
+const OVERSIZED_ROW_COUNT: usize = 32_768;
+const OVERSIZED_ROW_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 struct SlotRows {
@@ -27,7 +27,7 @@ struct SlotRows {
 
 impl SlotRows {
     fn is_oversized(&self) -> bool {
-        self.rival_count > MAX_REQUEST_ROW_COUNT || self.rival_bytes > MAX_REQUEST_ROW_BYTES
+        self.rival_count > OVERSIZED_ROW_COUNT || self.rival_bytes > OVERSIZED_ROW_BYTES
     }
 }
 
@@ -71,7 +71,7 @@ impl DisputedSlots {
         if rows.is_oversized() && !rows.distinct_rows.insert((update.key.to_vec(), value.to_vec())) {
             return Ok(true);
         }
-        if rows.batches.last().is_none_or(|batch| rows.is_oversized() && batch.is_full()) {
+        if rows.batches.last().is_none_or(|batch| rows.is_oversized() && batch.is_request_full()) {
             rows.batches.push(RowBatch::default());
         }
         rows.batches.last_mut().expect("the slot has a batch").push_row(line_number, &concurrent_fill).map(|()| true)

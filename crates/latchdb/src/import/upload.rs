@@ -6,7 +6,8 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 use latchdb_client::{CommandError, PackedUpdates, UpdateBatch};
 use latchdb_command::admin::{AdminRequest, AdminResponse, Binary};
-use latchdb_command::{ErrorCode, Operation, Path, Update, UpdatePacker};
+use latchdb_command::limits::{MAX_ITEM_BYTES, MAX_REQUEST_BYTES, MAX_REQUEST_ITEMS};
+use latchdb_command::{Dot, ErrorCode, Operation, Path, Update, UpdatePacker};
 
 use super::joint_events::JointEvents;
 use crate::connection::{Connection, build_response_error, retry_until_timeout};
@@ -14,6 +15,8 @@ use crate::connection::{Connection, build_response_error, retry_until_timeout};
 /// Small enough not to delay the updates of applications.
 const BATCH_ROW_COUNT: usize = 4096;
 const BATCH_BYTES: usize = 512 << 10;
+/// Leaves room for the acknowledgements of one key.
+const MAX_REQUEST_ROW_COUNT: usize = MAX_REQUEST_ITEMS as usize - 1024;
 const MAX_PRINTED_REJECTIONS: u64 = 20;
 
 /// Updates with their line numbers.
@@ -28,8 +31,13 @@ impl RowBatch {
         self.packer.push(update).map(|()| self.line_numbers.push(line_number))
     }
 
-    pub fn is_full(&self) -> bool {
-        is_batch_full(&self.packer)
+    /// Whether another row might not fit a request that has only these rows and their key's acknowledgements.
+    pub fn is_request_full(&self) -> bool {
+        const ACKNOWLEDGEMENT_BYTES: usize = 16 << 10;
+        // `UpdateBatch` leaves room for a dot in each row.
+        let byte_count = self.packer.get_byte_count() + self.line_numbers.len() * size_of::<Dot>();
+        self.line_numbers.len() >= MAX_REQUEST_ROW_COUNT
+            || byte_count + ACKNOWLEDGEMENT_BYTES > MAX_REQUEST_BYTES - MAX_ITEM_BYTES
     }
 }
 
@@ -89,6 +97,9 @@ impl<'a> Upload<'a> {
 
     /// Sends all of `rows` in the same request.
     pub fn push_inseparable_rows(&mut self, mut rows: RowBatch) -> anyhow::Result<()> {
+        if is_batch_full(&rows.packer) && !self.batch.line_numbers.is_empty() {
+            self.flush_batch()?;
+        }
         for (update, line_number) in rows.packer.finish().iter().zip(rows.line_numbers) {
             self.append_row(line_number, &update)?;
         }
