@@ -4,6 +4,7 @@ use latchdb_command::admin::{ImpairmentReport, MemberStatus, SealBlocker, Status
 use latchdb_command::explanation::Explanation;
 use latchdb_command::{CommandError, RegionId, ReplicaId, Timestamp};
 use latchdb_replication::{MILLISECOND, Micros, SECOND};
+use latchdb_schema::SealState;
 use latchdb_store::{GrowthHistory, KeyState};
 
 use crate::state::ReplicatedState;
@@ -79,7 +80,11 @@ fn is_home_region_unreachable(state: &ReplicatedState) -> bool {
     let keyspaces = state.get_store().get_schema().get_keyspaces();
     state.get_membership().list_regions().zip(state.get_catalog().get_regions()).any(|(region, name)| {
         state.list_reachable_members(region).is_empty()
-            && keyspaces.iter().any(|keyspace| !keyspace.is_retired && keyspace.home_region.as_ref() == Some(name))
+            && keyspaces.iter().any(|keyspace| {
+                !keyspace.is_retired
+                    && keyspace.seal_state == SealState::Open
+                    && keyspace.home_region.as_ref() == Some(name)
+            })
     })
 }
 

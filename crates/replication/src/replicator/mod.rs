@@ -116,6 +116,7 @@ pub struct Replicator {
     can_report_surviving_streams: bool,
     /// The applied bytes of this region when a majority of it was last reachable.
     majority_bytes: Option<u64>,
+    has_reached_majority: bool,
     /// Since when `apply_entries` has always left work.
     backlogged_since: Option<Micros>,
     /// The size of the bulk sections that the caller of `apply_entries` has not joined.
@@ -192,6 +193,7 @@ impl Replicator {
             is_draining: false,
             can_report_surviving_streams: false,
             majority_bytes: None,
+            has_reached_majority: false,
             backlogged_since: None,
             bulk_backlog_bytes: 0,
             bulk_growth: GrowthMeter::default(),

@@ -104,9 +104,11 @@ impl Replicator {
         self.view.status.can_mirror =
             !self.view.status.is_leaving && held_bytes <= limit_bytes && !self.is_empty_in_minority();
         let has_majority = self.view.membership.is_majority(self.view.region, |member| self.view.is_live(member));
+        self.has_reached_majority |= has_majority;
+        // Only a process that started during the cut has to estimate what was written since.
+        let count_earlier_bytes = || if self.has_reached_majority { 0 } else { self.count_minority_bytes() };
         self.majority_bytes = (!has_majority && self.catch_up.is_serving()).then(|| {
-            self.majority_bytes
-                .unwrap_or_else(|| self.get_own_region_bytes().saturating_sub(self.count_minority_bytes()))
+            self.majority_bytes.unwrap_or_else(|| self.get_own_region_bytes().saturating_sub(count_earlier_bytes()))
         });
     }
 
