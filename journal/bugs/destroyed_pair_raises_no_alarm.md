@@ -6,7 +6,7 @@
 
 **Cause.** The [fix of K8](two_lost_disks_raise_no_alarm.md) needed two changed log IDs, and dropped a pair with a removed replica.
 
-**Fix.** A removed log counts as lost, unless `replica remove` has confirmed its copies. A replica reports the substitute of an unresolved pair to every barrier, since a waiting
+**Fix.** A removed log counts as lost, unless `replica remove` confirms its copies within 5 s. A replica reports the substitute of an unresolved pair to every barrier, since a waiting
 `schema seal` would otherwise finish before the substitute is closed.
 
 **Cost.** A barrier also waits while one member cannot reach two others of different failure groups, even if the rest can. One that has waited for such a pair starts again 3 s after its return.

@@ -278,6 +278,8 @@ impl DiskLossTracker {
             // the survivors learn of a new removal.
             if replicator.is_serving() || log_id.is_some() {
                 record_loss(removed, state.get_time() + REQUEST_TIMEOUT);
+                // `confirm_removal` may follow within this time.
+                self.next_close_request_at = state.get_time() + REQUEST_TIMEOUT;
             }
         }
         for peer in peers.clone() {
@@ -300,6 +302,8 @@ impl DiskLossTracker {
         state.remove_members(replicas);
         self.observe_members(state);
         self.losses.retain(|loss, _| !replicas.contains(&loss.lost));
-        self.exposed_pairs.retain(|logs, _| !logs.iter().any(|(peer, _)| replicas.contains(peer)));
+        let is_confirmed = |logs: &[PeerLog; 2]| logs.iter().any(|(peer, _)| replicas.contains(peer));
+        self.exposed_pairs.retain(|logs, _| !is_confirmed(logs));
+        self.lost_pairs.retain(|logs| !is_confirmed(logs));
     }
 }
