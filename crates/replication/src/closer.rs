@@ -492,6 +492,8 @@ impl Candidate {
             proposal.get_quorum() != quorum
                 || proposal.get_unapplied_close() != unapplied_close.as_ref()
                 || proposal.get_ballot().proposer != view.get_identity()
+                // Only a reply ends a phase, and none follows if the last missing voter is removed.
+                || proposal.build_request(&view.membership).0.is_empty()
         }) {
             let is_contested = promised.round > 0 && promised.proposer.replica != view.replica;
             let wait_factor = if view.is_running(promised.proposer) { backoff_factor } else { 1 };

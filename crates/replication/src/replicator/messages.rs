@@ -414,6 +414,26 @@ mod tests {
     }
 
     #[test]
+    fn forced_ballot_ends_once_its_last_missing_voter_is_removed() {
+        let (mut replicator, genesis) = build_holder();
+        let mut descriptor = Descriptor { stream: StreamId::new(ReplicaId(0), 1), generation: 1, ..genesis };
+        descriptor.holders[0].incarnation = 1;
+        let close = latchdb_stream::Close { descriptor, length: 3, successor: None, loss: None, admitted: Vec::new() };
+        assert!(replicator.replay_record(Record::Close(close.into())));
+        for (removed, start) in [(ReplicaId(0), 0), (PEER, 10)] {
+            assert!(!replicator.get_table().is_closed(descriptor.stream));
+            replicator.remove_members(&[removed]);
+            for step in 0..100 {
+                replicator.set_time(start * crate::SECOND + step * crate::SECOND / 10);
+                replicator.run_timers();
+                collect_promises(&mut replicator);
+                replicator.apply_entries(usize::MAX, |_, _| 0);
+            }
+        }
+        assert!(replicator.get_table().is_closed(descriptor.stream));
+    }
+
+    #[test]
     fn fetches_a_forced_close_whose_sequence_a_queued_batch_has() {
         let (mut replicator, descriptor) = build_holder();
         replicator.handle_message(PEER, build_prepare(descriptor, vec![ReplicaId(0)], false));
