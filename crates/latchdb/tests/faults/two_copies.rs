@@ -96,7 +96,7 @@ async fn split_region_heals_after_both_disks_of_its_minority_were_replaced_in_tu
     let options =
         ClusterOptions { replicas_per_region: 6, config_overrides, ..ClusterOptions::new(&["eu", "us"], SCHEMA) };
     let cluster = TestCluster::start(BINARY, &options).await;
-    cluster.partition_network(&["eu-1,eu-2", "eu-3,eu-4,eu-5,eu-6"]).await.unwrap();
+    cluster.partition_network(&["eu-1,eu-2,us", "eu-3,eu-4,eu-5,eu-6"]).await.unwrap();
     write_wins(&cluster, "eu-1", "ada").await;
     write_wins(&cluster, "eu-4", "bob").await;
     for name in ["eu-1", "eu-2"] {
