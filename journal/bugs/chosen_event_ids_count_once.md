@@ -22,3 +22,5 @@ updates to an initial keyspace before it has any catalog change.
   memory of a tally and with another encoding in every format. That was not attempted.
 
 **Tests.** `wrong/chosen_event_ids_count_once`, `event_hashes.rs` in the store's tests, and the redelivery in `operations/released_data_opens_whole`.
+
+`wrong/chosen_event_ids_collide_in_old_keyspace` shows the part that is open, and is expected to fail.

@@ -10,3 +10,5 @@
   refuse it.
 - **Tests:** `tests/faults/wrong/export_without_state_counts_twice.py`,
   `recognizes_an_export_whose_state_is_ignored_or_deleted`.
+
+`wrong/json_export_without_state_counts_twice` shows the part that is open, and is expected to fail.

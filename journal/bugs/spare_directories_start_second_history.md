@@ -18,3 +18,5 @@
 - **Tests:** `tests/faults/wrong/spare_directories_start_second_history.py`, and `copies_of_the_permits_start_no_region_without_bootstrap` in
   `crates/latchdb/tests/server/bootstrap.rs`. The script used to start the original 0.1.0 directories with the new release, which
   cannot tell them from the spare ones. It now starts them with 0.1.0, and has no fallback to `bootstrap`.
+
+`wrong/bootstrap_of_copied_permits_starts_second_history` shows the part that is open, and is expected to fail.
