@@ -51,7 +51,9 @@ fn split_region_heals_after_both_disks_of_its_minority_were_replaced_in_turn() {
     run_scripts(&[9, 3], &Settings { checkpoint_interval_ms: 500, ..Settings::default() }, |script| {
         let nodes = Vec::from_iter(0..9);
         let (minority, majority) = nodes.split_at(2);
-        script.cut(minority, majority);
+        // That region must not relay the updates between the two sides.
+        let minority_side = [minority, &[9, 10, 11]].concat();
+        script.cut(&minority_side, majority);
         script.run_for(3 * SECOND);
         [0, 1, 3].into_iter().for_each(|node| write_scores(script, node, 10));
         for &victim in minority {
@@ -66,7 +68,7 @@ fn split_region_heals_after_both_disks_of_its_minority_were_replaced_in_turn() {
             start_nodes(script, &nodes);
             script.run_for(8 * SECOND);
         }
-        script.heal(minority, majority);
+        script.heal(&minority_side, majority);
         script.wait_for_keys();
         // Nothing was lost, so no operator has to accept a loss.
         script.run_for(5 * SECOND);
