@@ -9,3 +9,5 @@
   Restarting one member at a time works.
 - **Tests:** `seals_resume_after_a_second_failure_group_has_stopped_member_by_member` in the simulator. `hang/group_restart_with_group_down_refuses_fills` restarts the first
   voter's group, and is expected to fail.
+
+`hang/second_group_restart_refuses_fills` covers the case that is fixed.
