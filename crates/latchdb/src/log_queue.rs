@@ -13,6 +13,8 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 enum Entry {
     Line(Vec<u8>),
+    /// No further line is written after it.
+    LastLine(String),
     Flush(Sender<()>),
 }
 
@@ -35,6 +37,11 @@ impl LogQueue {
         let queue = LogQueue { sender, counters: counters.clone() };
         std::thread::Builder::new().name("stderr".to_owned()).spawn(move || write_entries(receiver, &counters))?;
         Ok(queue)
+    }
+
+    /// Ends the log with `line`, although other threads keep logging until the process exits.
+    pub fn write_last_line(&self, line: String) {
+        let _ = self.sender.send(Entry::LastLine(line));
     }
 
     /// Returns once the earlier lines are written, or after `FLUSH_TIMEOUT`.
@@ -62,9 +69,15 @@ impl Write for LogQueue {
 }
 
 fn write_entries(receiver: Receiver<Entry>, counters: &Counters) {
+    let mut has_ended = false;
     for entry in receiver {
         match entry {
             Entry::Flush(sender) => _ = sender.send(()),
+            Entry::LastLine(line) => {
+                let _ = io::stderr().write_all(line.as_bytes());
+                has_ended = true;
+            }
+            Entry::Line(_) if has_ended => {}
             Entry::Line(line) => {
                 let _ = io::stderr().write_all(&line);
                 if counters.queued_bytes.fetch_sub(line.len(), Ordering::Relaxed) == line.len()

@@ -1,6 +1,6 @@
 //! `latchdb serve`: runs one replica.
 
-use std::io::{IsTerminal, Write};
+use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -36,7 +36,7 @@ enum LogFormat {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let options = ServeOptions { allow_insecure: arguments.allow_insecure, ..ServeOptions::default() };
     crate::allocator::configure_for_replica(options.expected_repair_bytes.clone())?;
-    let mut log = LogQueue::start()?;
+    let log = LogQueue::start()?;
     install_logger(arguments.log_format, log.clone());
     install_panic_hook(log.clone());
     let result = Config::load(&arguments.config).and_then(|config| run_server(&config, options));
@@ -48,7 +48,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Err(_) => ExitCode::FAILURE,
     };
     if let Err(error) = result {
-        log.write_all(format!("error: {:#}\n", anyhow::Error::from(error)).as_bytes())?;
+        log.write_last_line(format!("error: {:#}\n", anyhow::Error::from(error)));
     }
     log.wait_until_written();
     Ok(exit_code)
