@@ -111,7 +111,7 @@ impl CheckpointWriter {
 }
 
 /// Shrinks a replaced file in steps. Releasing a gigabyte at once stalls log syncs for tens of milliseconds.
-fn release_blocks(file: &dyn File) -> io::Result<()> {
+pub(crate) fn release_blocks(file: &dyn File) -> io::Result<()> {
     for step_index in (1..file.get_size()?.div_ceil(RELEASE_STEP_BYTES)).rev() {
         file.truncate_unlinked(step_index * RELEASE_STEP_BYTES)?;
         file.sync_data()?;

@@ -20,6 +20,7 @@ mod quarantine;
 mod segment;
 mod segment_pool;
 mod small_file;
+mod spool;
 
 pub use backup::{create_backup_file, open_backup_file};
 pub use checkpoint::{CheckpointError, CheckpointReader, CheckpointWriter, MAX_CHUNK_BYTES, quarantine_checkpoint};
@@ -37,3 +38,4 @@ pub use migration::{IDENTITY_FILE, Migration, relabel_files};
 pub use quarantine::{LOG_ID_FILE, invalidate_log_id, list_quarantined_files, quarantine_files};
 pub use segment::{LogRecord, MAX_PAYLOAD_BYTES};
 pub use small_file::{read_small_file, write_small_file};
+pub use spool::SpoolFile;

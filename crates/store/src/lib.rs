@@ -46,7 +46,7 @@ pub use codec::DecodeError;
 pub use codec::packing::ChunkPacker;
 pub use codec::payload::{PayloadBuilder, UpdateBatch};
 pub use codec::sections::Sections;
-pub use cold::{ColdDamage, ColdJob, ColdLane, ColdManifest, ColdStatistics, InstallPreview};
+pub use cold::{ColdDamage, ColdJob, ColdLane, ColdManifest, ColdStatistics, InstallPreview, Spool, SpoolRange, Task};
 pub use decision::UnappliedGains;
 pub use export::StoredKey;
 pub use feed::Shard;

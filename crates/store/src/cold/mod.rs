@@ -17,6 +17,7 @@
 //! | `pacing` | Whether a repair waits for eviction, or eviction for the repair |
 //! | `install_preview` | Which keys of a snapshot are final before its end |
 //! | `scan` | The resumable scan of the files |
+//! | `spool` | The temporary file of a state delta |
 //! | `sweep` | Evaluates cold keys for a new consumer group |
 //!
 //! See `journal/cold-data.md` for the alternatives.
@@ -32,6 +33,7 @@ mod pacing;
 mod read_cache;
 mod record;
 mod scan;
+mod spool;
 mod sweep;
 
 use std::sync::Arc;
@@ -51,6 +53,7 @@ pub use read_cache::CachedKeys;
 use read_cache::Pins;
 pub use record::{Record, Series, decode_stub, encode_stub};
 pub use scan::ColdScan;
+pub use spool::{Spool, SpoolRange};
 use sweep::Sweeps;
 
 use crate::Store;
