@@ -1,4 +1,4 @@
-"""If `replica activate-version 5` arrives during a schema change, removed replicas stay voters when it returns.
+"""Removed replicas are no voters after `replica activate-version 5`, also if it arrives during a schema change.
 
 Steps: under release 0.2.0 (`LATCHDB_0_2_0`), replace eu-1 by eu-4. Upgrade each replica. Pause region us for 1.5 s, and
 meanwhile start `schema apply` and then `activate-version 5`. Kill eu-3 when that has returned. Read a feed.

@@ -28,7 +28,7 @@ use self::members::{has_removed_voter, plan_additions, plan_address_changes};
 use self::report_requests::RequestRelay;
 use self::task::Task;
 use self::upgrade::VersionActivation;
-use crate::catalog::{CatalogChange, VOTERS_WIRE_VERSION};
+use crate::catalog::CatalogChange;
 use crate::departure::check_home_regions;
 use crate::interface::RequestId;
 use crate::join_catalog::JoinCatalog;
@@ -81,7 +81,7 @@ pub(crate) struct Operations {
     completion_task: Task,
     key_mover: KeyMover,
     pub relay: RequestRelay,
-    /// `VersionActivation::removed`, for the repetition of a request that has timed out.
+    /// See `VersionActivation::plan_step`.
     removed_before_voters: Vec<ReplicaId>,
     memory_limit_bytes: Option<u64>,
     random: ChaCha8Rng,
@@ -115,10 +115,7 @@ impl Operations {
         }
         let version_activation = match request {
             AdminRequest::ActivateWireVersion { version, is_dry_run } => {
-                if !is_dry_run && state.get_wire_version() < VOTERS_WIRE_VERSION && !state.has_catalog_proposal() {
-                    self.removed_before_voters = state.get_membership().list_removed();
-                }
-                Some(VersionActivation::new(version, is_dry_run, self.removed_before_voters.clone(), &mut self.random))
+                Some(VersionActivation::new(version, is_dry_run, &mut self.random))
             }
             _ => None,
         };
@@ -196,12 +193,13 @@ impl Operations {
             tracing::error!(%error, "cannot move a keyspace");
         }
         self.running.retain_mut(|operation| {
-            let response = match operation.advance(state, outbox, updates, &mut self.random) {
-                Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.task.report))),
-                Ok(false) if state.get_time() < operation.deadline => return true,
-                Ok(false) => Err(operation.timeout_error.clone()),
-                Err(error) => Err(error),
-            };
+            let response =
+                match operation.advance(state, outbox, updates, &mut self.removed_before_voters, &mut self.random) {
+                    Ok(true) => Ok(AdminResponse::Done(std::mem::take(&mut operation.task.report))),
+                    Ok(false) if state.get_time() < operation.deadline => return true,
+                    Ok(false) => Err(operation.timeout_error.clone()),
+                    Err(error) => Err(error),
+                };
             outbox.send_admin_response(operation.id, response);
             false
         });
@@ -224,6 +222,7 @@ impl CatalogOperation {
         state: &mut ReplicatedState,
         outbox: &mut Outbox,
         updates: &mut UpdatePipeline,
+        removed_before_voters: &mut Vec<ReplicaId>,
         random: &mut ChaCha8Rng,
     ) -> Result<bool, CommandError> {
         if self.collector.is_some() {
@@ -235,7 +234,11 @@ impl CatalogOperation {
             }
             return Ok(false);
         }
-        match self.plan_step(state, outbox)? {
+        let step = match &mut self.version_activation {
+            Some(activation) => activation.plan_step(state, outbox, &mut self.task.report, removed_before_voters)?,
+            None => self.plan_step(state, outbox)?,
+        };
+        match step {
             Step::Done => {
                 self.task.report.extend(self.awaited_changes.iter().map(ToString::to_string));
                 if matches!(self.request, AdminRequest::ApplySchema { .. } | AdminRequest::SealKeyspace { .. }) {
@@ -275,9 +278,6 @@ impl CatalogOperation {
     }
 
     fn plan_step(&mut self, state: &mut ReplicatedState, outbox: &mut Outbox) -> Result<Step, CommandError> {
-        if let Some(activation) = &mut self.version_activation {
-            return activation.plan_step(state, outbox, &mut self.task.report);
-        }
         match &self.request {
             AdminRequest::AddReplicas { replicas } => {
                 plan_additions(state, replicas).map_err(CommandError::new_malformed)
